@@ -12,6 +12,9 @@ way was not enough. The relay cannot tell which neighbour is at fault, so rule 6
 - **Only the same id clears a listed bundle.** Taking re-sent value off a pair's doubt would let a peer clear it with other bundles marked `resent`.
 - **The hold gives way.** The bound stays `H + C`. If charges came only out of `C`, one next hop could use all of that in one go, and shut the peer's other routes.
 - **Each suspect is blamed for all that it could explain.** A share would let a thief hide among honest peers.
+- **A payee dates its captures.** The hub shows a capture's total, but not which Fulfills it was for, and on a busy lane that gap is larger than what a crash leaves in doubt.
+  `Capturing` repeats the total at its place among the Fulfills. It tells nothing that the hub will not, it moves no counter, and nobody answers it, so books are still never reconciled.
+  Without the total, a notice and the hub's report cannot be matched, since either may come first.
 
 ## Turned down
 
@@ -20,7 +23,8 @@ way was not enough. The relay cannot tell which neighbour is at fault, so rule 6
   older build's 270 ms, which overstated that cost.) A ceiling is now written as its bundle leaves, so a crash within that one commit goes uncharged.
 - Charging the previous hop for a late Fulfill moves the loss to the sender, who has been told R00 and may have paid again.
 - Asking the next hop what it has earned would be exact, but no frame carries a balance, and older peers would not answer.
-- Keeping a doubt until the lane is idle would close the gap that the bound's page describes. A busy lane is never idle, so each outage of a next hop would shrink it for good.
+- Keeping a doubt until the lane is idle would need no new frame. A busy lane is never idle, so each outage of a next hop would shrink it for good.
+- Stopping the lane until its next capture would too. It would stop honest traffic after every crash, and a receiver that holds packets could keep the lane from ever being still.
 
 ## Costs
 

@@ -26,6 +26,7 @@ use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
+use self::blame::Capture;
 pub use self::blame::Charge;
 pub(crate) use self::stakes::Ending;
 use self::stakes::{Relayed, Stakes};
@@ -67,6 +68,7 @@ pub struct Lane {
     relayed: Relayed,
     /// How much of its loss and write-offs was known when bundles that left on it were last judged.
     judged: Total,
+    last_capture: Capture,
     /// Its loss at the start, while more may only be bundles of the last run that will be sent again and counted.
     sure_loss: Option<Total>,
     counters: Counters,
@@ -99,6 +101,8 @@ pub struct Books {
     by_peer: BTreeMap<(PublicKey, Method), LaneId>,
     changed: Vec<LaneId>,
     shortfalls: Vec<Shortfall>,
+    /// Captures that have just been planned, of which the payers are to be told.
+    pub(crate) capturing: Vec<(LaneId, Total)>,
     stakes: Stakes,
     /// Those that are in no lane's.
     earnings: Totals,
@@ -296,6 +300,7 @@ impl Books {
                 flying_in: Load::default(),
                 relayed: Relayed::default(),
                 judged: Total::ZERO,
+                last_capture: Capture::default(),
                 sure_loss: None,
                 counters: Counters::default(),
                 changed: false,
@@ -413,6 +418,7 @@ impl Books {
             counters.withheld = counters.withheld.saturating_sub(released);
             counters.hold_out = counters.hold_out.merged(hold);
         });
+        self[id].note_capture();
     }
 
     /// The same for the hold that the peer pays into.
@@ -438,6 +444,7 @@ impl Books {
                 (hold_out, hold_out.funded, Total::ZERO);
             (counters.hold_in, counters.released) = (hold_in, hold_in.released);
         });
+        self[id].date_capture(hold_out.captured);
     }
 
     /// Rule 5: gives up at most `most` of the peer's unused credit, and returns how much.

@@ -37,6 +37,9 @@ pub enum Frame<'a> {
     Prices(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Every lane that the sender has open on this link, with the key of the hub that it means.
     Lanes(Vec<(Method, PublicKey)>),
+    /// The sender is capturing up to this total, for the Fulfills before this frame and for none after it. The hub will
+    /// show the total, but not where it falls among them.
+    Capturing(Method, Total),
 }
 
 /// ILP Prepares that travel together, and are admitted, fulfilled or rejected together.
@@ -114,7 +117,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 10;
+    const KINDS: u32 = 11;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

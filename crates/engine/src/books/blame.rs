@@ -2,6 +2,9 @@
 //!
 //! The hub shows what a lane has lost, but not for which bundles. So each pair into that lane is blamed for all of the
 //! new loss that its own doubt could explain, and is cleared of the rest.
+//!
+//! Whatever is fulfilled after a capture was planned hides as much of a loss. So a capture is held against `owed` as it
+//! stood at the next hop's [`Capturing`](crate::frame::Frame::Capturing).
 
 use std::time::Duration;
 
@@ -12,7 +15,7 @@ use tallow_wire::{PublicKey, Time, earliest};
 use utoipa::ToSchema;
 
 use super::stakes::{Stage, Tally, write};
-use super::{Books, LaneId};
+use super::{Books, Lane, LaneId};
 use crate::store::{Pair, PairCounters, Stake, StakeRecord};
 
 /// Over twice as long as a node waits before it captures.
@@ -27,6 +30,56 @@ pub struct Charge {
     pub blamed: Total,
 }
 
+/// The peer's latest capture of what this node pays it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Capture {
+    total: Total,
+    /// What had been counted of the packets that it is for.
+    carried: Total,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Trial {
+    at: Time,
+    /// What had been counted when it was adjourned, all of which the next hop has since had time to capture.
+    adjourned_with: Option<Total>,
+}
+
+impl Lane {
+    fn carried(&self) -> Total {
+        self.counters.owed.saturating_sub(self.counters.written_off)
+    }
+
+    /// The capture up to `total` is for no later Fulfill.
+    pub(crate) fn date_capture(&mut self, total: Total) {
+        self.last_capture = Capture { total, carried: self.carried() };
+    }
+
+    /// The hub's report dates a capture that the peer has not.
+    pub(super) fn note_capture(&mut self) {
+        if self.counters.hold_out.captured > self.last_capture.total {
+            self.date_capture(self.counters.hold_out.captured);
+        }
+    }
+
+    /// All that the hub shows this lane to have ever lost.
+    fn shown_loss(&self) -> Total {
+        self.loss() + self.counters.written_off
+    }
+
+    /// A claim costs nothing to make, so it is believed only as far as the next hop could take the money.
+    fn most_loss(&self) -> Total {
+        self.exposure() + self.counters.written_off
+    }
+
+    /// All that it has lost, with what later Fulfills hide. Those that were only slow count too, until a trial is adjourned.
+    fn likely_loss(&self, trial: Trial) -> Total {
+        let Capture { total, carried } = self.last_capture;
+        let carried = carried.max(trial.adjourned_with.unwrap_or_default());
+        total.saturating_sub(carried).min(self.most_loss()).max(self.shown_loss())
+    }
+}
+
 impl Books {
     /// `hears_hub` says whether a capture in that method would be heard of.
     pub(crate) fn judge(&mut self, cx: &mut Context<'_>, hears_hub: impl Fn(Method) -> bool) {
@@ -39,16 +92,21 @@ impl Books {
         if self.stakes.lower_at.is_some_and(|at| at <= now) {
             self.lower_ceilings(cx, false);
         }
-        for (id, at) in std::mem::take(&mut self.stakes.trials) {
+        for (id, trial) in std::mem::take(&mut self.stakes.trials) {
             let lane = &self[id];
             let can_capture = lane.limits.is_none() || (lane.agreed && hears_hub(lane.method));
-            let at = can_capture.then(|| at.unwrap_or(not_before + TIME_TO_CAPTURE));
-            if at.is_none_or(|at| now < at) {
-                self.stakes.trials.insert(id, at);
-            } else if lane.may_hide_loss() {
-                self.stakes.trials.insert(id, Some(now + TIME_TO_CAPTURE));
+            let new = Trial { at: not_before + TIME_TO_CAPTURE, adjourned_with: None };
+            let trial = can_capture.then(|| trial.unwrap_or(new));
+            let Some(trial) = trial.filter(|trial| trial.at <= now) else {
+                self.stakes.trials.insert(id, trial);
+                continue;
+            };
+            let lost = lane.likely_loss(trial);
+            if trial.adjourned_with.is_none() && lost > lane.shown_loss().max(lane.judged) {
+                let adjourned = Trial { at: now + TIME_TO_CAPTURE, adjourned_with: Some(lane.carried()) };
+                self.stakes.trials.insert(id, Some(adjourned));
             } else {
-                self.judge_lane(cx, id);
+                self.judge_lane(cx, id, lost);
             }
         }
     }
@@ -57,18 +115,17 @@ impl Books {
         earliest([
             self.stakes.resumed_at,
             self.stakes.lower_at,
-            self.stakes.trials.values().flatten().min().copied(),
+            self.stakes.trials.values().flatten().map(|trial| trial.at).min(),
         ])
     }
 
-    fn judge_lane(&mut self, cx: &mut Context<'_>, to: LaneId) {
+    fn judge_lane(&mut self, cx: &mut Context<'_>, to: LaneId, lost: Total) {
         let listed =
             self.stakes.listed.iter().filter(|(_, (it, stage))| it.pair.to == to && *stage != Stage::Flying);
         let mut ids = Vec::from_iter(listed.map(|(id, _)| *id));
         ids.sort_unstable();
         let mut judged = self[to].judged.max(self[to].counters.written_off);
-        // A claim costs nothing to make, so it is believed only as far as the next hop could take the money.
-        let most = self[to].exposure() + self[to].counters.written_off;
+        let most = self[to].most_loss();
         for id in ids {
             let (listed, stage) = self.unlist(cx, id).expect("it was just found");
             self.amend_pair(cx, listed.pair, |Tally { counters, .. }| match stage {
@@ -80,7 +137,6 @@ impl Books {
                 _ => counters.doubt = counters.doubt + listed.stake,
             });
         }
-        let lost = self[to].loss() + self[to].counters.written_off;
         let unexplained = lost.saturating_sub(judged);
         for pair in Vec::from_iter(self.stakes.pairs.keys().copied().filter(|pair| pair.to == to)) {
             let explains = |Stake { taken, given }| taken.share(unexplained.min(given), given, Round::Up);

@@ -18,6 +18,7 @@ use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Round, Total};
 use tallow_wire::{Time, WallTime};
 
+use super::blame::Trial;
 use super::{Books, Lane, LaneId};
 use crate::frame::{Bundle, BundleId};
 use crate::store::{Listed, Pair, PairCounters, Record, Stake, StakeRecord};
@@ -37,8 +38,8 @@ pub(super) struct Stakes {
     /// When the last run's bundles will have expired, until that has come.
     pub resumed_at: Option<Time>,
     pub lower_at: Option<Time>,
-    /// The lanes on which bundles in doubt have left, and when each is to be judged, once that is known.
-    pub trials: BTreeMap<LaneId, Option<Time>>,
+    /// The lanes on which bundles in doubt have left. Each has a trial for as long as its peer can capture.
+    pub trials: BTreeMap<LaneId, Option<Trial>>,
 }
 
 /// Sums over the pairs that begin with one lane.
@@ -303,7 +304,10 @@ impl Books {
     /// Whatever the last run may have had in flight is now in doubt.
     pub(crate) fn doubt_last_run(&mut self, now: Time) {
         self.stakes.resumed_at = Some(now + LONGEST_EXPIRY);
-        self.lanes.values_mut().for_each(|lane| lane.sure_loss = Some(lane.loss()));
+        for lane in self.lanes.values_mut() {
+            lane.sure_loss = Some(lane.loss());
+            lane.note_capture();
+        }
         for id in Vec::from_iter(self.stakes.listed.keys().copied()) {
             self.set_stage(id, Stage::InDoubt);
         }

@@ -186,6 +186,10 @@ impl Node {
                 .lane(method)
                 .into_iter()
                 .for_each(|lane| self.funding.asked_to_release(lane, total)),
+            Frame::Capturing(method, total) => self.links[link]
+                .lane(method)
+                .into_iter()
+                .for_each(|lane| self.books[lane].date_capture(total)),
             Frame::Lanes(lanes) => self.hear_lanes(link, lanes),
             Frame::Gossip(bytes) => self.routes.receive(cx.now, peer, bytes)?,
             Frame::Prices(bytes) => self.prices.receive(cx.now, peer, bytes)?,

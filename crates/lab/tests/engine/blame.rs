@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_engine::frame::{BundleId, Frame};
 use tallow_engine::{Limits, Output, PaymentState, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
-use tallow_lab::plan::Process;
+use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
@@ -100,6 +100,39 @@ fn packets_that_leave_with_no_record_of_their_own_are_charged_too() {
         rig.run(SECOND * 30);
     }
     check_cost(&mut rig);
+}
+
+/// Node 0 pays node 2 packet after packet, which a slow hub hears of only after many more.
+fn keep_busy(rig: &mut Rig, span: Duration) {
+    rig.mesh.set_condition(Process::Hub(0), Condition { sync_delay: MOMENT * 5, ..Condition::default() });
+    let until = rig.mesh.wall(RELAY) + span;
+    while rig.mesh.wall(RELAY) < until {
+        fill(rig, units(2), 4).into_iter().for_each(|id| fulfill(rig, 2, id, PREIMAGE));
+    }
+}
+
+#[test]
+fn a_busy_next_lane_hides_no_loss() {
+    let mut rig = cheat_and_relay(8);
+    for _ in 0..8 {
+        let held = fill(&mut rig, units(5), 2);
+        restart_relay(&mut rig);
+        keep_busy(&mut rig, SECOND);
+        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        keep_busy(&mut rig, SECOND * 30);
+    }
+    check_cost(&mut rig);
+}
+
+#[test]
+fn a_busy_next_lane_gets_no_honest_peer_blamed() {
+    let mut rig = Rig::line(3).start(9);
+    for _ in 0..3 {
+        keep_busy(&mut rig, SECOND);
+        restart_relay(&mut rig);
+        keep_busy(&mut rig, SECOND * 19);
+        assert_eq!(rig.lane(1, 0).charges, []);
+    }
 }
 
 #[test]

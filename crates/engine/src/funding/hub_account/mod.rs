@@ -330,10 +330,11 @@ impl HubAccount {
                 books.release(cx, id, amount);
                 usage.release_to = Total::ZERO;
             }
-            let (payer, counters) = (books[id].peer, books[id].counters());
+            let (payer, counters) = (books[id].peer, *books[id].counters());
             let earned = books[id].capturable().round_to(self.decimals, Round::Down);
             if earned > counters.hold_in.captured {
                 orders.push(Order::Capture { payer, asset, total: earned });
+                books.capturing.push((id, earned));
             }
             if counters.released > counters.hold_in.released {
                 orders.push(Order::Release { payer, asset, total: counters.released });
