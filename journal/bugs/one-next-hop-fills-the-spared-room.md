@@ -1,9 +1,8 @@
-# One next hop can shut an honest peer's other routes
-
-**Still open.**
+# One next hop could shut an honest peer's other routes
 
 - **Found by:** Independent testing of the fixes to the bound and to clocks.
-- **Shows as:** It answers 300 late, so the peer is blamed. It then keeps 250 in flight, and all the peer's other payments get T04.
-- **Cause:** Rule 6 made it. A charged lane's whole room is half its `cap_in`, and one pair may take all of that.
-- **Tried:** Nothing yet. A pair could take at most seven eighths of the room that the others leave.
-- **Test:** `peers/one-next-hop-fills-the-spared-room`, which is expected to fail.
+- **Showed as:** It answered 300 late, so the peer was blamed. It then kept 250 in flight, and all the peer's other payments got T04.
+- **Cause:** Rule 6 made it. A charged lane's whole room is half its `cap_in`, and one pair could take all of that. The peer's own shares go by the cap, so they did not help.
+- **Fix:** Every pair of a charged lane leaves part of the room to the others: a largest packet, where two fit.
+- **Test:** The script, and `blame::one_next_hop_cannot_fill_the_room_that_a_blamed_peer_has_left`.
+- **Cost:** While a lane is charged, one route carries up to a largest packet less at once: 150 in place of 250 at default limits, with 300 blamed.

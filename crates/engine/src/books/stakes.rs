@@ -133,6 +133,13 @@ impl Lane {
         self.relayed.charged + self.relayed.forgotten
     }
 
+    /// What no one pair may take of the lane's `room` to relay. The peer keeps a share of the cap for its other senders,
+    /// but cannot know that charges have left less than the cap.
+    fn spared_of(&self, room: Total, largest_packet: Total) -> Total {
+        let beyond_a_packet = room.saturating_sub(largest_packet).max(Total(room.0 / 8));
+        beyond_a_packet.min(largest_packet).min(self.relayed.charged)
+    }
+
     fn most_unlisted(&self) -> Total {
         Total(self.cap_in().0 / 2)
     }
@@ -166,9 +173,11 @@ impl Books {
         let of_lane = bound.saturating_sub(lane.charged());
         // A hold that is empty now may be filled while the bundle is at stake.
         let held = lane.committed().min(limits.hold).max(lane.allowed_hold());
+        let (room, lasting) = (of_lane.saturating_sub(held), of_lane.saturating_sub(lane.allowed_hold()));
+        let for_pair = |room| of_pair.min(room - lane.spared_of(room, limits.largest_packet.total()));
         (
-            of_pair.saturating_sub(tally.at_stake).min(of_lane.saturating_sub(held + lane.relayed.at_stake)),
-            of_pair.min(of_lane.saturating_sub(lane.allowed_hold())),
+            for_pair(room).saturating_sub(tally.at_stake).min(room.saturating_sub(lane.relayed.at_stake)),
+            for_pair(lasting),
         )
     }
 
