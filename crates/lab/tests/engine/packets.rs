@@ -5,14 +5,14 @@ use std::time::Duration;
 use tallow_engine::books::UnpaidPacket;
 use tallow_engine::frame::{Bundle, BundleId, Frame, Handover};
 use tallow_engine::{
-    Event, LONGEST_EXPIRY, MARGIN, Order, Output, PaymentState, Refusal, Reply, Request, Ticket,
+    Account, Event, LONGEST_EXPIRY, MARGIN, Order, Output, PaymentState, Refusal, Reply, Request, Ticket,
 };
 use tallow_ilp::{Answer, Code, Fulfill, MAX_DATA_BYTES, Prepare, Reject, condition_of};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
-use tallow_money::{Amount, Total};
+use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Conn, NetEvent, decode, encode};
 
 use crate::support::*;
@@ -20,6 +20,15 @@ use crate::support::*;
 pub const PREIMAGE: [u8; 32] = [7; 32];
 
 fn send_with(rig: &mut Rig, from: usize, to: usize, edit: impl FnOnce(&mut Prepare)) -> Ticket {
+    send_as(rig, (from, customer()), to, edit)
+}
+
+fn send_as(
+    rig: &mut Rig,
+    (from, account): (usize, Name),
+    to: usize,
+    edit: impl FnOnce(&mut Prepare),
+) -> Ticket {
     let mut prepare = Prepare {
         amount: 0,
         expires_at_ms: (rig.mesh.wall(Process::Node(from)) + SECOND * 30).0,
@@ -28,7 +37,7 @@ fn send_with(rig: &mut Rig, from: usize, to: usize, edit: impl FnOnce(&mut Prepa
         data: Vec::new(),
     };
     edit(&mut prepare);
-    rig.send(from, Request::Send { account: customer(), prepare })
+    rig.send(from, Request::Send { account, prepare })
 }
 
 pub fn send(rig: &mut Rig, from: usize, to: usize, amount: Amount) -> Ticket {
@@ -533,9 +542,13 @@ fn no_account_is_reimbursed_for_a_packet_that_it_was_never_given() {
 
 /// Node 0's client sends this many packets to node 1's, whose answers all break. Returns how many it was given.
 pub fn break_answers(rig: &mut Rig, packets: usize, amount: Amount) -> usize {
+    break_answers_to(rig, customer(), packets, amount)
+}
+
+pub fn break_answers_to(rig: &mut Rig, sender: Name, packets: usize, amount: Amount) -> usize {
     let mut given = 0;
     for _ in 0..packets / 100 {
-        (0..100).for_each(|_| _ = send(rig, 0, 1, amount));
+        (0..100).for_each(|_| _ = send_as(rig, (0, sender), 1, |prepare| prepare.amount = amount.0));
         rig.run(SECOND / 50);
         for (node, output) in std::mem::take(&mut rig.outputs) {
             if let Output::Deliver { id, .. } = output {
@@ -551,10 +564,22 @@ pub fn break_answers(rig: &mut Rig, packets: usize, amount: Amount) -> usize {
     given
 }
 
+/// Node 0 has these accounts too.
+pub fn with_senders(senders: &[Name]) -> Layout {
+    let mut layout = Rig::line(2);
+    for name in senders {
+        let account = Account { overdraft: Rig::FUNDS, ..Account::new(Rig::method(), name.as_str()) };
+        layout.settings[0].accounts.insert(*name, account);
+    }
+    layout
+}
+
 #[test]
 fn no_unpaid_packet_is_dropped_and_a_sender_that_leaves_too_many_is_slowed() {
-    let mut rig = Rig::line(2).start(26);
-    let given = break_answers(&mut rig, 21_000, units(1));
+    let senders = ["a", "b", "c", "d", "e"].map(|name| name.parse::<Name>().unwrap());
+    let mut rig = with_senders(&senders).start(26);
+    let given: usize =
+        senders.iter().map(|sender| break_answers_to(&mut rig, *sender, 4_200, units(1))).sum();
     assert!((20_000..20_200).contains(&given), "{given}");
     assert_eq!(unpaid(&mut rig, 1).len(), given);
 
