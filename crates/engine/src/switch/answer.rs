@@ -7,7 +7,8 @@ use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Amount, Ppm};
 use tallow_wire::{Conn, encode, with_encoded};
 
-use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch, lesson};
+use super::handed::leaves_unknown;
+use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch};
 use crate::address::PREFIX;
 use crate::books::Ending;
 use crate::frame::{BundleId, Frame, Proof, Rejection};
@@ -99,6 +100,7 @@ impl Switch {
                     parts.books[lane].packets_sent += flight.passage.parts as u64;
                     parts.gate.hold(durable_at, Held::Forget(link, id));
                 }
+                self.exits.note_fulfill(parts, &flight);
                 if let Some(path) = &flight.path {
                     let took = cx.now.time.since(flight.since);
                     parts.routes.report(cx.now, path, routes::Outcome::Delivered { shortfall: Ppm(0), took });
@@ -137,6 +139,7 @@ impl Switch {
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
         self.forget_late(cx);
         self.handed.sweep(cx);
+        self.exits.sweep(cx.now.time);
         while let Some((id, flight)) = self.flights.pop_expired(cx.now.time) {
             if let Downstream::Peer { link, .. } = flight.downstream
                 && !flight.held
@@ -287,22 +290,21 @@ impl Switch {
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         id: BundleId,
-        Flight { passage, path, downstream, held, deadline, .. }: Flight,
+        flight: Flight,
         rejection: Rejection,
     ) {
-        // A client's receiver turns its probes away, and that is no fault of the route.
-        let code = rejection.reject.code;
-        if let Some(path) = path.filter(|_| code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT) {
-            parts.routes.report(cx.now, &path, lesson(&rejection));
+        self.exits.note_reject(cx.now.time, parts, &flight, &rejection);
+        let Flight { passage, path, downstream, held, deadline, .. } = flight;
+        if let Some(path) = path
+            && let Some(lesson) = self.exits.lesson(&path, &rejection)
+        {
+            parts.routes.report(cx.now, &path, lesson);
         }
         if let Some(fill) = passage.fill {
             parts.prices.cancel(fill);
         }
         if let Downstream::Client { .. } = downstream {
-            let is_unknown = matches!(
-                code,
-                Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR | Code::F05_WRONG_CONDITION
-            );
+            let is_unknown = leaves_unknown(rejection.reject.code);
             let fate = (!held).then_some(if is_unknown { Fate::Unknown } else { Fate::Rejected });
             // Until then a restart would bring the flight back, and could charge for what was rejected.
             if let Some(durable_at) = self.handed.end(cx, id, fate).filter(|_| cx.now.time < deadline) {

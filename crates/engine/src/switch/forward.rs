@@ -184,6 +184,7 @@ impl Switch {
                     return Err(Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
                 }
                 parts.links[link].check(cx)?;
+                self.exits.check(now, parts, &passage, parts.links[link].node, &bundle)?;
                 let (from, load) = (passage.upstream.party(), passage.load_out());
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
                 self.check_room(now, parts.books, from, lane, load)?;

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
+use tallow_ilp::Code;
 use tallow_journal::{Context, Position, Urgency};
 use tallow_money::Name;
 use tallow_wire::{Budget, Time};
@@ -23,7 +24,8 @@ const MAX_ENDED: usize = 65_536;
 const MAX_PAID: usize = 1 << 18;
 /// A listed packet costs its sender nothing, and takes disk for good. So one party may leave only so many with one
 /// account, and one more for each that is paid.
-const FREE_UNPAID: Budget = Budget::new(1, 20_000);
+const FREE_UNPAID: Budget = Budget::new(1, FREE_UNPAID_PACKETS);
+pub(super) const FREE_UNPAID_PACKETS: u32 = 20_000;
 const MAX_EARNED_UNPAID: u32 = 100_000;
 
 #[derive(Debug, Default)]
@@ -47,6 +49,11 @@ struct Paid {
     newer: HashSet<(PacketId, Name)>,
     older: HashSet<(PacketId, Name)>,
     turns_at: Time,
+}
+
+/// Whether a client may have carried a packet that has ended with this code.
+pub(super) fn leaves_unknown(code: Code) -> bool {
+    matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR | Code::F05_WRONG_CONDITION)
 }
 
 impl HandedPackets {

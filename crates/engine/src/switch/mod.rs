@@ -11,6 +11,7 @@ mod admit;
 mod answer;
 mod client;
 mod conditions;
+mod exits;
 mod flights;
 mod forward;
 mod handed;
@@ -35,6 +36,7 @@ use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
 use self::admit::Deferred;
 
 use self::conditions::{Conditions, Fingerprint};
+use self::exits::Exits;
 use self::flights::Flights;
 use self::handed::HandedPackets;
 use self::late::Late;
@@ -135,6 +137,7 @@ pub(crate) struct Switch {
     deliveries: FxHashMap<BundleId, BundleId>,
     conditions: Conditions,
     shares: Shares,
+    exits: Exits,
     deferred: Deferred,
     /// What each link has yet to send again on its new connection, oldest first.
     backlogs: BTreeMap<LinkId, VecDeque<BundleId>>,
@@ -157,6 +160,7 @@ impl Switch {
             deliveries: FxHashMap::default(),
             conditions: Conditions::new(key),
             shares: Shares::default(),
+            exits: Exits::default(),
             deferred: Deferred::default(),
             backlogs: BTreeMap::new(),
             late: Late::default(),

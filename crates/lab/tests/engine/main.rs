@@ -9,6 +9,7 @@ mod crowding;
 mod dust;
 mod endings;
 mod exact;
+mod exits;
 mod filing;
 mod income;
 mod makers;
