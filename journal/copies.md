@@ -11,7 +11,9 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 | Rule | What it costs |
 |---|---|
 | With standbys, a mirror that has restarted is no witness | If one of two mirrors restarts while no primary runs, only the last primary can start. With three mirrors and fewer than two witnesses, a start waits for all three, or for the last primary and every standby |
-| A running primary has the other mirrors confirm such a mirror | If one mirror and a standby are down, and another mirror restarts, commits stop until either is back. Commits are no slower |
+| A running primary has the other mirrors confirm such a mirror | If a mirror restarts at the moment that another and a standby are lost, commits stop until either is back. Commits are no slower |
+| With no standby there, a primary writes off a lost mirror at the others | If that mirror was only cut off, and the primary dies before a standby is back, the takeover needs the last primary or all three mirrors |
+| No log replaces a copy that has committed what it lacks | One more round trip for a mirror that returns with batches which were dropped |
 | With standbys, a start writes its own disk first, and serves once two mirrors hold its log | One more sync in a takeover. A start waits for a mirror that is full |
 | Every journal records its mirrors, and changes them by two records | One batch at each start. A running process that has lost both mirrors can no longer be given new ones by a reload: it takes empty mirrors with the old keys, or `accept_loss` |
 | A first start hears every listed mirror and spare, and needs the file `first-start` | It waits for a spare that is down. A config that is written by hand needs that file |
@@ -30,6 +32,8 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 ## What no rule can do
 
 - Take over without the last primary after one of two mirrors restarted. "The payment was on that disk and a mirror that went back" and "there was no payment" look the same.
+- Both go on through a mirror's restart while another mirror and the standby are unreachable, and let that standby take over with those two mirrors. The restarted one may have been put back to before the takeover,
+  and the primary sees the same either way. A write-off chooses beforehand, and only while no standby is there.
 - Tell that a mirror was put back with its memory, as from a snapshot of a running virtual machine.
 - Tell from the copies alone that two of three went back while the third was down. A hub can, if it heard of the lost history.
 - Find a loss that no hub heard of. Take two runs that are alike up to a moment at which the hubs and one mirror are out of reach. In one, the machine with the other two copies loses power then.

@@ -26,7 +26,7 @@ HERE = Path(__file__).resolve().parent
 FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 28
 PATIENCE_S = 420
 # These run last, alone, with all the ports.
-LARGE = {"scale/idle-peers-of-200-starve-core"}
+LARGE = {"journal/standby-ready-before-its-index", "scale/idle-peers-of-200-starve-core"}
 FORM = re.compile(r'"(--(?!control")[a-z-]+)" in sys\.argv')
 VERDICTS = {0: "holds", 1: "BUG"}
 # Python also exits with 1 on an uncaught error, which shows no bug.

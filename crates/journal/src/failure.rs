@@ -69,6 +69,11 @@ pub enum Failure {
          accept_loss for one start"
     )]
     HistoryAhead,
+    #[error(
+        "{0} holds confirmed records that the other copies lack, since they were started from older books; bring back \
+         the others too, or empty the copies whose books are to be given up, and set accept_loss if only one is left"
+    )]
+    Forked(String),
     #[error("cannot use the history: {0}")]
     History(io::Error),
 }

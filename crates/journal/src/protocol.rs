@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
-use tallow_wire::Time;
+use tallow_wire::{PublicKey, Time};
 
 use crate::epoch::Epoch;
 use crate::log::{Mark, Tail};
@@ -88,6 +88,11 @@ pub enum Request<'a> {
     },
     /// From a standby. It stands until a [`Request::Claim`].
     Vouch(Bystanders),
+    /// Sets [`Condition::written_off`], unless a later epoch has been promised.
+    WriteOff {
+        epoch: Epoch,
+        mirror: Option<PublicKey>,
+    },
     #[serde(other)]
     Unknown,
 }
@@ -202,6 +207,8 @@ pub struct Condition {
     pub is_full: bool,
     /// Of the instances other than the one that is told.
     pub bystanders: Bystanders,
+    /// A mirror that the primary does without while no standby could speak for itself. It counts as no witness.
+    pub written_off: Option<PublicKey>,
 }
 
 /// The word of standbys that they have no claim. An instance writes its own disk before it serves, so their disks show

@@ -33,6 +33,8 @@ enum Guard {
     TwoMirrors,
     /// A standby's word for a restarted mirror counts only if its disk has no later log (`process/mirrors.rs`).
     StandbysDisk,
+    /// A mirror that another has written off is no witness (`process/verdict.rs`).
+    WrittenOff,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -84,6 +86,7 @@ struct Mirror {
     promised: u8,
     log: Option<Log>,
     is_witness: bool,
+    written_off: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -94,7 +97,8 @@ enum Harm {
 }
 
 const FIRST_LOG: Log = Log { epoch: 1, writer: 0, batches: [None; MAX_BATCHES] };
-const FIRST_MEMBER: Mirror = Mirror { promised: 1, log: Some(FIRST_LOG), is_witness: true };
+const FIRST_MEMBER: Mirror =
+    Mirror { promised: 1, log: Some(FIRST_LOG), is_witness: true, written_off: None };
 
 /// A run's connection to a mirror.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -118,6 +122,8 @@ enum Run {
         /// The last batch that each copy is known to have synced.
         synced: [Option<u8>; OWN + 1],
         standing: [Standing; OWN],
+        /// What mirror 0 has written off for this run. Only it does, and only mirror 1, to keep the states few.
+        written_off: Option<u8>,
     },
 }
 
@@ -143,6 +149,7 @@ enum Step {
     Write(usize, usize),
     Confirm(usize, usize),
     Claim(usize, usize),
+    WriteOff(usize, Option<u8>),
     Spoil(usize, Harm),
     EmptyDisk(usize),
 }
@@ -168,7 +175,9 @@ impl Takeovers {
         let is_enough = |list: &[usize; 2]| {
             let [Some(one), Some(two)] = list.map(|mirror| heard[mirror]) else { return false };
             let sound = [one.log.is_some(), two.log.is_some(), own_is_sound];
-            sound.into_iter().filter(|it| *it).count() >= 2 && (is_writer || one.is_witness && two.is_witness)
+            let is_written_off = one.written_off == Some(list[1] as u8) && self.has(Guard::WrittenOff);
+            let is_witnessed = one.is_witness && two.is_witness && !is_written_off;
+            sound.into_iter().filter(|it| *it).count() >= 2 && (is_writer || is_witnessed)
         };
         furthest.lists().iter().all(is_enough).then_some(furthest)
     }
@@ -185,6 +194,7 @@ impl Takeovers {
             log,
             synced: [None; OWN + 1],
             standing,
+            written_off: None,
         })
     }
 
@@ -195,7 +205,7 @@ impl Takeovers {
     }
 
     fn running_steps(&self, state: &State, instance: usize, steps: &mut Vec<Step>) {
-        let Run::Running { log, synced, standing } = state.runs[instance] else { return };
+        let Run::Running { log, synced, standing, written_off } = state.runs[instance] else { return };
         let is_closed = log.number_of(Batch::Close).is_some();
         steps.extend((synced[OWN] != Some(log.tip())).then_some(Step::Write(instance, OWN)));
         if synced[OWN].is_none() && self.has(Guard::OwnDiskFirst) {
@@ -209,6 +219,7 @@ impl Takeovers {
             let is_fenced_at =
                 |other: &usize| log.votes(*other) && state.mirrors[*other].promised > log.epoch;
             let missing = (0..OWN).filter(is_fenced_at).count();
+            let is_written_off = mirror == 0 && written_off.is_some_and(|it| is_fenced_at(&it.into()));
             let stands_by = matches!(
                 state.runs[1 - instance],
                 Run::Down | Run::Starting { heard: [None, None, None], .. }
@@ -222,12 +233,15 @@ impl Takeovers {
                 }
                 _ if promised > log.epoch => None,
                 Standing::Unclaimed if !is_trusted => (missing
-                    <= usize::from(!log.votes(mirror) || is_vouched))
+                    <= usize::from(!log.votes(mirror) || is_vouched || is_written_off))
                 .then_some(Step::Confirm(instance, mirror)),
                 _ => Some(Step::Claim(instance, mirror)),
             });
         }
         let Some((_, committed)) = state.confirmed[usize::from(log.epoch)] else { return };
+        if standing[0] == Standing::Granted && state.mirrors[0].promised == log.epoch {
+            steps.push(Step::WriteOff(instance, written_off.xor(Some(1))));
+        }
         steps.extend(
             (state.payments < self.payments).then_some(Step::Append(instance, Batch::Payment(log.epoch))),
         );
@@ -282,7 +296,8 @@ impl Model for Takeovers {
     fn init_states(&self) -> Vec<State> {
         let (log, member) = (FIRST_LOG, FIRST_MEMBER);
         let standing = [Standing::Granted, Standing::Granted, Standing::Unclaimed];
-        let primary = Run::Running { log, synced: [Some(0), Some(0), None, Some(0)], standing };
+        let primary =
+            Run::Running { log, synced: [Some(0), Some(0), None, Some(0)], standing, written_off: None };
         let state = |standbys_disk| State {
             mirrors: [member, member, Mirror::default()],
             disks: [Some(log), standbys_disk],
@@ -343,11 +358,18 @@ impl Model for Takeovers {
                 state.commit(instance, self.has(Guard::TwoMirrors));
             }
             Step::Confirm(instance, mirror) | Step::Claim(instance, mirror) => {
-                let Run::Running { log, synced, standing } = &mut state.runs[instance] else { return None };
+                let Run::Running { log, synced, standing, written_off } = &mut state.runs[instance] else {
+                    return None;
+                };
                 (synced[mirror], standing[mirror]) = (None, Standing::Confirmed);
                 if matches!(step, Step::Claim(..)) {
                     (state.mirrors[mirror].promised, standing[mirror]) = (log.epoch, Standing::Granted);
+                    state.mirrors[mirror].written_off = written_off.filter(|_| mirror == 0);
                 }
+            }
+            Step::WriteOff(instance, mirror) => {
+                let Run::Running { written_off, .. } = &mut state.runs[instance] else { return None };
+                (*written_off, state.mirrors[0].written_off) = (mirror, mirror);
             }
             Step::Spoil(mirror, harm) => {
                 let mut spoilt = state.mirrors[mirror];
@@ -364,7 +386,7 @@ impl Model for Takeovers {
                     Harm::PutBack => spoilt = Some(FIRST_MEMBER).filter(|_| mirror != SPARE)?,
                 }
                 (state.mirrors[mirror], state.has_lost_a_disk) =
-                    (Mirror { is_witness: false, ..spoilt }, true);
+                    (Mirror { is_witness: false, written_off: None, ..spoilt }, true);
                 // A run may go on believing what the mirror said, but cannot use the connection again.
                 for run in &mut state.runs {
                     match run {
@@ -425,7 +447,7 @@ fn nor_do_they_over_two_starts_and_two_payments() {
 fn without_any_one_guard_the_history_splits_or_no_instance_can_start() {
     use Guard::{
         AskAgain, ConfirmBeforeFilling, DoubtRestarted, Fencing, OwnDiskFirst, StandbysDisk, TwoMirrors,
-        TwoRecords, Witnesses,
+        TwoRecords, Witnesses, WrittenOff,
     };
     for guard in [
         Fencing,
@@ -437,6 +459,7 @@ fn without_any_one_guard_the_history_splits_or_no_instance_can_start() {
         OwnDiskFirst,
         TwoMirrors,
         StandbysDisk,
+        WrittenOff,
     ] {
         let starts = if matches!(guard, TwoMirrors | StandbysDisk) { 2 } else { 1 };
         let broken = if guard == OwnDiskFirst { "an instance can start" } else { "one history" };

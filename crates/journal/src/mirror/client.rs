@@ -171,6 +171,11 @@ impl Client {
                 (self.role, self.report_due) = (Role::Standby(until), true);
             }
             Request::Vouch(word) => self.bystander = Bystanders { count: 1, ..word },
+            Request::WriteOff { epoch, mirror } => {
+                if epoch >= promised && mirror != store.replica(self.key).and_then(|it| it.written_off) {
+                    store.change(self.key).written_off = mirror;
+                }
+            }
             Request::AcceptParcels(secret) => self.secret = Some(secret),
             Request::Unknown => {}
             Request::ReadLog(mark) => self.queue_read(Read::Log(mark))?,
@@ -387,6 +392,7 @@ impl Client {
                     Report { token, claimed, durable, features: Features::OWN, presence, condition: None };
                 self.reported = durable;
                 self.condition.is_witness = store.replica(self.key).is_some_and(|it| it.is_witness);
+                self.condition.written_off = store.replica(self.key).and_then(|it| it.written_off);
                 self.channel.queue(&match self.features.has_checkups() {
                     true => Reply::Checkup(report, self.condition),
                     false => Reply::Report(report),

@@ -144,6 +144,12 @@ impl Replayed {
     }
 }
 
+/// [`Trailer::everywhere`] of one batch.
+pub fn everywhere_in(sealer: &Sealer, number: u64, batch: &Bytes) -> Option<u64> {
+    let (plain, _) = sealer.open(Place::Batch { number }, batch)?;
+    take::<Trailer<'_>>(&mut split_records(&plain).last()?).ok().map(|trailer| trailer.everywhere)
+}
+
 /// Gives `replay` the machine's records, or only those that follow `earlier`, which must lead to this log.
 pub fn read_log(
     sealer: &Sealer,

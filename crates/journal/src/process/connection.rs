@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tallow_wire::{Conn, Malformed, Network, PublicKey, Time};
 
 use super::detour::{self, Detour};
+use super::forks::Vetting;
 use super::pace::{Backlog, Pace};
 use super::roster::{Cut, cut_for};
 use crate::channel::Channel;
@@ -41,6 +42,7 @@ pub struct Connection {
     /// By offset, each with its answer once that has come.
     archive_reads: BTreeMap<u64, Option<Vec<u8>>>,
     pub standing: Standing,
+    pub vetting: Vetting,
     pub heard_at: Time,
     pub quiet_since: Time,
     pub prodded: bool,
@@ -78,6 +80,7 @@ impl Connection {
             log_pieces: VecDeque::new(),
             archive_reads: BTreeMap::new(),
             standing: Standing::Unclaimed,
+            vetting: Vetting::Due,
             heard_at: now,
             quiet_since: now,
             prodded: false,
@@ -125,7 +128,7 @@ impl Connection {
     }
 
     pub fn takes_writes(&self) -> bool {
-        self.granted().is_some() && self.refusal.is_none()
+        self.granted().is_some() && self.vetting == Vetting::Done && self.refusal.is_none()
     }
 
     pub fn is_writable(&self) -> bool {

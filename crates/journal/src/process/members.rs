@@ -120,7 +120,7 @@ impl Link {
 }
 
 impl Mirrors {
-    pub fn voters(&self) -> impl Iterator<Item = &Link> {
+    pub fn voters(&self) -> impl Iterator<Item = &Link> + Clone {
         self.links.iter().filter(|link| link.seat.votes())
     }
 

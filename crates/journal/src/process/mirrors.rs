@@ -8,6 +8,7 @@ use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest, 
 use super::connection::{Connection, Standing};
 use super::detour::Detour;
 use super::roster::Roster;
+use super::write_offs::WriteOff;
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::parcel::{Parcel, Secret};
@@ -90,6 +91,7 @@ pub struct Link {
     pub failing_since: Option<Time>,
     /// The length of its archive, at the last look.
     pub archived: u64,
+    pub write_off: WriteOff,
 }
 
 impl Link {
@@ -102,6 +104,7 @@ impl Link {
             has_granted: false,
             failing_since: None,
             archived: 0,
+            write_off: WriteOff::default(),
         }
     }
 
@@ -282,6 +285,7 @@ impl Mirrors {
         for index in 0..self.links.len() {
             let link = &mut self.links[index];
             link.has_granted |= link.granted().is_some();
+            self.tell_write_off(index, epoch, false);
             let link = &self.links[index];
             let (Some(connection), Some(report)) = (&link.connection, link.report()) else { continue };
             let standing = match connection.standing {
@@ -297,17 +301,18 @@ impl Mirrors {
                 Standing::Doubted(token) if self.confirm_epoch(token, link, report) => Standing::Claimed,
                 _ => continue,
             };
-            if let Some(connection) = &mut self.links[index].connection {
-                connection.standing = standing;
-                if standing == Standing::Claimed {
-                    if let Some(gateway) = &self.gateway {
-                        // No run has a connection's number twice, so no earlier acknowledgement passes for a new one.
-                        let secret = hmac(&gateway.secret, &encode(&(epoch, connection.conn().0)));
-                        connection.detour = Some(Detour::new(secret));
-                        connection.channel.queue(&Request::AcceptParcels(secret));
-                    }
-                    connection.channel.queue(&Request::Claim(epoch));
+            self.links[index].connection.iter_mut().for_each(|connection| connection.standing = standing);
+            self.tell_write_off(index, epoch, true);
+            if let Some(connection) =
+                self.links[index].connection.as_mut().filter(|_| standing == Standing::Claimed)
+            {
+                if let Some(gateway) = &self.gateway {
+                    // No run has a connection's number twice, so no earlier acknowledgement passes for a new one.
+                    let secret = hmac(&gateway.secret, &encode(&(epoch, connection.conn().0)));
+                    connection.detour = Some(Detour::new(secret));
+                    connection.channel.queue(&Request::AcceptParcels(secret));
                 }
+                connection.channel.queue(&Request::Claim(epoch));
             }
         }
         Ok(())
@@ -342,14 +347,16 @@ impl Mirrors {
     ///
     /// One may be missing for a spare, which is none of them. So it may for a third mirror that missed this run's
     /// start: with a log of another epoch, it and the missing one could not have vouched for a later start. And so it
-    /// may if the other instances say themselves that there was none.
+    /// may if the other instances say themselves that there was none, or if the doubted mirror had written it off.
     fn confirm_epoch(&self, token: u64, link: &Link, report: Report) -> bool {
         let current = |report: Report| report.token >= token && Some(report.claimed) <= self.epoch;
-        let missing = self.voters().filter(|link| !link.report().is_some_and(current)).count();
+        let mut missing = self.voters().filter(|link| !link.report().is_some_and(current));
+        let is_written_off = missing.clone().all(|other| link.write_off.covers(other));
         let is_third = self.serves && !self.is_swapping() && self.voters().count() == 3;
         let missed_start = !link.has_granted && (self.has_standbys || report.durable.log.is_some());
         let is_vouched = self.epoch.is_some_and(|epoch| self.others_stand_by(&report, epoch));
-        missing <= usize::from(link.seat == Seat::Filling || is_third && missed_start || is_vouched)
+        let spared = link.seat == Seat::Filling || is_third && missed_start || is_vouched || is_written_off;
+        missing.nth(spared.into()).is_none()
     }
 
     /// Gives up this run's claims, so that the mirrors soon call the journal vacant again.

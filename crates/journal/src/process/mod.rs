@@ -9,6 +9,7 @@ mod connection;
 mod copies;
 mod detour;
 mod download;
+mod forks;
 mod lobby;
 mod members;
 mod mirrors;
@@ -22,6 +23,7 @@ mod standby;
 mod startup;
 mod status;
 mod verdict;
+mod write_offs;
 mod writer;
 
 use tallow_wire::{Endpoint, Instance, NetEvent, Network, Time, earliest};
@@ -148,6 +150,7 @@ impl<M: Machine> Process<M> {
             stage = self.advance_startup(io, &mut copies, stage)?;
         }
         if let Stage::Ready(running) = &mut stage {
+            copies.vet_mirrors(&running.sealer)?;
             running.before_machine(io.now.time, &copies, &mut self.writer)?;
             self.machine.end_round(&mut context(io, &mut self.writer));
             self.writer.failure.take().map_or(Ok(()), Err)?;

@@ -52,6 +52,10 @@ impl Roster {
         }
     }
 
+    pub fn cuts(&self) -> &[Cut] {
+        &self.cuts
+    }
+
     fn names(&self, mirror: &Endpoint) -> bool {
         self.members.iter().any(|(member, _)| member.key == mirror.key)
     }
@@ -124,10 +128,6 @@ impl Mirrors {
         };
         let new = self.links.iter().filter(is_new).filter_map(Link::report).count();
         self.voters().filter(|link| is_gone(link)).count() <= new
-    }
-
-    pub fn cuts(&self) -> &[Cut] {
-        &self.roster.cuts
     }
 
     pub fn add_cut(&mut self, cut: Cut) {

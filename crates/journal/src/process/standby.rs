@@ -104,7 +104,7 @@ impl Standby {
         }
         self.catch_up(io, copies, reading.history)?;
         self.rehearse(io, copies, reading.settings, hearing.everywhere);
-        self.poll(now, copies);
+        self.poll(now, copies, reading.history.indexed());
         Ok(false)
     }
 
@@ -153,9 +153,9 @@ impl Standby {
         }
     }
 
-    fn poll(&mut self, now: Time, copies: &mut Copies) {
-        let archived = furthest_archive(copies);
-        let is_warm = self.rehearsed_at.is_some() && copies.own().archived + MAX_WINDOW_BYTES >= archived;
+    fn poll(&mut self, now: Time, copies: &mut Copies, indexed: u64) {
+        let (archived, held) = (furthest_archive(copies), copies.own().archived.min(indexed));
+        let is_warm = self.rehearsed_at.is_some() && held + MAX_WINDOW_BYTES >= archived;
         let is_due = now >= self.poll_at || is_warm != self.is_warm;
         if is_due {
             (self.poll_at, self.is_warm) = (now + STANDBY_POLL, is_warm);

@@ -5,6 +5,7 @@ use tallow_wire::{Time, earliest};
 use super::archive::{Restore, index_groups};
 use super::batch::Replayed;
 use super::copies::Copies;
+use super::forks::Vetting;
 use super::mirrors::Link;
 use super::recovery::{Hearing, choose_epoch};
 use super::replayer::Reading;
@@ -90,10 +91,11 @@ impl<M: Machine> Startup<'_, M> {
                 self.copies.store.change(self.copies.key).install(*log);
                 self.advance(io, Stage::Installing(running))
             }
-            Stage::Installing(running) if self.is_installed(&running) => {
-                self.index_tail(running).map(Stage::Ready)
-            }
             Stage::Installing(running) => {
+                self.copies.vet_mirrors(&running.sealer)?;
+                if self.is_installed(&running) {
+                    return self.index_tail(running).map(Stage::Ready);
+                }
                 if awaits_own_disk(self.copies) {
                     self.copies.store.flush(io.disk);
                 } else {
@@ -142,14 +144,15 @@ impl<M: Machine> Startup<'_, M> {
 
     fn restore(&mut self, io: &mut Io<'_>, log: Log, replayed: Replayed) -> Result<Stage, Failure> {
         let (copies, Reading { settings, history, .. }) = (&mut *self.copies, &mut self.reading);
-        let end = replayed.archive.end();
+        let (end, sealer) = (replayed.archive.end(), Sealer::new(&settings.key, log.epoch));
+        copies.vet_own(&sealer, &log)?;
         if settings.accept_loss {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
         }
         // A standby has an archive and no log, and has read only what was not abandoned.
         let own = Some(copies.own().summary()).filter(|own| own.log.is_some() || settings.accept_loss);
         let reach = own.map(|own| Summary { archived: own.archived.max(history.indexed()), ..own });
-        if let Some(end) = reach.and_then(|own| cut_for(copies.mirrors.cuts(), own)) {
+        if let Some(end) = reach.and_then(|own| cut_for(copies.mirrors.roster.cuts(), own)) {
             tracing::warn!(offset = end, "dropping the history that accept_loss has abandoned");
             copies.store.change(copies.key).cut_archive(end);
             history.clear().map_err(Failure::History)?;
@@ -168,7 +171,6 @@ impl<M: Machine> Startup<'_, M> {
         copies.mirrors.release_spares(io.net);
         let restore =
             Restore::new(history.indexed(), copies.store.archive_end(copies.key), replayed.archive.settled);
-        let sealer = Sealer::new(&settings.key, log.epoch);
         Ok(Stage::Restoring(
             Running::new(sealer, replayed, settings.sizes, io.now.time),
             Box::new(log),
@@ -186,7 +188,9 @@ impl<M: Machine> Startup<'_, M> {
         let has_it = |link: &&Link| log_at(link).map(Mark::end) == mark.map(Mark::end);
         let is_shown = !mirrors.has_standbys || mirrors.lists().all(|list| list.filter(has_it).count() >= 2);
         let tip = mark.map_or(0, |mark| mark.tip);
-        running.safe_tip(self.copies) == Some(tip) && is_shown && (everywhere || tip > 0)
+        let mut connections = mirrors.voters().flat_map(|link| &link.connection);
+        let is_vetted = !connections.any(|to| matches!(to.vetting, Vetting::Reading { .. }));
+        running.safe_tip(self.copies) == Some(tip) && is_shown && is_vetted && (everywhere || tip > 0)
     }
 
     /// The end of the archive came with the log, and only now is it known to be committed.

@@ -31,6 +31,11 @@ pub enum Lack {
          start that instance and every standby, or the third mirror"
     )]
     ThirdMirror(u8),
+    #[error(
+        "instance {0}, the last primary: it went on without mirror {1} while no standby ran; \
+         start that instance, on an empty disk if need be, or any mirror that is down"
+    )]
+    WrittenOff(u8, PublicKey),
     #[error("a copy of the journal: none has been found, and this is not its first start")]
     Journal,
     #[error("spare {0} to be listed among the mirrors, since it holds more of the journal than they do")]
@@ -82,13 +87,13 @@ pub fn judge(
     let writer = furthest.epoch.writer();
     let other_writer = writer.filter(|writer| settings.standby.is_some() && *writer != settings.instance());
     // An earlier release knows nothing of witnesses, whether as the mirror or as the log's writer.
-    let is_witness = |report: &&Report| match report.condition.filter(|_| writer.is_some()) {
+    let is_witness = |report: &Report| match report.condition.filter(|_| writer.is_some()) {
         Some(condition) => condition.is_witness,
         None => is_sound(report.durable.log),
     };
     for list in mirrors.lists() {
         let reports = Vec::from_iter(list.clone().filter_map(&heard));
-        let unheard = Lack::silence_in(list, &heard);
+        let unheard = Lack::silence_in(list.clone(), &heard);
         let sound = reports.iter().filter(|report| is_sound(report.durable.log)).count();
         if had_others && sound + usize::from(own_is_sound) < 2 {
             return Err(unheard.unwrap_or(other_writer.map_or(Lack::SecondCopy, Lack::LastPrimary)));
@@ -97,18 +102,29 @@ pub fn judge(
             continue;
         }
         // A commit may be on the primary's disk and a single mirror, which then has only its own word for it.
-        let epochs = reports.iter().filter(is_witness).filter_map(|it| Some(it.durable.log?.epoch));
-        let is_witnessed =
-            matches!(Vec::from_iter(epochs)[..], [one, two, ..] if one == two || unheard.is_none());
+        let is_witnessed_but_for = |excluded: &[PublicKey]| {
+            let reports =
+                list.clone().filter(|link| !excluded.contains(&link.endpoint.key)).filter_map(&heard);
+            let epochs = reports.filter(is_witness).filter_map(|it| Some(it.durable.log?.epoch));
+            matches!(Vec::from_iter(epochs)[..], [one, two, ..] if one == two || unheard.is_none())
+        };
+        let written_off = Vec::from_iter(reports.iter().filter_map(|it| it.condition?.written_off));
+        // Only a primary that may still run relies on those, and one of an earlier release does not.
+        let is_witnessed = is_witnessed_but_for(if other_writer.is_some() { &written_off } else { &[] });
         let is_writer = writer.map_or(own_is_sound || furthest.tip == 0, |_| other_writer.is_none());
         // A later run would be on its instance's disk, so the silent third mirror need not be asked about one.
         let is_last = writer == Some(settings.instance())
             && reports.iter().all(|report| mirrors.others_stand_by(report, furthest.epoch));
         match unheard {
             _ if is_witnessed || is_last => {}
+            None if reports.len() == 3 || is_writer => {}
+            _ if let Some((writer, mirror)) = writer.zip(written_off.first())
+                && is_witnessed_but_for(&[]) =>
+            {
+                return Err(Lack::WrittenOff(writer, *mirror));
+            }
             Some(Lack::Answers) => return Err(writer.map_or(Lack::Answers, Lack::ThirdMirror)),
             Some(lack) => return Err(lack),
-            None if reports.len() == 3 || is_writer => {}
             None => return Err(writer.map_or(Lack::SecondCopy, Lack::LastPrimary)),
         }
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tallow_wire::PublicKey;
 
 use crate::Sizes;
 use crate::epoch::Epoch;
@@ -34,6 +35,8 @@ pub struct Replica {
     pub followed: Summary,
     /// See [`Condition::is_witness`](crate::protocol::Condition::is_witness). It is never stored.
     pub is_witness: bool,
+    /// Nor is this.
+    pub written_off: Option<PublicKey>,
     log: Option<Log>,
     /// The last turn of the ring in which it was written, and the batch after which that turn has them all.
     written: Option<(u64, u64)>,

@@ -3,6 +3,7 @@
 mod chain;
 mod damage;
 mod distance;
+mod forks;
 mod gateways;
 mod host;
 mod limits;

@@ -126,6 +126,57 @@ fn on_the_standbys_word_commits_go_on_with_one_mirror_lost_and_another_restarted
 }
 
 #[test]
+fn with_no_standby_commits_go_on_through_restarts_of_a_mirror_once_another_is_written_off() {
+    for (mirrors, standby_goes_first) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut world = pair(10, mirrors);
+        for is_standbys_turn in [standby_goes_first, !standby_goes_first] {
+            if is_standbys_turn {
+                world.kill(1)
+            } else {
+                world.kill_mirror(0)
+            }
+            world.run(SECOND / 2);
+        }
+        for mirror in (1..mirrors).chain(1..mirrors) {
+            restart_mirror(&mut world, mirror);
+            world.run(SECOND);
+            let confirmed = world.confirmed();
+            world.run(SECOND);
+            assert!(world.confirmed() > confirmed + 50);
+        }
+    }
+}
+
+/// Or the primary would commit again once mirror 1 was put back.
+#[test]
+fn no_standby_takes_over_on_the_word_of_a_mirror_that_is_written_off() {
+    for (mirrors, is_withdrawn) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut world = pair(11, mirrors);
+        world.kill(1);
+        world.cut(0, 0);
+        world.run(SECOND);
+        if is_withdrawn {
+            world.boot(1);
+            world.run(3 * SECOND);
+        }
+        world.cut(0, 1);
+        (2..mirrors).for_each(|mirror| world.cut(1, mirror));
+        if is_withdrawn {
+            time_until_ready(&mut world, 1);
+            continue;
+        }
+        world.boot(1);
+        world.run(5 * SECOND);
+        assert!(waits_for(&world, 1, "it went on without mirror"));
+        world.kill(0);
+        world.cuts.clear();
+        world.boot(0);
+        world.run(5 * SECOND);
+        assert!((0..2).any(|host| world.is_ready(host)));
+    }
+}
+
+#[test]
 fn on_the_standbys_word_the_last_primary_starts_after_a_power_cut_without_the_third_mirror() {
     let mut world = pair(8, 3);
     world.kill_mirror(2);

@@ -26,9 +26,11 @@ pub struct Filing(Arc<Mutex<State>>);
 struct State {
     path: PathBuf,
     stamps: StampFile,
-    /// Of the config when it was last put in force, and when it was last looked at.
-    modified: Option<(i64, i64)>,
-    watched: Option<(i64, i64)>,
+    /// The config, and the files that it names and that a reload reads.
+    files: Vec<PathBuf>,
+    /// Of those when they were last put in force, and when they were last looked at.
+    modified: Vec<Option<(i64, i64)>>,
+    watched: Vec<Option<(i64, i64)>>,
     has_started: bool,
     for_start: Option<SettingsFile>,
 }
@@ -37,8 +39,8 @@ impl Filing {
     /// `config` has just been read from `path`.
     pub fn open(path: &Path, config: &NodeConfig) -> (Self, SettingsFile) {
         let (stamps, path) = (StampFile::read(&config.process.data), path.into());
-        let mut state =
-            State { path, stamps, modified: None, watched: None, has_started: false, for_start: None };
+        let (files, modified, watched) = Default::default();
+        let mut state = State { path, stamps, files, modified, watched, has_started: false, for_start: None };
         let file = state.stamp(config);
         (Self(Arc::new(state.into())), file)
     }
@@ -48,7 +50,7 @@ impl Filing {
     pub fn at_start(self) -> Option<SettingsFile> {
         let mut state = self.state();
         state.has_started = true;
-        if state.modified == modified(&state.path) {
+        if state.modified == state.look() {
             return state.for_start.take();
         }
         // For the rest of the config, and to say what is wrong with it.
@@ -100,11 +102,11 @@ impl Filing {
     /// and later changed back would look as if this one had never been edited.
     fn watch(&self) {
         let mut state = self.state();
-        let modified = modified(&state.path);
+        let modified = state.look();
         if state.has_started {
             return;
         }
-        if std::mem::replace(&mut state.watched, modified) == modified {
+        if std::mem::replace(&mut state.watched, modified.clone()) == modified {
             state.stamps.note_unchanged();
         } else if let Ok(config) = NodeConfig::read(&state.path) {
             state.stamps.look_at(&config);
@@ -129,9 +131,15 @@ impl Filing {
 
 impl State {
     fn stamp(&mut self, config: &NodeConfig) -> SettingsFile {
-        self.modified = modified(&self.path);
-        self.watched = self.modified;
+        let tls = config.api.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]);
+        self.files = tls.chain([&self.path]).cloned().collect();
+        self.modified = self.look();
+        self.watched.clone_from(&self.modified);
         self.stamps.stamp(config)
+    }
+
+    fn look(&self) -> Vec<Option<(i64, i64)>> {
+        self.files.iter().map(|file| modified(file)).collect()
     }
 }
 

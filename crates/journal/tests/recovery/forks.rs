@@ -1,0 +1,85 @@
+//! After a start on copies that had all gone back, the latest ones are brought back.
+
+use tallow_journal::Eager;
+
+use crate::random::Files;
+use crate::spares::configure;
+use crate::world::World;
+use crate::{SECOND, busy, expect_halt};
+
+/// The own disk, and then the mirrors.
+fn stop(world: &mut World) -> [Files; 3] {
+    world.kill(0);
+    (0..2).for_each(|mirror| world.kill_mirror(mirror));
+    [&world.hosts[0].disk, &world.mirrors[0].disk, &world.mirrors[1].disk].map(|disk| disk.files.clone())
+}
+
+fn start(world: &mut World, [own, one, two]: [Files; 3]) {
+    (world.hosts[0].disk.files, world.mirrors[0].disk.files, world.mirrors[1].disk.files) = (own, one, two);
+    (0..2).for_each(|mirror| world.boot_mirror(mirror));
+    world.boot(0);
+}
+
+/// With the latest copies, and those of a later start on older ones. Nothing runs.
+fn forked() -> (World, [Files; 3], [Files; 3]) {
+    let mut world = busy(2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(2 * SECOND);
+    let (snapshot, shared) = (stop(&mut world), world.confirmed());
+    start(&mut world, snapshot.clone());
+    (world.load, world.padding) = (0.01, 0);
+    world.run(4 * SECOND);
+    let latest = stop(&mut world);
+    assert!(world.confirmed() > shared);
+    world.journals[0].confirmed.truncate(shared);
+    // The clock gives it the later epoch.
+    (world.load, world.now.wall.0) = (0.0, world.now.wall.0 + 1_000);
+    start(&mut world, snapshot);
+    world.run(2 * SECOND);
+    let old = stop(&mut world);
+    (world, latest, old)
+}
+
+#[test]
+fn no_start_writes_older_books_over_a_copy_that_was_brought_back() {
+    for (back, accepts_loss) in [&[0][..], &[1], &[1, 2]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, latest, mut copies) = forked();
+        back.iter().for_each(|copy| copies[*copy] = latest[*copy].clone());
+        world.journals[0].settings.accept_loss = accepts_loss;
+        start(&mut world, copies);
+        world.run(SECOND);
+        // Without `accept_loss`, a mirror's longer archive may stop the start first.
+        expect_halt(
+            &mut world,
+            0,
+            if accepts_loss { "holds confirmed records" } else { "confirmed records" },
+        );
+
+        let (mut copies, shared) = (stop(&mut world), world.confirmed());
+        (0..3).filter(|copy| !back.contains(copy)).for_each(|copy| copies[copy].clear());
+        world.journals[0].settings.accept_loss = back.len() == 1;
+        start(&mut world, copies);
+        world.run(2 * SECOND);
+        assert!(world.is_ready(0) && world.confirmed() > shared, "{back:?}");
+    }
+}
+
+#[test]
+fn nor_is_a_mirror_that_holds_the_latest_filled_as_a_spare() {
+    let (mut world, [_, latest, _], old) = forked();
+    let former = world.journals[0].settings.mirrors[0].clone();
+    start(&mut world, old);
+    world.journals[0].settings.mirrors[0] = world.add_mirror();
+    configure(&mut world, 0);
+    world.run(5 * SECOND);
+    world.kill_mirror(0);
+    world.mirrors[0].disk.files = latest;
+    world.boot_mirror(0);
+    world.journals[0].settings.mirrors[0] = former.clone();
+    configure(&mut world, 0);
+    world.run(5 * SECOND);
+    assert!(world.status(0).mirrors.iter().all(|it| it.key != former.key || it.is_awaited));
+    world.load = 0.5;
+    world.expect_progress();
+}
