@@ -182,8 +182,9 @@ impl Worth {
             && u128::from(quoted.given.0) <= self.fair + self.share(band.0.into())
     }
 
+    /// The cost is allowed once, since a liar chooses how many conversions it makes.
     fn is_undercut_by(self, quoted: &Quoted<'_>, band: Ppm) -> bool {
-        let under = self.share(self.cost * u128::from(quoted.conversions) + u128::from(band.0));
+        let under = self.share(self.cost + u128::from(band.0));
         u128::from(quoted.given.0) < self.fair.saturating_sub(under)
     }
 
