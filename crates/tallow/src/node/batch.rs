@@ -11,13 +11,13 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::Args;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
-use tallow_engine::PaymentState;
+use tallow_engine::{Mode, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 use tallow_wire::WallTime;
@@ -65,6 +65,12 @@ pub async fn pay(
     let unpaid = || format!("nothing was paid from {}", file.display());
     let keys = Keys::new(batch_key, options.verbatim_keys);
     let sheet = Sheet::check(&bytes, &methods, keys, options.decimal).with_context(unpaid)?;
+    if terms.mode() == Mode::Streamed
+        && let Some(Row { line, .. }) = sheet.rows().find(|row| row.payment.deliver.is_some())
+    {
+        let cause = anyhow!("line {line}: a streamed payment cannot deliver an exact amount: use --auto");
+        return Err(cause.context(unpaid()));
+    }
     if let Some(prefix) = batch_key.map(|key| format!("{key}/")) {
         // The node keeps the first run's, before any row is paid.
         let offered = (!options.dry_run).then(|| sheet.fingerprint.id());

@@ -36,10 +36,14 @@ impl Terms {
         NewPayment {
             slippage_ppm: self.slippage.filter(|_| payment.minimum.or(payment.deliver).is_none()),
             payer: self.payer.payer(),
-            mode: self.mode.chosen(),
+            mode: self.mode(),
             timeout_s: Some(self.timeout),
             ..payment
         }
+    }
+
+    pub fn mode(&self) -> Mode {
+        self.mode.chosen()
     }
 
     pub fn timeout(&self) -> Duration {
