@@ -34,6 +34,19 @@ impl Payments {
             unreachable!("only a bundle in flight has an outcome");
         };
         plan.iter().for_each(|plan| host.parts.routes.vacate(&plan.path, &plan.amounts));
+        if let Some(plan) = plan.as_ref().filter(|_| attempt.value > Amount::ZERO) {
+            match outcome {
+                Outcome::Fulfilled(_) => {
+                    for (step, amount) in plan.swaps(sending.progress.exit().1) {
+                        let taken = amount.share(attempt.value, plan.value, Round::Up);
+                        host.parts.prices.note_swap(cx.now, step.node, step.method, taken);
+                    }
+                    self.fees.note(cx.now.time, &sending.want(), plan);
+                    self.fees.record(cx, &sending.want());
+                }
+                Outcome::Rejected(_) => self.fees.note_refusal(cx.now.time, &sending.want(), plan),
+            }
+        }
         if sending.progress.outside.is_some() {
             return self.absorb_outside(cx, host, sending, (since, &keys.1, plan), &attempt, &outcome);
         }
@@ -121,10 +134,6 @@ impl Payments {
         }
         if moved {
             self.note_delivery(sending);
-            if let Some(plan) = plan.as_ref().filter(|plan| plan.value > Amount::ZERO) {
-                self.fees.note(now, &sending.want(), plan);
-                self.fees.record(cx, &sending.want());
-            }
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {
                 sending.record(cx);

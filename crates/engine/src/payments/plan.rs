@@ -493,6 +493,13 @@ impl Plan {
         shared.map_or(Amount::ZERO, |own| self.amounts[own])
     }
 
+    /// Each other node that converts the bundle, with what it is sent.
+    pub fn swaps(&self, to_method: Method) -> impl Iterator<Item = (&Step, Amount)> {
+        let gives = self.path.steps.iter().skip(1).map(|next| next.method).chain([to_method]);
+        let steps = self.path.steps.iter().zip(self.amounts.iter().copied()).zip(gives);
+        steps.filter(|((step, _), gives)| step.method != *gives).map(|(swap, _)| swap)
+    }
+
     fn is_dust(&self) -> bool {
         self.value > Amount::ZERO && self.stages().any(|amount| amount < SMALLEST_SAMPLE)
     }

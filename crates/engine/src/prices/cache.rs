@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_wire::{Budget, NodeId, Now, Time};
+use tallow_money::{Amount, Method, Total};
+use tallow_wire::{Budget, NodeId, Now, Time, WallTime};
 use utoipa::ToSchema;
 
 use super::port::Record;
@@ -18,6 +19,8 @@ pub const MAX_SUBSCRIPTIONS: usize = MAX_MAKERS / 4;
 const MAX_EVICTED: usize = 32_768;
 /// No snapshot lives this long after a later one has arrived.
 const LONGEST_LIFE: Duration = MAX_VALIDITY.saturating_add(CLOCK_TOLERANCE);
+/// Swaps of one method this close together are noted as one.
+const USE_STEP: Duration = Duration::from_millis(50);
 /// What a bad signature costs its link, in good ones.
 const FORGERY_COST: u32 = 20;
 
@@ -54,6 +57,8 @@ pub(super) struct Known {
     pub arrived: Time,
     /// Whether this node has wanted it for itself, and not only for a peer.
     is_wanted: bool,
+    /// What this node has had converted there since `held` was issued, and when. Its board does not show that yet.
+    used: Vec<(WallTime, Method, Total)>,
 }
 
 #[derive(Default)]
@@ -196,6 +201,8 @@ impl Cache {
         if let Some(known) = self.makers.get_mut(&maker)
             && known.held.as_ref().map(sequence) < Some(sequence(&held))
         {
+            let Head { issued, read_at, .. } = held.snapshot.head;
+            known.used.retain(|(at, ..)| *at >= issued.max(read_at));
             known.held = Some(held);
             self.version += u64::from(known.is_wanted);
         }
@@ -234,6 +241,18 @@ fn check_times(now: Now, head: &Head, until: Time, memory: Duration) -> Result<(
 }
 
 impl Known {
+    pub fn note_swap(&mut self, now: WallTime, from: Method, taken: Amount) {
+        let last = self.used.iter_mut().rfind(|(at, method, _)| *method == from && *at > now);
+        match last {
+            Some((.., total)) => *total += taken,
+            None => self.used.push((now + USE_STEP, from, taken.total())),
+        }
+    }
+
+    pub fn used(&self, from: Method) -> Total {
+        self.used.iter().filter(|(_, method, _)| *method == from).map(|(.., total)| *total).sum()
+    }
+
     fn check_sequence(&self, head: &Head, bytes: &[u8]) -> Result<(), Rejection> {
         match &self.held {
             _ if head.sequence > self.sequence => Ok(()),

@@ -232,10 +232,19 @@ impl Prices {
     /// Whether the makers in [`Prices::recent_boards`] could convert all of `total` between them, however slowly it came.
     pub fn has_room(&self, now: Now, from: Method, to: Method, total: Total) -> bool {
         let mut left = total;
-        self.recent_boards(now).1.filter_map(|(_, board)| board.room(from, to)).any(|room| {
+        self.recent_boards(now).1.any(|(maker, board)| {
+            let used = self.exchange.cache.makers.get(&maker).map(|known| known.used(from));
+            let room = board.room(from, to).unwrap_or_default().saturating_sub(used.unwrap_or_default());
             left = left.saturating_sub(room);
             left == Total::ZERO
         })
+    }
+
+    /// A payment of this node has taken some of another maker's room.
+    pub fn note_swap(&mut self, now: Now, maker: NodeId, from: Method, taken: Amount) {
+        if let Some(known) = self.exchange.cache.makers.get_mut(&maker) {
+            known.note_swap(now.wall, from, taken);
+        }
     }
 
     /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about

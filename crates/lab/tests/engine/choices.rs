@@ -67,12 +67,15 @@ fn a_steep_ladder_gets_small_payments_and_a_deep_one_large_ones() {
 
 #[test]
 fn a_payment_in_pieces_begins_only_if_the_makers_have_room_for_all_of_it() {
-    for mode in [Mode::Auto, Mode::Streamed] {
+    // At some moments the snapshots in hand are older than the payment before.
+    let starts = (0..60).map(|seed| (seed, seed % 20)).chain([(4, 0)]);
+    for ((seed, moment), mode) in starts.flat_map(|start| [(start, Mode::Auto), (start, Mode::Streamed)]) {
         let mut rig = two_makers(|_, terms| {
             terms.depth = units(400);
             terms.position_limits.insert(Rig::method().asset(), Total::whole(600));
         })
-        .start(4);
+        .start(seed.into());
+        rig.run(SECOND * moment / 20);
         let sent = [1_300, 1_100, 200, 50].map(|dollars| {
             feed(&mut rig, ["1.25"; 2]);
             let order = Order { mode, timeout_s: 5, ..in_euros(&mut rig, 3, units(dollars)) };
@@ -84,7 +87,7 @@ fn a_payment_in_pieces_begins_only_if_the_makers_have_room_for_all_of_it() {
             assert!(payment.state == PaymentState::Complete || code(&payment) == "T04", "{payment:?}");
             payment.sent
         });
-        assert_eq!(sent, [0, 1_100, 0, 50].map(Total::whole), "{mode:?}");
+        assert_eq!(sent, [0, 1_100, 0, 50].map(Total::whole), "{mode:?}, seed {seed}");
     }
 }
 
