@@ -57,13 +57,16 @@ def case(net: Network) -> tuple[bool, str, str]:
         secrets, methods, rate = [odd.secret, ghost.secret], [USD, EUR, EUR], KEPT**STEPS
     keys = [raw(payer.key), *map(public, secrets), raw(payee.key)]
     boards = {
-        node_id(public(secret)): (secret, taken, given, rate) for secret, (taken, given) in zip(secrets, pairwise(methods))
+        node_id(public(secret)): (secret, taken, given, rate)
+        for secret, (taken, given) in zip(secrets, pairwise(methods))
     }
     # It passes on the least that the slippage allows.
     relay(near, far, KEPT**STEPS * Decimal("0.9901"), EUR.encode(), lambda id: id in boards and snapshot(*boards[id]))
     (table := Table(near)).add(
         *(
-            announcement(secret, [(taken, keys[at]), (given, keys[at + 2])], converts={taken, given} if taken != given else ())
+            announcement(
+                secret, [(taken, keys[at]), (given, keys[at + 2])], converts={taken, given} if taken != given else ()
+            )
             for at, (secret, (taken, given)) in enumerate(zip(secrets, pairwise(methods)))
         )
     )

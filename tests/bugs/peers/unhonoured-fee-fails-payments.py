@@ -31,7 +31,11 @@ def case(net: Network) -> tuple[bool, str, str]:
     time.sleep(5)
     paid = [payer.pay(payee.address, "10", 3) for _ in range(10)]
     complete = sum(it.complete for it in paid)
-    return complete >= 8, "payments go by the honest relay, as before", f"{complete} of 10 are complete; the last: {paid[-1]}"
+    return (
+        complete >= 8,
+        "payments go by the honest relay, as before",
+        f"{complete} of 10 are complete; the last: {paid[-1]}",
+    )
 
 
 run(case)
