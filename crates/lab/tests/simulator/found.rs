@@ -81,3 +81,10 @@ fn every_node_pays_again_past_makers_with_no_price_and_prices_that_nobody_confir
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
 }
+
+#[test]
+fn a_sender_that_trusts_a_forger_is_held_to_its_own_minimum() {
+    for seed in [5170, 8236, 11_828, 13_264] {
+        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+    }
+}
