@@ -11,6 +11,7 @@ use crate::audit::{Evidence, least_share};
 use crate::market::Market;
 use crate::plan::{Plan, Process, customer};
 use crate::report::{Answer, Tally};
+use crate::scenario::Act;
 use crate::traffic::Payment;
 use crate::treasury::surplus;
 
@@ -171,6 +172,11 @@ impl<'a> Clients<'a> {
                 self.customers[node].needs_minimum |= self.plan.makers().len() <= 2
                     && self.plan.trusted_makers(node).next().is_none()
                     && told.failure.as_ref().is_some_and(|it| it.message == unconfirmed);
+                // A liar goes on announcing that it is free, and real fees then count against the slippage.
+                self.customers[node].needs_minimum |=
+                    told.failure.as_ref().is_some_and(|it| it.code == "F04")
+                        && (0..self.plan.nodes.len())
+                            .any(|it| self.plan.schedule.ever_performs(it, Act::FalseRoutes));
                 self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
             }
             (Ask::Repeat(_, before), Ok(Reply::Payment(told))) if told == before => {}

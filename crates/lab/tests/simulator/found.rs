@@ -88,3 +88,10 @@ fn a_sender_that_trusts_a_forger_is_held_to_its_own_minimum() {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
 }
+
+#[test]
+fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_itself_dry() {
+    for seed in [12_145, 15_431, 15_624, 3385, 6117, 12_197] {
+        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+    }
+}

@@ -3,6 +3,7 @@
 mod chores;
 mod inspect;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use crate::market::Market;
 use crate::plan::{HEALING, Plan, Process, WARM_UP};
 use crate::report::{Report, judge_takeovers};
 use crate::scenario::Act;
-use crate::traffic::Traffic;
+use crate::traffic::{Payment, Traffic};
 use crate::treasury::Treasury;
 
 /// How often a phase looks whether it is over, and the promises are checked.
@@ -158,7 +159,7 @@ impl Run<'_> {
         });
         self.wait(LONGEST_PHASE, |run| run.clients.is_idle());
         self.give_up();
-        for payment in self.clients.unproven() {
+        for payment in self.clients.unproven().filter(|payment| !needs_a_pump(self.plan, payment)) {
             let [from, to] = [payment.sender, payment.receiver].map(Process::Node);
             self.violations.push(format!("P7: {from} can no longer pay {to}, long after the last fault"));
         }
@@ -258,4 +259,15 @@ impl Run<'_> {
             self.advance(self.mesh.now() + GLANCE);
         }
     }
+}
+
+/// Whether every way leads through a node that has spent its own holds on bundles that its books never saw.
+fn needs_a_pump(plan: &Plan, payment: &Payment) -> bool {
+    let (mut reached, mut next) = (BTreeSet::from([payment.sender]), vec![payment.sender]);
+    while let Some(node) = next.pop() {
+        let peers = plan.nodes[node].lanes.iter().map(|&lane| plan.lanes[lane].peer_of(node));
+        let sound = peers.filter(|&peer| !plan.schedule.ever_performs(peer, Act::PumpAndCapture));
+        next.extend(sound.filter(|&peer| reached.insert(peer)));
+    }
+    !reached.contains(&payment.receiver)
 }
