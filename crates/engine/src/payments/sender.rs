@@ -274,7 +274,7 @@ impl Payments {
             Stuck::AtFirstLane(value, None, rejection)
                 if code == Code::F08_AMOUNT_TOO_LARGE && sending.progress.outside.is_some() =>
             {
-                sending.fit_packet(*value, rejection);
+                sending.fit_packet(*value, None, rejection);
             }
             Stuck::AtFirstLane(value, None, rejection) => sending.narrow(*value, rejection),
             // Half a remittance is worse than none, and prices and routes change.

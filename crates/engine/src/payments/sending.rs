@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Position, Urgency};
-use tallow_money::{Amount, Ppm, Total};
+use tallow_money::{Amount, Ppm, Round, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Progress;
@@ -95,6 +95,8 @@ pub(super) struct Sending {
     pub packet_expires: Time,
     narrowest: Amount,
     smallest_packet: Amount,
+    /// The limits that routes have named, which would make dust of a payment to an outside receiver.
+    tiny_limits: Vec<Amount>,
 }
 
 /// What a line of payments waits for.
@@ -166,6 +168,7 @@ impl Sending {
             packet_expires: Time(0),
             narrowest: Amount::ZERO,
             smallest_packet: Amount::ZERO,
+            tiny_limits: Vec::new(),
         }
     }
 
@@ -221,8 +224,7 @@ impl Sending {
     pub fn set_back_unlogged(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
         self.setbacks += 1;
         if let Some(path) = path {
-            self.avoid.drain(..(self.avoid.len() + 1).saturating_sub(MAX_AVOIDED));
-            self.avoid.push(path);
+            self.keep_off(path);
         }
         // Trouble in closing is not why the payment fell short.
         if !self.is_closing(now) || self.progress.payment.failure.is_none() {
@@ -230,6 +232,11 @@ impl Sending {
             self.progress.payment.failure =
                 Some(Failure { code: rejection.reject.code.to_string(), message });
         }
+    }
+
+    fn keep_off(&mut self, path: Path) {
+        self.avoid.drain(..(self.avoid.len() + 1).saturating_sub(MAX_AVOIDED));
+        self.avoid.push(path);
     }
 
     /// After a lane had no room for `value`, a payment that may be divided tries half as much.
@@ -251,6 +258,24 @@ impl Sending {
     pub fn shrink_packet(&mut self, part: Amount, allowed: Amount) {
         self.smallest_packet = self.smallest_packet.max(Amount(part.0.div_ceil(MAX_NARROWING)));
         self.packet = allowed.max(self.smallest_packet);
+    }
+
+    /// After an F08 for an outside packet of `value`. A connector's limit may be tiny, but so may a liar's, so that
+    /// is believed only once other routes have been tried.
+    pub fn fit_packet(&mut self, value: Amount, path: Option<&Path>, rejection: &Rejection) {
+        let limit = rejection.reject.limit().filter(|(received, largest)| largest < received);
+        let share = |(received, largest)| value.share(Amount(largest), Amount(received), Round::Down);
+        let mut allowed = limit.map_or(Amount(value.0.div_ceil(2)), share).max(Amount(1));
+        self.smallest_packet = self.smallest_packet.max(Amount(value.0.div_ceil(MAX_NARROWING)));
+        if let Some(path) = path.filter(|_| allowed < self.smallest_packet) {
+            if self.tiny_limits.len() < PROMPT_RETRIES as usize {
+                self.tiny_limits.push(allowed);
+                return self.keep_off(path.clone());
+            }
+            allowed = self.tiny_limits.drain(..).fold(allowed, Amount::max);
+            self.avoid.clear();
+        }
+        self.packet = allowed;
     }
 
     /// A bundle has arrived. Small pieces waste a short lane's time, so they grow by all that prompt retries can undo.

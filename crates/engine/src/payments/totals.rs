@@ -12,26 +12,27 @@ use super::plan::Plan;
 use super::progress::Attempt;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
 
+pub(super) fn less_slippage(planned: Total) -> Total {
+    planned.share(left_after(DEFAULT_SLIPPAGE), left_after(Default::default()), Round::Down)
+}
+
 impl Progress {
     /// Holds a bundle of an exact amount to about its planned rate, however much more the order would allow.
     /// Returns what it must then deliver.
     pub(super) fn hold_to_rate(&mut self, plan: &Plan) -> Total {
         let value = plan.value.total();
-        if self.lacking().is_none() || value == Total::ZERO {
+        let foreseen = self.lacking().map(|_| plan.delivered.total()).or_else(|| self.foreseen_outside(plan));
+        let Some(least) = foreseen.filter(|_| value > Total::ZERO).map(less_slippage) else {
             return Total::ZERO;
-        }
-        let planned = plan.delivered.total().share(
-            left_after(DEFAULT_SLIPPAGE),
-            left_after(Default::default()),
-            Round::Down,
-        );
-        if self.worst_rate.is_none() || planned < self.at_worst_rate(value) {
-            self.worst_rate = Some((planned, value));
+        };
+        // An outside receiver has one packet at a time, so no earlier rate is still owed.
+        if self.worst_rate.is_none() || self.outside.is_some() || least < self.at_worst_rate(value) {
+            self.worst_rate = Some((least, value));
         }
         self.at_worst_rate(value)
     }
 
-    fn at_worst_rate(&self, value: Total) -> Total {
+    pub(super) fn at_worst_rate(&self, value: Total) -> Total {
         self.worst_rate
             .map_or(Total::ZERO, |(least, of)| value.scale(least, of, Round::Down).unwrap_or(Total::MAX))
     }

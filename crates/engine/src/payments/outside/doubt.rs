@@ -21,7 +21,7 @@ use crate::payments::Payments;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
-use crate::payments::plan::Flight;
+use crate::payments::plan::{Flight, Plan};
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::request::Refusal;
@@ -68,7 +68,7 @@ impl Outside {
     }
 
     /// Whether its packets reach the receiver through an account's ILP client, and not at a Tallow node's own receiver.
-    fn has_carrier(&self) -> bool {
+    pub(super) fn has_carrier(&self) -> bool {
         !Address::split(&self.details.destination).is_some_and(|(_, rest)| rest.starts_with(INVITATION_MARK))
     }
 
@@ -303,7 +303,7 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         sending: &mut Sending,
-        attempt: &Attempt,
+        (attempt, plan): (&Attempt, Option<&Plan>),
         rejection: Option<&Rejection>,
         arrived: u64,
     ) {
@@ -330,7 +330,7 @@ impl Payments {
             Some(_) if is_final => return self.settle_arrival(cx, host, sending, arrived),
             Some(rejection) => {
                 if rejection.reject.code == Code::F08_AMOUNT_TOO_LARGE && attempt.value > Amount::ZERO {
-                    sending.fit_packet(attempt.value, rejection);
+                    sending.fit_packet(attempt.value, plan.map(|plan| &plan.path), rejection);
                 }
                 sending.setbacks += 1;
             }

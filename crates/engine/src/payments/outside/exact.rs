@@ -2,18 +2,23 @@
 //!
 //! Only the receiver can say what a packet brings, so the first is a probe that it must decline. Each answer gives the total
 //! that will have been sent when all has arrived. The packet that reaches it must bring all that is still due, or is declined.
-//! A hop that spoils the rate gains no more than the order's amount allows.
+//! Each other packet must keep about the rate, so that one whose reply is lost or false counts for nearly all that it brought.
+//!
+//! Where the mesh carries a payment all the way, the rate is the plan's. Beyond it nobody has announced one, and a hop that
+//! spoils the probe gains no more than the order's amount allows.
 
 use tallow_ilp::stream::Packet;
 use tallow_journal::Context;
 use tallow_money::{Amount, Round, SCALE, Total};
 
+use crate::address::Address;
 use crate::order::Mode;
 use crate::payments::Progress;
 use crate::payments::exact::Exact;
 use crate::payments::host::Host;
 use crate::payments::plan::{Plan, Shipment};
 use crate::payments::progress::Attempt;
+use crate::payments::totals::less_slippage;
 
 /// Packets that differ by less than one such part get the same rate.
 const SAME_SIZE: u128 = 1_000_000;
@@ -43,7 +48,36 @@ impl Progress {
     /// What must have arrived once `sent` has left.
     pub(super) fn least_delivered(&self, sent: Total) -> Total {
         let is_last = self.outside.as_ref().and_then(|it| it.cost).is_some_and(|cost| sent >= cost);
-        self.goal().filter(|_| is_last).unwrap_or_else(|| self.least(sent, Round::Up))
+        let at_rate = self.payment.delivered + self.at_worst_rate(sent.saturating_sub(self.told));
+        match self.goal() {
+            Some(goal) if is_last => goal,
+            Some(goal) => self.least(sent, Round::Up).max(at_rate.min(goal)),
+            None => self.least(sent, Round::Up),
+        }
+    }
+
+    /// Whether it goes to a Tallow node's own receiver, and nobody outside the mesh carries it.
+    fn ends_in_mesh(&self) -> bool {
+        self.outside.as_ref().is_some_and(|outside| {
+            let node = Address::split(&outside.details.destination).map(|(address, _)| address.node);
+            self.is_quoted() && !outside.has_carrier() && node == Some(outside.exit.0)
+        })
+    }
+
+    /// What a new packet toward a goal should bring for the plan's value.
+    pub(in crate::payments) fn foreseen_outside(&self, plan: &Plan) -> Option<Total> {
+        let due = self.goal().filter(|_| self.doubt() == Total::ZERO)?.saturating_sub(self.payment.delivered);
+        if self.ends_in_mesh() {
+            return Some(plan.delivered.total());
+        }
+        let rest = self.outside.as_ref()?.cost?.saturating_sub(self.payment.sent);
+        plan.value.total().scale(due, rest, Round::Down)
+    }
+
+    /// Whether a hop has kept more of the last packet toward a goal than it has announced.
+    pub(super) fn was_skimmed(&self, reply: &Packet) -> bool {
+        let Some(outside) = self.outside.as_ref().filter(|_| self.ends_in_mesh()) else { return false };
+        self.goal().is_some() && outside.in_billionths(reply.amount) < less_slippage(outside.expected.total())
     }
 
     /// Estimates the cost again, from what the attempt brought or would have brought.

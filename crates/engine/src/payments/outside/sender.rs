@@ -30,6 +30,7 @@ const MAX_SCALE: u8 = 19;
 const SMALLEST_PACKET: Total = Total(10_000);
 /// But it need be no more than one such part of the payment.
 const DUST: u128 = 1_000_000;
+const SHORT: &str = "less than the minimum reached the receiver";
 
 impl Payments {
     pub(in crate::payments) fn outside_of(
@@ -74,15 +75,30 @@ impl Payments {
         let (now, has_money) = (cx.now.time, attempt.value > Amount::ZERO);
         let (reply, stage) = (sending.outside().open(envelope, attempt, outcome), sending.outside().stage);
         let rejection = outcome.rejection().filter(|_| reply.is_none());
+        let was_skimmed = has_money
+            && outcome.rejection().is_some()
+            && reply.as_ref().is_some_and(|reply| sending.progress.was_skimmed(reply));
         match (outcome, &reply) {
             _ if stage == Stage::Closing => {}
             _ if let Stage::Reimbursing(arrived) = stage => {
-                self.absorb_reimbursement(cx, host, sending, attempt, outcome.rejection(), arrived);
+                self.absorb_reimbursement(
+                    cx,
+                    host,
+                    sending,
+                    (attempt, plan.as_ref()),
+                    outcome.rejection(),
+                    arrived,
+                );
             }
             (Outcome::Fulfilled(_), _) if has_money => {
                 self.spend(host, sending, attempt.end());
                 sending.paid(now, attempt, reply.as_ref());
                 sending.record(cx);
+            }
+            _ if was_skimmed => {
+                let short = Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, SHORT);
+                sending.set_back(now, plan.as_ref().map(|plan| plan.path.clone()), &short);
+                self.dismiss_doubt(cx, host, sending);
             }
             (_, Some(reply)) if has_money => {
                 sending.declined(now, attempt, plan.as_ref(), reply);
@@ -103,8 +119,11 @@ impl Payments {
             (_, None) => sending.setbacks += 1,
         }
         self.end_try(now, sending, rejection);
-        let taught = rejection
-            .map_or(routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) }, lesson);
+        let taught = match rejection {
+            Some(rejection) => lesson(rejection),
+            None if was_skimmed => routes::Outcome::Short,
+            None => routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) },
+        };
         // What the other network finds wrong for good is no fault of the route to it.
         let is_final = matches!(taught, routes::Outcome::Refused { kind: routes::Refusal::Other, .. });
         if let Some(plan) = plan.filter(|_| !is_final) {
@@ -204,8 +223,7 @@ impl Sending {
             self.progress.learn_rate(attempt, reply);
         }
         if arrived < least {
-            let (code, cause) =
-                (Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, "less than the minimum reached the receiver");
+            let (code, cause) = (Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, SHORT);
             // Within the order's limit only the estimate was short, and the next packet has a better one.
             return match (keeps_rate, is_probe) {
                 (true, true) => (),
@@ -257,7 +275,7 @@ impl Sending {
         let reject = &rejection.reject;
         match reject.code {
             Code::F08_AMOUNT_TOO_LARGE if attempt.value.0 > 1 => {
-                self.fit_packet(attempt.value, rejection);
+                self.fit_packet(attempt.value, plan.map(|plan| &plan.path), rejection);
                 self.set_back(now, None, rejection);
             }
             // A pause or a slow commit makes any hop say that a packet is late.
@@ -272,13 +290,6 @@ impl Sending {
             }
             code => self.fail(now, plan, code, &reject.message),
         }
-    }
-
-    /// After an F08 for a packet of `value`.
-    pub(in crate::payments) fn fit_packet(&mut self, value: Amount, rejection: &Rejection) {
-        let limit = rejection.reject.limit().filter(|(received, largest)| largest < received);
-        let share = |(received, largest)| value.share(Amount(largest), Amount(received), Round::Down);
-        self.packet = limit.map_or(Amount(value.0.div_ceil(2)), share).max(Amount(1));
     }
 
     /// Any hop may be lying, so even a final Reject gets a few more tries, on other routes.

@@ -191,3 +191,77 @@ fn a_limit_that_no_packet_can_meet_exactly_is_filled_as_far_as_one_can() {
     let outcome = (payment.state, payment.delivered, payment.packets);
     assert_eq!(outcome, (PaymentState::Complete, total("999.999999855"), 1));
 }
+
+#[test]
+fn replies_that_a_hop_strips_do_not_make_an_exact_amount_cost_its_limit() {
+    let strip = || {
+        Tamper(|frame| {
+            if let Frame::Fulfill(_, Amount(1..), proofs) = frame {
+                proofs[0].data = &[];
+            }
+            true
+        })
+    };
+    let mut layout = Rig::line(3).layer(1, strip);
+    limits(&mut layout, 0, 1).largest_packet = units(10);
+    let (mut rig, mut receiver) = (layout.start(1), Receiver::in_cents());
+    let ticket = begin(&mut rig, 500, Minimum::Exact(total("100")), None);
+    let payment = receiver.serve(&mut rig, ticket);
+    assert_eq!(payment.state, PaymentState::Complete, "{payment:?}");
+    assert!((10_000..=10_101).contains(&receiver.received), "{} cents arrived", receiver.received);
+}
+
+#[test]
+fn a_relay_cannot_set_the_rate_of_an_exact_amount_that_stays_in_the_mesh() {
+    let skim = || {
+        Tamper(|frame| {
+            if let Frame::Prepare(bundle) = frame {
+                bundle.parts[0].amount.0 /= 40;
+            }
+            true
+        })
+    };
+    for (mut layout, state) in
+        [(Rig::line(3), PaymentState::Failed), (Rig::diamond(), PaymentState::Complete)]
+    {
+        let last = layout.settings.len() - 1;
+        (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(1_000));
+        let mut rig = layout.layer(1, skim).start(1);
+        let usual = Order::new(customer(), "key", Rig::method(), Payee::Outside("$shop".into()), units(500));
+        let order = Order { mode: Mode::Auto, minimum: Minimum::Exact(total("10")), timeout_s: 10, ..usual };
+        let ticket =
+            rig.send(0, Request::PayOutside { order, details: invitation(last).into(), wait: SECOND * 60 });
+        let payment = rig.payment(ticket);
+        assert!(payment.state == state && payment.sent < total("10.02"), "{payment:?}");
+    }
+}
+
+#[test]
+fn a_tiny_packet_limit_is_believed_only_if_no_other_route_does_better() {
+    // The next node's F08 for the swollen packet names a share of it that is worth about 0.1.
+    let choke = || {
+        Tamper(|frame| {
+            if let Frame::Prepare(bundle) = frame
+                && bundle.parts[0].amount > Amount(100_000_000)
+            {
+                bundle.parts[0].amount.0 *= 1_000;
+            }
+            true
+        })
+    };
+    for (chokers, packets) in [(&[1][..], 1..=1), (&[1, 2], 500..=501)] {
+        let mut layout = Rig::diamond();
+        (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(1_000));
+        for &relay in chokers {
+            limits(&mut layout, 3, relay).largest_packet = units(100);
+            layout = layout.layer(relay, choke);
+        }
+        let mut rig = layout.start(1);
+        let usual = Order::new(customer(), "key", Rig::method(), Payee::Outside("$shop".into()), units(50));
+        let order = Order { mode: Mode::Auto, ..usual };
+        let ticket =
+            rig.send(0, Request::PayOutside { order, details: invitation(3).into(), wait: SECOND * 60 });
+        let payment = rig.payment(ticket);
+        assert!(payment.state == PaymentState::Complete && packets.contains(&payment.packets), "{payment:?}");
+    }
+}
