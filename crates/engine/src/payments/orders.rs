@@ -175,6 +175,7 @@ impl Payments {
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
         } else if is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
+            sending.insist_on_offer(host);
             self.publish_doubt(cx, host, entry, &mut sending);
             sending.waiters.push((self.waits.set(cx.now.time + CHARGE_WAIT, (entry, ticket)), ticket));
             self.sending.insert(entry, sending);

@@ -178,19 +178,18 @@ impl Payments {
                 sending.window.total(),
             );
         }
-        let is_hopeless = |stuck: &Stuck| match stuck {
-            Stuck::ForNow(_) => sending.progress.is_abandoned(),
-            _ => matches!(stuck, Stuck::ForGood(_)),
-        };
-        let plan = match host.plan(cx, &shipment) {
+        if sending.progress.is_offering() {
             // The packet has arrived, and prices may never return. So it goes as a new payment by slippage would.
-            Err(stuck) if sending.progress.is_offering() && is_hopeless(&stuck) => {
-                let fee = self.fees.lowest(cx.now.time, &shipment.want, Total::ZERO).unwrap_or_default();
-                let max_fee = combined([fee, DEFAULT_SLIPPAGE]);
-                host.plan(cx, &Shipment { minimum: None, sets_minimum: true, max_fee, ..shipment })
-            }
-            planned => planned,
-        }?;
+            let fee = self.fees.lowest(cx.now.time, &shipment.want, Total::ZERO).unwrap_or_default();
+            let max_fee = combined([fee, DEFAULT_SLIPPAGE]);
+            return match host.plan(cx, &Shipment { minimum: None, sets_minimum: true, max_fee, ..shipment }) {
+                Err(Stuck::ForNow(_) | Stuck::ForGood(_)) => {
+                    host.plan(cx, &shipment).map(|plan| Plan { credible: Amount::ZERO, ..plan })
+                }
+                planned => planned,
+            };
+        }
+        let plan = host.plan(cx, &shipment)?;
         if sending.progress.outside.is_some() {
             return Ok(host.in_whole_units(cx, &sending.progress, &shipment, plan));
         }
@@ -222,9 +221,9 @@ impl Payments {
         let attempt = progress
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
-        progress.address_offer(|| host.parts.routes.node(to).filter(|_| to != host.parts.id));
+        progress.address_offer(progress.is_offering() && host.has_old_exit(progress));
         self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
-            sending.progress.address_offer(|| None);
+            sending.progress.address_offer(false);
             Stuck::AtFirstLane(attempt.value, None, rejection)
         })?;
         sending.progress.launched(attempt);

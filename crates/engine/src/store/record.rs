@@ -195,7 +195,7 @@ pub(crate) struct Attempt {
     pub route: Vec<Hop>,
     /// Without this, the bundle is the only one in flight.
     pub stripe: Option<Stripe>,
-    /// It brings all that an exact amount still lacks.
+    /// It brings all that an exact amount still lacks, or its whole share of what a reimbursement is for.
     pub completes: bool,
 }
 

@@ -2,13 +2,15 @@
 //!
 //! Only the last node knows who had the packet, and whether they were paid. It pays against its record and no further,
 //! so a sender can offer the money as often as it likes. The preimage comes from a secret that only these two nodes
-//! share, and covers the least that must arrive, so a relay can keep neither the money nor most of it. Nor can it forge a refusal.
+//! share, and covers the destination and the least that must arrive, so a relay can neither redirect the money nor keep
+//! most of it. Nor can it forge a refusal.
 //!
 //! A last node of an earlier release has no record, and needs the preimage in the clear.
 
+use data_encoding::HEXLOWER;
 use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name};
+use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::{ExchangeKey, encode, hmac, sha256};
 
 use super::{Parts, Passage, Switch};
@@ -23,9 +25,15 @@ pub(super) struct Debt {
     preimage: [u8; 32],
 }
 
-/// The data of such a bundle. `number` gives each a preimage of its own.
-pub(crate) fn owed_data(least: Amount, number: u32) -> Vec<u8> {
-    [&least.0.to_le_bytes()[..], &number.to_le_bytes()].concat()
+/// The data of such a bundle. It must bring `least`, and this `share` of what the last node still owes. `number` gives
+/// each a preimage of its own.
+pub(crate) fn owed_data(least: Amount, number: u32, share: Ppm) -> Vec<u8> {
+    [&least.0.to_le_bytes()[..], &number.to_le_bytes(), &share.0.to_le_bytes()].concat()
+}
+
+fn read_owed_data(data: &[u8]) -> Option<(Amount, Ppm)> {
+    let (least, share) = (u64::from_le_bytes(*data.first_chunk()?), u32::from_le_bytes(*data.last_chunk()?));
+    (share <= Ppm::WHOLE.0).then_some((Amount(least), Ppm(share)))
 }
 
 impl Switch {
@@ -34,10 +42,10 @@ impl Switch {
         &self,
         last: &ExchangeKey,
         is_in_clear: bool,
-        packet: PacketId,
+        (packet, destination): (PacketId, &str),
         part: &mut Part<'_>,
     ) -> Option<Handover> {
-        let preimage = self.owed_preimage(last, packet, part.data)?;
+        let preimage = self.owed_preimage(last, (packet, destination), part.data)?;
         part.condition = sha256(&preimage);
         Some(Handover::Owed {
             preimage: if is_in_clear { preimage } else { self.key.exchange_key().0 },
@@ -49,15 +57,15 @@ impl Switch {
     pub(crate) fn refuses_owed(
         &self,
         last: &ExchangeKey,
-        (packet, destination): (PacketId, &str),
+        packet: (PacketId, &str),
         data: &[u8],
         rejection: &Rejection,
     ) -> bool {
         let preimage = self.owed_preimage(last, packet, data);
-        preimage.is_some_and(|preimage| rejection.reject.data == proof_of_refusal(&preimage, destination))
+        preimage.is_some_and(|preimage| rejection.reject.data == proof_of_refusal(&preimage))
     }
 
-    fn owed_preimage(&self, other: &ExchangeKey, packet: PacketId, data: &[u8]) -> Option<[u8; 32]> {
+    fn owed_preimage(&self, other: &ExchangeKey, packet: (PacketId, &str), data: &[u8]) -> Option<[u8; 32]> {
         Some(hmac(&self.key.agree(other)?, &encode(&("owed", packet, data))))
     }
 
@@ -72,25 +80,25 @@ impl Switch {
     ) -> Result<Debt, Rejection> {
         let wrong = || Rejection::new(Code::F05_WRONG_CONDITION, "the preimage does not fit");
         let [Part { condition, data, .. }] = bundle.parts[..] else { return Err(wrong()) };
-        let (preimage, least) = if sha256(&key) == condition {
-            (key, Amount::ZERO)
-        } else {
-            let preimage =
-                self.owed_preimage(&ExchangeKey(key), packet, data).filter(|it| sha256(it) == condition);
-            preimage
-                .zip(data.first_chunk().map(|least| Amount(u64::from_le_bytes(*least))))
-                .ok_or_else(wrong)?
-        };
         let destination = bundle.destination;
-        let refuse = |code, cause| for_good(Rejection::new(code, cause), &preimage, destination);
+        let is_in_clear = sha256(&key) == condition;
+        let (preimage, (least, share)) = if is_in_clear {
+            (key, (Amount::ZERO, Ppm(0)))
+        } else {
+            let preimage = self.owed_preimage(&ExchangeKey(key), (packet, destination), data);
+            preimage.filter(|it| sha256(it) == condition).zip(read_owed_data(data)).ok_or_else(wrong)?
+        };
+        let refuse = |code, cause| for_good(Rejection::new(code, cause), &preimage);
         let recent = self.handed.recent(packet, destination);
         // Its client may yet fulfil it, and no peer's word ends another bundle's flight.
         if recent.is_some_and(|(_, handed)| matches!(handed.fate, Fate::Open { .. })) {
             return Err(Rejection::new(Code::T00_INTERNAL_ERROR, "the packet is still in flight"));
         }
-        let id = Unpaid::id_of(packet, destination);
-        let inherited =
-            client.filter(|_| self.handed.inherited.may_owe(packet)).map(|(account, method)| Unpaid {
+        // Each payer has one go at an inherited packet, or any relay could cancel the debt with a crumb.
+        let payer = if is_in_clear { &[] } else { &key[..] };
+        let id = Unpaid::id_of(packet, &format!("{destination} {}", HEXLOWER.encode(payer)));
+        let inherited = client.filter(|_| self.handed.inherited.may_owe(packet)).map(|(account, method)| {
+            Unpaid::find(cx, id).unwrap_or_else(|| Unpaid {
                 id,
                 account,
                 method,
@@ -101,8 +109,9 @@ impl Switch {
                 expires: cx.now.wall,
                 older: None,
                 newer: None,
-            });
-        let packet = Unpaid::find(cx, id)
+            })
+        });
+        let packet = Unpaid::find(cx, Unpaid::id_of(packet, destination))
             .or_else(|| recent.map(|(bundle, rejected)| Unpaid::new(bundle, rejected)))
             .or(inherited)
             .filter(|it| it.due.max(it.advanced) > Amount::ZERO)
@@ -110,7 +119,10 @@ impl Switch {
         if parts.settings.accounts.get(&packet.account).is_none_or(|open| open.method != packet.method) {
             return Err(refuse(Code::F07_CANNOT_RECEIVE, "the account that carried the packet is closed"));
         }
-        Ok(Debt { packet, least, preimage })
+        // Of an inherited packet, only the sender knows the amount.
+        let owed = if packet.due == Amount::MAX { Total::ZERO } else { packet.due.total() + packet.advanced };
+        let share = owed.share(Total(share.0.into()), Total(Ppm::WHOLE.0.into()), Round::Down);
+        Ok(Debt { packet, least: least.max(share.saturating_amount()), preimage })
     }
 
     /// What comes beyond the client's due stays with the node, whose operator may have paid it. What is lacking is listed.
@@ -129,14 +141,13 @@ impl Switch {
         let passage = Passage { given, ..passage };
         self.check_client_room(parts, account, passage.load_out()).map_err(|rejection| {
             let may_pass = rejection.reject.code.is_temporary();
-            if may_pass { rejection } else { for_good(rejection, &preimage, &packet.destination) }
+            if may_pass { rejection } else { for_good(rejection, &preimage) }
         })?;
         // Each piece writes the row again.
         if surplus.max(given) < parts.settings.dust_of(method.asset()) {
             self.handed.begin_counting((passage.upstream.party(), account));
             self.afford_listing(cx, passage.upstream, account)?;
         }
-        // Of an inherited packet, only the sender knows the amount.
         packet.due = if due == Amount::MAX { Amount::ZERO } else { due.saturating_sub(given) };
         packet.advanced = advanced.saturating_sub(surplus);
         self.handed.unpaid.put(cx, packet);
@@ -152,12 +163,11 @@ impl Switch {
     }
 }
 
-fn for_good(mut rejection: Rejection, preimage: &[u8; 32], destination: &str) -> Rejection {
-    rejection.reject.data = proof_of_refusal(preimage, destination).into();
+fn for_good(mut rejection: Rejection, preimage: &[u8; 32]) -> Rejection {
+    rejection.reject.data = proof_of_refusal(preimage).into();
     rejection
 }
 
-/// It covers the destination, since a relay that changed that would be refused too.
-fn proof_of_refusal(preimage: &[u8; 32], destination: &str) -> [u8; 32] {
-    hmac(preimage, destination.as_bytes())
+fn proof_of_refusal(preimage: &[u8; 32]) -> [u8; 32] {
+    hmac(preimage, b"refused")
 }

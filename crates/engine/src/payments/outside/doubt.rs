@@ -25,7 +25,6 @@ use crate::payments::plan::{Flight, Plan};
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::request::Refusal;
-use crate::routes::NodeInfo;
 use crate::store::{Outside, Stage};
 use crate::switch::{LONGEST_EXPIRY, MARGIN, Switch};
 
@@ -233,7 +232,11 @@ impl Payments {
                 return false;
             }
             Stage::Reimbursing(_) if is_overdue && sending.setbacks > MAX_REIMBURSEMENT_TRIES => {
-                let cause = "a packet has arrived, and the connector that carried it cannot be paid yet";
+                let cause = if host.has_old_exit(&sending.progress) {
+                    "a packet has arrived, and its connector's node must upgrade to be paid safely: a charge pays it anyway"
+                } else {
+                    "a packet has arrived, and the connector that carried it cannot be paid yet"
+                };
                 self.report_doubt(cx, host, key, sending, cause);
             }
             Stage::Checking | Stage::Reimbursing(_) => {}
@@ -307,7 +310,8 @@ impl Payments {
         rejection: Option<&Rejection>,
         arrived: u64,
     ) {
-        let (last, outside) = (sending.progress.receiver, sending.outside());
+        let Progress { receiver: last, reached, .. } = sending.progress;
+        let outside = sending.outside();
         let (code, was_in_clear) = (rejection.map(|it| it.reject.code), outside.is_offer_open);
         outside.is_offer_open &=
             matches!(code, Some(Code::R00_TRANSFER_TIMED_OUT | Code::F05_WRONG_CONDITION));
@@ -321,7 +325,7 @@ impl Payments {
             }
             let packet = (outside.last_packet, outside.details.destination.as_str());
             last.is_some_and(|last| {
-                host.switch.refuses_owed(&last, packet, &outside.offer(attempt), rejection)
+                host.switch.refuses_owed(&last, packet, &outside.offer(attempt, reached), rejection)
             })
         };
         let is_final = attempt.value > Amount::ZERO && rejection.is_some_and(is_final);
@@ -394,11 +398,20 @@ impl Progress {
         self.doubt() > Total::ZERO && self.outside.as_deref().is_some_and(is_offering)
     }
 
-    /// Comes before a new attempt for `last` is sealed, and again with `None` if that did not leave.
-    pub(in crate::payments) fn address_offer(&mut self, last: impl FnOnce() -> Option<NodeInfo>) {
-        if let Some(outside) = self.outside.as_mut().filter(|it| matches!(it.stage, Stage::Reimbursing(_))) {
-            outside.is_offer_open = last().is_some_and(|last| !last.keeps_records);
+    /// Comes before a new attempt is sealed, and again with `false` if that did not leave. It goes in the clear only on
+    /// the operator's word, since any relay could keep it then, and can make a last node seem old.
+    pub(in crate::payments) fn address_offer(&mut self, has_old_exit: bool) {
+        if let Some(outside) = self.outside.as_mut().filter(|it| it.stage == Stage::Reimbursing(UNTOLD)) {
+            outside.is_offer_open = has_old_exit;
         }
+    }
+}
+
+impl Host<'_> {
+    /// Whether the payment's last node, by its announcement, cannot open a sealed reimbursement.
+    pub(in crate::payments) fn has_old_exit(&self, progress: &Progress) -> bool {
+        let (last, _) = progress.exit();
+        last != self.parts.id && self.parts.routes.node(last).is_some_and(|last| !last.keeps_records)
     }
 }
 
@@ -412,6 +425,13 @@ impl Sending {
             self.reimburse(UNTOLD);
         }
         begins
+    }
+
+    /// The operator charges a payment whose carrier is being offered the money already.
+    pub(in crate::payments) fn insist_on_offer(&mut self, host: &Host<'_>) {
+        if host.has_old_exit(&self.progress) {
+            self.reimburse(UNTOLD);
+        }
     }
 
     /// The packet's route did carry it, and another would bring the carrier less.

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
-use tallow_money::{Amount, Round, SCALE, Total};
+use tallow_money::{Amount, Ppm, Round, SCALE, Total};
 use tallow_wire::{Time, hmac};
 
 use crate::frame::{Handover, PacketId, Part};
 use crate::order::DEFAULT_SLIPPAGE;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
+use crate::payments::fees::left_after;
 use crate::payments::plan::Plan;
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
@@ -34,7 +35,7 @@ impl Outside {
         attempt: &Attempt,
     ) -> Vec<u8> {
         if matches!(self.stage, Stage::Reimbursing(_)) {
-            return self.offer(attempt);
+            return self.offer(attempt, progress.reached);
         }
         let money = Frame::StreamMoney { stream: STREAM, shares: 1 };
         let frames = match self.stage {
@@ -63,9 +64,12 @@ impl Outside {
         envelope.seal(self.nonce.map(u64::to_le_bytes).as_ref().map_or(&[], |nonce| nonce), &packet)
     }
 
-    /// The data of a reimbursement.
-    pub(super) fn offer(&self, attempt: &Attempt) -> Vec<u8> {
-        owed_data(DEFAULT_SLIPPAGE.take_from(self.expected), attempt.number)
+    /// The data of a reimbursement for a packet that ended at `reached`.
+    pub(super) fn offer(&self, attempt: &Attempt, reached: Total) -> Vec<u8> {
+        let (most, doubt) = (left_after(DEFAULT_SLIPPAGE), reached.saturating_sub(attempt.offset));
+        let share = most.scale(attempt.value.total(), doubt, Round::Down).filter(|_| attempt.completes);
+        let share = Ppm(share.unwrap_or_default().min(most).0 as u32);
+        owed_data(DEFAULT_SLIPPAGE.take_from(self.expected), attempt.number, share)
     }
 
     /// The receiver's reply, unless a hop has dropped or replaced it.
@@ -120,7 +124,8 @@ impl Progress {
         }
         let Some(outside) = &mut self.outside else { return Some(Handover::Repeatable) };
         if let Stage::Reimbursing(_) = outside.stage {
-            return switch.seal_owed(&self.receiver?, outside.is_offer_open, outside.last_packet, sealed);
+            let packet = (outside.last_packet, outside.details.destination.as_str());
+            return switch.seal_owed(&self.receiver?, outside.is_offer_open, packet, sealed);
         }
         if sealed.amount > Amount::ZERO {
             outside.last_packet = PacketId::of(&sealed.condition);

@@ -614,6 +614,29 @@ fn a_reimbursement_that_is_too_large_goes_in_pieces() {
     world.assert_connector_paid();
 }
 
+#[test]
+fn a_dear_route_carries_a_reimbursement_only_if_it_brings_the_connector_its_due() {
+    for fee_later in [40_000, 100_000] {
+        let mut world = World::new(2, Counting::Remembers);
+        let set_fee = |world: &mut World, fee| {
+            world.rig.ask(1, Request::Change(Change::Fee(Ppm(fee)))).unwrap();
+            world.rig.run(SECOND * 3);
+        };
+        set_fee(&mut world, 40_000);
+        let Request::PayOutside { order, details, wait } = world.request("key", None) else { unreachable!() };
+        let order = Order { minimum: Minimum::Amount(Total::ZERO), ..order };
+        let ticket = world.rig.send(0, Request::PayOutside { order, details, wait });
+        world.lose_answer();
+        set_fee(&mut world, fee_later);
+        let until = world.rig.mesh.now() + SECOND * 10;
+        world.carry(|world, delivery| (delivery.is_none() && world.rig.mesh.now() > until).then_some(()));
+        assert_eq!(gain(&mut world.rig, 2), if fee_later == 40_000 { units(48).0.into() } else { 0 });
+        set_fee(&mut world, 40_000);
+        assert_eq!(world.finish(ticket).state, PaymentState::Complete);
+        assert_eq!((gain(&mut world.rig, 2), unpaid(&mut world.rig, 2)), (units(48).0.into(), vec![]));
+    }
+}
+
 /// A relay that fulfils the first reimbursement with what it can read in it, passes on a crumb of the second, and
 /// sends each packet for the connector once more under another id.
 #[derive(Default)]
