@@ -1,7 +1,7 @@
 """A connector at a node of the last release is never reimbursed by a payer that has upgraded.
 
 a - b, both made by 4724764 (TALLOW_OLD_BIN). a is upgraded and pays 50 through b's connector, which delivers it, and the
-answer is lost. With --control b is upgraded too.
+answer is lost. Only the operator's charge may send b the money in the form that it needs. With --control b is upgraded too.
 """
 
 import os
@@ -24,10 +24,15 @@ def case(net):
     receiver = Receiver()
     connector = Client(b, "acme", lambda prepare: (receiver.answer(prepare), 502)[prepare.amount > 0])
     route("g.acme", connector, a)
-    payment = pay(a, {"key": "k", "amount": "50"} | receiver.details("g.acme.bruno"), 30)
+    order = {"key": "k", "amount": "50"} | receiver.details("g.acme.bruno")
+    payment = pay(a, order, 30)
+    if not CONTROL:
+        need("the payment to wait for its operator", lambda: "upgrade" in told(pay(a, order, 1)), 60)
+        a.run("payment", "k", "--abandon", "--charge")
     time.sleep(2)
     seen = f"{told(payment)}; the receiver got {receiver.received()}, and the connector {connector.balance()}"
-    return connector.balance() == receiver.received() > 0, "the connector to be paid what it delivered", seen
+    is_paid = connector.balance() == receiver.received() > 0 and a.balance() == 9949
+    return is_paid, "the connector to be paid what it delivered, and the payer charged once", seen
 
 
 run(case)
