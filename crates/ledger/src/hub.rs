@@ -10,7 +10,7 @@ use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
 use crate::guests::Guests;
 use crate::marks::LATEST_DATA;
 use crate::protocol::PROXY_PURPOSE;
-use crate::roll_call::RollCall;
+use crate::roll_call::{ITS_NODES, RollCall};
 use crate::sessions::Sessions;
 use crate::store::{records, rows};
 use crate::{
@@ -258,7 +258,14 @@ impl Hub {
                     self.journal.standby.is_some_and(|it| it.instance == instance && it.can_take_over);
                 Reply::Done
             }
-            Request::Status => Reply::Status(self.journal.clone()),
+            Request::Status => {
+                // Not in `/ready`: nodes that are routed by it could not call.
+                let mut status = self.journal.clone();
+                if self.roll_call.is_open(cx.now.time) {
+                    status.waiting_for.get_or_insert_with(|| ITS_NODES.into());
+                }
+                Reply::Status(status)
+            }
             Request::Balances { account, after } => {
                 Reply::Balances(self.ledger.balances_after(account, after).take(PAGE).collect())
             }

@@ -14,6 +14,9 @@ const SHORTEST: Duration = Duration::from_millis(1500);
 /// Beyond a node's pause: for a call that was made just too early and hangs, and for a crowd's handshakes.
 const TO_CONNECT: Duration = Duration::from_secs(4);
 
+pub(crate) const ITS_NODES: &str =
+    "its nodes to show that its data is not old, and takes no orders until then";
+
 #[derive(Default)]
 pub(crate) struct RollCall {
     absent: BTreeSet<PublicKey>,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
+use tallow_journal::JournalStatus;
 use tallow_ledger::{Posting, Request};
 use tallow_money::Name;
 use tallow_server::HubClient;
@@ -138,8 +139,10 @@ impl Operator {
             (standby::check_handover(&self.hub.status()?)?, Instant::now() + HANDOVER_TIMEOUT);
         self.hub.request(Request::HandOver { instance: old })?;
         while Instant::now() < give_up {
-            if let Some(done) = self.hub.status().ok().and_then(|journal| standby::handed_over(old, &journal))
-            {
+            // A hub that answers has taken over, whatever it waits for before it moves money.
+            let journal =
+                self.hub.status().ok().map(|journal| JournalStatus { waiting_for: None, ..journal });
+            if let Some(done) = journal.and_then(|journal| standby::handed_over(old, &journal)) {
                 return self.format.show(&json!({"done": done}), |_| done.clone());
             }
             thread::sleep(HANDOVER_POLL);
