@@ -5,4 +5,5 @@
 - **Cause:** The payer logs only a net sum and a range of line numbers, so nobody can tell which customer is owed. The guide says "Name no customer", and does not say what to do when the nodes' sums do not cancel.
 - **Fix:** The payer knows its lost transfers by [the trail](../hub-restores.md#the-money-on-lost-lines), and sends them again. The payee credits each once.
 - **Test:** `settlement/unread-lost-payout-is-never-credited`, and `funding/tests/lost_lines.rs`.
-- **Cost:** About 20 bytes of history for each line, and two small records for each payout. Payouts from before the upgrade are not sent again.
+  `settlement/busy-hub-loses-payouts` does the same under load.
+- **Cost:** About 30 bytes of history for each line, and two small records for each payout. Payouts from before the upgrade are not sent again.

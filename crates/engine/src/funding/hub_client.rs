@@ -1,27 +1,29 @@
 //! All of a node's business at one hub: what to ask next, and what the answers mean.
 
+mod reading;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
-    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement, Order,
-    Outcome, PAGE, Posting, Refusal, Reply, Request, Standing, Subscription, Update,
+    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement, Order,
+    Outcome, PAGE, Refusal, Reply, Request, Standing, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE, Total};
 use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
 
 use super::connection::{Channel, HubConnection};
 use super::crumbs::Crumbs;
-use super::deposits::{Deposits, Owner};
+use super::deposits::Deposits;
 use super::hub_account::HubAccount;
 use super::outbox::NoRoom;
+use super::rollback::ForkSearch;
 use super::trail::Trail;
 use super::{Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
-use crate::history::Payout;
-use crate::store::{HubProgress, Step};
+use crate::store::HubProgress;
 
 /// The usual time between two batches. Each costs a commit here and at the hub, and wakes the peers that it funds.
 const PACE: Duration = Duration::from_millis(200);
@@ -65,6 +67,8 @@ pub struct HubClient {
     /// What it has said of itself on this connection.
     standing: Option<Standing>,
     trust: Trust,
+    /// Between its word that it has accepted a loss, and the rewind.
+    fork: Option<ForkSearch>,
     /// The last that came while the hub was unchecked.
     unchecked_mark: Option<Mark>,
     told_went_back: bool,
@@ -98,6 +102,7 @@ impl HubClient {
             subscribed: false,
             standing: None,
             trust: Trust::Unchecked(BTreeMap::new()),
+            fork: None,
             unchecked_mark: None,
             told_went_back: false,
             deposits: Deposits::default(),
@@ -195,7 +200,7 @@ impl HubClient {
         let was_up = self.is_up();
         (self.connection, self.trust, self.deposits) =
             (None, Trust::Unchecked(BTreeMap::new()), Deposits::default());
-        (self.standing, self.unchecked_mark) = (None, None);
+        (self.standing, self.unchecked_mark, self.fork) = (None, None, None);
         self.forget_plans(now, parts);
         if was_up {
             parts.events.push(Event::HubDown { hub: self.hub });
@@ -246,27 +251,6 @@ impl HubClient {
         update.holds.iter().for_each(|&(id, hold)| self.on_hold(cx, own, id, hold, parts));
         if update.holds.len() < PAGE {
             self.reconcile(cx, parts, |asset| update.balances.iter().any(|(of, _)| *of == asset));
-        }
-    }
-
-    fn reconcile(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, has_news: impl Fn(Name) -> bool) {
-        if !self.is_current() {
-            return;
-        }
-        let is_counting = self.accounts.values().any(|account| account.outbox.loss.is_counting);
-        for payout in self.trail.take_unlisted(cx).into_iter().filter(|_| is_counting) {
-            if let Some(account) = self.accounts.get_mut(&payout.method.asset()) {
-                account.outbox.send_again(cx, &self.trail, payout);
-            }
-        }
-        for (_, account) in self.accounts.iter_mut().filter(|(asset, _)| is_counting || has_news(**asset)) {
-            account.outbox.drop_lost_refunds(cx, parts, &self.trail);
-            let own_money = account.reconcile(cx, parts.books);
-            self.own_money.extend((own_money != 0).then_some((account.method, own_money, cx.now.wall)));
-            if is_counting {
-                account.reconsider(cx.now.time);
-                self.due = earliest([self.due, account.due()]);
-            }
         }
     }
 
@@ -408,6 +392,20 @@ impl HubClient {
         parts: &mut Parts<'_>,
     ) {
         let hub = self.hub;
+        if let Some(fork) = &mut self.fork {
+            let read_at = self.trail.time_of(cx, &self.progress, fork.asked);
+            if let Some(shared_lines) = fork.answered(read_at.is_none() || read_at == subscription.line_at) {
+                let books = (&mut self.progress, &mut self.trail, &mut *parts.books);
+                rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
+                self.accounts.values_mut().for_each(|account| account.rewind(cx));
+                self.progress.mark = self.unchecked_mark.or(self.progress.mark);
+                Record::Progress(hub, self.progress).append(cx, Urgency::Now);
+                // It is checked again, by what the node knows now.
+                (self.standing, self.fork) = (Some(Standing::Sound), None);
+            }
+            self.subscribed = false;
+            return;
+        }
         let lost = rollback::lost(hub, own, &self.progress, parts.books, subscription, &reported);
         let lost = lost.or((self.standing == Some(Standing::WentBack)).then(|| "another member's".into()));
         if let Some(lost) = lost {
@@ -422,13 +420,8 @@ impl HubClient {
                 self.trust = Trust::WentBack;
                 return;
             };
-            let books = (&mut self.progress, &mut self.trail, &mut *parts.books);
-            rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
-            self.accounts.values_mut().for_each(|account| account.rewind(cx));
-            self.progress.mark = self.unchecked_mark.or(self.progress.mark);
-            Record::Progress(hub, self.progress).append(cx, Urgency::Now);
-            // It is checked again, by what the node knows now.
-            (self.standing, self.subscribed) = (Some(Standing::Sound), false);
+            (self.fork, self.subscribed) =
+                (Some(ForkSearch::up_to(shared_lines.min(self.progress.line))), false);
             return;
         }
         (self.trust, self.told_went_back) = (Trust::Sound, false);
@@ -480,99 +473,6 @@ impl HubClient {
             self.trail.set_unlisted(cx, key, !matches!(movement, Movement::Withdraw { .. }));
         }
         lane.into_iter().for_each(|lane| parts.books.touch(lane));
-    }
-
-    fn on_statement(
-        &mut self,
-        cx: &mut Context<'_>,
-        own: PublicKey,
-        lines: &[Line],
-        parts: &mut Parts<'_>,
-    ) -> Result<(), String> {
-        let in_order = lines.iter().zip(self.progress.line + 1..).all(|(line, number)| line.number == number);
-        if lines.is_empty() || !in_order {
-            return Err("its statement has a gap".into());
-        }
-        for (index, line) in lines.iter().enumerate() {
-            if let Err(NoRoom) = self.on_line(cx, own, line, parts) {
-                // To skip the line would lose a deposit, and to hang up would stop the lanes' top-ups.
-                tracing::warn!(hub = %self.hub, line = line.number, "deposits wait behind one that the node has no room for");
-                self.deposits.pause(cx.now.time);
-                if self.planned.is_empty() {
-                    self.planned = self
-                        .deposits
-                        .unnameable_refunds((self.hub, &self.trail), own, &lines[index..])
-                        .into();
-                }
-                break;
-            }
-            (self.progress.line, self.progress.line_at) = (line.number, Some(line.at));
-            self.deposits.owes_report |= line.trace.is_some() && line.posting.to == Some(own);
-        }
-        let is_flood = self.crumbs.book(cx, parts);
-        self.trail.end_page(cx, &mut self.progress);
-        self.deposits.page_ended(cx.now.time, lines.len(), is_flood);
-        Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
-        self.reconcile(cx, parts, |_| true);
-        Ok(())
-    }
-
-    fn on_line(
-        &mut self,
-        cx: &mut Context<'_>,
-        own: PublicKey,
-        line: &Line,
-        parts: &mut Parts<'_>,
-    ) -> Result<(), NoRoom> {
-        let is_receipt = line.posting.to == Some(own) && line.posting.from.is_some();
-        let Some(method) = self.method_of(line.posting.asset) else {
-            let is_settled = !is_receipt || line.memo.is_none() || self.deposits.take_sent_back(line.number);
-            return if is_settled { Ok(()) } else { Err(NoRoom) };
-        };
-        let (now, Posting { to, amount, .. }) = (cx.now.time, line.posting);
-        let change = if to == Some(own) { amount.0.cast_signed() } else { -amount.0.cast_signed() };
-        let payout = (to != Some(own)).then(|| Payout::find(cx, &line.key)).flatten();
-        let payout = payout.filter(|it| (it.method, it.amount, it.to) == (method, amount, to));
-        let owner = if self.deposits.is_repeat(cx, parts, (self.hub, &self.trail), line) {
-            Owner::Repeat
-        } else if is_receipt {
-            self.open_account(method)?;
-            let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
-            self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
-        } else if payout.as_ref().is_none_or(Payout::is_capital) {
-            Owner::Node
-        } else {
-            Owner::Customer
-        };
-        // A withdrawal is not ordered again, since the hub's operator may have handed the money out.
-        let sent = payout.as_ref().and_then(|payout| payout.to).map(|_| line.key);
-        if sent.is_some() || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node)) {
-            let name = self.deposits.name_of(self.hub, line);
-            self.trail
-                .note(cx, Step { rewinds: self.trail.rewinds(), line: line.number, name, payout: sent });
-        }
-        let mut own_money = if owner == Owner::Node { change } else { 0 };
-        if let Some(account) = self.accounts.get_mut(&method.asset()).filter(|_| payout.is_none()) {
-            if owner == Owner::Repeat {
-                account.outbox.loss.add(cx, method, -change);
-            } else if line.posting.from.is_none() || to.is_none() {
-                own_money = account.outbox.loss.make_good(cx, method, change);
-            }
-        }
-        self.own_money.extend((own_money != 0).then_some((method, own_money, line.at)));
-        if self.accounts.contains_key(&method.asset()) {
-            self.with_account(method, |account| {
-                // The line is how the node hears of a payout whose answer was lost. Any other has been posted.
-                if payout.is_none() || account.outbox.answered(cx, parts, line.key, Ok(amount)) == amount {
-                    account.post(cx, change);
-                }
-                if change > 0 && owner != Owner::Sender {
-                    account.outbox.note_deposit(now, amount);
-                }
-                account.reconsider(now);
-            });
-        }
-        Ok(())
     }
 
     /// Orders were lost or refused. Whatever is still to do is found again from the books.
@@ -642,7 +542,8 @@ impl HubClient {
             let lanes = parts.books.iter().filter(|(_, lane)| lane.method.hub() == self.hub);
             let peers: BTreeSet<_> = lanes.map(|(_, lane)| lane.peer).collect();
             let peers = (peers.len() <= MAX_WATCHED_PEERS).then(|| peers.into_iter().collect());
-            connection.ask(cx, Channel::Orders, Request::Subscribe { peers, line: self.progress.line });
+            let line = self.fork.map_or(self.progress.line, |fork| fork.asked);
+            connection.ask(cx, Channel::Orders, Request::Subscribe { peers, line });
         } else if !self.planned.is_empty() || mark_is_due {
             (self.marked, self.is_unmarked) = (cx.journal.history_height(), false);
             self.next_mark = cx.now.time + MARK_PACE;

@@ -35,6 +35,33 @@ pub fn lost(
     Some(format!("part of a hold in {} with {}", lane.method, lane.peer))
 }
 
+/// Bisects for the last line that the node and the hub share, by when each was booked. The hub's own count is only a
+/// bound, since a mark does not name every start on old data that came before it.
+#[derive(Clone, Copy)]
+pub struct ForkSearch {
+    least: u64,
+    most: u64,
+    /// The line whose time the hub is asked for next.
+    pub asked: u64,
+}
+
+impl ForkSearch {
+    pub fn up_to(most: u64) -> Self {
+        Self { least: 0, most, asked: most }
+    }
+
+    /// Returns the shared lines once they are known.
+    pub fn answered(&mut self, is_shared: bool) -> Option<u64> {
+        if is_shared {
+            self.least = self.asked;
+        } else {
+            self.most = self.asked - 1;
+        }
+        self.asked = self.least + (self.most - self.least).div_ceil(2);
+        (self.least == self.most).then_some(self.least)
+    }
+}
+
 /// Takes the hub as it now is, once its operator has accepted the loss, and says what is missing.
 pub fn rewind(
     cx: &mut Context<'_>,

@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 
 use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_ledger::Line;
 use tallow_money::{Method, Name, Total};
+use tallow_wire::WallTime;
 
 use super::Record;
 use super::refunds::key_of_line;
@@ -15,6 +17,13 @@ use crate::history::{Activity, Payout};
 use crate::store::{HubProgress, LostLine, Step, TrailPage, UntracedOf, entry_key};
 
 const STEPS_PER_ROW: usize = 1024;
+
+/// What must be known of a line if it is lost. See [`Step`].
+#[derive(Default)]
+pub struct Kept {
+    pub name: Option<EntryKey>,
+    pub payout: Option<EntryKey>,
+}
 
 pub struct Trail {
     hub: Name,
@@ -82,9 +91,23 @@ impl Trail {
         payouts
     }
 
-    pub fn note(&mut self, cx: &mut Context<'_>, step: Step) {
-        step.payout.inspect(|key| self.set_unlisted(cx, *key, false));
-        self.steps.push(step);
+    /// For every line, in order.
+    pub fn note(&mut self, cx: &mut Context<'_>, line: &Line, Kept { name, payout }: Kept) {
+        payout.inspect(|key| self.set_unlisted(cx, *key, false));
+        self.steps.push(Step { rewinds: self.rewinds(), line: line.number, at: line.at, name, payout });
+    }
+
+    /// When the hub booked the line that the node has read under this number, unless an earlier release read it.
+    pub fn time_of(&self, cx: &mut Context<'_>, progress: &HubProgress, line: u64) -> Option<WallTime> {
+        let among =
+            |steps: &[Step]| steps.binary_search_by_key(&line, |step| step.line).map(|at| steps[at].at);
+        let (mut found, mut pages) = (among(&self.steps), 0..progress.trail_pages);
+        while found.is_err() && !pages.is_empty() {
+            let middle = pages.start.midpoint(pages.end);
+            found = among(&TrailPage::read(cx, self.hub, middle).steps);
+            pages = if found == Err(0) { pages.start..middle } else { middle + 1..pages.end };
+        }
+        found.ok()
     }
 
     /// The caller journals `progress`.
@@ -103,9 +126,10 @@ impl Trail {
         self.rewinds.push(left);
         Record::Rewinds(self.hub, self.rewinds.clone()).append(cx, Urgency::Now);
         loop {
-            while let Some(Step { rewinds, line, name, payout }) = self.steps.pop_if(|step| step.line > left)
+            while let Some(Step { rewinds, line, name, payout, .. }) =
+                self.steps.pop_if(|step| step.line > left)
             {
-                LostLine { rewinds, line }.write(cx, name);
+                name.inspect(|name| LostLine { rewinds, line }.write(cx, *name));
                 payout.inspect(|key| self.set_unlisted(cx, *key, true));
             }
             if !self.steps.is_empty() || progress.trail_pages == 0 {

@@ -3,7 +3,7 @@
 use tallow_journal::{Context, Entry, EntryKey};
 use tallow_ledger::{Line, Posting};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{PublicKey, encode, sha256};
+use tallow_wire::{PublicKey, WallTime, encode, sha256};
 
 use super::codec::{Stored, read_whole, with_written};
 use super::entry_key;
@@ -16,8 +16,10 @@ pub struct Step {
     /// How often the hub had numbered its lines anew by then.
     pub rewinds: u32,
     pub line: u64,
-    /// See [`Step::name_of`].
-    pub name: EntryKey,
+    /// When the hub booked it.
+    pub at: WallTime,
+    /// See [`Step::name_of`]. A line needs none if a repeat would be booked like any other.
+    pub name: Option<EntryKey>,
     /// The key of the node's own transfer, if it was one.
     pub payout: Option<EntryKey>,
 }

@@ -109,6 +109,38 @@ fn p7_lost_dust_that_was_added_up_is_credited_once() {
 }
 
 #[test]
+fn p7_a_node_finds_the_fork_itself_if_the_snapshot_was_started_twice() {
+    let deposit = |world: &mut World, count: u64, amount: &str| {
+        for _ in 0..count {
+            world.deposit_for_customer(amount);
+            world.run(0.02);
+        }
+        world.run(1.0);
+    };
+    // The shared lines fill some rows of the trail.
+    for (shared, on_latest) in [(0, 2), (0, 9), (2500, 2), (2500, 2000)] {
+        let mut world = World::new(0, "0");
+        deposit(&mut world, shared, "1");
+        let snapshot = world.hub.journal.clone();
+        world.disconnect();
+        deposit(&mut world, on_latest, "2");
+        let latest = restore(&mut world, &snapshot, false);
+        for count in [3 + on_latest * 3 / 4, 1] {
+            assert!(join(&mut world));
+            deposit(&mut world, count, "0.5");
+            let data = world.hub.journal.clone();
+            restore(&mut world, &data, false);
+        }
+        let (balance, on_snapshot) =
+            (world.customer_balance(), world.customer_balance() - Total::whole(shared));
+        restore(&mut world, &latest, true);
+        assert!(join(&mut world));
+        let wanted = (balance + Total::whole(2 * on_latest), on_snapshot.into());
+        assert_eq!((world.customer_balance(), to_make_good(&world)), wanted);
+    }
+}
+
+#[test]
 fn p7_a_refund_is_owed_just_if_the_hub_has_the_line_that_it_sends_back() {
     for (is_kept, is_paid) in [(true, true), (false, true), (false, false)] {
         let mut world = World::new(0, "100");

@@ -33,7 +33,8 @@ layout!(
     struct Step {
         rewinds: u32,
         line: u64,
-        name: EntryKey,
+        at: WallTime,
+        name: Option<EntryKey>,
         payout: Option<EntryKey>,
     }
 );

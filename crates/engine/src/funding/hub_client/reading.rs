@@ -1,0 +1,131 @@
+//! Takes the lines of the hub's statement into the books, and squares the books with the hub at its end.
+
+use tallow_journal::{Context, Urgency};
+use tallow_ledger::{Line, Posting};
+use tallow_money::Name;
+use tallow_wire::{PublicKey, earliest};
+
+use super::HubClient;
+use crate::funding::deposits::Owner;
+use crate::funding::outbox::NoRoom;
+use crate::funding::trail::Kept;
+use crate::funding::{Parts, Record};
+use crate::history::Payout;
+
+impl HubClient {
+    pub(super) fn on_statement(
+        &mut self,
+        cx: &mut Context<'_>,
+        own: PublicKey,
+        lines: &[Line],
+        parts: &mut Parts<'_>,
+    ) -> Result<(), String> {
+        let in_order = lines.iter().zip(self.progress.line + 1..).all(|(line, number)| line.number == number);
+        if lines.is_empty() || !in_order {
+            return Err("its statement has a gap".into());
+        }
+        for (index, line) in lines.iter().enumerate() {
+            let Ok(kept) = self.on_line(cx, own, line, parts) else {
+                // To skip the line would lose a deposit, and to hang up would stop the lanes' top-ups.
+                tracing::warn!(hub = %self.hub, line = line.number, "deposits wait behind one that the node has no room for");
+                self.deposits.pause(cx.now.time);
+                if self.planned.is_empty() {
+                    self.planned = self
+                        .deposits
+                        .unnameable_refunds((self.hub, &self.trail), own, &lines[index..])
+                        .into();
+                }
+                break;
+            };
+            self.trail.note(cx, line, kept);
+            (self.progress.line, self.progress.line_at) = (line.number, Some(line.at));
+            self.deposits.owes_report |= line.trace.is_some() && line.posting.to == Some(own);
+        }
+        let is_flood = self.crumbs.book(cx, parts);
+        self.trail.end_page(cx, &mut self.progress);
+        self.deposits.page_ended(cx.now.time, lines.len(), is_flood);
+        Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
+        self.reconcile(cx, parts, |_| true);
+        Ok(())
+    }
+
+    fn on_line(
+        &mut self,
+        cx: &mut Context<'_>,
+        own: PublicKey,
+        line: &Line,
+        parts: &mut Parts<'_>,
+    ) -> Result<Kept, NoRoom> {
+        let is_receipt = line.posting.to == Some(own) && line.posting.from.is_some();
+        let Some(method) = self.method_of(line.posting.asset) else {
+            let is_settled = !is_receipt || line.memo.is_none() || self.deposits.take_sent_back(line.number);
+            return if is_settled { Ok(Kept::default()) } else { Err(NoRoom) };
+        };
+        let (now, Posting { to, amount, .. }) = (cx.now.time, line.posting);
+        let change = if to == Some(own) { amount.0.cast_signed() } else { -amount.0.cast_signed() };
+        let payout = (to != Some(own)).then(|| Payout::find(cx, &line.key)).flatten();
+        let payout = payout.filter(|it| (it.method, it.amount, it.to) == (method, amount, to));
+        let owner = if self.deposits.is_repeat(cx, parts, (self.hub, &self.trail), line) {
+            Owner::Repeat
+        } else if is_receipt {
+            self.open_account(method)?;
+            let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
+            self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
+        } else if payout.as_ref().is_none_or(Payout::is_capital) {
+            Owner::Node
+        } else {
+            Owner::Customer
+        };
+        // A withdrawal is not ordered again, since the hub's operator may have handed the money out.
+        let sent = payout.as_ref().and_then(|payout| payout.to).map(|_| line.key);
+        let is_named = sent.is_some() || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node));
+        let mut own_money = if owner == Owner::Node { change } else { 0 };
+        if let Some(account) = self.accounts.get_mut(&method.asset()).filter(|_| payout.is_none()) {
+            if owner == Owner::Repeat {
+                account.outbox.loss.add(cx, method, -change);
+            } else if line.posting.from.is_none() || to.is_none() {
+                own_money = account.outbox.loss.make_good(cx, method, change);
+            }
+        }
+        self.own_money.extend((own_money != 0).then_some((method, own_money, line.at)));
+        if self.accounts.contains_key(&method.asset()) {
+            self.with_account(method, |account| {
+                // The line is how the node hears of a payout whose answer was lost. Any other has been posted.
+                if payout.is_none() || account.outbox.answered(cx, parts, line.key, Ok(amount)) == amount {
+                    account.post(cx, change);
+                }
+                if change > 0 && owner != Owner::Sender {
+                    account.outbox.note_deposit(now, amount);
+                }
+                account.reconsider(now);
+            });
+        }
+        Ok(Kept { name: is_named.then(|| self.deposits.name_of(self.hub, line)), payout: sent })
+    }
+
+    pub(super) fn reconcile(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        has_news: impl Fn(Name) -> bool,
+    ) {
+        if !self.is_current() {
+            return;
+        }
+        let is_counting = self.accounts.values().any(|account| account.outbox.loss.is_counting);
+        for payout in self.trail.take_unlisted(cx).into_iter().filter(|_| is_counting) {
+            if let Some(account) = self.accounts.get_mut(&payout.method.asset()) {
+                account.outbox.send_again(cx, &self.trail, payout);
+            }
+        }
+        for (_, account) in self.accounts.iter_mut().filter(|(asset, _)| is_counting || has_news(**asset)) {
+            account.outbox.drop_lost_refunds(cx, parts, &self.trail);
+            let own_money = account.reconcile(cx, parts.books);
+            self.own_money.extend((own_money != 0).then_some((account.method, own_money, cx.now.wall)));
+            if is_counting {
+                account.reconsider(cx.now.time);
+                self.due = earliest([self.due, account.due()]);
+            }
+        }
+    }
+}
