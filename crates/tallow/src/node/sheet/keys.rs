@@ -58,7 +58,7 @@ impl<'a> Keys<'a> {
         let own = match cell {
             Some("") => bail!("the key is empty"),
             Some(key) if !self.are_verbatim && is_reformatted(key) => bail!(
-                "a spreadsheet takes the key {key:?} for a number or a date, and if it changes a key, that row is \
+                "a spreadsheet takes the key {key:?} for a number, a date or a formula, and if it changes a key, that row is \
                  paid again. In a new file, begin each key with a word that is no month. To go on with one that has been run, \
                  give it the keys of its first run, and say --verbatim-keys"
             ),
@@ -108,16 +108,23 @@ fn id(number: u128) -> Id {
     format!("{number:032x}").parse().expect("it has 32 digits")
 }
 
-/// Whether a spreadsheet would save the cell differently, or has done so: `0017`, `17.0`, `2.02701E+14`, `2027-01`, `may-17`.
+/// Whether a spreadsheet would save the cell differently, or has done so: `0017`, `17.0`, `2.02701E+14`, `5%`, `2027-01`, `may-17`.
 fn is_reformatted(key: &str) -> bool {
     let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
     if is_digits(key) {
         return key.len() > MOST_DIGITS_KEPT || (key.len() > 1 && key.starts_with('0'));
     }
-    let is_number = key.replace(',', ".").parse::<f64>().is_ok();
+    let key = key.to_lowercase().replace(", ", " ");
+    let is_number =
+        key.trim_matches(['%', '$', '€', '£', '¥', '(', ')', ' ']).replace(',', "").parse::<f64>().is_ok();
     let is_date_part = |part: &str| (is_digits(part) && part.len() <= 4) || is_month(part);
-    let is_date = key.splitn(3, ['-', '/', '.', ':', ' ']).all(is_date_part);
-    (is_number || is_date) && key.contains(|it: char| it.is_ascii_digit())
+    let is_date = |text: &str| text.splitn(3, ['-', '/', '.', ':', ' ']).all(is_date_part);
+    let clock = key.trim_end_matches("am").trim_end_matches("pm").trim_end();
+    let has_time = |(day, time): (&str, &str)| time.contains(':') && is_date(day) && is_date(time);
+    let is_moment = is_date(clock) || clock.rsplit_once([' ', 't']).is_some_and(has_time);
+    ((is_number || is_moment) && key.contains(|it: char| it.is_ascii_digit()))
+        || key.starts_with('=')
+        || matches!(key.as_str(), "true" | "false")
 }
 
 /// A month's name in English, or its beginning, with any day or year that is joined to it: `Sept`, `mar1`.
@@ -147,6 +154,16 @@ mod tests {
             "may-17",
             "17 Sept 2027",
             "MAR1",
+            "Jan 5, 2027",
+            "2027-01-05 10:30",
+            "2027-01-05T10:30:00",
+            "1/5/27 2:30 PM",
+            "5%",
+            "$5",
+            "(5)",
+            "1,000.50",
+            "true",
+            "=A1",
         ]) {
             assert!(key(cell, false).unwrap_err().to_string().contains("spreadsheet"), "{cell}");
             assert_eq!(key(cell, true).unwrap(), format!("may/{cell}"));
@@ -165,6 +182,10 @@ mod tests {
             "may-rent-17",
             "mayo-17",
             "jan-00017",
+            "T17",
+            "rent 10:30",
+            "pm",
+            "true-up",
         ] {
             assert_eq!(key(cell, false).unwrap(), format!("may/{cell}"));
         }
