@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use tallow_journal::memory::Bench;
 use tallow_journal::{Context, Entry, Lookup, Machine};
-use tallow_wire::{Malformed, TokenHash, WallTime};
+use tallow_wire::{Endpoint, Malformed, TokenHash, WallTime};
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use super::file::{old_token, record_edits};
@@ -113,12 +113,24 @@ impl Node {
             record_edits(cx, if is_first_config { &[] } else { &edits });
             self.end_filing(&sifting, &sifting.file.changes_since(&self.filed));
         }
+        self.seek_hubs(cx, &sifting.file);
         match edited.and(added) {
             Err(refusal) if was_tried.get() => {
                 tracing::error!(%refusal, "the config's edits are not all in force")
             }
             Err(refusal) => self.halted = Some(format!("the settings file cannot be applied: {refusal}")),
             Ok(()) => {}
+        }
+    }
+
+    /// Nothing says whether a restored journal or its file has a hub's later address, and a start may wait for that hub.
+    /// So both are dialled. Only the hub can answer with its key.
+    fn seek_hubs(&self, cx: &mut Context<'_>, file: &Settings) {
+        for (name, hub) in &self.settings.hubs {
+            if let Some(filed) = file.hubs.get(name).filter(|filed| filed.key == hub.key && *filed != hub) {
+                cx.net
+                    .keep(&Endpoint { key: hub.key, address: format!("{},{}", hub.address, filed.address) });
+            }
         }
     }
 
