@@ -4,45 +4,13 @@ The maker has 1,000 KES of its own, and its hub is 400 ms away there and back. A
 while a sender keeps asking for swaps of 40 USD (5,150 KES). With --control the swaps wait for each deposit to be read.
 """
 
-import queue
-import socket
 import threading
 import time
-from contextlib import suppress
 from decimal import Decimal
 
+from distance import slow_proxy
 from firm import CONTROL, run
-from operators import HOST, Feed, link, listen, need
-
-
-def slow_proxy(net, target, delay):
-    server = net.cleanup.enter_context(listen(net.ports()))
-    spawn = lambda work, *arguments: threading.Thread(target=work, args=arguments, daemon=True).start()
-
-    def write(chunks, sink):
-        with suppress(OSError):
-            while (chunk := chunks.get())[1]:
-                time.sleep(max(0, chunk[0] - time.monotonic()))
-                sink.sendall(chunk[1])
-            sink.shutdown(socket.SHUT_RDWR)
-
-    def read(source, sink):
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        spawn(write, chunks := queue.Queue(), sink)
-        with suppress(OSError):
-            while data := source.recv(65536):
-                chunks.put((time.monotonic() + delay, data))
-        chunks.put((0, b""))
-
-    def accept():
-        with suppress(OSError):
-            while True:
-                near, far = server.accept()[0], socket.create_connection((HOST, target))
-                spawn(read, near, far)
-                spawn(read, far, near)
-
-    spawn(accept)
-    return f"{HOST}:{server.getsockname()[1]}"
+from operators import Feed, link, need
 
 
 def case(net):

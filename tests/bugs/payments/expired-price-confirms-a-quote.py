@@ -4,45 +4,11 @@ The sender pays through `stuck`, and trusts `honest`, which is 150 ms away there
 by 10%, and only `honest` follows. 15 s later a payment by slippage must be refused. The control has no delay.
 """
 
-import queue
-import socket
-import threading
 import time
-from contextlib import suppress
 
+from distance import slow_proxy
 from frame import run
-from operators import HOST, Feed, carries, link, listen, need
-
-
-def slow_proxy(net, target, delay):
-    """Returns the address of a proxy to the port `target`, which delays each direction."""
-    server = net.cleanup.enter_context(listen(net.ports()))
-    spawn = lambda work, *arguments: threading.Thread(target=work, args=arguments, daemon=True).start()
-
-    def write(chunks, sink):
-        with suppress(OSError):
-            while (chunk := chunks.get())[1]:
-                time.sleep(max(0, chunk[0] - time.monotonic()))
-                sink.sendall(chunk[1])
-            sink.shutdown(socket.SHUT_RDWR)
-
-    def read(source, sink):
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        spawn(write, chunks := queue.Queue(), sink)
-        with suppress(OSError):
-            while data := source.recv(65536):
-                chunks.put((time.monotonic() + delay, data))
-        chunks.put((0, b""))
-
-    def accept():
-        with suppress(OSError):
-            while True:
-                near, far = server.accept()[0], socket.create_connection((HOST, target))
-                spawn(read, near, far)
-                spawn(read, far, near)
-
-    spawn(accept)
-    return f"{HOST}:{server.getsockname()[1]}"
+from operators import Feed, carries, link, need
 
 
 def case(net, control):

@@ -8,22 +8,13 @@ import time
 from decimal import Decimal
 
 from frame import run
-from operators import Feed, link, need
+from operators import need
+from shillings import corridor
 
 
 def case(net, control):
-    hub = net.hub("york", "USD:2", "KES:2")
-    sender, maker = net.node("sender", hub, "5000 USD"), net.node("maker", hub, "100000 KES", "1000 USD")
-    receiver = net.node("receiver", hub, "50000 KES")
-    hub.must("ledger", "deposit", maker.invite, "20000", "KES")
-    Feed(maker, '{"KES": "0.00775"}')
-    maker.restart()
-    terms = {"unit": "USD", "methods": ["USD@york", "KES@york"], "depth": "1000", "loss_budget": "1000"}
-    maker.put("/v1/maker", terms | {"position_limits": {"USD": "5000", "KES": "500000"}})
-    link(sender, maker, "200 USD@york")
-    link(maker, receiver, "26000 KES@york")
+    _, sender, maker, receiver = corridor(net, customers=100_000, own=20_000)
     books = lambda: next(row for row in maker.get("/v1/books") if row["method"] == "KES@york")
-    need("a first swap", lambda: sender.pay(receiver.address, "1", minimum="1").complete)
     time.sleep(2)
     published = lambda: maker.get("/v1/prices")["counters"]["published"]
     equity, seen = int(Decimal(books()["equity"])), published()

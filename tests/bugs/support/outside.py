@@ -5,12 +5,9 @@ incoming payment completes once it has its amount. Money that comes by SPSP belo
 """
 
 import base64
-import hashlib
 import hmac
-import io
 import json
 import os
-import sys
 import threading
 import time
 import tomllib
@@ -21,44 +18,11 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from operators import DIRECT, HOST, SetupError, need, network
+from firm import CONTROL, run  # noqa: F401 - The scripts take these from here.
+from operators import DIRECT, HOST, SetupError, need
+from wire import Reader, octets, sha256, varuint
 
-CONTROL = "--control" in sys.argv
 FULFILL, REJECT, NEW_ADDRESS = 13, 14, 2
-
-
-def run(case):
-    """`case(net)` gives whether the right outcome held, what was expected, and what was seen."""
-    try:
-        with network() as net:
-            held, expected, seen = case(net)
-    except (SetupError, OSError) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
-    print(f"expected {expected}; seen {seen}")
-    sys.exit(0 if held else 1)
-
-
-def sha256(data):
-    return hashlib.sha256(data).digest()
-
-
-def octets(content):
-    size = len(content).to_bytes(max(1, (len(content).bit_length() + 7) // 8))
-    return (bytes([0x80 | len(size)]) if len(content) > 127 else b"") + size + content
-
-
-def varuint(number):
-    return octets(number.to_bytes(max(1, (number.bit_length() + 7) // 8)))
-
-
-class Reader(io.BytesIO):
-    def octets(self):
-        size = self.read(1)[0]
-        return self.read(int.from_bytes(self.read(size & 0x7F)) if size > 127 else size)
-
-    def varuint(self):
-        return int.from_bytes(self.octets())
 
 
 def reject(code, message="", data=b""):
