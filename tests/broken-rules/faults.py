@@ -21,8 +21,7 @@ FAULTS = {
     "admit-over-the-cap": Fault("P5"),
     "trust-the-peer-on-credit": Fault("rule 3"),
     "late-notice-undoes-a-release": Fault("rule 3", RELEASES),
-    # About one seed in 150 has a full lane just as its packets are sent again.
-    "revive-packets-unchecked": Fault("P5", sim("--seeds", "1200")),
+    "revive-packets-unchecked": Fault("P5", sim("full-lanes.toml")),
     "count-a-wrong-preimage": Fault("rule 4"),
     "count-late-fulfills": Fault("rule 4"),
     "count-duplicate-fulfills": Fault("rule 4"),
