@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from evidence import Evidence
 from plan import Process
 from record import Event
-from takeovers import TAKEOVER_S, UNWITNESSED_S, WITNESSED_S
+from takeovers import TAKEOVER_S, THIRD, UNWITNESSED_S, WITNESSED_S, WRITE_OFF
 
 # Of the bytes that its users send towards their mirrors. Less would be only the tests of a way that never opened.
 MIN_GATEWAY_SHARE = 0.05
@@ -37,29 +37,34 @@ def _restarted(evidence: Evidence, loss: Event) -> set[Process]:
     return {mirror for mirror in lost.mirrors if mirror.name in names}
 
 
-def _absent(evidence: Evidence, loss: Event) -> set[Process]:
-    """The mirrors that were down or cut off."""
+def _absent(evidence: Evidence, loss: Event, since: float, until: float) -> set[Process]:
+    """The mirrors that were down or cut off in that time."""
     lost, doomed = lost_instance(evidence, loss), evidence.plan.doomed
     return {
         mirror
         for mirror in lost.mirrors + lost.spares
-        if evidence.was_disturbed([mirror], loss["since"], loss["t"])
-        or (mirror.machine == doomed and destruction(evidence) < loss["t"])
+        if evidence.was_disturbed([mirror], since, until)
+        or (mirror.machine == doomed and destruction(evidence) < until)
     }
 
 
+def _has_cause(evidence: Evidence, wait: Event) -> bool:
+    if wait["waited"] == WRITE_OFF:
+        # The primary had lost a mirror, and may not have had it back.
+        return bool(_absent(evidence, wait, wait["since"] - WITNESSED_S, wait["since"]))
+    absent = _absent(evidence, wait, wait["since"], wait["t"])
+    return any(wait["waited"] != THIRD or absent - {mirror} for mirror in _restarted(evidence, wait))
+
+
 def a_standby_takes_over(evidence: Evidence) -> Iterator[str]:
-    """It may wait for the lost instance only just after a mirror's restart, and must then show that it can do without."""
+    """It may wait for the lost instance only just after a mirror's fault, and must then show that it can do without."""
     losses = evidence.of("takeover")
     if all(loss["waited"] for loss in losses):
         yield "no instance was lost without a wait for it"
     for place, wait in enumerate(losses):
         again = (loss for loss in losses[place:] if loss["lost"] == wait["lost"] and loss["steady"])
-        restarted = _restarted(evidence, wait)
-        if wait["waited"] and not restarted:
-            yield f"its standby waited for {wait['lost']}, though no mirror was behind after a restart"
-        elif wait["for_third"] and not any(_absent(evidence, wait) - {mirror} for mirror in restarted):
-            yield f"the standby of {wait['lost']} waited for a third mirror, though none was down or cut off"
+        if wait["waited"] and not _has_cause(evidence, wait):
+            yield f"its standby waited for {wait['lost']} over a {wait['waited']}, which no mirror's fault explains"
         if wait["waited"] and not any(not loss["waited"] for loss in again):
             yield f"its standby waited for {wait['lost']}, and took over no later"
     yield from _unserved(evidence, "takeover")

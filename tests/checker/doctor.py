@@ -47,7 +47,7 @@ from plan import (
 )
 from record import Event
 from slips import DONE, REFUSED
-from takeovers import TAKEOVER_S
+from takeovers import RESTART, TAKEOVER_S, THIRD, WITNESSED_S, WRITE_OFF
 from trials import DUST_ALLOWANCE
 from verdict import Check
 
@@ -338,14 +338,14 @@ def a_standby_that_stayed_one(evidence: Evidence) -> Check:
 
 
 def a_standby_that_only_waited(evidence: Evidence) -> Check:
-    evidence.of("takeover")[-1]["waited"] = True
+    evidence.of("takeover")[-1]["waited"] = RESTART
     return check_outages.a_standby_takes_over
 
 
 def a_standby_that_waited_with_no_cause(evidence: Evidence) -> Check:
     last = evidence.of("takeover")[-1]
     evidence.of("takeover").append(last | {"steady": True})
-    last["waited"] = True
+    last["waited"] = RESTART
     evidence.of("restart").clear()
     return check_outages.a_standby_takes_over
 
@@ -656,10 +656,10 @@ def a_billionth_that_was_listed_though_its_wallet_answered_in_time(evidence: Evi
     return check_interledger.a_wallet_has_what_its_payer_was_told
 
 
-def _wait_after_restart(evidence: Evidence, restarted_s: float, for_third: bool) -> tuple[Event, Process]:
+def _wait_after_restart(evidence: Evidence, restarted_s: float, cause: str) -> tuple[Event, Process]:
     """The run's only fault is a mirror's restart so long before its only wait, and a takeover follows."""
-    last = evidence.of("takeover")[-1] | {"waited": False, "for_third": False, "steady": True}
-    wait = last | {"waited": True, "for_third": for_third, "steady": False}
+    last: Event = evidence.of("takeover")[-1] | {"waited": "", "steady": True}
+    wait: Event = last | {"waited": cause, "steady": False}
     lost = check_outages.lost_instance(evidence, wait)
     evidence.of("takeover")[:] = [wait, last]
     evidence.of("restart")[:] = [{"process": lost.mirrors[0].name, "t": wait["since"] - restarted_s}]
@@ -669,7 +669,7 @@ def _wait_after_restart(evidence: Evidence, restarted_s: float, for_third: bool)
 
 
 def a_wait_for_a_third_mirror_that_was_up(evidence: Evidence) -> Check:
-    wait, lost = _wait_after_restart(evidence, 1, for_third=True)
+    wait, lost = _wait_after_restart(evidence, 1, THIRD)
     evidence.of("fault").append({"target": lost.mirrors[1].name, "t": wait["t"] + MILLISECOND})
     evidence.of("doomed").append({"alive": True, "t": wait["t"] + MILLISECOND})
     return check_outages.a_standby_takes_over
@@ -677,9 +677,15 @@ def a_wait_for_a_third_mirror_that_was_up(evidence: Evidence) -> Check:
 
 def a_wait_for_a_mirror_that_had_just_caught_up(evidence: Evidence) -> Check:
     shown = evidence.of("caught up")[0]
-    wait, lost = _wait_after_restart(evidence, AFTERMATH_S + 2 * MILLISECOND, for_third=False)
+    wait, lost = _wait_after_restart(evidence, AFTERMATH_S + 2 * MILLISECOND, RESTART)
     times = dict.fromkeys(("asked", "t"), wait["since"] - MILLISECOND)
     evidence.of("caught up").append(shown | times | {"process": lost.pair[0].name})
+    return check_outages.a_standby_takes_over
+
+
+def a_wait_over_a_write_off_that_should_just_have_ended(evidence: Evidence) -> Check:
+    wait, _ = _wait_after_restart(evidence, WITNESSED_S + AFTERMATH_S + MILLISECOND, WRITE_OFF)
+    evidence.of("doomed").append({"alive": True, "t": wait["since"] + MILLISECOND})
     return check_outages.a_standby_takes_over
 
 
@@ -760,6 +766,7 @@ OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     a_standby_that_waited_with_no_cause,
     a_wait_for_a_third_mirror_that_was_up,
     a_wait_for_a_mirror_that_had_just_caught_up,
+    a_wait_over_a_write_off_that_should_just_have_ended,
     a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {

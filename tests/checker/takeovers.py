@@ -18,7 +18,13 @@ UNWITNESSED_S = 30
 # For a primary to dial such a mirror again and bring it up to date.
 WITNESSED_S = 10
 STEADY_TRIES = 3
-WAITS, FOR_THIRD = "the last primary: a mirror has restarted", "the third mirror"
+RESTART, THIRD, WRITE_OFF = "restart", "third mirror", "write-off"
+# The words of each wait for the last primary. The first that match name it.
+WAITS = {
+    THIRD: "every standby, or the third mirror",
+    RESTART: "the last primary: a mirror has restarted",
+    WRITE_OFF: "the last primary: it went on without mirror",
+}
 # A wait that ends by itself within this is none.
 PASSING_S = 5
 Act = Callable[[Process, float], Awaitable[None]]
@@ -69,21 +75,20 @@ class Takeovers:
 
         def wait() -> str:
             lines = self._processes.log(other)[logged:].splitlines()
-            return next((line for line in reversed(lines) if WAITS in line), "")
+            return next((cause for line in reversed(lines) for cause, words in WAITS.items() if words in line), "")
 
         serving = asyncio.create_task(self._served(first, lost))
         async with loss(lost):
             while not serving.done() and not wait() and time.time() < since + TAKEOVER_S:
                 await asyncio.wait([serving], timeout=RETRY_S)
             await asyncio.wait([serving], timeout=min(PASSING_S, since + TAKEOVER_S - time.time()))
-            waited, for_third = not serving.done() and bool(wait()), FOR_THIRD in wait()
+            waited = "" if serving.done() else wait()
         if waited:
             await asyncio.wait([serving], timeout=since + TAKEOVER_S - time.time())
         facts = {"served": serving.done() and not serving.exception(), "waited": waited, "steady": steady}
-        facts |= {"for_third": waited and for_third}
         serving.cancel()
         self._machine.record.add("takeover", lost=lost.name, since=since, seconds=time.time() - since, **facts)
-        return waited
+        return bool(waited)
 
     async def _bypass(self, loss: Loss, gateway: Process, seconds: float) -> None:
         """Lasts until each node that uses it has committed a change."""
