@@ -25,6 +25,7 @@ WAITS = {
     RESTART: "the last primary: a mirror has restarted",
     WRITE_OFF: "the last primary: it went on without mirror",
 }
+WAITS_FOR_HUB = "to show that the books are not old"
 # A wait that ends by itself within this is none.
 PASSING_S = 5
 Act = Callable[[Process, float], Awaitable[None]]
@@ -123,10 +124,21 @@ class Takeovers:
 
     @contextlib.asynccontextmanager
     async def _cut_off(self, instance: Process) -> AsyncIterator[None]:
-        """Its clients can still reach it."""
-        with self._machine.proxies.held(lambda source, sink: instance in (source, sink)):
+        """Its clients can still reach it. Its standby dials hubs by the journal's addresses, which may be its proxies."""
+        logged = {other: len(self._processes.log(other)) for other in instance.pair if other is not instance}
+
+        async def spare_hubs() -> None:
+            while not any(WAITS_FOR_HUB in self._processes.log(other)[start:] for other, start in logged.items()):
+                await asyncio.sleep(RETRY_S)
+
+        def flows(source: Process, sink: Process) -> bool:
+            return instance in (source, sink) and not (sparing.done() and "hub" in (source.role, sink.role))
+
+        sparing = asyncio.create_task(spare_hubs())
+        with self._machine.proxies.held(flows):
             await asyncio.sleep(RETRY_S)
             yield
+        sparing.cancel()
 
     async def _hand_over(self, first: Process, _seconds: float) -> None:
         """It is refused while no standby is ready."""
