@@ -94,4 +94,7 @@ letting those pass took the worst second of five seeds from 66% to 75%.
 
 `thin-capital-small` in the simulator delivers 98.96% on its own seed and 99.58% on seed 7301, with 8 and 2 payments in part. All of the loss follows the kill. On 7301 the
 two killed nodes were the makers that carried nine tenths of the payments to one busy receiver. The other makers' ladders are sized for their own volume, and
-two thirds of the refusals say that a ladder is not deep enough. The own seed was not traced. This is not cured.
+two thirds of the refusals say that a ladder is not deep enough. The own seed was not traced then.
+
+On its own seed no payment ends in part any more. It still misses its targets, with 98.86% delivered and a p99 of 1.2 s at 55 s. Of the packets that are not delivered, 99.9% are refused with T03.
+Why the mesh stays that busy after the kill is not traced.
