@@ -65,12 +65,12 @@ impl Star {
     /// By the hub's ledger: what the centre has there, and what its live peers can release.
     fn reachable(&mut self) -> Total {
         let centre = Rig::endpoint(Process::Node(0)).key;
+        // Asking takes time, so the ledger is read after it.
+        let earned =
+            Vec::from_iter(self.live.iter().map(|&peer| (peer, self.rig.lane(peer, 0).counters.earned)));
         let available = self.rig.mesh.ledger(0).unwrap().balance(centre, Rig::method().asset()).available;
-        let releasable = |&peer: &usize| {
-            let earned = self.rig.lane(peer, 0).counters.earned;
-            (self.rig.hold(0, peer).credit() - earned).round_to(2, Round::Down)
-        };
-        available + self.live.iter().map(releasable).sum::<Total>()
+        let releasable = |(peer, earned)| (self.rig.hold(0, peer).credit() - earned).round_to(2, Round::Down);
+        available + earned.into_iter().map(releasable).sum::<Total>()
     }
 
     /// Of what both the customer's balance and the node's reachable money cover.
@@ -78,9 +78,9 @@ impl Star {
         self.reachable().min(self.rig.balance(0)).round_to(2, Round::Down)
     }
 
-    fn pay_out(&mut self, amount: Total) -> PayoutState {
+    fn pay_out(&mut self, key: &str, amount: Total) -> PayoutState {
         let (account, method) = (customer(), Rig::method());
-        let payout = Request::Payout { account, key: "rent".into(), method, amount, to: None, memo: None };
+        let payout = Request::Payout { account, key: key.into(), method, amount, to: None, memo: None };
         let Ok(Reply::Payout(view)) = self.rig.ask(0, payout) else { panic!("the payout was refused") };
         view.payout.state
     }
@@ -92,9 +92,9 @@ fn p6_a_payout_that_the_reachable_money_covers_is_paid_within_10_s() {
         let mut star = Star::new(seed);
         let most = star.payable().0 / CENT;
         let amount = Total(if seed % 2 == 0 { most } else { star.random.random_range(1..most) } * CENT);
-        star.pay_out(amount);
+        star.pay_out("rent", amount);
         star.rig.run(SECOND * 10);
-        assert_eq!(star.pay_out(amount), PayoutState::Paid, "seed {seed}: {amount}");
+        assert_eq!(star.pay_out("rent", amount), PayoutState::Paid, "seed {seed}: {amount}");
     }
 }
 
