@@ -128,10 +128,10 @@ fn split(
                     }
                     _ => (packets().large, Duration::ZERO),
                 };
-                Claim { key, want: total(want(key)), least, weight, overdue }
+                Claim { key, want: total(want(key)), least, usable: least, weight, overdue }
             };
             let claims: Vec<_> = waiting.iter().map(claim).collect();
-            let grants = allocator.allocate(total(money), 2, &claims);
+            let grants = allocator.allocate(total(money), Total::MAX, 2, &claims);
             grants.into_iter().map(|(lane, grant)| (lane, grant.to_f64())).collect()
         }
     }
@@ -173,12 +173,17 @@ fn jain_index(lanes: &[Lane]) -> f64 {
         key,
         want: total(lane.offered),
         least: Total::ZERO,
+        usable: Total::ZERO,
         weight: weight(1, total(lane.hold)),
         overdue: Duration::ZERO,
     };
     let claims: Vec<_> = lanes.iter().enumerate().map(claim).collect();
-    let shares =
-        Allocator::default().allocate(total(lanes.iter().map(|lane| lane.delivered).sum()), 9, &claims);
+    let shares = Allocator::default().allocate(
+        total(lanes.iter().map(|lane| lane.delivered).sum()),
+        Total::MAX,
+        9,
+        &claims,
+    );
     let ratios: Vec<_> = shares.iter().map(|(lane, share)| lanes[*lane].delivered / share.to_f64()).collect();
     ratios.iter().sum::<f64>().powi(2) / (ratios.len() as f64 * ratios.iter().map(|x| x * x).sum::<f64>())
 }

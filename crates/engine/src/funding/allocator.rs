@@ -17,8 +17,10 @@ const FRACTION_BITS: u32 = 24;
 pub struct Claim<K> {
     pub key: K,
     pub want: Total,
-    /// No grant is smaller, unless it meets the whole want.
+    /// No grant is smaller, unless it meets the whole want or is all that is left.
     pub least: Total,
+    /// The claim whose turn is next takes what is left if it is this much. Any does if no income would make it enough.
+    pub usable: Total,
     pub weight: u64,
     /// The claim that is most overdue goes first. Its grant still counts against its share.
     pub overdue: Duration,
@@ -81,8 +83,15 @@ impl<K: Copy + Ord> Allocator<K> {
         Total(grant.0.saturating_add_signed(lead >> FRACTION_BITS))
     }
 
-    /// Grants in order of turn, each a multiple of the hub's unit, as `want` and `least` must be.
-    pub fn allocate(&mut self, money: Total, decimals: u8, claims: &[Claim<K>]) -> Vec<(K, Total)> {
+    /// Grants in order of turn, each a multiple of the hub's unit, as `want` and `least` must be. `coming` is the
+    /// income that is expected soon.
+    pub fn allocate(
+        &mut self,
+        money: Total,
+        coming: Total,
+        decimals: u8,
+        claims: &[Claim<K>],
+    ) -> Vec<(K, Total)> {
         let claims = claims.iter().filter(|claim| claim.want > Total::ZERO);
         if claims.clone().map(|claim| claim.want).sum::<Total>() <= money {
             self.leads.clear();
@@ -97,9 +106,12 @@ impl<K: Copy + Ord> Allocator<K> {
         let level = level_of(money, &turns);
 
         let (mut left, mut grants) = (money.round_to(decimals, Round::Down), Vec::new());
+        let mut is_next = true;
         for (lead, claim) in &mut turns {
             let least = claim.least.max(Total::unit(decimals)).min(claim.want);
-            if left < least {
+            let lack = if is_next { claim.usable.min(least) } else { least }.saturating_sub(left);
+            is_next &= claim.least == Total::ZERO;
+            if left == Total::ZERO || (lack > Total::ZERO && lack <= coming) {
                 break; // The rest is kept for this claim, or smaller ones would pass it for ever.
             }
             let grant = claim.fill(level - *lead).round_to(decimals, Round::Up).max(least).min(left);
@@ -143,7 +155,8 @@ mod tests {
     use super::*;
 
     fn claim(key: usize, want: u64, least: u64, weight: u64) -> Claim<usize> {
-        Claim { key, want: Total::whole(want), least: Total::whole(least), weight, overdue: Duration::ZERO }
+        let (want, least) = (Total::whole(want), Total::whole(least));
+        Claim { key, want, least, usable: least, weight, overdue: Duration::ZERO }
     }
 
     /// What each claim has after `rounds` of `income`, and the most rounds that any went without a grant.
@@ -152,7 +165,7 @@ mod tests {
         let (mut got, mut last, mut longest) = (vec![0; claims.len()], vec![0; claims.len()], 0);
         for round in 0..rounds {
             money += Total::whole(income);
-            for (key, grant) in allocator.allocate(money, 0, claims) {
+            for (key, grant) in allocator.allocate(money, Total::MAX, 0, claims) {
                 assert!(grant >= claims[key].least.min(claims[key].want), "a grant is too small to use");
                 money -= grant;
                 got[key] += grant.0 / Total::whole(1).0;
@@ -192,12 +205,24 @@ mod tests {
     }
 
     #[test]
+    fn money_is_kept_for_a_grant_only_if_income_will_make_it_up() {
+        let (money, claims) = (Total::whole(80), [claim(0, 1000, 100, 1)]);
+        let grants = |coming| Allocator::default().allocate(money, Total::whole(coming), 0, &claims);
+        assert_eq!([19, 20].map(grants), [vec![(0, money)], vec![]]);
+    }
+
+    #[test]
     fn an_overdue_claim_goes_first_and_pays_it_back() {
         let (mut allocator, money) = (Allocator::default(), Total::whole(20));
         let mut turn = |seconds| {
             let overdue = Duration::from_secs(seconds);
-            allocator.allocate(money, 0, &[claim(0, 99, 20, 1), Claim { overdue, ..claim(1, 99, 20, 1) }])[0]
-                .0
+            allocator.allocate(
+                money,
+                Total::MAX,
+                0,
+                &[claim(0, 99, 20, 1), Claim { overdue, ..claim(1, 99, 20, 1) }],
+            )[0]
+            .0
         };
         assert_eq!([1, 1, 0, 0].map(&mut turn), [1, 1, 0, 0]);
     }
@@ -205,8 +230,13 @@ mod tests {
     #[test]
     fn f1_a_crumb_of_deficit_stays_a_crumb_when_the_weight_grows() {
         let mut allocator = Allocator::default();
-        allocator.allocate("10.5".parse().unwrap(), 0, &[claim(0, 99, 1, 1)]);
-        let grants = allocator.allocate(Total::whole(20), 0, &[0, 1].map(|key| claim(key, 99, 1, 1 << 20)));
+        allocator.allocate("10.5".parse().unwrap(), Total::MAX, 0, &[claim(0, 99, 1, 1)]);
+        let grants = allocator.allocate(
+            Total::whole(20),
+            Total::MAX,
+            0,
+            &[0, 1].map(|key| claim(key, 99, 1, 1 << 20)),
+        );
         assert_eq!(grants, [(0, Total::whole(11)), (1, Total::whole(9))]);
     }
 
@@ -231,12 +261,13 @@ mod tests {
                         key,
                         want: amount(),
                         least: amount(),
+                        usable: amount(),
                         weight,
                         overdue: Duration::from_secs(weight % 3),
                     })
                     .collect();
                 let money = amount();
-                let grants = allocator.allocate(money, decimals, &claims);
+                let grants = allocator.allocate(money, amount(), decimals, &claims);
                 assert!(grants.iter().map(|(_, grant)| *grant).sum::<Total>() <= money);
                 for (key, grant) in grants {
                     assert!(grant <= claims[key].want && grant == grant.round_to(decimals, Round::Down));

@@ -19,10 +19,11 @@ pub struct Supply {
     granted: SlidingSum,
     /// Of all the lanes that last wanted money.
     weight: u64,
-    /// Since the shortage began.
+    /// Since the shortage began, or the lanes last fell quiet.
     spent: f64,
     recouped: f64,
     noted_at: Time,
+    spent_at: Time,
 }
 
 /// Sums for two fixed windows. The earlier counts for as much of it as a sliding one would cover.
@@ -44,8 +45,13 @@ impl Supply {
         (self.spent, self.recouped) = (self.spent * left, (self.recouped + income.0 as f64) * left);
     }
 
-    pub fn note_spent(&mut self, amount: Total) {
-        self.spent += amount.0 as f64;
+    pub fn note_spent(&mut self, now: Time, amount: Total) {
+        if now.since(self.spent_at) >= WINDOW {
+            self.note_plenty(); // Nothing is draining away, and only spending would ever change the count.
+        }
+        if amount > Total::ZERO {
+            (self.spent, self.spent_at) = (self.spent + amount.0 as f64, now);
+        }
     }
 
     pub fn note_plenty(&mut self) {

@@ -1,9 +1,11 @@
 //! Divides a sum among a method's lanes. It is a pure function, used for the capital and for money that is short.
 //!
 //! Each lane names a level for each [`Tier`]. A tier is met for all lanes before the next is begun, and the one at
-//! which the sum runs out is shared by weighted max-min fairness.
+//! which the sum runs out is shared by weighted max-min fairness. A bundle can use no part of what it needs, so
+//! shares that are too small for their lanes' bundles are pooled, and those lanes take turns.
 
 use tallow_money::Total;
+use tallow_wire::Time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tier {
@@ -19,12 +21,20 @@ pub enum Tier {
 
 const TIERS: [Tier; 4] = [Tier::Customers, Tier::Floor, Tier::Traffic, Tier::Spare];
 
+/// The credit that a refused bundle needs, and its place in the queue.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    pub level: Total,
+    pub since: Time,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
     /// What the lane has whatever the division, because it cannot be taken back.
     pub held: Total,
-    /// By [`Tier`].
+    /// Both by [`Tier`].
     pub levels: [Total; TIERS.len()],
+    pub turns: [Option<Turn>; TIERS.len()],
     pub weight: u64,
 }
 
@@ -52,7 +62,9 @@ pub fn divide(sum: Total, demands: &[Demand]) -> Vec<Total> {
         let gap = |(demand, level): (&Demand, &Total)| demand.levels[tier as usize].saturating_sub(*level);
         let gaps: Vec<_> = demands.iter().zip(&levels).map(gap).collect();
         let Some(rest) = left.checked_sub(gaps.iter().copied().sum()) else {
+            let before = levels.clone();
             share(left, &gaps, demands, &mut levels);
+            take_turns(tier, demands, &before, &mut levels);
             break;
         };
         levels.iter_mut().zip(gaps).for_each(|(level, gap)| *level += gap);
@@ -76,6 +88,27 @@ fn share(mut left: Total, gaps: &[Total], demands: &[Demand], levels: &mut [Tota
     }
 }
 
+/// Oldest first, of those that the pool covers. What is then left stays with those whose share it was.
+fn take_turns(tier: Tier, demands: &[Demand], before: &[Total], levels: &mut [Total]) {
+    let waiting = demands.iter().enumerate().filter_map(|(lane, demand)| {
+        let turn = demand.turns[tier as usize]?;
+        let is_waiting = levels[lane] < turn.level && turn.level <= demand.levels[tier as usize];
+        is_waiting.then(|| (turn.since, lane, turn.level - before[lane], levels[lane] - before[lane]))
+    });
+    let mut waiting = Vec::from_iter(waiting);
+    waiting.sort_unstable();
+    let mut pool: Total = waiting.iter().map(|(.., share)| *share).sum();
+    waiting.retain(|&(_, lane, need, _)| {
+        let Some(rest) = pool.checked_sub(need) else { return true };
+        (levels[lane], pool) = (before[lane] + need, rest);
+        false
+    });
+    for (_, lane, _, share) in waiting {
+        levels[lane] = before[lane] + share.min(pool);
+        pool = pool.saturating_sub(share);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -83,7 +116,19 @@ mod tests {
     use super::*;
 
     fn demand(held: u64, levels: [u64; 4], weight: u64) -> Demand {
-        Demand { held: Total::whole(held), levels: levels.map(Total::whole), weight }
+        Demand { held: Total::whole(held), levels: levels.map(Total::whole), weight, ..Demand::default() }
+    }
+
+    /// Each of its levels is a bundle's.
+    fn refused(since: u64, demand: Demand) -> Demand {
+        Demand { turns: demand.levels.map(|level| Some(Turn { level, since: Time(since) })), ..demand }
+    }
+
+    #[test]
+    fn bundles_take_turns_with_their_own_shares_and_pass_one_that_cannot_be_met() {
+        let bundle = |since, level| refused(since, demand(0, [0, 0, level, 1000], 1));
+        let lanes = [demand(0, [0, 0, 500, 1000], 1), bundle(3, 250), bundle(2, 250), bundle(1, 400)];
+        assert_eq!(divide(Total::whole(400), &lanes), [100, 0, 250, 50].map(Total::whole));
     }
 
     #[test]
@@ -109,7 +154,8 @@ mod tests {
             lanes in prop::collection::vec((0..50u64, any::<[u8; 4]>(), any::<u64>()), 0..30),
         ) {
             let demands = lanes.iter().map(|(held, levels, weight)| demand(*held, levels.map(u64::from), *weight));
-            let demands: Vec<_> = demands.collect();
+            let in_turn = |it: Demand| if it.weight.is_multiple_of(2) { refused(it.weight, it) } else { it };
+            let demands: Vec<_> = demands.map(in_turn).collect();
             let levels = divide(Total::whole(sum), &demands);
             let held: Total = demands.iter().map(|demand| demand.held).sum();
             prop_assert!(levels.iter().copied().sum::<Total>() <= held.max(Total::whole(sum)));

@@ -11,7 +11,7 @@ use tallow_wire::Time;
 use super::allocator::{self, Allocator, Claim};
 use super::need::{Need, PacketSizes};
 use super::reserve::Reserve;
-use super::targets::Demand;
+use super::targets::{Demand, Turn};
 use crate::books::{Lane, Shortfall};
 use crate::event::Event;
 use crate::switch::LONGEST_EXPIRY;
@@ -39,6 +39,9 @@ pub struct Decay {
 struct Wanted {
     level: Total,
     until: Time,
+    /// Since when the lane has waited for that level, unless it has had its turn and refused nothing since.
+    since: Option<Time>,
+    is_met: bool,
 }
 
 #[derive(Default)]
@@ -92,10 +95,22 @@ impl Wanted {
         if now < self.until { self.level } else { Total::ZERO }
     }
 
+    /// A lane that asks for more, or again once it was met, goes to the back. So no peer can keep the turn.
     fn raise(&mut self, now: Time, level: Total) {
         if level >= self.at(now) {
-            *self = Self { level, until: now + REMEMBER };
+            let since = self.since.filter(|_| level == self.at(now) && !self.is_met).or(Some(now));
+            *self = Self { level, until: now + REMEMBER, since, is_met: false };
         }
+    }
+
+    fn observe(&mut self, credit: Total) {
+        self.is_met |= credit >= self.level;
+        self.since = self.since.filter(|_| !self.is_met || credit >= self.level);
+    }
+
+    fn turn(self, now: Time, drift: Total) -> Option<Turn> {
+        let since = self.since.unwrap_or(Time(u64::MAX));
+        (self.at(now) > Total::ZERO).then_some(Turn { level: self.level + drift, since })
     }
 }
 
@@ -128,6 +143,8 @@ impl Usage {
         }
         self.fresh = (self.fresh.0 + sent, self.fresh.1 + sent + received);
         self.credit = lane.exposure();
+        self.by_customers.observe(self.credit);
+        self.by_anyone.observe(self.credit);
         self.agreed_at = lane.agreed.then(|| self.agreed_at.unwrap_or(now));
         if mem::replace(&mut self.hold_limit, lane.hold_limit()) != self.hold_limit {
             self.target = Total::MAX; // It was set under other terms.
@@ -160,6 +177,11 @@ impl Usage {
         }
     }
 
+    /// Whether a bundle that it has lately refused would be refused again.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        [self.by_customers, self.by_anyone].iter().any(|it| it.since.is_some() && it.at(now) > self.credit)
+    }
+
     pub fn wanted_by_customers(&self, now: Time) -> Total {
         self.by_customers.at(now)
     }
@@ -174,17 +196,24 @@ impl Usage {
     ///
     /// Only fulfilled traffic raises it for long. What the peer has captured beyond its due counts against it, but for
     /// as much drift as that traffic explains, so capturing earns no top-up.
-    pub fn demand(&self, now: Time, lane: &Lane, floor: Total) -> Demand {
-        let held = if self.is_stuck(now, lane) { lane.committed() } else { lane.loss() };
+    pub fn demand(&self, now: Time, lane: &Lane, floor: Total, decimals: u8) -> Demand {
+        let movable = (lane.exposure() - lane.loss()).round_to(decimals, Round::Down);
+        let held = if self.is_stuck(now, lane) { lane.committed() } else { lane.exposure() - movable };
         let Some(limits) = lane.open_limits() else { return Demand { held, ..Demand::default() } };
         let drift = lane.loss().min(floor + Total(self.traffic as u128));
-        let traffic = self.by_anyone.at(now).max(lane.flying_out.value + Total(self.outflow as u128));
+        let traffic = self.by_anyone.at(now).max(lane.flying_out.value + self.outflow());
         let is_new = self.spare_from().is_none_or(|from| now < from);
         let spare = if is_new { floor + floor + Total(self.traffic as u128) } else { limits.hold };
         let by_customers = if lane.is_doubted { Total::ZERO } else { self.by_customers.at(now) };
         let levels = [by_customers, floor, traffic, spare];
         let levels = levels.map(|level| if level > Total::ZERO { level + drift } else { level });
-        Demand { held, levels, weight: self.weight(lane) }.at_most(limits.hold)
+        let turns = [self.by_customers.turn(now, drift), None, self.by_anyone.turn(now, drift), None];
+        Demand { held, levels, turns, weight: self.weight(lane) }.at_most(limits.hold)
+    }
+
+    /// About what the lane has sent in the last second.
+    pub fn outflow(&self) -> Total {
+        Total(self.outflow as u128)
     }
 
     /// A peer that has just started releases nothing, so until then the lane gets no more of what is spare than its
@@ -267,7 +296,7 @@ impl Usage {
         now: Time,
         (key, allocator): (K, &Allocator<K>),
         lane: &Lane,
-        (want, money, decimals): (Total, Total, u8),
+        (want, decimals): (Total, u8),
         sizes: &PacketSizes,
     ) -> Claim<K> {
         let packets = sizes.within(largest_packet(lane));
@@ -281,10 +310,17 @@ impl Usage {
         let (least, overdue) = self.need.least_grant(now, self.credit, packets, lead_after);
         // Money that would make up a large packet is not left to wait for more, which may never come.
         let lack = packets.large.saturating_sub(self.credit);
-        let least = if lack > Total::ZERO { least.min(lack.max(money)) } else { least };
+        let usable = if lack > Total::ZERO { lack } else { least };
         // Nothing is asked back for a lane that the hub has refused, until any grant shows that it now takes them.
         let least = if self.refused { Total::ZERO } else { least };
-        Claim { key, want, least: least.round_to(decimals, Round::Up), weight: self.weight(lane), overdue }
+        Claim {
+            key,
+            want,
+            least: least.round_to(decimals, Round::Up),
+            usable,
+            weight: self.weight(lane),
+            overdue,
+        }
     }
 
     pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes, short: bool) {

@@ -1,5 +1,7 @@
 //! Random stars of idle and dead peers with unequal limits, in which nothing else happens that could help things along.
 
+mod little_money;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Change, Limits, PaymentState, PayoutState, Reply, Request, business};

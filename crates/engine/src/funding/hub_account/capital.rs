@@ -19,7 +19,9 @@ impl HubAccount {
     ) -> Vec<Demand> {
         let floor = targets::floor(sum, self.lanes().filter(|id| books[*id].open_limits().is_some()).count());
         let lanes = self.lanes.iter().map(|(id, usage)| (&books[*id], usage));
-        lanes.map(|(lane, usage)| usage.demand(now, lane, floor.max(least_floor(lane, usage)))).collect()
+        lanes
+            .map(|(lane, usage)| usage.demand(now, lane, floor.max(least_floor(lane, usage)), self.decimals))
+            .collect()
     }
 
     /// Sets each lane's target, and says how much of the way there the capital lets it go now.
@@ -43,7 +45,8 @@ impl HubAccount {
             usage.target = target.min(demand.through(Tier::Spare));
             let spare_from = usage.spare_from().filter(|from| now < *from && self.capital.is_some());
             self.top_up_all_at = earliest([self.top_up_all_at, spare_from]);
-            let is_due = all || (!usage.refused && is_low(usage, &books[id], self.capital));
+            let needs_more = usage.is_awaited(now) || is_low(usage, &books[id], self.capital);
+            let is_due = all || (!usage.refused && needs_more);
             let most = if is_due { usage.target } else { usage.target.min(demand.through(Tier::Floor)) };
             *demand = Demand { held: books[id].committed(), ..demand.at_most(most) };
             rows.push(Row { id, is_due, want: Total::ZERO, grant: Total::ZERO, lack: Total::ZERO });

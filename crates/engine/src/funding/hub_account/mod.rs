@@ -56,7 +56,7 @@ pub struct HubAccount {
     sizes: PacketSizes,
     supply: Supply,
     allocator: Allocator<Claimant>,
-    /// What peers have released since the last batch.
+    /// What peers have released since the last batch, or no claim took in it.
     returned: Total,
     /// Of all the lanes, as last seen.
     uncaptured: Total,
@@ -179,7 +179,7 @@ impl HubAccount {
         let (sent, released) = usage.observe(now, lane, &mut self.sizes);
         usage.warn(lane, parts.events);
         self.returned += released;
-        self.supply.note_spent(sent);
+        self.supply.note_spent(now, sent);
         self.uncaptured += lane.uncaptured();
         self.uncaptured -= mem::replace(&mut usage.uncaptured, lane.uncaptured());
 

@@ -13,7 +13,7 @@ use crate::funding::Parts;
 use crate::funding::allocator::{Allocator, Claim};
 use crate::funding::outbox::Payable;
 use crate::funding::targets::{self, Tier};
-use crate::funding::usage::{RELEASE_WITHIN, Usage, largest_packet};
+use crate::funding::usage::{RELEASE_WITHIN, REMEMBER, Usage, largest_packet};
 
 /// How often the operator is told of a shortage.
 const REMIND_EVERY: Duration = Duration::from_secs(10);
@@ -76,13 +76,23 @@ impl HubAccount {
         };
         let mut demands = self.demands(now, books, sum, floor);
         let is_refusing = self.lanes.values().any(|usage| usage.starved);
-        for (demand, usage) in demands.iter_mut().zip(self.lanes.values()) {
+        let outflow: Total = self.lanes.values().map(Usage::outflow).sum();
+        for (demand, (id, usage)) in demands.iter_mut().zip(&self.lanes) {
+            if !books[*id].agreed {
+                *demand = demand.at_most(Total::ZERO);
+            }
             if is_refusing && usage.is_idle(now) {
                 demand.levels[Tier::Spare as usize] = Total::ZERO;
             }
-            if demand.through(Tier::Customers) <= usage.credit + expected {
+            // A lane that has its credit keeps it, until the bundle has come again.
+            let level = demand.through(Tier::Customers);
+            let is_late =
+                demand.turns[Tier::Customers as usize].is_some_and(|it| now.since(it.since) >= REMEMBER);
+            if usage.credit < level && level <= usage.credit + expected && !is_late {
                 demand.levels[Tier::Customers as usize] = Total::ZERO;
             }
+            // While money goes round, a lane's share of it adds up to a bundle.
+            demand.turns[Tier::Traffic as usize].take_if(|turn| turn.level <= outflow);
         }
         // No lane is left without its floor only so that another has it.
         if for_payouts == Total::ZERO
@@ -101,17 +111,23 @@ impl HubAccount {
         let (mut lacking, paid) = (for_payouts, for_payouts.min(returned));
         self.outbox.set_aside(paid);
         (returned, money, lacking) = (returned - paid, money - paid, lacking - paid);
-        for (((row, usage), demand), fair) in rows.iter_mut().zip(self.lanes.values()).zip(demands).zip(&fair)
-        {
-            let stalls_at = usage.stalls_at().filter(|_| !is_crowded_out(&books[row.id], usage));
-            let alive =
-                if stalls_at.is_some_and(|at| at <= now) { large(&books[row.id]) } else { Total::ZERO };
-            let lack = alive.max(demand.through(Tier::Customers)).min(*fair).saturating_sub(usage.credit);
-            let lack = lack.round_to(decimals, Round::Up).min(row.want);
-            row.grant = lack.min(returned);
-            (returned, money, lacking) =
-                (returned - row.grant, money - row.grant, lacking + lack - row.grant);
+        let mut needs = Vec::new();
+        for (place, ((id, usage), demand)) in self.lanes.iter().zip(&demands).enumerate() {
+            let relayed = demand.turns[Tier::Traffic as usize].map(|turn| turn.level);
+            let relayed = relayed.filter(|level| *level <= fair[place]).unwrap_or_default();
+            let bundle = demand.through(Tier::Customers).max(relayed);
+            let stalls_at = usage.stalls_at().filter(|_| !is_crowded_out(&books[*id], usage));
+            let alive = if stalls_at.is_some_and(|at| at <= now) { large(&books[*id]) } else { Total::ZERO };
+            let most = fair[place].saturating_sub(usage.credit).round_to(decimals, Round::Down);
+            let lack = alive.max(bundle).saturating_sub(usage.credit).round_to(decimals, Round::Up);
+            needs.push((bundle <= usage.credit, place, lack.min(most).min(rows[place].want)));
             self.due = earliest([self.due, stalls_at.filter(|at| *at > now)]);
+        }
+        needs.sort_unstable(); // Bundles first: the last cent that one lacks is of more use than any other.
+        for (_, place, lack) in needs {
+            let grant = lack.min(returned);
+            rows[place].grant = grant;
+            (returned, money, lacking) = (returned - grant, money - grant, lacking + lack - grant);
         }
         if expected > Total::ZERO {
             self.due = earliest([self.due, Some(now + RELEASE_WITHIN)]);
@@ -120,7 +136,7 @@ impl HubAccount {
         // The rest is shared by weight. Payouts weigh as much as all the lanes together, so neither can starve the other.
         let claim = |(row, usage): (&Row, &Usage)| {
             let (turn, want) = ((Claimant::Lane(row.id), &self.allocator), row.want);
-            usage.claim(now, turn, &books[row.id], (want, money, decimals), &self.sizes)
+            usage.claim(now, turn, &books[row.id], (want, decimals), &self.sizes)
         };
         let lanes = || rows.iter().zip(self.lanes.values()).filter(|(row, _)| row.want > Total::ZERO);
         let is_contended = lanes().any(|(_, usage)| !usage.is_idle(now) && !usage.refused);
@@ -134,11 +150,16 @@ impl HubAccount {
             key: Claimant::Payouts,
             want,
             least: Total::ZERO,
+            usable: Total::ZERO,
             weight,
             overdue: Duration::MAX,
         });
-        let grants = self.allocator.allocate(money, decimals, &claims);
-        let income = grants.iter().map(|(_, grant)| *grant).sum::<Total>().saturating_sub(returned);
+        let grants = self.allocator.allocate(money, expected, decimals, &claims);
+        let granted: Total = grants.iter().map(|(_, grant)| *grant).sum();
+        // What nobody claims is as good as given back: it goes to the next need first, and is no income then.
+        let is_kept = granted < claims.iter().map(|claim| claim.want).sum();
+        self.returned = if is_kept { returned.saturating_sub(granted) } else { money - granted };
+        let income = (granted + self.returned).saturating_sub(returned);
         // The balance that a shortage begins with will not come again.
         let income = if was_short { income } else { Total::ZERO };
         for (claimant, grant) in grants {

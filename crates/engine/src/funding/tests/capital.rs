@@ -3,6 +3,8 @@
 use tallow_money::Total;
 
 use super::world::*;
+use crate::books::Load;
+use crate::store::Party;
 
 fn with_capital(peers: u8, capital: &str) -> World {
     let mut world = World::new(peers, "0");
@@ -68,6 +70,23 @@ fn a_bundle_that_fits_the_cap_but_not_the_target_gets_its_credit() {
         world.relay(0, "50")
     };
     assert!((0..10).any(|_| passes()));
+}
+
+#[test]
+fn a_peer_cannot_keep_the_turn_with_bundles_that_it_never_fulfils() {
+    for growth in [0, 1] {
+        let mut world = with_capital(2, "60");
+        let mut passes = |step: u128| {
+            // The same bundle again and again, or each a cent more.
+            let size = usd("45") + Total(usd("0.01").0 * step * growth);
+            let load = Load::of(size.saturating_amount(), 1);
+            world.change(0, |books, id| _ = books.check_send(id, Party::Lane(id), load));
+            world.answer_asks(&[0, 1]);
+            world.run(0.1);
+            step >= 10 && world.relay(1, "45")
+        };
+        assert!((0..80).any(&mut passes), "{growth}");
+    }
 }
 
 #[test]
