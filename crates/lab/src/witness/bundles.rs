@@ -179,7 +179,7 @@ impl Bundles {
         let (least, most) = match self.record.mark(&key) {
             Some(Mark::Fulfilled) => return,
             Some(Mark::Received { least, most }) => (least.min(value), most.max(value)),
-            None => (value, value),
+            Some(Mark::Sent { .. }) | None => (value, value),
         };
         self.record.set_mark(key, Some(Mark::Received { least, most }));
         let received = Received {
@@ -225,6 +225,8 @@ impl Bundles {
             expiry = Expiry { earliest: now, latest: now + wait };
         }
         self.doubt(now - GRACE);
+        // A witness outlives a node that starts again within its process.
+        let offered = self.most_offered(&key).filter(|_| bundle.resent);
         if let Some(first) = self.sent.get_mut(&key) {
             if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
                 if !only_asks {
@@ -259,6 +261,10 @@ impl Bundles {
         if sent.conversion(&self.lanes).is_some() && is_stale {
             self.record.count_prices(|tally| tally.stale_swaps += 1);
         }
+        // The wire does not show which of a maker's own bundles it has converted.
+        if sent.conversion(&self.lanes).is_some() || (cause.is_none() && self.prices.is_maker()) {
+            self.record.set_mark(key, Some(Mark::Sent { most: value.max(offered.unwrap_or_default()) }));
+        }
         if let Some((from, taken)) = cause
             && self.lanes[from].method == self.lanes[lane].method
             && value != self.fee.take_from(taken)
@@ -268,6 +274,10 @@ impl Bundles {
         self.record.tally_mut(lane).honestly_unended += sent.honest_value(&self.lanes);
         self.sent.insert(key, sent);
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
+    }
+
+    fn most_offered(&self, key: &Key) -> Option<Amount> {
+        if let Some(Mark::Sent { most }) = self.record.mark(key) { Some(most) } else { None }
     }
 
     fn list(&mut self, key: Key, expiry: Expiry) {
@@ -323,6 +333,7 @@ impl Bundles {
     }
 
     fn hear(&mut self, key: Key, counted: Amount, proofs: &[Proof<'_>]) {
+        let most_offered = self.most_offered(&key);
         let Some(sent) = self.sent.get_mut(&key).filter(|sent| sent.stage != Stage::Fulfilled) else {
             return;
         };
@@ -334,8 +345,8 @@ impl Bundles {
                 self.record.swap(self.last_round.wall, lane, taken.0.into());
                 self.record.swap(self.last_round.wall, sent.lane, -i128::from(sent.value.0));
             }
+            self.record.tally_mut(sent.lane).heard += most_offered.unwrap_or(sent.value).min(counted);
             sent.value = sent.value.min(counted);
-            self.record.tally_mut(sent.lane).heard += sent.value;
         }
     }
 
@@ -361,6 +372,7 @@ impl Bundles {
             && entry.get().stage == Stage::Fulfilled
         {
             let sent = entry.remove();
+            self.record.set_mark(key, None);
             let tally = self.record.tally_mut(sent.lane);
             tally.acknowledged += sent.value;
             tally.honestly_unended = tally.honestly_unended.saturating_sub(sent.honest_value(&self.lanes));
@@ -392,6 +404,7 @@ impl Bundles {
 
     fn end(&mut self, key: Key) {
         if let Some(mut sent) = self.sent.remove(&key) {
+            self.record.set_mark(key, None);
             sent.leave_flight(&mut self.lanes, Stage::Doubtful);
         }
     }

@@ -71,12 +71,19 @@ pub struct Key {
     pub id: BundleId,
 }
 
-/// How far a received bundle got. Its value matters because a maker that crashed converts a
+/// How far a bundle got. Its value matters because a maker that crashed converts a
 /// bundle again at its new price.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
-    Received { least: Amount, most: Amount },
+    Received {
+        least: Amount,
+        most: Amount,
+    },
     Fulfilled,
+    /// A maker has sent it on, and offered this much in its best copy.
+    Sent {
+        most: Amount,
+    },
 }
 
 #[derive(Debug, Default)]
