@@ -13,6 +13,7 @@
 
 mod blame;
 mod earnings;
+mod rates;
 mod stakes;
 mod unpaid;
 
@@ -28,6 +29,7 @@ use utoipa::ToSchema;
 
 use self::blame::Capture;
 pub use self::blame::Charge;
+use self::rates::Rates;
 pub(crate) use self::stakes::Ending;
 use self::stakes::{Relayed, Stakes};
 pub use self::unpaid::UnpaidPacket;
@@ -104,6 +106,7 @@ pub struct Books {
     /// Captures that have just been planned, of which the payers are to be told.
     pub(crate) capturing: Vec<(LaneId, Total)>,
     stakes: Stakes,
+    rates: Rates,
     /// Those that are in no lane's.
     earnings: Totals,
 }

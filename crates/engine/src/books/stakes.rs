@@ -380,6 +380,7 @@ impl Books {
             }
             StakeRecord::Listed(id, None) => _ = self.stakes.listed.remove(&id),
             StakeRecord::Judged(lane, lost) => self[lane].judged = lost,
+            StakeRecord::Rate(from, to, swap, until) => self.rates.replay((from, to), swap, until),
         }
     }
 
@@ -390,6 +391,7 @@ impl Books {
         (pairs.map(|(pair, tally)| StakeRecord::Pair(*pair, tally.counters)))
             .chain(listed.into_iter().map(|(id, listed)| StakeRecord::Listed(id, Some(listed))))
             .chain(judged.map(|(id, lane)| StakeRecord::Judged(id, lane.judged)))
+            .chain(self.rates.records())
     }
 }
 

@@ -1,6 +1,6 @@
 //! What is stored of bundles that this node has relayed and may have paid for in vain.
 
-use tallow_money::Total;
+use tallow_money::{Method, Total};
 use tallow_wire::WallTime;
 
 use super::LaneId;
@@ -47,4 +47,6 @@ pub(crate) enum StakeRecord {
     Listed(BundleId, Option<Listed>),
     /// How much of all that this lane has ever lost has been judged.
     Judged(LaneId, Total),
+    /// The swap from this method onto this lane that has had the best rate, of those that can be sent again until then.
+    Rate(Method, LaneId, Stake, WallTime),
 }

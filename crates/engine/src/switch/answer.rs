@@ -85,8 +85,7 @@ impl Switch {
                     }
                     return parts.links[to].let_forget(cx, id);
                 }
-                // The next hop's word can only lower what it is owed.
-                let passage = Passage { given: flight.passage.given.min(counted), ..flight.passage };
+                let passage = self.as_counted(parts, &flight, counted);
                 if let Downstream::Client { account, method } = flight.downstream {
                     parts.accounts.note_packet(cx.now.time, account, method);
                     self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
@@ -133,6 +132,20 @@ impl Switch {
         };
         flight.end_stake(cx, parts, id, ending);
         self.abort(cx, parts, id, flight, rejection);
+    }
+
+    /// The next hop's word can only lower what it is owed, unless the last run may have given it a better price.
+    fn as_counted(&self, parts: &mut Parts<'_>, flight: &Flight, counted: Amount) -> Passage {
+        if let (Some(fill), Downstream::Peer { lane, .. }) = (flight.passage.fill, flight.downstream)
+            && flight.is_repeat
+            && self.is_resuming(flight.since)
+            && let Some(first) = parts.books.first_swap(lane, fill, counted)
+        {
+            parts.prices.cancel(fill);
+            parts.prices.reserve(first);
+            return Passage { given: first.given, fill: Some(first), ..flight.passage };
+        }
+        Passage { given: flight.passage.given.min(counted), ..flight.passage }
     }
 
     /// Ends the flights that are due. Of the others, it sends again those that were waiting for room.

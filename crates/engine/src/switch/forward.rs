@@ -200,6 +200,7 @@ impl Switch {
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
                 }
+                passage.fill.into_iter().for_each(|fill| parts.books.note_swap(cx, lane, fill));
                 let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
                 bundle.deadline = if only_asks { PASSED } else { on_peer_clock };
                 let frame = encode(&Frame::Prepare(bundle));

@@ -1,5 +1,6 @@
 //! P3, with node 1 as the maker between dollars and euros.
 
+use tallow_engine::books::Counters;
 use tallow_engine::frame::Frame;
 use tallow_engine::prices::{MakerSettings, Reading};
 use tallow_engine::{
@@ -173,14 +174,56 @@ fn a_maker_leaves_no_swap_open_for_longer_than_its_own_limit() {
     assert!(rig.mesh.now().since(began) < LONGEST_SWAP_EXPIRY);
 }
 
+fn counters(rig: &mut Rig, node: usize, peer: usize) -> Counters {
+    let Ok(Reply::Peers(peers)) = rig.ask(node, Request::Peers) else { panic!("no list of peers") };
+    let key = Rig::endpoint(Process::Node(peer)).key;
+    let mut lanes = peers.into_iter().filter(|view| view.key == key).flat_map(|view| view.lanes);
+    lanes.find(|lane| lane.method == euros()).unwrap().counters
+}
+
+/// The maker crashes with a swap in flight, and comes back to a dearer euro. Gives what it then owes node 2.
+fn owed_after_a_crash(mut rig: Rig, payer: usize) -> (Rig, Total) {
+    price_the_euro(&mut rig, "1.25");
+    let order = Order { timeout_s: 30, ..in_euros(&mut rig, 2, units(1)) };
+    pay(&mut rig, payer, order);
+    price_the_euro(&mut rig, "1.249");
+    pause(&mut rig, 2);
+    let order = Order { timeout_s: 30, ..in_euros(&mut rig, 2, units(100)) };
+    rig.begin(payer, order);
+    rig.run(SECOND / 20);
+    pause(&mut rig, 1);
+    rig.heal(Process::Node(2));
+    rig.run(SECOND / 20);
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.heal(Process::Node(1));
+    price_the_euro(&mut rig, "1.26");
+    rig.run(SECOND * 5);
+    let owed = counters(&mut rig, 1, 2).owed;
+    (rig, owed)
+}
+
+#[test]
+fn a_maker_that_repeats_a_conversion_at_a_worse_price_owes_what_it_first_gave_and_no_more() {
+    for payer in [0, 1] {
+        let (mut rig, owed) = owed_after_a_crash(market(6), payer);
+        assert!(owed > Total::whole(80));
+        assert_eq!(owed, counters(&mut rig, 2, 1).earned, "node {payer} pays");
+
+        let overstates = |frame: &mut Frame<'_>| {
+            if let Frame::Fulfill(_, counted, _) = frame {
+                *counted = units(99);
+            }
+            true
+        };
+        let (_, believed) =
+            owed_after_a_crash(market_layout().layer(2, move || Tamper(overstates)).start(6), payer);
+        assert_eq!(believed, owed, "node {payer} pays");
+    }
+}
+
 #[test]
 fn a_maker_that_repeats_a_conversion_after_a_crash_owes_no_more_than_the_next_hop_counted() {
-    let (mut repeated, counters) = (false, |rig: &mut Rig, node, peer| {
-        let Ok(Reply::Peers(peers)) = rig.ask(node, Request::Peers) else { panic!("no list of peers") };
-        let key = Rig::endpoint(Process::Node(peer)).key;
-        let mut lanes = peers.into_iter().filter(|view| view.key == key).flat_map(|view| view.lanes);
-        lanes.find(|lane| lane.method == euros()).unwrap().counters
-    });
+    let mut repeated = false;
     for moment in 0..24 {
         let mut rig = market(5);
         price_the_euro(&mut rig, "1.25");

@@ -32,4 +32,5 @@ layout!(enum StakeRecord {
     0 => Pair(pair: Pair, counters: PairCounters),
     1 => Listed(id: BundleId, listed: Option<Listed>),
     2 => Judged(lane: LaneId, lost: Total),
+    3 => Rate(from: Method, to: LaneId, swap: Stake, until: WallTime),
 });
