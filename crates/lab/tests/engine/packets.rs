@@ -284,8 +284,11 @@ fn a_node_whose_disks_are_slow_takes_no_packet_that_it_could_not_answer_in_time(
     rig.send(1, Request::Answer { id, answer: Ok(Fulfill { preimage: PREIMAGE, data: Vec::new() }) });
     rig.run(MARGIN / 2);
 
-    let second = send(&mut rig, 0, 1, units(1));
-    assert_eq!(refusal(&mut rig, second).code, Code::T03_CONNECTOR_BUSY);
+    // Node 0 has the same mirrors, and would wait for them before a packet with money left it.
+    for (from, to, amount) in [(0, 1, Amount::ZERO), (1, 0, units(1))] {
+        let second = send(&mut rig, from, to, amount);
+        assert_eq!(refusal(&mut rig, second).code, Code::T03_CONNECTOR_BUSY);
+    }
     assert!(rig.reply(first).is_none(), "a Fulfill left before it was durable");
     assert!(answer(&mut rig, first).is_ok());
 }
