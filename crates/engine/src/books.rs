@@ -12,6 +12,7 @@
 //! `Journal::flush` has committed.
 
 mod blame;
+mod clients;
 mod earnings;
 mod rates;
 mod stakes;
@@ -34,10 +35,11 @@ pub(crate) use self::stakes::Ending;
 use self::stakes::{Relayed, Stakes};
 pub use self::unpaid::UnpaidPacket;
 use crate::business::{Earnings, Totals};
+use crate::frame::BundleId;
 use crate::settings::Limits;
 use crate::slots::Slots;
+use crate::store::{ClientPacket, Party, Record};
 pub use crate::store::{Counters, LaneId};
-use crate::store::{Party, Record};
 
 /// Packets in flight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -107,6 +109,7 @@ pub struct Books {
     pub(crate) capturing: Vec<(LaneId, Total)>,
     stakes: Stakes,
     rates: Rates,
+    client_packets: BTreeMap<BundleId, ClientPacket>,
     /// Those that are in no lane's.
     earnings: Totals,
 }

@@ -381,6 +381,8 @@ impl Books {
             StakeRecord::Listed(id, None) => _ = self.stakes.listed.remove(&id),
             StakeRecord::Judged(lane, lost) => self[lane].judged = lost,
             StakeRecord::Rate(from, to, swap, until) => self.rates.replay((from, to), swap, until),
+            StakeRecord::Client(id, Some(packet)) => _ = self.client_packets.insert(id, packet),
+            StakeRecord::Client(id, None) => _ = self.client_packets.remove(&id),
         }
     }
 
@@ -392,6 +394,7 @@ impl Books {
             .chain(listed.into_iter().map(|(id, listed)| StakeRecord::Listed(id, Some(listed))))
             .chain(judged.map(|(id, lane)| StakeRecord::Judged(id, lane.judged)))
             .chain(self.rates.records())
+            .chain(self.client_packets().map(|(id, packet)| StakeRecord::Client(id, Some(packet))))
     }
 }
 

@@ -34,6 +34,6 @@ pub(crate) use self::record::{
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
-pub(crate) use self::stakes::{Listed, Pair, PairCounters, Stake, StakeRecord};
+pub(crate) use self::stakes::{ClientPacket, Listed, Pair, PairCounters, Stake, StakeRecord};
 pub(crate) use self::trail::{LostLine, Step, TrailPage, UntracedOf};
 pub(crate) use self::unpaid::{Unpaid, UnpaidList};

@@ -1,10 +1,11 @@
-//! What is stored of bundles that this node has relayed and may have paid for in vain.
+//! What is stored of bundles that this node has sent on for others, and may have paid for in vain.
 
-use tallow_money::{Method, Total};
+use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::WallTime;
 
 use super::LaneId;
 use crate::frame::BundleId;
+use crate::prices::Fill;
 
 /// The lane that bundles come in on, and the lane that they leave on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +41,18 @@ pub(crate) struct Listed {
     pub repeats_until: WallTime,
 }
 
+/// A packet with money from an account's ILP client, which has left on a lane and has had no answer.
+#[derive(Clone, Debug)]
+pub(crate) struct ClientPacket {
+    pub account: Name,
+    pub method: Method,
+    pub taken: Amount,
+    pub fill: Option<Fill>,
+    pub lane: LaneId,
+    /// A Prepare that only asks for its answer.
+    pub question: Vec<u8>,
+}
+
 #[derive(Debug)]
 pub(crate) enum StakeRecord {
     Pair(Pair, PairCounters),
@@ -49,4 +62,6 @@ pub(crate) enum StakeRecord {
     Judged(LaneId, Total),
     /// The swap from this method onto this lane that has had the best rate, of those that can be sent again until then.
     Rate(Method, LaneId, Stake, WallTime),
+    /// By its outgoing id.
+    Client(BundleId, Option<ClientPacket>),
 }

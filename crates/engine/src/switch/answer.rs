@@ -90,6 +90,7 @@ impl Switch {
                     parts.accounts.note_packet(cx.now.time, account, method);
                     self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
                 }
+                parts.books.end_packet(cx, id);
                 let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
                 flight.end_stake(cx, parts, id, Ending::Counted(durable_at));
                 if let Downstream::Peer { link, lane } = flight.downstream {
@@ -323,6 +324,10 @@ impl Switch {
             if let Some(durable_at) = self.handed.end(cx, id, fate).filter(|_| cx.now.time < deadline) {
                 return parts.gate.hold(durable_at, Held::Reject(Box::new((passage.upstream, rejection))));
             }
+        }
+        // Until then a restart would ask again, and could charge for what the client was told had failed.
+        if let Some(durable_at) = parts.books.end_packet(cx, id).filter(|_| !held) {
+            return parts.gate.hold(durable_at, Held::Reject(Box::new((passage.upstream, rejection))));
         }
         self.reject(cx, parts, passage.upstream, rejection);
     }

@@ -46,8 +46,10 @@ fn sender_and_exit(passage: &Passage, next: NodeId, bundle: &Bundle<'_>) -> Opti
 impl Flight {
     /// With the number of hops to the last node.
     fn sender_and_exit(&self, parts: &Parts<'_>) -> Option<((Name, NodeId), usize)> {
-        let (Upstream::Client { .. } | Upstream::Payment { .. }, Downstream::Peer { link, .. }) =
-            (self.passage.upstream, self.downstream)
+        let (
+            Upstream::Client { ticket: Some(_), .. } | Upstream::Payment { .. },
+            Downstream::Peer { link, .. },
+        ) = (self.passage.upstream, self.downstream)
         else {
             return None;
         };

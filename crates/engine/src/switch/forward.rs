@@ -8,6 +8,7 @@ use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{Time, decode, encode};
 
 use super::admit::no_lane;
+use super::asking::record_client_packet;
 use super::client::{RATE_PROBE, passable};
 use super::owed::Debt;
 use super::staking::check_stake;
@@ -26,7 +27,7 @@ use crate::settings::Gateway;
 use crate::store::Party;
 
 /// A deadline that has passed on any clock.
-const PASSED: Time = Time(0);
+pub(super) const PASSED: Time = Time(0);
 
 enum Next {
     Away(Downstream),
@@ -191,7 +192,7 @@ impl Switch {
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
                     parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
                 }
-                let mut durable_at = None;
+                let mut durable_at = record_client_packet(cx, parts.books, &passage, lane, &bundle);
                 if let Some((pair, stake)) = passage.stake(downstream) {
                     match check_stake(cx, parts.books, &bundle, (pair, stake)) {
                         // To ask for the first copy's answer begins nothing, so it needs no room.

@@ -31,6 +31,7 @@ impl Switch {
             self.handed.inherited.begin(cx);
         }
         self.handed.start(cx.now.time);
+        self.ask_about_client_packets(cx, parts);
         let open = self.handed.iter().filter(|(_, handed)| matches!(handed.fate, Fate::Open { .. }));
         for (id, handed) in Vec::from_iter(open.map(|(id, handed)| (id, handed.clone()))) {
             let Handed { account, method, amount, condition, expires, .. } = handed;

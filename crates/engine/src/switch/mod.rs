@@ -9,6 +9,7 @@
 
 mod admit;
 mod answer;
+mod asking;
 mod client;
 mod conditions;
 mod exits;

@@ -40,7 +40,7 @@ impl Flight {
 
     /// Gives back the room that a held flight has in its link's window.
     pub(super) fn end_hold(&self, parts: &mut Parts<'_>) {
-        if let (Upstream::Peer { .. }, Downstream::Peer { link, .. }) =
+        if let (Upstream::Peer { .. } | Upstream::Client { .. }, Downstream::Peer { link, .. }) =
             (self.passage.upstream, self.downstream)
             && self.held
         {

@@ -599,6 +599,34 @@ fn no_unpaid_packet_is_dropped_and_a_sender_that_leaves_too_many_is_slowed() {
 }
 
 #[test]
+fn a_client_pays_for_just_the_packets_that_were_fulfilled_while_its_node_was_down() {
+    for (seed, outage) in [(28, SECOND / 10), (29, SECOND * 17)] {
+        let mut rig = Rig::line(3).start(seed);
+        let ids = [10, 20, 40, 80].map(|amount| {
+            send(&mut rig, 0, 2, units(amount));
+            delivery(&mut rig).0
+        });
+        fulfill(&mut rig, 2, ids[0], PREIMAGE);
+        rig.run(SECOND / 10);
+        rig.kill(Process::Node(0), Disk::UnsyncedLost);
+        fulfill(&mut rig, 2, ids[1], PREIMAGE);
+        rig.run(outage);
+        rig.heal(Process::Node(0));
+        rig.run(SECOND * 2);
+        // One more is fulfilled after the start, and the last never.
+        let is_in_time = offer_fulfill(&mut rig, 2, ids[2], PREIMAGE);
+        assert_eq!(is_in_time, outage < SECOND);
+        restart(&mut rig, 0);
+        rig.run(SECOND * 20);
+        restart(&mut rig, 0);
+        rig.run(SECOND * 2);
+        let paid = units(if is_in_time { 70 } else { 30 });
+        assert_eq!((gain(&mut rig, 0), drift(&mut rig, 0, 1)), (-i128::from(paid.0), Total::ZERO));
+        assert_eq!(rig.lane(0, 1).flying_out.count, 0);
+    }
+}
+
+#[test]
 fn unpaid_packets_are_settled_in_any_order() {
     let mut rig = Rig::line(2).start(27);
     break_answers(&mut rig, 100, units(1));

@@ -1,5 +1,6 @@
 use super::*;
-use crate::store::{Listed, Pair, PairCounters, Stake};
+use crate::prices::Fill;
+use crate::store::{ClientPacket, Listed, Pair, PairCounters, Stake};
 
 layout!(
     struct Pair {
@@ -28,9 +29,20 @@ layout!(
         repeats_until: WallTime,
     }
 );
+layout!(
+    struct ClientPacket {
+        account: Name,
+        method: Method,
+        taken: Amount,
+        fill: Option<Fill>,
+        lane: LaneId,
+        question: Vec<u8>,
+    }
+);
 layout!(enum StakeRecord {
     0 => Pair(pair: Pair, counters: PairCounters),
     1 => Listed(id: BundleId, listed: Option<Listed>),
     2 => Judged(lane: LaneId, lost: Total),
     3 => Rate(from: Method, to: LaneId, swap: Stake, until: WallTime),
+    4 => Client(id: BundleId, packet: Option<ClientPacket>),
 });

@@ -1,0 +1,59 @@
+//! Packets that ILP clients had out on lanes when the last run ended.
+//!
+//! Each is in flight again, and keeps its amount reserved, until the next hop has said what came of it. That does not
+//! end with the packet's expiry, which its sender chose.
+
+use tallow_journal::{Context, Position};
+use tallow_money::Amount;
+use tallow_wire::{decode, encode};
+
+use super::forward::PASSED;
+use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
+use crate::books::{Books, LaneId};
+use crate::frame::{Bundle, Frame, Part};
+use crate::store::ClientPacket;
+use crate::upstream::Upstream;
+
+/// If the bundle is a client's packet with money, it may leave only once the returned position is durable.
+pub(super) fn record_client_packet(
+    cx: &mut Context<'_>,
+    books: &mut Books,
+    &Passage { upstream, taken, fill, .. }: &Passage,
+    lane: LaneId,
+    bundle: &Bundle<'_>,
+) -> Option<Position> {
+    let (Upstream::Client { account, method, .. }, true) = (upstream, taken > Amount::ZERO) else {
+        return None;
+    };
+    let parts = vec![Part { data: &[], ..bundle.parts[0] }];
+    let question =
+        encode(&Frame::Prepare(Bundle { deadline: PASSED, resent: true, parts, ..bundle.clone() }));
+    Some(books.open_packet(cx, bundle.id, ClientPacket { account, method, taken, fill, lane, question }))
+}
+
+impl Switch {
+    /// The questions leave when their links open.
+    pub(super) fn ask_about_client_packets(&mut self, cx: &Context<'_>, parts: &mut Parts<'_>) {
+        for (id, packet) in Vec::from_iter(parts.books.client_packets()) {
+            let ClientPacket { account, method, taken, fill, lane, question } = packet;
+            let Ok(Frame::Prepare(bundle)) = decode(&question) else { unreachable!("this node encoded it") };
+            let (upstream, given) =
+                (Upstream::Client { account, method, ticket: None }, bundle.parts[0].amount);
+            fill.into_iter().for_each(|fill| parts.prices.reserve(fill));
+            let flight = Flight {
+                passage: Passage { upstream, taken, given, parts: 1, weight: 1, fill },
+                downstream: Downstream::Peer { link: parts.links.find_or_add(parts.books[lane].peer), lane },
+                since: cx.now.time,
+                deadline: cx.now.time + LONGEST_EXPIRY,
+                held: false,
+                is_repeat: true,
+                delivery: None,
+                conditions: self.conditions.of(&bundle),
+                frame: question,
+                conn: None,
+                path: None,
+            };
+            self.take_off(parts, id, flight);
+        }
+    }
+}
