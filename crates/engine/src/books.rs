@@ -75,6 +75,8 @@ pub struct Lane {
     last_capture: Capture,
     /// Its loss at the start, while more may only be bundles of the last run that will be sent again and counted.
     sure_loss: Option<Total>,
+    /// Meanwhile, the most that it has seemed to have lost. Only this is lowered by a repeat, and it is not journalled.
+    seeming_loss: Total,
     counters: Counters,
     changed: bool,
     /// Since the last checkpoint that was replayed.
@@ -224,7 +226,8 @@ impl Lane {
     pub fn loss(&self) -> Total {
         let Counters { hold_out, owed, drift, .. } = self.counters;
         // What the peer has earned and not yet captured hides a loss, so the most that was seen counts too.
-        hold_out.captured.saturating_sub(owed + self.flying_out.value).max(drift.min(self.exposure()))
+        let seen = drift.max(self.seeming_loss).min(self.exposure());
+        hold_out.captured.saturating_sub(owed + self.flying_out.value).max(seen)
     }
 
     fn known_loss(&self) -> Total {
@@ -308,6 +311,7 @@ impl Books {
                 judged: Total::ZERO,
                 last_capture: Capture::default(),
                 sure_loss: None,
+                seeming_loss: Total::ZERO,
                 counters: Counters::default(),
                 changed: false,
                 earnings: Earnings::default(),
@@ -404,13 +408,18 @@ impl Books {
     /// Keeps the lane's loss from being hidden. Returns whether packets in flight may still add to it.
     pub(crate) fn note_loss(&mut self, cx: &mut Context<'_>, id: LaneId) -> bool {
         let loss = self[id].loss();
-        self.amend(cx, id, |counters| counters.drift = loss);
+        if self[id].sure_loss.is_some() {
+            self[id].seeming_loss = loss;
+        } else {
+            self[id].seeming_loss = Total::ZERO;
+            self.amend(cx, id, |counters| counters.drift = loss);
+        }
         self[id].may_hide_loss()
     }
 
-    /// A bundle that was sent again has been counted. If the peer had captured for it, that only looked like a loss.
-    pub(crate) fn note_repeat(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Amount) {
-        self.amend(cx, id, |counters| counters.drift = counters.drift.saturating_sub(amount.total()));
+    /// A bundle of the last run has been counted. If the peer had captured for it, that only looked like a loss.
+    pub(crate) fn note_repeat(&mut self, id: LaneId, amount: Amount) {
+        self[id].seeming_loss = self[id].seeming_loss.saturating_sub(amount.total());
     }
 
     pub(crate) fn note_withheld(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {
@@ -467,6 +476,7 @@ impl Books {
         self.forgive(cx, id, amount.saturating_sub(self[id].known_loss()));
         let amount = amount.min(self[id].known_loss());
         self[id].sure_loss = self[id].sure_loss.map(|sure| sure - amount);
+        self[id].seeming_loss = self[id].seeming_loss.saturating_sub(amount);
         self.amend(cx, id, |counters| {
             counters.owed += amount;
             counters.written_off += amount;

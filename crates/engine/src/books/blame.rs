@@ -86,7 +86,10 @@ impl Books {
         let now = cx.now.time;
         self.finish_landings(cx);
         if self.stakes.resumed_at.take_if(|at| *at <= now).is_some() {
-            self.lanes.values_mut().for_each(|lane| lane.sure_loss = None);
+            for id in Vec::from_iter(self.iter().map(|(id, _)| id)) {
+                self[id].sure_loss = None;
+                self.note_loss(cx, id);
+            }
         }
         let not_before = self.stakes.resumed_at.unwrap_or(now);
         if self.stakes.lower_at.is_some_and(|at| at <= now) {

@@ -94,8 +94,8 @@ impl Switch {
                 let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
                 flight.end_stake(cx, parts, id, Ending::Counted(durable_at));
                 if let Downstream::Peer { link, lane } = flight.downstream {
-                    if flight.is_repeat {
-                        parts.books.note_repeat(cx, lane, passage.given);
+                    if flight.is_repeat && flight.bundle().resent {
+                        parts.books.note_repeat(lane, passage.given);
                     }
                     parts.books[lane].packets_sent += flight.passage.parts as u64;
                     parts.gate.hold(durable_at, Held::Forget(link, id));

@@ -210,6 +210,29 @@ fn a_next_hop_gets_a_peer_blamed_for_no_more_than_its_own_hold() {
 }
 
 #[test]
+fn a_bundle_that_is_sent_again_erases_no_known_loss() {
+    for restarted in [Process::Node(2), RELAY] {
+        let mut rig = cheat_and_relay(11);
+        let held = fill(&mut rig, units(5), 2);
+        restart_relay(&mut rig);
+        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 30);
+        let lost = rig.lane(1, 2).loss;
+        assert!(lost > Total::whole(9));
+
+        pause(&mut rig, 2);
+        let order = rig.order(2, units(20));
+        rig.begin(1, order);
+        rig.run(MOMENT);
+        rig.kill(Process::Node(2), Disk::Kept);
+        rig.kill(restarted, Disk::Kept);
+        [Process::Node(2), RELAY].into_iter().for_each(|process| rig.heal(process));
+        rig.run_until(|rig| rig.lane(1, 2).counters.owed >= Total::whole(20));
+        assert_eq!(rig.lane(1, 2).loss, lost);
+    }
+}
+
+#[test]
 fn twenty_restarts_under_honest_load_shut_no_lane_and_blame_nobody() {
     for (seed, between) in [(6, Duration::ZERO), (7, SECOND * 25)] {
         let mut layout = Rig::line(3);
