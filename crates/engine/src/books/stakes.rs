@@ -126,7 +126,9 @@ impl Lane {
             return limits.hold;
         }
         let left = limits.bound().saturating_sub(self.charged());
-        limits.hold.min(left - Total((limits.cap_in().0 / 2).min(left.0 / 3)))
+        // Nothing gives way for the last run's ceilings, which are nearly always cleared within seconds.
+        let room = limits.cap_in().saturating_sub(self.relayed.forgotten);
+        limits.hold.min(left - room.min(Total(left.0 / 2)))
     }
 
     fn charged(&self) -> Total {
@@ -137,7 +139,8 @@ impl Lane {
     /// but cannot know that charges have left less than the cap.
     fn spared_of(&self, room: Total, largest_packet: Total) -> Total {
         let beyond_a_packet = room.saturating_sub(largest_packet).max(Total(room.0 / 8));
-        beyond_a_packet.min(largest_packet).min(self.relayed.charged)
+        let lacking = self.cap_in().saturating_sub(room + self.relayed.forgotten);
+        beyond_a_packet.min(largest_packet).min(lacking).min(self.relayed.charged)
     }
 
     fn most_unlisted(&self) -> Total {

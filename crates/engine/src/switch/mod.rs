@@ -2,7 +2,7 @@
 //!
 //! A bundle in flight lives in memory only. After a crash its upstream peer sends it again, it gets the same
 //! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal,
-//! packets for ILP clients, which cannot tell a duplicate, and what rule 6 must know of relayed ones.
+//! packets to and from ILP clients, which neither tell nor send a duplicate, and what rule 6 must know of relayed ones.
 //!
 //! It never calls the payments above it. A bundle for this node's receiver is returned as a [`Delivery`], and the
 //! answer to a payment's bundle waits as an [`Outcome`].

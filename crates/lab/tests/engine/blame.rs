@@ -191,15 +191,27 @@ fn one_dishonest_next_hop_cannot_shut_an_honest_peers_other_routes() {
 fn one_next_hop_cannot_fill_the_room_that_a_blamed_peer_has_left() {
     let keeps_fulfills = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
     let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3), (1, 4)]).layer(2, keeps_fulfills).start(10);
-    fill(&mut rig, units(100), 3).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-    rig.run(SECOND * 90);
-    assert_eq!(rig.lane(1, 0).loss, Total::whole(300));
+    for _ in 0..2 {
+        fill(&mut rig, units(100), 4).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 90);
+    }
+    assert_eq!(rig.lane(1, 0).loss, Total::whole(800));
 
     // It need not be the next hop that brought the blame.
-    (0..25).for_each(|_| _ = send(&mut rig, 0, 4, units(10)));
+    (0..33).for_each(|_| _ = send(&mut rig, 0, 4, units(10)));
     let kept = fill(&mut rig, units(10), 0).len();
     send(&mut rig, 0, 3, units(100));
-    assert_eq!((kept, fill(&mut rig, units(100), 0).len()), (15, 1));
+    assert_eq!((kept, fill(&mut rig, units(100), 0).len()), (25, 1));
+}
+
+#[test]
+fn a_next_hop_that_dies_with_packets_leaves_the_whole_cap_for_other_routes() {
+    let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).start(12);
+    assert_eq!(fill(&mut rig, units(100), 4).len(), 4);
+    rig.kill(Process::Node(2), Disk::Kept);
+    rig.run(SECOND * 90);
+    assert_eq!(rig.lane(1, 0).charges[0].in_doubt, Total::whole(400));
+    assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
 }
 
 #[test]
