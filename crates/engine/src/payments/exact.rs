@@ -6,6 +6,7 @@ use tallow_money::{Amount, Round, Total};
 use super::host::Host;
 use super::plan::{Plan, SMALLEST_SAMPLE, Shipment, Stuck};
 use super::progress::SMALLEST_CUT;
+use crate::order::DEFAULT_SLIPPAGE;
 use crate::prices;
 
 const SAMPLE_STEP: u128 = 64;
@@ -42,16 +43,20 @@ impl Host<'_> {
             return self.plan_exact(cx, &whole, wanted);
         }
         let needed = self.estimate(cx, shipment, wanted)?;
-        let wait = match (needed <= window).then(|| self.plan_exact(cx, &whole, wanted)) {
-            Some(found @ (Ok(_) | Err(Stuck::Unpriced(..)))) => return found,
-            Some(Err(busy @ (Stuck::ForNow(_) | Stuck::AtFirstLane(..)))) => Some(busy),
-            _ => None,
+        let at_once = match (needed <= window).then(|| self.plan_exact(cx, &whole, wanted)) {
+            Some(Ok(plan)) if DEFAULT_SLIPPAGE.take_from(plan.value).total() <= needed => return Ok(plan),
+            Some(Err(unpriced @ Stuck::Unpriced(..))) => return Err(unpriced),
+            other => other,
         };
         // At most half, so that what is left for the last bundle is never a crumb.
         let (value, unbegun) = (Total(needed.0.div_ceil(2)).min(window), shipment.unbegun.and(Some(needed)));
-        match (self.plan(cx, &Shipment { value, unbegun, ..*shipment }), wait) {
+        match (self.plan(cx, &Shipment { value, unbegun, ..*shipment }), at_once) {
             // Pieces may cost more than it is allowed, where one bundle only has to wait.
-            (Err(Stuck::ForGood(_)), Some(busy)) => Err(busy),
+            (Err(Stuck::ForGood(_)), Some(Err(busy @ (Stuck::ForNow(_) | Stuck::AtFirstLane(..))))) => {
+                Err(busy)
+            }
+            // The route that takes it all at once may be far dearer than one that takes pieces.
+            (piece, Some(Ok(dear))) => Ok(piece.ok().filter(|piece| piece.beats(&dear)).unwrap_or(dear)),
             (piece, _) => piece,
         }
     }

@@ -1,5 +1,7 @@
 //! Picks a route for one bundle, prices it hop by hop, and sizes the bundle to fit.
 
+mod rivals;
+
 use tallow_ilp::Code;
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
@@ -63,6 +65,14 @@ pub(super) struct Shipment<'a> {
     pub max_fee: Ppm,
     /// The plan's quote will become the payment's minimum, and nobody will look at it first.
     pub sets_minimum: bool,
+    /// The payment has few tries left, so it goes as far from the paths that failed as it can.
+    pub is_wide: bool,
+}
+
+impl Shipment<'_> {
+    fn demand(&self) -> Demand {
+        Demand { amount: self.value.saturating_amount(), divisible: self.divisible, is_wide: self.is_wide }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -142,11 +152,11 @@ impl Host<'_> {
     fn plan_route(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
         let (mut surveyor, routes) = self.surveyor(cx);
         if let Some(Ok(plan)) = shipment.proven.map(|path| surveyor.fit(path, shipment)) {
-            return Ok(plan);
+            return surveyor.shop(routes, shipment, plan);
         }
         let (version, boards) = surveyor.prices.recent_boards(cx.now);
         routes.rank_makers(cx.now, version, boards);
-        let demand = Demand { amount: shipment.value.saturating_amount(), divisible: shipment.divisible };
+        let demand = shipment.demand();
         let (mut best, mut best_path): (Option<Result<Plan, Stuck>>, _) = (None, Path::default());
         let found = routes.find_for(cx.now, &shipment.want, demand, &mut |path| {
             let fitted = surveyor.fit(path, shipment);
@@ -175,6 +185,7 @@ impl Host<'_> {
                 spares
             });
         }
+        best = best.map(|best| surveyor.shop(routes, shipment, best?));
         if let Some(Err(Stuck::ForGood(rejection))) = &best {
             surveyor.may_fetch = false;
             let mut might_fit = |path: &Path| !matches!(surveyor.fit(path, shipment), Err(Stuck::ForGood(_)));

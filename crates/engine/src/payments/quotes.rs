@@ -146,6 +146,7 @@ impl Payments {
                 .filter(|_| sets_minimum)
                 .map_or(Ppm::WHOLE, |fee| combined([fee, DEFAULT_SLIPPAGE])),
             sets_minimum,
+            is_wide: false,
         };
         let planned = match enquiry.deliver.filter(|_| amount == Total::ZERO) {
             None => host.plan(cx, &shipment),

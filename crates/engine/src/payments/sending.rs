@@ -398,6 +398,7 @@ impl Sending {
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
             flights: &self.flights,
             sets_minimum: payment.minimum.is_none(),
+            is_wide: self.final_rejects > 0,
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),
             max_fee: match (order.minimum, lowest_fee) {
                 (Minimum::Slippage(slippage), Some(fee)) if value > Total::ZERO => combined([fee, slippage]),

@@ -215,6 +215,14 @@ impl Prices {
         self.exchange.panel.credible(now, quoted, band, trusted)
     }
 
+    /// Whether a maker that was lately heard gives over `band` more than `given`, or none prices the pair.
+    pub fn may_be_beaten(&self, pair: (Method, Method), swap: (Amount, Amount), band: Ppm) -> bool {
+        let ((from, to), (taken, given)) = (pair, swap);
+        let quoted =
+            Quoted { maker: self.id, via: &[], from, to, taken, given, conversions: 1, needs_backing: false };
+        self.exchange.panel.may_be_beaten(&quoted, band)
+    }
+
     /// Keeps the nearest makers' prices at hand while this node pays through `maker`, so that routes can be ranked
     /// by them. After a lull it gives [`QuoteError::Missing`], and [`PriceEvent::Arrived`] soon follows for `maker`.
     pub fn shop_around(&mut self, now: Now, maker: NodeId) -> Result<(), QuoteError> {

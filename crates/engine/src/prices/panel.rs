@@ -283,6 +283,12 @@ impl Panel {
         best.map_or(quoted.given, |best| Total(best).saturating_amount().min(quoted.given))
     }
 
+    /// Opinions that have expired count too, as this only decides whether other routes are worth pricing.
+    pub fn may_be_beaten(&self, quoted: &Quoted<'_>, band: Ppm) -> bool {
+        let worths = Worth::by_sources(&Vec::from_iter(self.opinions.iter().chain(&self.own)), quoted);
+        worths.is_empty() || worths.iter().any(|worth| worth.is_undercut_by(quoted, band))
+    }
+
     fn by_sources(&self, now: Now, quoted: &Quoted<'_>, trusted: &BTreeSet<NodeId>) -> Vec<Worth> {
         let sources = trusted.iter().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
         Worth::by_sources(&Vec::from_iter(sources.filter(|it| it.is_live(now))), quoted)

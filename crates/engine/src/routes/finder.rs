@@ -163,6 +163,10 @@ impl Finder {
             && self.nodes_of(path).is_some_and(|nodes| self.view.reputation.is_doubtful(now, &nodes))
     }
 
+    pub fn is_blamed(&self, now: Time, node: NodeId) -> bool {
+        self.view.graph.node_index(node).is_some_and(|node| self.view.reputation.is_blamed(now, node))
+    }
+
     /// This node and then each step's, if the graph still has them all.
     fn nodes_of(&self, path: &Path) -> Option<Vec<NodeIndex>> {
         let ids = std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
@@ -310,7 +314,8 @@ impl Finder {
         };
 
         self.detour.reset(graph, [source, target], want.avoid);
-        (self.detour.is_wide, self.is_cut_short) = (want.avoid.len() >= MANY_PATHS, false);
+        self.detour.is_wide = demand.is_wide || want.avoid.len() >= MANY_PATHS;
+        self.is_cut_short = false;
         // The best path, if the payment has failed on it before. It is offered only when no new one will do.
         let mut failed = None;
         let (mut refused, mut why) = (Vec::<Vec<Hop>>::new(), NoRoute::Refused);

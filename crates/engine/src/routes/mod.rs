@@ -237,6 +237,11 @@ impl Routes {
         self.finder.is_shunned(now.time, path) || self.is_doubtful(now, path)
     }
 
+    /// Whether the node has lately been blamed for stalls, short deliveries or many refusals.
+    pub fn is_blamed(&self, now: Now, node: NodeId) -> bool {
+        self.finder.is_blamed(now.time, node)
+    }
+
     /// Report every try, deliveries too: they are what clears a node that only passed a failure on.
     pub fn report(&mut self, now: Now, path: &Path, outcome: Outcome) {
         self.finder.report(now.time, path, outcome, true);

@@ -174,6 +174,13 @@ impl Reputation {
         self.records[node as usize].as_ref().is_none_or(|record| record.toll(now) < REFUSAL_HARM)
     }
 
+    /// Whether it bears lasting blame of weight. A brief penalty, which rests on hearsay, does not count.
+    pub fn is_blamed(&self, now: Time, node: NodeIndex) -> bool {
+        self.records[node as usize]
+            .as_ref()
+            .is_some_and(|it| it.harm.get(now, it.half_life()) >= REFUSAL_HARM)
+    }
+
     pub fn patience(&self) -> Duration {
         self.usual_delay.map_or(SLOW, |usual| MIN_PATIENCE.max(usual * 3).max(self.late_delay))
     }

@@ -26,6 +26,8 @@ pub struct Demand {
     pub amount: Amount,
     /// It may go in several bundles.
     pub divisible: bool,
+    /// It keeps off the very lanes of the paths to avoid, whatever that costs.
+    pub is_wide: bool,
 }
 
 /// This node's own bundles in flight, by lane and direction.

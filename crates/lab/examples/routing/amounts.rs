@@ -53,7 +53,12 @@ fn measure(world: &World<'_>, boards: &[(NodeId, Board)], sender: usize) {
         let fetches = clock.div_duration_f64(REFETCH) * boards.len() as f64;
         routes.rank_makers(at(clock), fetches as u64, boards.iter().map(|(maker, board)| (*maker, board)));
         let (want, amount) = (world.want(sender, payment.receiver, &[]), payment.amount());
-        let path = routes.find_for(at(clock), &want, Demand { amount, divisible: true }, &mut |_| true);
+        let path = routes.find_for(
+            at(clock),
+            &want,
+            Demand { amount, divisible: true, is_wide: false },
+            &mut |_| true,
+        );
         let path = path.expect("a plan's network is in one piece");
         let usd = plan.home(sender).in_usd(amount);
         let worth = |name: Method| plan.methods.iter().find(|it| it.name == name).map(|it| it.worth(usd));

@@ -1,5 +1,6 @@
 //! A payment goes where most arrives, at its amount. Nodes 1 and 2 each stand between nodes 0 and 3.
 
+use tallow_engine::frame::Frame;
 use tallow_engine::prices::MakerSettings;
 use tallow_engine::{Account, Address, Change, Limits, Minimum, Mode, Order, Payment, PaymentState, Request};
 use tallow_lab::plan::Process;
@@ -49,6 +50,25 @@ fn the_better_rate_beats_the_thinner_spread_from_the_first_payment_on() {
             }
         }
     }
+}
+
+#[test]
+fn a_good_price_that_is_not_honoured_stops_drawing_payments() {
+    let skim = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            bundle.parts.iter_mut().for_each(|part| part.amount = Ppm(500_000).take_from(part.amount));
+        }
+        true
+    };
+    let mut rig = two_makers(|_, _| ()).layer(1, move || Tamper(skim)).start(1);
+    feed(&mut rig, ["1", "1.25"]);
+    let attempts = [(); 4].map(|()| {
+        let order = Order { minimum: Minimum::Amount(Total::whole(7)), ..in_euros(&mut rig, 3, units(10)) };
+        let (payment, relay) = relayed(&mut rig, order);
+        assert_eq!(relay, 2);
+        payment.attempts
+    });
+    assert!(attempts[0] > 1 && attempts[1..] == [1; 3], "{attempts:?}");
 }
 
 #[test]

@@ -292,7 +292,7 @@ impl Sending {
         }
     }
 
-    /// Any hop may be lying, so even a final Reject gets a few more tries, on other routes.
+    /// Any hop may be lying, so even a final Reject gets a few more tries, on routes that share as few lanes as they can.
     fn fail(&mut self, now: Time, plan: Option<&Plan>, code: Code, cause: &str) {
         self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, cause));
         self.final_rejects += 1;

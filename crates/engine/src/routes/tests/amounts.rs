@@ -2,7 +2,7 @@ use super::*;
 use crate::prices::{Board, Ladder, Shape, Sides};
 
 fn find(map: &Map, routes: &mut Routes, millis: u64, want: Want<'_>, units: u32) -> (Path, Vec<usize>) {
-    let demand = Demand { amount: Amount::whole(units), divisible: true };
+    let demand = Demand { amount: Amount::whole(units), divisible: true, is_wide: false };
     let path = routes.find_for(after(millis), &want, demand, &mut |_| true).unwrap();
     let nodes = map.nodes_of(&path);
     (path, nodes)
