@@ -12,7 +12,7 @@ pub const MAX_HOPS: usize = 12;
 /// ILP's own limit for one packet. Here it covers all the parts of a bundle together.
 pub const MAX_DATA: usize = tallow_ilp::MAX_DATA_BYTES;
 /// Against a cap on packets in flight, a packet counts once for each this many bytes. So the cap bounds memory.
-const BYTES_PER_PACKET: usize = 512;
+pub(crate) const BYTES_PER_PACKET: usize = 512;
 const MAX_MESSAGE_BYTES: usize = 8_191;
 
 /// Names a bundle on one link. Its sender derives it, so a bundle that is sent again has the same one.

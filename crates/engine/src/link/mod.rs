@@ -3,6 +3,7 @@
 mod connection;
 mod flood;
 mod reply_cache;
+mod reserve;
 mod window;
 
 use std::ops::{Index, IndexMut};
@@ -18,9 +19,10 @@ use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode, take}
 use self::connection::{Connection, DEAD, Duty};
 use self::flood::FloodMeter;
 use self::reply_cache::{KEEP, ReplyCache};
-use crate::books::LaneId;
-use crate::frame::{BundleId, Frame, Rejection};
+use crate::books::{LaneId, Load};
+use crate::frame::{BYTES_PER_PACKET, BundleId, Frame, Rejection};
 use crate::slots::Slots;
+use crate::store::Party;
 use crate::timers::Timers;
 
 /// A link with more than this waiting in its socket takes no new bundles, so that answers are not held up.
@@ -145,15 +147,22 @@ impl Link {
                 && self.bulky_bytes.take(cx.now.time, bytes.try_into().unwrap_or(u32::MAX)))
     }
 
-    /// Whether the link takes new bundles.
-    pub fn check(&self, cx: &Context<'_>) -> Result<(), Rejection> {
-        if self.is_behind() || (self.is_alive() && self.is_crowded(cx)) {
+    /// Whether the link takes a new bundle.
+    pub fn check(&self, cx: &Context<'_>, from: Party, load: Load) -> Result<(), Rejection> {
+        let bytes = load.count as usize * BYTES_PER_PACKET;
+        let has_room = self.open_connection().is_some_and(|it| it.window.admits(self.promised, from, bytes));
+        if self.is_behind() || (self.is_alive() && (!has_room || self.is_backed_up(cx))) {
             return Err(Rejection::new(Code::T02_PEER_BUSY, "the next hop is not keeping up"));
         }
         if !self.is_alive() {
             return Err(Rejection::new(Code::T01_PEER_UNREACHABLE, "the next hop is not answering"));
         }
         Ok(())
+    }
+
+    /// A bundle that has passed [`Link::check`] is about to leave, or to be promised its room.
+    pub fn admit(&mut self, from: Party, bytes: usize) {
+        self.connection.iter_mut().for_each(|it| it.window.admit(self.promised, from, bytes));
     }
 
     /// An answer names only an id, and whoever sent the bundle here can use that again. So an id that may still be

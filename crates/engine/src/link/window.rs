@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use tallow_wire::Time;
 
+use super::reserve::Reserve;
+use crate::store::Party;
+
 /// How long a frame may wait behind others: a quarter of a hop's margin.
 const LONGEST_WAIT: Duration = Duration::from_millis(125);
 const FIRST_BYTES: usize = 256 << 10;
@@ -15,6 +18,8 @@ const MIN_BYTES: usize = 16 << 10;
 /// Half of what a connection may have waiting.
 const MAX_BYTES: usize = 4 << 20;
 const MARKERS_PER_WINDOW: usize = 4;
+/// The reserve is one such part of the window.
+const RESERVE: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct Window {
@@ -22,6 +27,7 @@ pub(super) struct Window {
     bytes: usize,
     sent: usize,
     arrived: usize,
+    reserve: Reserve,
     /// One for each Pong that is owed.
     marks: VecDeque<Mark>,
     quickest: Duration,
@@ -45,6 +51,7 @@ impl Default for Window {
             bytes: FIRST_BYTES,
             sent: 0,
             arrived: 0,
+            reserve: Reserve::default(),
             marks: VecDeque::new(),
             quickest: Duration::MAX,
             last_pong: Default::default(),
@@ -61,9 +68,20 @@ impl Window {
         self.sent - self.arrived + more >= self.bytes
     }
 
+    /// Whether there is room for a new bundle, behind `promised` bytes that have yet to leave.
+    pub fn admits(&self, promised: usize, from: Party, bytes: usize) -> bool {
+        !self.is_full_with(promised) || self.reserve.allows(self.bytes / RESERVE, from, bytes)
+    }
+
+    pub fn admit(&mut self, promised: usize, from: Party, bytes: usize) {
+        if self.is_full_with(promised) {
+            self.reserve.take(self.sent + promised, from, bytes);
+        }
+    }
+
     /// Even the half as much again that is kept for Fulfills with money is in use.
     pub fn is_overfull(&self) -> bool {
-        self.sent - self.arrived >= self.bytes + self.bytes / 2
+        self.sent - self.arrived >= self.bytes + self.reserve.used + self.bytes / 2
     }
 
     pub fn count(&mut self, frame: &[u8]) {
@@ -93,6 +111,7 @@ impl Window {
         // A Ping with so little ahead of it shows the distance, which may have grown.
         let is_unqueued = self.bytes == MIN_BYTES && mark.ahead <= 2 * MIN_BYTES;
         (self.arrived, self.quickest) = (mark.sent, if is_unqueued { took } else { self.quickest.min(took) });
+        self.reserve.give_back(self.arrived);
         let allowed = self.quickest + LONGEST_WAIT;
         let carried = mark.ahead as u128 * allowed.as_micros() / took.as_micros().max(1);
         // One late Pong may only mean that the peer was busy.
@@ -148,6 +167,26 @@ mod tests {
     fn a_line_whose_round_trip_has_grown_is_kept_busy_again() {
         let (longest_ms, carried) = flood(1_000, 240, 0);
         assert!(longest_ms < 300 && carried > 900_000, "{longest_ms}, {carried}");
+    }
+
+    #[test]
+    fn two_parties_that_take_all_they_can_leave_room_for_a_third_and_for_fulfills() {
+        let [one, other, third] = [0, 1, 2].map(|lane| Party::Lane(crate::books::LaneId(lane)));
+        for size in [100, 8_000, 40_000] {
+            let mut window = Window::default();
+            for round in 0..3 {
+                for from in [one, other, one] {
+                    while window.admits(0, from, size) {
+                        window.admit(0, from, size);
+                        window.count(&vec![0; size]);
+                    }
+                }
+                assert!(window.admits(0, third, 4_000) && !window.is_overfull(), "{size}");
+                window.pinged(Time(round), true);
+                window.ponged(Time(round + 1));
+                assert_eq!(window.reserve.used, 0);
+            }
+        }
     }
 
     #[test]

@@ -184,9 +184,9 @@ impl Switch {
                     let cause = "the next hop may yet answer an earlier bundle with this id";
                     return Err(Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
                 }
-                parts.links[link].check(cx)?;
-                self.exits.check(now, parts, &passage, parts.links[link].node, &bundle)?;
                 let (from, load) = (passage.upstream.party(), passage.load_out());
+                parts.links[link].check(cx, from, load)?;
+                self.exits.check(now, parts, &passage, parts.links[link].node, &bundle)?;
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
                 self.check_room(now, parts.books, from, lane, load)?;
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
@@ -205,6 +205,7 @@ impl Switch {
                 let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
                 bundle.deadline = if only_asks { PASSED } else { on_peer_clock };
                 let frame = encode(&Frame::Prepare(bundle));
+                parts.links[link].admit(from, frame.len());
                 if let Some(durable_at) = durable_at {
                     parts.gate.hold(durable_at, Held::Launch(id));
                     parts.links[link].promised += frame.len();
@@ -404,7 +405,7 @@ impl Switch {
     ) -> Result<(), Rejection> {
         let Some(step) = path.steps.first() else { return Ok(()) };
         let link = &links[links.find(step.node).ok_or_else(no_lane)?];
-        link.check(cx)?;
+        link.check(cx, from, load)?;
         self.check_room(cx.now.time, books, from, link.lane(step.method).ok_or_else(no_lane)?, load)
     }
 
