@@ -38,7 +38,11 @@ def case(net):
     time.sleep(3)
     paid = [sender.pay(payee.address, "10", 5) for sender in (payer, relay) for _ in range(8)]
     complete = sum(it.complete for it in paid)
-    return complete >= 15, "others' payments across the line are complete", f"{complete} of 16 are; the slowest: {max(paid, key=lambda it: it.seconds)}"
+    return (
+        complete >= 15,
+        "others' payments across the line are complete",
+        f"{complete} of 16 are; the slowest: {max(paid, key=lambda it: it.seconds)}",
+    )
 
 
 run(case)
