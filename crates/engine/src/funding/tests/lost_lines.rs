@@ -51,16 +51,28 @@ fn p7_a_lost_payout_is_paid_again_once_whether_or_not_its_line_was_read() {
 }
 
 #[test]
-fn p7_a_lost_payout_that_cannot_be_paid_again_is_listed_and_not_given_back() {
+fn p7_a_lost_payout_waits_for_its_payees_account_and_holds_up_no_other() {
     let mut world = World::new(0, "1000");
     world.credit_customer("1000");
     let snapshot = world.hub.journal.clone();
     world.deposit(7, Total::ZERO);
-    world.payout("rent", "400", Some(7)).unwrap();
-    world.run(1.0);
+    for name in 0..100 {
+        world.payout(&name.to_string(), "4", Some(7)).unwrap();
+    }
+    world.run(2.0);
     restore(&mut world, &snapshot, true);
     assert!(join(&mut world));
-    assert_eq!((world.customer_balance(), to_make_good(&world)), (usd("600"), -usd("400")));
+    world.payout("tip", "1", Some(WALLET)).unwrap();
+    world.payout("new", "9", Some(7)).unwrap();
+    world.run(1.0);
+    assert_eq!([world.customer_balance(), world.available(WALLET)], ["599", "10001"].map(usd));
+    restart(&mut world);
+    assert!(join(&mut world));
+    assert_eq!([world.views()[0].owed_in_payouts, world.own_money()], ["400", "0"].map(usd));
+    world.deposit(7, Total::ZERO);
+    world.run(5.0);
+    assert_eq!([world.customer_balance(), world.available(7)], ["599", "400"].map(usd));
+    assert_eq!((world.views()[0].owed_in_payouts, to_make_good(&world)), (Total::ZERO, Signed::ZERO));
 }
 
 #[test]
