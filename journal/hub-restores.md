@@ -22,6 +22,7 @@ Each node first logged a net sum, and knew a repeated deposit by the name of its
 **The rule: a node keeps a trail of the lines that it has acted on, and a lost line that is made again changes no balance.** So whoever ordered a lost movement orders it again, and need not know who saw it.
 
 - The payer's node does that for its transfers. Those that were answered but are on no line yet are journalled apart, so it knows exactly which are lost.
+- One that the hub refuses, because it has lost the payee's account too, stays owed and is tried every 3 s. It holds up no other payout.
 - A withdrawal is not ordered again: the hub's operator could hand the money out twice.
 - A refund goes with its line. If that is lost, the refund is dropped, and a repeat is booked anew. The other way, to pay it anyway, gives a sender that never repeats the node's money.
 - What is left is one signed sum for each method, journalled and listed. The operator's deposits and withdrawals in no customer's name go to it first, so they are not the maker's own money.

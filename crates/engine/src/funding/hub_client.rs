@@ -35,6 +35,9 @@ const MARK_PACE: Duration = Duration::from_millis(500);
 /// The wait after the hub refuses a whole request.
 const BACK_OFF: Duration = Duration::from_millis(500);
 
+/// How often lost payouts that the hub has refused are tried again.
+const UNPARK_EVERY: Duration = Duration::from_secs(3);
+
 /// The same for every hub.
 #[derive(Clone, Copy)]
 pub struct Identity {
@@ -86,6 +89,7 @@ pub struct HubClient {
     last_batch: Time,
     next_batch: Time,
     next_request: Time,
+    next_unpark: Time,
 }
 
 impl HubClient {
@@ -116,6 +120,7 @@ impl HubClient {
             last_batch: Time(0),
             next_batch: Time(0),
             next_request: Time(0),
+            next_unpark: Time(0),
         }
     }
 
@@ -488,6 +493,14 @@ impl HubClient {
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
         self.is_unmarked =
             self.progress.has_account() && self.is_up() && cx.journal.history_height() > self.marked;
+        if self.next_unpark_at().is_some_and(|at| at <= cx.now.time) {
+            self.next_unpark = cx.now.time + UNPARK_EVERY;
+            for account in self.accounts.values_mut() {
+                account.outbox.unpark();
+                account.reconsider(cx.now.time);
+                self.due = earliest([self.due, account.due()]);
+            }
+        }
         if self.next_request_at().is_some_and(|at| at <= cx.now.time) {
             self.ask_next(cx, identity, parts);
         }
@@ -504,6 +517,7 @@ impl HubClient {
         earliest([
             self.next_request_at(),
             self.next_reading_at(),
+            self.next_unpark_at(),
             self.connection.as_ref().and_then(HubConnection::deadline),
         ])
     }
@@ -519,6 +533,10 @@ impl HubClient {
         earliest([pressing, batch, self.is_unmarked.then_some(self.next_mark)])
             .filter(|_| self.may_ask(Channel::Orders))
             .map(|at| at.max(self.next_request))
+    }
+
+    fn next_unpark_at(&self) -> Option<Time> {
+        self.accounts.values().any(|account| account.outbox.has_parked()).then_some(self.next_unpark)
     }
 
     fn next_reading_at(&self) -> Option<Time> {

@@ -45,6 +45,10 @@ pub struct Outbox {
     /// What is kept for the oldest payout that the node cannot pay: half of the deposits since it has waited.
     saved: Total,
     saving_until: Time,
+    /// Lost payouts that the hub refuses to make again, as it does until it has their payee's account again. They hold up
+    /// no others. The journal has them as pending.
+    parked: Vec<Payout>,
+    parked_total: Total,
     pub refunds: Refunds,
     pub spill: Spill,
     /// It changes with what is sent again, or never will be.
@@ -74,7 +78,7 @@ pub fn key_of(payout: &Payout) -> EntryKey {
 
 impl Outbox {
     pub fn len(&self) -> usize {
-        self.pending.len()
+        self.pending.len() + self.parked.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -90,7 +94,7 @@ impl Outbox {
     }
 
     pub fn total(&self) -> Total {
-        self.pending_total + self.refunds.total() + self.spill.total
+        self.pending_total + self.parked_total + self.refunds.total() + self.spill.total
     }
 
     pub fn withdrawing(&self) -> Total {
@@ -119,6 +123,7 @@ impl Outbox {
     pub fn checkpoint(&self, method: Method) -> impl Iterator<Item = Record> {
         let spill = (!self.spill.is_empty()).then_some(Record::Spill(method, self.spill));
         self.iter()
+            .chain(&self.parked)
             .cloned()
             .map(Record::Payout)
             .chain(self.refunds.iter().cloned().map(Record::Refund))
@@ -281,10 +286,32 @@ impl Outbox {
         let (state, paid) = match outcome {
             Ok(_) => (PayoutState::Paid, payout.amount),
             Err(refusal) if refusal.is_temporary() => return Total::ZERO,
+            Err(_) if is_sent_again(cx, payout) => {
+                self.park(cx, payout.to);
+                return Total::ZERO;
+            }
             Err(refusal) => (PayoutState::Returned(refusal.to_string()), Total::ZERO),
         };
         self.end(cx, parts, Payout { state, ..payout.clone() });
         paid
+    }
+
+    /// All the lost payouts to this payee, or each would hold up its customer for a batch.
+    fn park(&mut self, cx: &mut Context<'_>, to: Option<PublicKey>) {
+        for payout in Vec::from_iter(self.iter().filter(|it| it.to == to && is_sent_again(cx, it)).cloned()) {
+            self.replay(Payout { state: PayoutState::Paid, ..payout.clone() });
+            self.parked_total += payout.amount;
+            self.parked.push(payout);
+        }
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    pub fn unpark(&mut self) {
+        self.parked_total = Total::ZERO;
+        std::mem::take(&mut self.parked).into_iter().for_each(|payout| self.replay(payout));
     }
 
     /// What the operator must decide if the hub is lost. Refunds stay owed, and go if it ever comes back.
@@ -299,6 +326,7 @@ impl Outbox {
         parts: &mut Parts<'_>,
         state_of: impl Fn(&Payout) -> PayoutState,
     ) {
+        self.unpark();
         for payout in Vec::from_iter(self.undecided().cloned()) {
             self.end(cx, parts, Payout { state: state_of(&payout), ..payout });
         }
