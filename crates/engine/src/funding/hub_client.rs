@@ -11,7 +11,7 @@ use tallow_ledger::{
     Outcome, PAGE, Refusal, Reply, Request, Standing, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE, Total};
-use tallow_wire::{Conn, PublicKey, Time, WallTime, earliest};
+use tallow_wire::{Conn, PublicKey, Time, earliest};
 
 use super::connection::{Channel, HubConnection};
 use super::crumbs::Crumbs;
@@ -20,7 +20,7 @@ use super::hub_account::HubAccount;
 use super::outbox::NoRoom;
 use super::rollback::ForkSearch;
 use super::trail::Trail;
-use super::{Parts, Record, rollback};
+use super::{OwnLine, Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
 use crate::store::HubProgress;
@@ -63,7 +63,7 @@ pub struct HubClient {
     /// What the hub keeps, once it has said.
     pub decimals: Option<BTreeMap<Name, u8>>,
     pub halted: Option<String>,
-    pub own_money: Vec<(Method, i128, WallTime)>,
+    pub own_money: Vec<OwnLine>,
     pub connection: Option<HubConnection>,
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,

@@ -30,7 +30,7 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallow_journal::{Context, Position, Urgency};
+use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest};
 
@@ -49,6 +49,15 @@ use crate::statement::Booking;
 use crate::store::FundingRecord as Record;
 use crate::switch::LONGEST_EXPIRY;
 use crate::view::{HubAccountView, PayoutWait};
+
+/// The node's own money on a hub's statement.
+pub(crate) struct OwnLine {
+    pub method: Method,
+    pub change: i128,
+    pub at: WallTime,
+    /// The key of the node's transfer that it is, or that it brings back.
+    pub payout: Option<EntryKey>,
+}
 
 /// What funding touches of the rest of the node.
 pub(crate) struct Parts<'a> {
@@ -341,7 +350,7 @@ impl Funding {
 
     /// What the hubs' statements have shown of the node's own money since the last call: how much came in or went
     /// out, and when. It is journalled as read in this round.
-    pub fn take_own_money(&mut self) -> impl Iterator<Item = (Method, i128, WallTime)> {
+    pub fn take_own_money(&mut self) -> impl Iterator<Item = OwnLine> {
         self.hubs.values_mut().flat_map(|client| client.own_money.drain(..))
     }
 

@@ -11,11 +11,13 @@ use crate::accounts::Accounts;
 use crate::books::Books;
 use crate::event::Event;
 use crate::frame::Frame;
+use crate::funding::OwnLine;
 use crate::funding::{Funding, Parts};
 use crate::gate::Held;
 use crate::link::{LinkId, Links};
 use crate::node::Node;
 use crate::prices::{self, Port, PriceEvent};
+use crate::prices::{OwnMoney, Rebalanced};
 use crate::routes::{Conversions, Offer, Profile, Routes, Want};
 use crate::settings::{Limits, Settings};
 use crate::store::Record;
@@ -106,9 +108,15 @@ impl Node {
     }
 
     pub(super) fn poll_prices(&mut self, cx: &mut Context<'_>) {
-        for (method, change, at) in Vec::from_iter(self.funding.take_own_money()) {
-            let totals = self.funding.outside_totals(method);
-            self.prices.note_own_money(crate::prices::OwnMoney { method, change, at, totals });
+        for OwnLine { method, change, at, payout } in Vec::from_iter(self.funding.take_own_money()) {
+            let (totals, amount) = (self.funding.outside_totals(method), change.unsigned_abs());
+            match payout.filter(|_| change > 0).and_then(|key| Rebalanced::take(cx, key, method, amount)) {
+                Some(done) => self.prices.undo_own_money(method, done),
+                None => {
+                    let done = self.prices.note_own_money(OwnMoney { method, change, at, totals });
+                    payout.filter(|_| change < 0).inspect(|key| done.keep(cx, *key, method, amount));
+                }
+            }
         }
         let Self { prices, links, routes, funding, books, accounts, gate, settings, .. } = self;
         let mut port =

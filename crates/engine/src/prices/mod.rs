@@ -38,7 +38,7 @@ pub use panel::Quoted;
 pub use port::{Halt, Port, PriceEvent, Record};
 pub use price::{Price, PriceError, Reading};
 pub(crate) use risk::Holding;
-pub use risk::{Adjustment, Fill, OwnMoney, Positions};
+pub use risk::{Adjustment, Fill, OwnMoney, Positions, Rebalanced};
 pub use sequence::first_number;
 pub use settings::{MIN_REPRICE_MS, MakerSettings};
 pub use snapshot::{CLOCK_TOLERANCE, Head, MAX_VALIDITY, Message, Parcel, Sealed, Snapshot};
@@ -83,8 +83,13 @@ impl Prices {
         self.maker.adjust(adjustment);
     }
 
-    pub fn note_own_money(&mut self, money: OwnMoney) {
-        self.maker.risk.rebalance(money);
+    pub fn note_own_money(&mut self, money: OwnMoney) -> Rebalanced {
+        self.maker.risk.rebalance(money)
+    }
+
+    /// For a withdrawal that its payee has sent back.
+    pub fn undo_own_money(&mut self, method: Method, done: Rebalanced) {
+        self.maker.risk.undo(method, done);
     }
 
     /// The operator has credited a customer with money that it took outside the hub, or has taken such a credit back.

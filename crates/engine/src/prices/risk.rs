@@ -53,6 +53,14 @@ pub struct OwnMoney {
     pub totals: (Total, Total),
 }
 
+/// What such money did, with its sign.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rebalanced {
+    /// Set against the operator's credits.
+    pub banked: i128,
+    pub worked_off: i128,
+}
+
 /// The journalled part of a maker's risk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Positions {
@@ -118,9 +126,16 @@ pub(super) fn worth(quantity: Total, price: Price) -> Total {
 
 impl Holding {
     /// Money from outside only ever shrinks a position: the rest of it is the operator's own capital.
-    fn work_off(&mut self, change: i128) {
+    /// Returns the part that counted.
+    fn work_off(&mut self, change: i128) -> i128 {
         let (least, most) = (self.quantity.min(0), self.quantity.max(0));
-        let quantity = self.quantity.saturating_add(change).clamp(least, most);
+        let counted = self.quantity.saturating_add(change).clamp(least, most) - self.quantity;
+        self.shift(counted);
+        counted
+    }
+
+    fn shift(&mut self, change: i128) {
+        let quantity = self.quantity + change;
         // At the last price, so that what recent fills have gained or lost is still counted.
         let value_at_mark = |quantity| self.mark.map_or(0, |mark| value_of(quantity, mark));
         self.value += value_at_mark(quantity) - value_at_mark(self.quantity);
@@ -168,7 +183,7 @@ impl Risk {
     }
 
     /// Counts the maker's own money, which came or went outside the mesh.
-    pub fn rebalance(&mut self, OwnMoney { method, change, at, totals }: OwnMoney) {
+    pub fn rebalance(&mut self, OwnMoney { method, change, at, totals }: OwnMoney) -> Rebalanced {
         let Positions { assets, traded_since, unbanked, counted, .. } = &mut self.positions;
         let mut amount = Total(change.unsigned_abs());
         if traded_since.get(&method).is_some_and(|since| *since <= at) {
@@ -178,17 +193,27 @@ impl Risk {
             amount = amount.min(total.saturating_sub(*counted));
             *counted += amount;
         } else {
-            return;
+            return Rebalanced::default();
         }
-        let mut change = signed(amount) * change.signum();
+        let (change, mut done) = (signed(amount) * change.signum(), Rebalanced::default());
         if let Some(unbanked) = unbanked.get_mut(&method.asset()) {
-            let banked = change.clamp((*unbanked).min(0), (*unbanked).max(0));
-            (*unbanked, change) = (*unbanked - banked, change - banked);
+            done.banked = change.clamp((*unbanked).min(0), (*unbanked).max(0));
+            *unbanked -= done.banked;
         }
         if let Some(held) = assets.get_mut(&method.asset()) {
-            held.work_off(change);
+            done.worked_off = held.work_off(change - done.banked);
         }
         self.unsaved = true;
+        done
+    }
+
+    /// The money has come back, so it never left.
+    pub fn undo(&mut self, method: Method, done: Rebalanced) {
+        self.note_credit(method, done.banked);
+        if let Some(held) = self.positions.assets.get_mut(&method.asset()) {
+            held.shift(-done.worked_off);
+            self.unsaved = true;
+        }
     }
 
     pub fn note_credit(&mut self, method: Method, change: i128) {

@@ -13,6 +13,7 @@ mod memo;
 mod outside;
 mod packed;
 mod periods;
+mod rebalanced;
 mod record;
 mod rows;
 mod spill;

@@ -42,12 +42,12 @@ pub struct Untraced {
     pub count: u64,
 }
 
-fn put(cx: &mut Context<'_>, key: EntryKey, row: &impl for<'a> Stored<'a>) {
+pub(super) fn put(cx: &mut Context<'_>, key: EntryKey, row: &impl for<'a> Stored<'a>) {
     let value = with_written(row, <[u8]>::to_vec);
     cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value });
 }
 
-fn get<T: for<'a> Stored<'a>>(cx: &mut Context<'_>, key: EntryKey) -> Option<T> {
+pub(super) fn get<T: for<'a> Stored<'a>>(cx: &mut Context<'_>, key: EntryKey) -> Option<T> {
     cx.journal.find(&key).map(|value| read_whole(&value).expect("the history holds what we wrote"))
 }
 

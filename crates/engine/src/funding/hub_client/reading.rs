@@ -1,7 +1,7 @@
 //! Takes the lines of the hub's statement into the books, and squares the books with the hub at its end.
 
 use tallow_journal::{Context, Urgency};
-use tallow_ledger::{Line, Posting};
+use tallow_ledger::{Line, Posting, Trace};
 use tallow_money::Name;
 use tallow_wire::{PublicKey, earliest};
 
@@ -9,7 +9,7 @@ use super::HubClient;
 use crate::funding::deposits::Owner;
 use crate::funding::outbox::NoRoom;
 use crate::funding::trail::Kept;
-use crate::funding::{Parts, Record};
+use crate::funding::{OwnLine, Parts, Record};
 use crate::history::Payout;
 
 impl HubClient {
@@ -87,7 +87,13 @@ impl HubClient {
                 own_money = account.outbox.loss.make_good(cx, method, change);
             }
         }
-        self.own_money.extend((own_money != 0).then_some((method, own_money, line.at)));
+        if own_money != 0 {
+            let payout = match line.trace {
+                Some(Trace::Returns(key)) if change > 0 => Some(key),
+                _ => sent,
+            };
+            self.own_money.push(OwnLine { method, change: own_money, at: line.at, payout });
+        }
         if self.accounts.contains_key(&method.asset()) {
             self.with_account(method, |account| {
                 // The line is how the node hears of a payout whose answer was lost. Any other has been posted.
@@ -121,7 +127,8 @@ impl HubClient {
         for (_, account) in self.accounts.iter_mut().filter(|(asset, _)| is_counting || has_news(**asset)) {
             account.outbox.drop_lost_refunds(cx, parts, &self.trail);
             let own_money = account.reconcile(cx, parts.books);
-            self.own_money.extend((own_money != 0).then_some((account.method, own_money, cx.now.wall)));
+            let line = OwnLine { method: account.method, change: own_money, at: cx.now.wall, payout: None };
+            self.own_money.extend((own_money != 0).then_some(line));
             if is_counting {
                 account.reconsider(cx.now.time);
                 self.due = earliest([self.due, account.due()]);

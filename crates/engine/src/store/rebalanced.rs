@@ -1,0 +1,28 @@
+//! What each of the operator's withdrawals did to the maker's position, for as long as its payee could send it back.
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::Method;
+
+use super::entry_key;
+use super::trail::{get, put};
+use crate::history::own_account;
+use crate::prices::Rebalanced;
+
+/// Only the whole of a withdrawal can come back.
+fn key_of(payout: EntryKey, method: Method, amount: u128) -> EntryKey {
+    entry_key("rebalanced", own_account(), &format!("{} {method} {amount}", u128::from_le_bytes(payout)))
+}
+
+impl Rebalanced {
+    pub(crate) fn keep(self, cx: &mut Context<'_>, payout: EntryKey, method: Method, amount: u128) {
+        put(cx, key_of(payout, method, amount), &Some((self.banked, self.worked_off)));
+    }
+
+    /// Once, however often the payee sends it.
+    pub(crate) fn take(cx: &mut Context<'_>, payout: EntryKey, method: Method, amount: u128) -> Option<Self> {
+        let key = key_of(payout, method, amount);
+        let (banked, worked_off) = get::<Option<_>>(cx, key)??;
+        put(cx, key, &None::<(i128, i128)>);
+        Some(Self { banked, worked_off })
+    }
+}
