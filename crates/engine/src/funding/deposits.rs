@@ -157,7 +157,7 @@ impl Deposits {
         let entry = entry_key("deposit", line.memo.unwrap_or_else(own_account), &key);
         let may_repeat = line.memo.is_some_and(|account| {
             parts.customers.get(&account).is_some()
-                && trail.take_untraced(cx, self.untraced_lines, account, (method, amount))
+                && trail.untraced(cx, self.untraced_lines, account, (method, amount)).is_some()
         });
         let has_room = |name| {
             parts.customers.get(&name).is_some_and(|account| {

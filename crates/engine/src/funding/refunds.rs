@@ -86,11 +86,23 @@ impl Funding {
         self.client(method.hub()).deposits.owes_report = true;
     }
 
-    /// A deposit that was held has turned out to be a lost one, made again. The caller takes it from the account.
-    pub fn count_as_repeat(&mut self, cx: &mut Context<'_>, method: Method, amount: Total) {
+    /// The operator says that a held deposit is a lost one, made again. Returns false if each of those has come already.
+    /// The caller takes it from the account.
+    pub fn count_as_repeat(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        method: Method,
+        amount: Total,
+    ) -> bool {
+        let (client, sum) = (self.client(method.hub()), (method, amount));
+        let Some(lost) = client.trail.untraced(cx, client.progress.untraced_lines, account, sum) else {
+            return false;
+        };
+        lost.add(cx, sum, -1);
+        client.with_account(method, |account| account.outbox.loss.add(cx, method, -amount.0.cast_signed()));
         self.note_decision(method);
-        self.client(method.hub())
-            .with_account(method, |account| account.outbox.loss.add(cx, method, -amount.0.cast_signed()));
+        true
     }
 
     /// For a deposit that screening has held. The caller takes it from the account.

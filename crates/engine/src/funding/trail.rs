@@ -145,24 +145,24 @@ impl Trail {
         if self.rewinds.is_empty() { None } else { names.find_map(|name| LostLine::find(cx, name)) }
     }
 
-    /// Whether an earlier release, which read the first `untraced` lines, booked this sum for the account by a line
-    /// that is lost. Each such line answers for one deposit.
-    pub fn take_untraced(
+    /// The account's lost deposits among the first `untraced` lines, which an earlier release read, if one of this sum
+    /// has not been made again.
+    pub fn untraced(
         &self,
         cx: &mut Context<'_>,
         untraced: u64,
         account: Name,
         sum: (Method, Total),
-    ) -> bool {
-        let Some(&left) = self.rewinds.iter().min().filter(|left| **left < untraced) else { return false };
+    ) -> Option<UntracedOf> {
+        let left = *self.rewinds.iter().min().filter(|left| **left < untraced)?;
         let lost = UntracedOf { hub: self.hub, rewinds: self.rewinds(), account };
         if lost.begin_count(cx) {
             for line in left + 1..=untraced {
                 let entry = entry_key("deposit", account, &key_of_line(self.hub, 0, line));
-                kept_under(cx, entry, account).inspect(|sum| _ = lost.add(cx, *sum, 1));
+                kept_under(cx, entry, account).inspect(|sum| lost.add(cx, *sum, 1));
             }
         }
-        lost.add(cx, sum, -1)
+        (lost.count(cx, sum) > 0).then_some(lost)
     }
 }
 

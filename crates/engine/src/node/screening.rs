@@ -75,8 +75,9 @@ impl Node {
                 );
             }
             if state == ReviewState::Held {
-                review.state = if id.is_possible_repeat(cx) {
-                    self.funding.count_as_repeat(cx, method, amount);
+                let is_repeat =
+                    id.is_possible_repeat(cx) && self.funding.count_as_repeat(cx, account, method, amount);
+                review.state = if is_repeat {
                     ReviewState::Returned
                 } else {
                     self.funding.send_back(cx, method, amount, deposit)?;

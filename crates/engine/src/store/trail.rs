@@ -106,11 +106,17 @@ impl UntracedOf {
         is_new
     }
 
-    /// Returns false if that would leave less than none.
-    pub fn add(self, cx: &mut Context<'_>, (method, amount): (Method, Total), change: i64) -> bool {
-        let key = self.key(&format!("{method} {}", amount.0));
-        let count = get::<Untraced>(cx, key).unwrap_or_default().count.checked_add_signed(change);
-        count.inspect(|&count| put(cx, key, &Untraced { count })).is_some()
+    fn key_of_sum(self, (method, amount): (Method, Total)) -> EntryKey {
+        self.key(&format!("{method} {}", amount.0))
+    }
+
+    pub fn count(self, cx: &mut Context<'_>, sum: (Method, Total)) -> u64 {
+        get::<Untraced>(cx, self.key_of_sum(sum)).unwrap_or_default().count
+    }
+
+    pub fn add(self, cx: &mut Context<'_>, sum: (Method, Total), change: i64) {
+        let count = self.count(cx, sum).saturating_add_signed(change);
+        put(cx, self.key_of_sum(sum), &Untraced { count });
     }
 }
 
