@@ -3,29 +3,23 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
-import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { KES, units, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
 import {
   centreOf,
   confirm,
   goTo,
   holdBack,
-  launch,
   open,
   pay,
   press,
   screenshot,
+  setUpCorridor,
   shown,
-  TALLOW,
 } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
-const { west, maker, east } = await mesh.corridor();
-const amina = await west.openAccount("amina", { method: USD }, "500");
+const { browser, west, maker, east, amina, bruno } = await setUpCorridor();
 const payer = await east.openAccount("payer", { method: KES }, "100000");
-const bruno = await east.openAccount("bruno", { method: KES });
 await east.call("PUT", "/v1/accounts/bruno/screening", { screened: true });
 
 const TABLET = { viewport: { width: 768, height: 1024 } };

@@ -1,25 +1,19 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { KES, units, USD } from "../interop/support/mesh.js";
 import {
   assertFits,
   assertStaysText,
   goTo,
   HOSTILE,
-  launch,
   open,
   PHONE,
   screenshot,
+  setUpCorridor,
   shown,
-  TALLOW,
 } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
-const { west, maker, east } = await mesh.corridor();
-const amina = await west.openAccount("amina", { method: USD }, "500");
-const bruno = await east.openAccount("bruno", { method: KES });
+const { browser, west, maker, east, amina, bruno } = await setUpCorridor();
 
 const consoleOf = (t, node, token = node.token, options = {}) =>
   open(t, browser, `${node.url}/console/#token=${token}`, options);

@@ -1,8 +1,8 @@
 // A customer's day: signing in with its own token, paying with a fee, and reading its history.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { test } from "node:test";
+import { KES, units, USD } from "../interop/support/mesh.js";
 import {
   assertFits,
   assertStaysText,
@@ -10,21 +10,15 @@ import {
   goTo,
   hang,
   HOSTILE,
-  launch,
   open,
   PHONE,
   press,
   screenshot,
+  setUpCorridor,
   shown,
-  TALLOW,
 } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
-const { west, east } = await mesh.corridor();
-const amina = await west.openAccount("amina", { method: USD }, "500");
-const bruno = await east.openAccount("bruno", { method: KES });
+const { browser, west, east, amina, bruno } = await setUpCorridor();
 await west.openAccount("income", { method: USD });
 
 /** @param {string} fixed */

@@ -1,16 +1,11 @@
 // Figures say how old they are and what they cover.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { KES, Mesh, USD } from "../interop/support/mesh.js";
-import { assertFits, fill, goTo, launch, open, press, screenshot, shown, TALLOW } from "./support.js";
+import { test } from "node:test";
+import { USD } from "../interop/support/mesh.js";
+import { assertFits, fill, goTo, open, press, screenshot, setUpCorridor, shown } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
-const { west, maker, east } = await mesh.corridor();
-const amina = await west.openAccount("amina", { method: USD }, "500");
-const bruno = await east.openAccount("bruno", { method: KES });
+const { browser, west, maker, east, amina, bruno } = await setUpCorridor();
 
 async function pageOf(t, node, name, options = {}) {
   const page = await open(t, browser, `${node.url}/console/#token=${node.token}`, options);

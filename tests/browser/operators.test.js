@@ -1,8 +1,8 @@
 // An operator's day: watching lanes, rates and the books, and acting on them.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { test } from "node:test";
+import { KES, units, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
 import {
   assertFits,
@@ -11,21 +11,15 @@ import {
   fill,
   goTo,
   HOSTILE,
-  launch,
   open,
   PHONE,
   press,
   screenshot,
+  setUpCorridor,
   shown,
-  TALLOW,
 } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
-const { nairobi, west, maker, east } = await mesh.corridor();
-const amina = await west.openAccount("amina", { method: USD }, "500");
-const bruno = await east.openAccount("bruno", { method: KES });
+const { browser, nairobi, west, maker, east, amina, bruno } = await setUpCorridor();
 
 /** @param {import("node:test").TestContext} t @param {string} name Of the page. */
 async function pageOf(t, node, name, token = node.token, options = {}) {

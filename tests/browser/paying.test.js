@@ -3,18 +3,13 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
-import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { KES, units, USD } from "../interop/support/mesh.js";
 import { kill } from "../interop/support/processes.js";
-import { fill, launch, open, press, screenshot, shown, TALLOW } from "./support.js";
+import { fill, open, press, screenshot, setUpCorridor, shown } from "./support.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
-const mesh = new Mesh({ binary: TALLOW, mirrors: true });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
-const { west, maker, east } = await mesh.corridor();
-const amina = await west.openAccount("amina", { method: USD }, "500");
-const bruno = await east.openAccount("bruno", { method: KES });
+const { browser, west, maker, east, amina, bruno } = await setUpCorridor({ mirrors: true });
 
 /** @param {import("node:test").TestContext} t @returns {Promise<Page>} */
 async function payPage(t, node = west) {

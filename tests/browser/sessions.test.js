@@ -8,14 +8,12 @@ import { request } from "node:http";
 import { createServer } from "node:https";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { Mesh, units, USD } from "../interop/support/mesh.js";
+import { units, USD } from "../interop/support/mesh.js";
 import { eventually, HOST } from "../interop/support/processes.js";
-import { holdBack, launch, open, pay, press, screenshot, shown, TALLOW } from "./support.js";
+import { holdBack, open, pay, press, screenshot, setUp, shown } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW });
 // Playwright turns off the cache that every ordinary browser has.
-const browser = await launch({ ignoreDefaultArgs: ["--disable-back-forward-cache"] });
-after(() => Promise.all([browser.close(), mesh.stop()]));
+const { mesh, browser } = await setUp({ ignoreDefaultArgs: ["--disable-back-forward-cache"] });
 const west = await mesh.addNode("west", [await mesh.addHub(USD)]);
 const amina = await west.openAccount("amina", { method: USD }, "500");
 const bruno = await west.openAccount("bruno", { method: USD });

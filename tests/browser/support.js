@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
+import { after } from "node:test";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
+import { KES, Mesh, USD } from "../interop/support/mesh.js";
 
 export const TALLOW =
   process.env.TALLOW ?? fileURLToPath(new URL("../../target/debug/tallow", import.meta.url));
@@ -17,6 +19,22 @@ export const launch = (options = {}) =>
     executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
     args: ["--disable-gpu", "--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
   });
+
+/** An empty mesh and a browser, which last until the file's tests have ended. */
+export async function setUp({ mirrors = false, ...browserOptions } = {}) {
+  const [mesh, browser] = [new Mesh({ binary: TALLOW, mirrors }), await launch(browserOptions)];
+  after(() => Promise.all([browser.close(), mesh.stop()]));
+  return { mesh, browser };
+}
+
+/** The same with a corridor, where Amina has 500 USD in the west and Bruno an account in the east. */
+export async function setUpCorridor(options = {}) {
+  const { mesh, browser } = await setUp(options);
+  const nodes = await mesh.corridor();
+  const amina = await nodes.west.openAccount("amina", { method: USD }, "500");
+  const bruno = await nodes.east.openAccount("bruno", { method: KES });
+  return { mesh, browser, ...nodes, amina, bruno };
+}
 
 /** The test fails if the page throws, or breaks its content security policy. */
 export async function open(test, browser, url, options = {}) {

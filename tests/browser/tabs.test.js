@@ -3,29 +3,12 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
-import { KES, Mesh, units, USD } from "../interop/support/mesh.js";
+import { KES, units, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
-import {
-  fill,
-  goTo,
-  hang,
-  holdBack,
-  launch,
-  open,
-  pay,
-  press,
-  screenshot,
-  shown,
-  TALLOW,
-} from "./support.js";
+import { fill, goTo, hang, holdBack, open, pay, press, screenshot, setUpCorridor, shown } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
-const { west, east } = await mesh.corridor();
-const amina = await west.openAccount("amina", { method: USD }, "500");
+const { browser, west, east, amina, bruno } = await setUpCorridor();
 const dora = await west.openAccount("dora", { method: USD });
-const bruno = await east.openAccount("bruno", { method: KES });
 
 const link = `${west.url}/console/#account=amina&token=${amina.token}`;
 async function payPage(t) {

@@ -1,13 +1,10 @@
 // What the console says when something hangs. The mesh is idle, so nothing but the console's asking can find it.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { Mesh } from "../interop/support/mesh.js";
-import { goTo, hang, launch, open, screenshot, shown, TALLOW } from "./support.js";
+import { test } from "node:test";
+import { goTo, hang, open, screenshot, setUp, shown } from "./support.js";
 
-const mesh = new Mesh({ binary: TALLOW, mirrors: true });
-const browser = await launch();
-after(() => Promise.all([browser.close(), mesh.stop()]));
+const { mesh, browser } = await setUp({ mirrors: true });
 const { york, maker, east } = await mesh.corridor();
 
 /** @param {import("node:test").TestContext} t */
