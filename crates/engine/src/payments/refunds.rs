@@ -33,7 +33,9 @@ impl Payments {
         let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
         // A connection that was left open may bring another payment to the same receipt.
         let fixed = Memo::<Total>::new(entry_key("refundable", account, &key));
-        let (known, review) = (fixed.find(cx), Review::find(cx, account, id).ok());
+        // It is written ahead of the first try, and counts only if that was not refused.
+        let has_begun = self.find(cx, account, &format!("{key}:1")).is_ok();
+        let (known, review) = (fixed.find(cx).filter(|_| has_begun), Review::find(cx, account, id).ok());
         let held = review.filter(|it| it.state == ReviewState::Held).map_or(Total::ZERO, |it| it.amount);
         let amount = known.map_or(delivered, |most| most.min(delivered));
         let series = Series { account, key, method, amount, return_address };

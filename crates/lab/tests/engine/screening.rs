@@ -294,3 +294,25 @@ fn a_payout_that_comes_back_to_a_closed_or_full_account_is_held_until_there_is_r
         assert_eq!(gain(&mut rig, 0), 0);
     }
 }
+
+#[test]
+fn a_refund_that_is_refused_has_not_fixed_its_amount() {
+    let mut rig = Rig::line(2).start(1);
+    let order = Order { timeout_s: 600, ..refundable(&mut rig, 1, 4_000) };
+    let paying = rig.begin(0, order.clone());
+    rig.run_until(|rig| gain(rig, 1) > 0);
+    let lookup = rig.send(0, Request::Payment { account: customer(), key: order.key });
+    let id = rig.payment(lookup).id.unwrap();
+    pause(&mut rig, 0);
+    rig.run(SECOND * 61);
+    assert!(gain(&mut rig, 1) < i128::from(units(4_000).0));
+    ask(&mut rig, 1, business::Request::Freeze { account: customer(), frozen: true }).unwrap();
+    assert!(matches!(rig.ask(1, refund(id)), Err(Refusal::Frozen(_))));
+
+    ask(&mut rig, 1, business::Request::Freeze { account: customer(), frozen: false }).unwrap();
+    rig.heal(Process::Node(0));
+    assert_eq!(rig.payment(paying).delivered, Total::whole(4_000));
+    rig.run(SECOND);
+    let refunding = rig.send(1, refund(id));
+    assert_eq!(rig.payment(refunding).delivered, Total::whole(4_000));
+}
