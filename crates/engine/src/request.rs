@@ -395,6 +395,14 @@ pub(crate) fn check_key(key: &str) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// For a key that a URL must be able to name. A repeat is spared this, since earlier releases took such keys.
+pub(crate) fn check_new_key(key: &str) -> Result<(), Refusal> {
+    if matches!(key, "." | "..") {
+        return Err(Refusal::Invalid("a key cannot be . or .., which no URL can name".into()));
+    }
+    Ok(())
+}
+
 impl Refusal {
     pub(crate) fn no_account(name: Name) -> Self {
         Self::NotFound(format!("there is no account named {name}"))

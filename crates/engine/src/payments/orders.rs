@@ -14,7 +14,7 @@ use super::{PreparedOrder, Progress, StreamDetails};
 use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
-use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket};
+use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket, check_new_key};
 use crate::store::Record;
 use crate::store::entry_key;
 use crate::timers::Timer;
@@ -72,6 +72,7 @@ impl Payments {
     }
 
     fn check_new(&self, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
+        check_new_key(&order.key)?;
         if order.account.as_str() != OWN_ACCOUNT {
             host.parts.account(order.account)?;
         }

@@ -266,3 +266,13 @@ fn a_replay_is_not_counted_on_the_next_lane_by_its_payer_alone() {
     assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
     assert!(status(&mut rig, 2).traffic.rejected.contains_key("F00"));
 }
+
+#[test]
+fn a_key_that_no_url_can_name_is_refused() {
+    let mut rig = Rig::line(2).start(1);
+    for (key, is_refused) in [(".", true), ("..", true), ("...", false), ("./", false)] {
+        let order = Order { key: key.into(), ..rig.order(1, units(5)) };
+        let answer = rig.ask(0, Request::Pay { order, wait: SECOND });
+        assert_eq!(matches!(answer, Err(Refusal::Invalid(_))), is_refused, "{key} got {answer:?}");
+    }
+}
