@@ -220,6 +220,29 @@ test("a payment that has no return address is returned to one that is typed", as
   assert.equal((await payer.balance()) - before, units("500"));
 });
 
+test("a return that fails says so, and its dialog can then send it elsewhere, once", async (t) => {
+  const [{ id }] = await hold(["Mistyped"]);
+  const [page, before] = [await pageOf(t, east, "Accounts"), await payer.balance()];
+  await buttonOf(page, "Mistyped", "Return").click();
+  await shown(page, "dialog", new RegExp(`Return 500.00 KES.*bruno.*Mistyped.*${id}`));
+  await page.getByLabel("Return address").fill(`${payer.address}x`);
+  await confirm(page, "Return");
+  await shown(page, "dialog", /The payment back is failed.*no such account/);
+  await shown(page, "#reviews tr", /returning.*Mistyped/);
+  assert.equal(await buttonOf(page, "Mistyped", "Release").count(), 0);
+
+  await page.getByLabel("Return address").fill(payer.address);
+  await page.getByLabel("The least that must arrive").fill("501");
+  await confirm(page, "Return");
+  await shown(page, "dialog", /The payment back is failed.*minimum/);
+  assert.equal(await payer.balance(), before);
+
+  await page.getByLabel("The least that must arrive").fill("500");
+  await confirm(page, "Return");
+  await page.locator("dialog").waitFor({ state: "hidden" });
+  assert.deepEqual([(await payer.balance()) - before, await held()], [units("500"), []]);
+});
+
 test("every held payment can be reached", async (t) => {
   await hold(payers(30));
   const page = await pageOf(t, east, "Accounts");
