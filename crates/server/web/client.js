@@ -48,6 +48,20 @@ export async function call(path, body, method = "POST") {
   throw new Refused(response.status, message.replace(PARSERS_WORDS, ""));
 }
 
+/**
+ * The payments that are pending or in doubt, oldest first.
+ * @param {string} path The account's. @param {number} [limit] For each page. @returns {AsyncGenerator<Api.Payment>}
+ */
+export async function* pendingOf(path, limit = 1000) {
+  let after = "";
+  do {
+    const query = new URLSearchParams({ limit: String(limit), ...(after && { after }) });
+    const page = await call(`${path}/payments?${query}`);
+    yield* page.payments;
+    after = page.next;
+  } while (after);
+}
+
 /** @param {unknown} error */
 export const explain = (error) => (error instanceof Refused ? error.message : "no answer from the server");
 

@@ -1,6 +1,6 @@
 // An account's history: pending payments, then pages of what has ended, with a search and each entry's details.
 
-import { accountPath, call, explain } from "./client.js";
+import { accountPath, call, explain, pendingOf } from "./client.js";
 import { inform } from "./dialog.js";
 import { badge, button, byId, el, facts, offer, onPress, show, table } from "./dom.js";
 import { entriesOf } from "./entries.js";
@@ -62,11 +62,10 @@ async function readPending({ filter: { search = "", state, since, until }, curso
     it.at >= Number(since ?? 0) &&
     it.at < Number(until ?? Infinity) &&
     (mentions([it.order.key, it.order.to, it.id], search) || readsAs(entriesOf({ sent: it })[0], search));
-  const limit = String(search || state || since || until ? 1000 : ROWS + 1);
-  for (let after = ""; cursors.length === 0 && found.length <= ROWS;) {
-    const page = await call(`${path}/payments?${new URLSearchParams({ limit, ...(after && { after }) })}`);
-    found.push(...page.payments.filter(matches));
-    if (!(after = page.next)) break;
+  if (cursors.length > 0) return found;
+  for await (const payment of pendingOf(path, search || state || since || until ? 1000 : ROWS + 1)) {
+    if (matches(payment)) found.push(payment);
+    if (found.length > ROWS) break;
   }
   return found;
 }

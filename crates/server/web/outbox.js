@@ -3,7 +3,7 @@
 // Each is written to local storage before it is sent. So its key outlives a lost answer, a reload and a closed tab,
 // and every tab shows it. Signing out leaves little but the key, for which the node tells the rest to its owner.
 
-import { accountPath, call, explain, Refused } from "./client.js";
+import { accountPath, call, explain, pendingOf, Refused } from "./client.js";
 import { byId, card, el, elWith, onPress, show } from "./dom.js";
 import { adviceFor } from "./entries.js";
 import { inFull, methodOf, moneyIn, when } from "./format.js";
@@ -98,6 +98,17 @@ function update(key, news) {
 export function isOutstanding(account, to) {
   adopt(account);
   return entries().some((entry) => entry.account === account && (orderOf(entry)?.to ?? to) === to);
+}
+
+/**
+ * Another browser, or the console of another instance, has its own storage. Only the node knows what that has sent.
+ * @param {string} account @param {Api.Quote} quote
+ */
+export async function checkNotOnItsWay(account, { from, to, amount }) {
+  for await (const { order } of pendingOf(accountPath(account))) {
+    if (order.from !== from || order.to !== to || order.amount !== amount || load(order.key)) continue;
+    throw new Refused(409, `the same amount is still on its way to this receiver, with the key ${order.key}`);
+  }
 }
 
 /** @param {Api.Payment} payment */

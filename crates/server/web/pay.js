@@ -17,7 +17,7 @@ import {
 import { showHistory } from "./history.js";
 import { nameOf, payee, readNames } from "./names.js";
 import { checkCanPay, checkTyped, explainNoQuote } from "./order.js";
-import { describe, isOutstanding, send, showOutbox } from "./outbox.js";
+import { checkNotOnItsWay, describe, isOutstanding, send, showOutbox } from "./outbox.js";
 import { customer } from "./session.js";
 
 const MILLION = 1_000_000n;
@@ -71,6 +71,7 @@ async function quote() {
   /** @type {Api.Quote} */
   const quoted = await call(`${accountPath(name)}/quote?${query}`).catch(explainNoQuote);
   checkCanPay(account, quoted);
+  await checkNotOnItsWay(name, quoted);
   const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
   const minimum = fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
   // Naming the quote holds the node to its fee, and has it refuse the order once the quote has expired.
