@@ -36,3 +36,4 @@ mod stripes;
 mod support;
 mod swaps;
 mod thin_money;
+mod trading;
