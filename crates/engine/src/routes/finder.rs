@@ -303,7 +303,12 @@ impl Finder {
         let graph = &self.view.graph;
         let unknown = if graph.unheard.is_empty() { NoRoute::Unknown } else { NoRoute::Unexplored };
         let node = graph.node_index(want.to).ok_or(unknown)?;
-        let target = graph.port_of(node, want.to_method).ok_or(NoRoute::Unknown)?;
+        let Some(target) = graph.port_of(node, want.to_method) else {
+            let may_open = graph.half_open.ports.contains(&(node, want.to_method));
+            return Err(if may_open { NoRoute::Refused } else { NoRoute::Unknown });
+        };
+        let may_open = unknown == NoRoute::Unknown && graph.half_open.joins_ports;
+        let unknown = if may_open { NoRoute::Refused } else { unknown };
         let home = graph.owner(source);
         let mut goal = Goal {
             source,

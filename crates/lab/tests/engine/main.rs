@@ -11,6 +11,7 @@ mod endings;
 mod exact;
 mod exits;
 mod filing;
+mod freezes;
 mod income;
 mod makers;
 mod newer_peers;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallow_money::Method;
 use tallow_wire::NodeId;
 
-use super::{Adjacency, CONVERTER, Edge, Graph, Node, NodeIndex, Unheard, Vertex, VertexIndex};
+use super::{Adjacency, CONVERTER, Edge, Graph, HalfOpen, Node, NodeIndex, Unheard, Vertex, VertexIndex};
 use crate::frame::MAX_PARTS;
 use crate::routes::terms::{Lane, Terms};
 
@@ -26,6 +26,7 @@ pub(in crate::routes) struct Builder {
     offered: Adjacency,
     mutual: Vec<bool>,
     unheard: Unheard,
+    half_open: HalfOpen,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,6 +62,7 @@ impl Builder {
                     &announced(self.next).1,
                     &mut self.offered,
                     &mut self.unheard,
+                    &mut self.half_open,
                 ),
                 Pass::MatchEdges => self.match_edges(),
             };
@@ -86,9 +88,9 @@ impl Builder {
             Pass::AddNodes => Pass::OfferEdges,
             Pass::OfferEdges => Pass::MatchEdges,
             Pass::MatchEdges => {
-                let Self { graph, mut offered, mutual, unheard, .. } = std::mem::take(self);
+                let Self { graph, mut offered, mutual, unheard, half_open, .. } = std::mem::take(self);
                 offered.keep(&mutual);
-                return Some(Graph { edges: offered, unheard, ..graph });
+                return Some(Graph { edges: offered, unheard, half_open, ..graph });
             }
         };
         None
@@ -110,6 +112,7 @@ impl Builder {
             for place in offered.places(vertex) {
                 let back = offered.between(offered.edges[place].to, vertex).copied();
                 self.mutual.push(back.is_some());
+                self.half_open.joins_ports |= back.is_none();
                 if let Some(back) = back {
                     let edge = &mut offered.edges[place];
                     edge.largest_packet = edge.largest_packet.min(back.largest_packet);
@@ -148,6 +151,7 @@ impl Graph {
         terms: &Terms<'_>,
         offered: &mut Adjacency,
         unheard: &mut Unheard,
+        half_open: &mut HalfOpen,
     ) -> usize {
         let node = &self.nodes[node];
         let inner = |to| Edge { to, ..Edge::default() };
@@ -161,7 +165,10 @@ impl Graph {
                     unheard.note(lane.peer, node.id);
                     return None;
                 };
-                let to = self.vertex(peer, method)?;
+                let Some(to) = self.vertex(peer, method) else {
+                    half_open.ports.insert((peer, held.method));
+                    return None;
+                };
                 let Lane { largest_packet, largest_bundle, largest_bundle_in, .. } = lane;
                 Some(Edge { to, largest_packet, largest_bundle, largest_bundle_in })
             });

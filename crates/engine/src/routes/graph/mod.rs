@@ -8,7 +8,7 @@ mod build;
 
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tallow_money::{Method, Ppm};
 use tallow_wire::NodeId;
 
@@ -32,6 +32,16 @@ pub(super) struct Graph {
     vertices: Vec<Vertex>,
     edges: Adjacency,
     pub unheard: Unheard,
+    pub half_open: HalfOpen,
+}
+
+/// Lanes between known nodes that only one end announces. That is how a freeze looks, which may have ended already.
+#[derive(Default)]
+pub(super) struct HalfOpen {
+    /// One of them joins two ports.
+    pub joins_ports: bool,
+    /// The ports that the others would add.
+    pub ports: HashSet<(NodeIndex, Method)>,
 }
 
 /// Nodes that a peer announces a lane with, and whose own announcement has not come. Tables are not journalled, so
