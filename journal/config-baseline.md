@@ -28,6 +28,8 @@ instance that has run with it gets another, so each instance may have its own.
 
 ## What cannot be known
 
+The first three are [an open bug](bugs/config-edit-cannot-be-told.md), with a script.
+
 - An old file with no revoked token, beside an intact data folder, is the same as an edit.
 - A value that was changed and changed back while a standby was stopped, or edited before the first start on an empty folder, is the same as one that was left alone.
   The log names it, and it takes a command.
@@ -35,5 +37,5 @@ instance that has run with it gets another, so each instance may have its own.
 - Clocks only tell a slip that was taken back from another file's later edit, and place an empty folder among the filings. A standby's clock that is behind by more than
   the time between two edits of one value can hide a change back, which the log then names.
 
-The rule is tried by 600 random sequences in `crates/lab/tests/engine/filing.rs`, and held for 6,000. The longer run found the slip above, and that a restore must be remembered
+The rule is tried by 600 random sequences in `crates/lab/tests/engine/filing.rs`. Of 6,000, four fail, as that bug's page says. Longer runs found the slip above, and that a restore must be remembered
 by the journal in case the folder misses its receipt.

@@ -38,6 +38,9 @@ pub struct Status {
     pub down_peers: Vec<Name>,
     /// Peers that have left a ping or a request unanswered for over a second, and have not been heard since.
     pub hung_peers: Vec<Name>,
+    /// Hubs that have no connection, or have gone back.
+    #[serde(default)]
+    pub down_hubs: Vec<Name>,
     /// Hubs that are connected, and have left a request unanswered for over a second.
     pub hung_hubs: Vec<Name>,
     /// This node is a maker, and has no reading of prices that is fresh enough to trade on.

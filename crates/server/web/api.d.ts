@@ -18,6 +18,7 @@ declare namespace Api {
     hub_accounts: HubAccount[];
     down_peers: string[];
     hung_peers: string[];
+    down_hubs: string[];
     hung_hubs: string[];
     feed_stalled: boolean;
     journal: Journal;

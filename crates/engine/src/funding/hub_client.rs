@@ -491,8 +491,7 @@ impl HubClient {
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        self.is_unmarked =
-            self.progress.has_account() && self.is_up() && cx.journal.history_height() > self.marked;
+        self.is_unmarked = self.is_up() && cx.journal.history_height() > self.marked;
         if self.next_unpark_at().is_some_and(|at| at <= cx.now.time) {
             self.next_unpark = cx.now.time + UNPARK_EVERY;
             for account in self.accounts.values_mut() {

@@ -42,11 +42,11 @@ use crate::accounts::Accounts;
 use crate::books::{Books, Counters, Lane, LaneId};
 use crate::event::Event;
 use crate::gate::Gate;
-use crate::history::{Activity, Payout, PayoutState};
+use crate::history::{Activity, Payout, PayoutState, own_account};
 use crate::request::{Refusal, check_key};
 use crate::settings::OpenAccounts;
 use crate::statement::Booking;
-use crate::store::FundingRecord as Record;
+use crate::store::{FundingRecord as Record, Memo, entry_key};
 use crate::switch::LONGEST_EXPIRY;
 use crate::view::{HubAccountView, PayoutWait};
 
@@ -86,6 +86,11 @@ pub(crate) struct Funding {
     /// A primary that was replaced unawares finds its books old too. It cannot commit this far, and becomes a standby.
     halts_at: Option<Position>,
     is_halted: bool,
+}
+
+/// For a hub that has lost its name here. It counts batches by the node's key, whatever it is called next.
+fn last_batch_at(hub: PublicKey) -> Memo<u64> {
+    Memo::new(entry_key("last batch", own_account(), &hub.to_string()))
 }
 
 impl Record {
@@ -158,9 +163,16 @@ impl Funding {
         if let Some(old) = std::mem::replace(&mut client.key, key).filter(|old| Some(*old) != key) {
             cx.net.forget(old);
             client.close(cx);
+            if client.progress.sequence > 0 {
+                last_batch_at(old).write(cx, &client.progress.sequence);
+            }
         }
-        if let Some(endpoint) = endpoint {
-            cx.net.keep(endpoint);
+        let Some(endpoint) = endpoint else { return };
+        cx.net.keep(endpoint);
+        let progress = &mut client.progress;
+        if let Some(last) = last_batch_at(endpoint.key).find(cx).filter(|last| *last > progress.sequence) {
+            (progress.is_guest, progress.sequence) = (!progress.has_dealt(), last);
+            Record::Progress(hub, *progress).append(cx, Urgency::Now);
         }
     }
 
@@ -320,6 +332,11 @@ impl Funding {
     /// Has every hub that has been quiet pinged.
     pub fn probe(&mut self) {
         self.hubs.values_mut().flat_map(|client| &mut client.connection).for_each(|it| it.suspect());
+    }
+
+    pub fn down_hubs(&self) -> Vec<Name> {
+        let down = self.hubs.iter().filter(|(_, client)| client.key.is_some() && !client.is_up());
+        down.map(|(hub, _)| *hub).collect()
     }
 
     pub fn hung_hubs(&self, now: Time) -> Vec<Name> {

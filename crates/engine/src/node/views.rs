@@ -55,6 +55,7 @@ impl Node {
             hub_accounts: self.funding.view(&self.books),
             down_peers: peers_whose(&|link| link.conn().is_none()),
             hung_peers: peers_whose(&|link| link.is_hung(cx.now.time)),
+            down_hubs: self.funding.down_hubs(),
             hung_hubs: self.funding.hung_hubs(cx.now.time),
             feed_stalled: self.prices.is_feed_stalled(cx.now),
         }

@@ -127,6 +127,10 @@ impl Client {
         matches!(self.role, Role::Standby(until) if liveness.clock < until)
     }
 
+    pub fn is_of_earlier_release(&self) -> bool {
+        !self.features.has_checkups()
+    }
+
     /// Whether it has claimed the latest epoch.
     pub fn holds_journal(&self, store: &Store) -> bool {
         self.epoch == Some(self.promised(store))

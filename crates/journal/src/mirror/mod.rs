@@ -155,9 +155,10 @@ impl Mirror {
 
     /// Tells a journal's instances what has changed about the others.
     fn note_presence(&mut self, key: PublicKey) {
-        let instances = self.clients.range(key.instances());
-        let warm_standbys =
-            instances.filter(|(_, client)| client.is_warm_standby(&self.liveness)).count() as u8;
+        let warm = self.clients.range(key.instances()).filter(|(_, it)| it.is_warm_standby(&self.liveness));
+        let warm_standbys = warm.clone().count() as u8;
+        // One of an earlier release cannot read what this one writes, and does not notice.
+        let warm_and_current = warm.filter(|(_, it)| !it.is_of_earlier_release()).count() as u8;
         let is_vacant = self.liveness.is_vacant(key);
         let serves = |client: &Client| {
             self.store.as_ref().is_some_and(|store| client.is_primary() && client.holds_journal(store))
@@ -166,11 +167,12 @@ impl Mirror {
         let log_bytes =
             self.store.as_ref().and_then(|store| store.replica(key)).map_or(0, Replica::log_bytes);
         let is_long = log_bytes >= FOLLOWED_LOG * self.sizes.log_bytes;
-        let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
         let is_full = self.clients.range(key.instances()).any(|(_, client)| client.is_refused());
         let words =
             Vec::from_iter(self.clients.range(key.instances()).map(|(name, it)| (*name, it.bystander)));
         for (name, client) in self.clients.range_mut(key.instances()) {
+            let warm_standbys = if client.is_of_earlier_release() { warm_standbys } else { warm_and_current };
+            let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
             let others = words.iter().filter(|(other, _)| other != name).map(|(_, word)| *word);
             let (told, bystanders) =
                 (&mut client.condition, others.fold(Bystanders::default(), Bystanders::and));

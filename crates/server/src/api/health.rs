@@ -1,6 +1,5 @@
 //! What is wrong with the node, and how a request ends that would wait on a journal which cannot commit.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -157,9 +156,7 @@ impl Api {
             format!("mirror {} is {state}{note}", mirror.key)
         });
         let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
-        let hubs =
-            status.hub_accounts.iter().filter(|account| !account.hub_up).map(|account| account.method.hub());
-        let hubs = BTreeSet::from_iter(hubs).into_iter().map(|hub| format!("hub {hub} is down"));
+        let hubs = status.down_hubs.iter().map(|hub| format!("hub {hub} is down"));
         let standby =
             journal.standby.filter(|it| !it.can_take_over).map(|_| "no standby could take over now".into());
         let hung = [("hub", &status.hung_hubs), ("peer", &status.hung_peers)].into_iter().flat_map(

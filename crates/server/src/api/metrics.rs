@@ -165,6 +165,9 @@ fn hub_accounts(out: &mut Out, status: &Status) -> fmt::Result {
     let all =
         || status.hub_accounts.iter().map(|account| ([("method", account.method.to_string())], account));
     let up = all().map(|(labels, account)| (labels, flag(account.hub_up)));
+    let has_method = |hub| status.hub_accounts.iter().any(|account| account.method.hub() == hub);
+    let unreached = status.down_hubs.iter().filter(|hub| !has_method(**hub));
+    let up = up.chain(unreached.map(|hub| ([("method", format!("*@{hub}"))], flag(false))));
     out.each(Gauge, "hub_up", "Whether the method's hub is connected", up)?;
     let available = all().map(|(labels, account)| (labels, account.available.to_f64()));
     out.each(Gauge, "hub_available", "The node's money at the hub that is in no hold", available)?;

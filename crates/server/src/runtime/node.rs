@@ -167,8 +167,7 @@ async fn hear_hubs<T>(
 ) -> T {
     let answer = started.await;
     let all_up = async {
-        while !matches!(status.ask(()).await, Ok(Some(it)) if it.hub_accounts.iter().all(|account| account.hub_up))
-        {
+        while !matches!(status.ask(()).await, Ok(Some(it)) if it.down_hubs.is_empty()) {
             sleep(HUB_POLL).await;
         }
     };

@@ -2,6 +2,7 @@
 
 use tallow_ledger::Movement;
 use tallow_money::Total;
+use tallow_wire::Endpoint;
 
 use super::world::*;
 use crate::event::Event;
@@ -103,6 +104,35 @@ fn is_halted_on_old_books(world: &mut World) -> bool {
     world.connect();
     world.run(2.0);
     world.node.machine.funding.halted().is_some_and(|cause| cause.contains("books are old"))
+}
+
+#[test]
+fn p7_a_hub_where_the_node_has_no_account_shows_that_it_went_back_under_any_name() {
+    let rename = |world: &mut World, from: &str, to: &str| {
+        let endpoint = Endpoint { key: key(HUB), address: "hub:1".into() };
+        world.disconnect();
+        world.node.call(|node, cx| {
+            node.funding.set_hub(cx, from.parse().unwrap(), None);
+            node.funding.set_hub(cx, to.parse().unwrap(), Some(&endpoint));
+        });
+        world.run(1.0);
+    };
+    let mut world = World::unfunded(0);
+    let (name, old_disk) = (method().hub().to_string(), world.node.journal.clone());
+    for (from, to) in [(&name[..], "other"), ("other", &name)] {
+        world.connect();
+        add_a_row(&mut world);
+        world.run(1.0);
+        rename(&mut world, from, to);
+        assert!(
+            !is_halted_on_old_books(&mut world)
+                && !world.node.machine.funding.has_dealt_with(to.parse().unwrap())
+        );
+        world.disconnect();
+    }
+    world.node.journal = old_disk;
+    world.crash_node();
+    assert!(is_halted_on_old_books(&mut world));
 }
 
 #[test]

@@ -24,7 +24,7 @@ use crate::store::{Party, Record};
 pub const NODE: u8 = 250;
 pub const OPERATOR: u8 = 251;
 pub const WALLET: u8 = 252;
-const HUB: u8 = 253;
+pub const HUB: u8 = 253;
 const STEP: Duration = Duration::from_millis(10);
 
 pub fn key(who: u8) -> PublicKey {
@@ -152,9 +152,9 @@ fn new_hub() -> Hub {
 }
 
 impl World {
-    /// Runs until the node has funded what `balance` allows.
-    pub fn new(peers: u8, balance: &str) -> Self {
-        let mut world = Self {
+    /// Nobody has an account, and the node has no connection.
+    pub fn unfunded(peers: u8) -> Self {
+        Self {
             node: Bench::new(Node::new(peers)),
             hub: Bench::new(new_hub()),
             node_disk_works: true,
@@ -165,7 +165,12 @@ impl World {
             conn: None,
             peers,
             counter: 1000,
-        };
+        }
+    }
+
+    /// Runs until the node has funded what `balance` allows.
+    pub fn new(peers: u8, balance: &str) -> Self {
+        let mut world = Self::unfunded(peers);
         (0..peers).chain([WALLET]).for_each(|who| world.deposit(who, usd("10000")));
         world.deposit(NODE, usd(balance));
         world.connect();

@@ -147,7 +147,7 @@ impl Node {
             let mut taken = sifting.others_since.map_or(Vec::new(), |_| steps_of(&former, &filed, field));
             let earlier = taken.partition_point(|(_, filing)| Some(*filing) <= sifting.others_since);
             taken.drain(..earlier.saturating_sub(1));
-            let (base, untaken) = pass_over(&steps, &taken, &sifting.readings);
+            let ((base, met_at), untaken) = pass_over(&steps, &taken, &sifting.readings);
             if let (Change::Account(name, _), TOKEN) = (&edit.entry, field) {
                 let revived = untaken
                     .iter()
@@ -158,7 +158,9 @@ impl Node {
             let is_forgotten = former.len() == MAX_FORMER_VALUES
                 && sifting.others_since.is_some_and(|since| former[0].1 > since)
                 && base != of(&filed);
-            let (value, reading) = steps[steps.len() - 1];
+            // A slip that was taken back does not make the value before it a later edit.
+            let (value, last) = steps[steps.len() - 1];
+            let reading = steps.iter().find(|it| it.0 == value && it.1 > met_at).map_or(last, |it| it.1);
             let returns = value.is_none() || former.iter().any(|(marks, _)| of(marks) == value);
             let is_restored = returns && (1..=sifting.restored_until).contains(&reading);
             if value != base && !is_forgotten && !is_restored {
@@ -193,10 +195,10 @@ fn steps_of(trail: &Trail, now: &Marks, field: usize) -> Vec<Step> {
     steps
 }
 
-/// Follows a field's steps in the file through those that the journal has taken, both in order. Returns the last value
+/// Follows a field's steps in the file through those that the journal has taken, both in order. Returns the last step
 /// on which the two met, and the steps away from such values.
-fn pass_over(steps: &[Step], mut taken: &[Step], readings: &[u64]) -> (Option<u64>, Vec<Step>) {
-    let (mut base, mut untaken) = (steps[0].0, Vec::new());
+fn pass_over(steps: &[Step], mut taken: &[Step], readings: &[u64]) -> (Step, Vec<Step>) {
+    let (mut base, mut untaken) = (steps[0], Vec::new());
     for (next, &(value, reading)) in (2..).zip(&steps[1..]) {
         // A value that the journal had left again before this edit was made came from an earlier one.
         let made_after = readings.iter().rfind(|it| **it < reading);
@@ -204,8 +206,8 @@ fn pass_over(steps: &[Step], mut taken: &[Step], readings: &[u64]) -> (Option<u6
         // A slip that was taken back is not the edit that another file made later.
         let until = steps.get(next).map_or(u64::MAX, |(_, reading)| *reading);
         match taken.iter().position(|&(it, filing)| it == value && filing <= until) {
-            Some(index) => (base, taken) = (value, &taken[index + 1..]),
-            None if value != base => untaken.push((value, reading)),
+            Some(index) => (base, taken) = ((value, reading), &taken[index + 1..]),
+            None if value != base.0 => untaken.push((value, reading)),
             None => {}
         }
     }

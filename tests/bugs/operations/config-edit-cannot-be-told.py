@@ -1,0 +1,111 @@
+"""Where no record shows whether a value in a config was edited, a limit rises unasked or an edit is ignored.
+
+An overdraft is edited from 5000 to 0, and the old file is put back beside the same data folder: it is 5000 again.
+With --empty it is edited to 0 before the first start on an empty folder, and stays 5000.
+With --stopped it goes to 0 and back in both files while the standby is stopped, and a takeover comes before the second reload.
+With --upgrade, under 4724764, the standby's file gets the edit to 900 and misses the next to 0. Its takeover sets 900.
+See journal/config-baseline.md. With --control the old file comes with its folder, or the folder sees each edit.
+"""
+
+import os
+import re
+import shutil
+import signal
+import sys
+import time
+from decimal import Decimal
+from pathlib import Path
+
+from operators import Network, Node, need, network
+from pairs import Pair, run, token_hash
+
+TERMS = "/v1/accounts/shop/terms"
+
+
+def edit(config: Path, value: int) -> None:
+    config.write_text(re.sub(r'overdraft = "\d+"', f'overdraft = "{value}"', config.read_text()))
+    time.sleep(0.5)
+
+
+def old_file(a: Node, control: bool) -> tuple[int, str]:
+    edit(a.config, 0)
+    a.restart()
+    a.stop()
+    if control:
+        shutil.rmtree(a.folder / "data")
+    edit(a.config, 5000)
+    a.restart()
+    return 0, a.get(TERMS)["overdraft"]
+
+
+def empty_folder(a: Node, control: bool) -> tuple[int, str]:
+    a.stop()
+    if not control:
+        shutil.rmtree(a.folder / "data")
+    edit(a.config, 0)
+    a.restart()
+    return 0, a.get(TERMS)["overdraft"]
+
+
+def after_takeover(pair: Pair, first: int) -> str:
+    pair.await_standby()
+    pair.stop(first)
+    need("the takeover", lambda: pair.primary() == 1 - first)
+    return pair.call("GET", TERMS)[1]["overdraft"]
+
+
+def stopped_standby(a: Node, control: bool) -> tuple[int, str]:
+    pair = Pair(a)
+    first = pair.primary()
+    edit(pair.configs[first], 0)
+    pair.processes[first].send_signal(signal.SIGHUP)
+    if not control:
+        pair.stop(1 - first)
+    edit(pair.configs[1 - first], 0)
+    for config in pair.configs:
+        edit(config, 5000)
+    if not control:
+        pair.start(1 - first)
+        time.sleep(2)
+    return 5000, after_takeover(pair, first)
+
+
+def upgrade(net: Network, a: Node, program: Path, control: bool) -> tuple[int, str]:
+    pair = Pair(a)
+    first = pair.primary()
+    # Only an instance that has served has a record of its file.
+    for index in (1 - first, first):
+        pair.await_standby()
+        a.must("handover")
+        need("the handover", lambda index=index: pair.primary() == index)
+    for value, configs in ((900, pair.configs), (0, pair.configs if control else [pair.configs[first]])):
+        for config in configs:
+            edit(config, value)
+        pair.processes[first].send_signal(signal.SIGHUP)
+        time.sleep(1)
+    net.binary = program
+    pair.stop(1 - first)
+    pair.start(1 - first)
+    time.sleep(2)
+    return 0, after_takeover(pair, first)
+
+
+def main(control: bool) -> bool:
+    with network() as net:
+        program = net.binary
+        if "--upgrade" in sys.argv:
+            net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+        a = net.node("a", net.hub("york", "USD:2"), "100 USD")
+        token = token_hash("the-shops-token-0123456789")
+        a.add_config(f'[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token}"\noverdraft = "5000"')
+        a.restart()
+        if "--upgrade" in sys.argv:
+            expected, seen = upgrade(net, a, program, control)
+        else:
+            case = empty_folder if "--empty" in sys.argv else stopped_standby if "--stopped" in sys.argv else old_file
+            expected, seen = case(a, control)
+        print(f"expected an overdraft of {expected}; saw {seen}")
+        return Decimal(seen) != expected
+
+
+run(main)
