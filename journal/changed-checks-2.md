@@ -7,7 +7,7 @@ Read up to 4c7c215 by a second reader, who wrote none of them. From diffs and co
 
 | Commit | Check | Verdict | Reason | Strict form |
 |---|---|---|---|---|
-| 92d47f7* | `filing.rs`, the random test's restores | eased | Much is stricter, but two cases were dropped: a standby's data is never put back alone, and no restore starts with a revoked admin token, since the test first puts in the current one or a fresh one. Could hide: a restore that revives a replaced token, or a standby on old data that applies an edit again (O58, O60, O65). The new directed test starts with such a token, but does not assert that it stays revoked. | Draw all three restores for both instances. In some, start with the backup's own token, and assert that it stays revoked. List any sequence that then fails as open. |
+| 92d47f7* | `filing.rs`, the random test's restores | eased | Much is stricter, but two cases were dropped: a standby's data is never put back alone, and no restore starts with a revoked admin token, since the test first puts in the current one or a fresh one. Could hide: a restore that revives a replaced token, or a standby on old data that applies an edit again (O58, O60, O65). The new directed test starts with such a token, but does not assert that it stays revoked. | Draw all three restores for both instances. In some, start with the backup's own token, and assert that it stays revoked. List any sequence that then fails as open. **Done: it found `slip-after-restore-raises-limit`, and the rest is `config-edit-cannot-be-told`.** |
 | 1a41257 | `reimbursement-at-new-price.py` | eased | The old demand was A73, and unlike the other two scripts' it can be met: who bears a price move is a choice. With no node failing, the connector is still 2% short until the script itself runs `unpaid pay`, and 8de77ac took that off the known issues. Despite the message, this script checks neither the listed account nor a second `pay`. | Keep the new form, and add the account and a repeated `pay`. Keep the old demand as a script in `open.toml`, or name the departure from A73 in the README's limits. **The old demand is back, as `connector-bears-price-move`.** |
 | 42d43d6 | `paid-invoice-stays-open.py` | eased | The second payment now brings 95, so the script expects `open`, which is also what the bug gave. No other test returns one payment while another covers the invoice. Could hide: that very bug, put back. | Bring the whole amount from a plain STREAM sender that rounds up, return the small payment, and demand `paid`. Fail the set-up if less than the amount is released. **Done** in 7ebafdf. The second release fails it. |
 | 8d48bdd | Checker, the staff's reviews | eased | A payout that came back to a closed account did need releasing. But every review of any unscreened account is now released, with no record, and no check reads those reviews. Could hide: a payment, deposit or returned payout that is held for no reason (C42), which used to fail the run. | Record each one. Demand that it matches a returned payout of that account, which was closed or full at the time. **Done** in 8596032. |
@@ -96,7 +96,7 @@ By another reader, in the same way.
 |---|---|---|---|
 | a95189d | Checker, `states_mean_what_they_say` | eased | The old demand was wrong for a part that meets a nearly paid invoice (A93). But every part of an invoice that is `paid` by the run's end is now excused, even the first. Strict form: only if the invoice was paid when that payment ended, with a doctored record. **Done** in 2b9a749. |
 | 1f299ee | Checker, an invoice's forgiven rest | eased | The one-unit demand can no longer fail a run, and was not shown to be wrong. It is listed as open. Strict form: fix the system, and take the check out of `OPEN`. **Done** in 2209981. |
-| 4b2c34e | `two-old-copies-with-no-witness.py` | eased | Unchanged, but open again since its fix was undone. Strict form: count batch numbers by the hub's key, and demand that `renamed-unused-hub-halts-node.py` holds too |
+| 4b2c34e | `two-old-copies-with-no-witness.py` | eased | Unchanged, but open again since its fix was undone. Strict form: count batch numbers by the hub's key, and demand that `renamed-unused-hub-halts-node.py` holds too. **Done.** |
 | 4b2c34e | `returned-deposit-repeated-after-accept-vanishes.py` | confirmed | It releases open reviews before the same verdict. The bug leaves no review, so it still fails |
 | 0eaa85c | `hub-standby-exits-after-new-asset.py` | confirmed | The standby is frozen for the restart alone, and still runs with its old assets |
 | 9900d35 | Witness, a question that a relay passes on | confirmed | The old limit was time zero. The new one is the relay's own wait |

@@ -307,22 +307,30 @@ impl Site {
         (0..2).for_each(|instance| self.backups[instance].push(self.folders[instance].clone()));
     }
 
-    /// The whole folder, the config on an empty disk, or the primary's data alone.
+    /// The whole folder, the config on an empty disk, or the data alone.
     fn restore(&mut self) {
         let instance = self.rng.random_range(0..2);
         let backup = self.backups[instance].iter().choose(&mut self.rng).unwrap().clone();
         let lost = self.folders[instance].admin_token;
         self.folders[instance] = match self.rng.random_range(0..3) {
-            0 if instance == self.primary => {
-                Folder { stamps: backup.stamps, ..self.folders[instance].clone() }
-            }
+            0 => Folder { stamps: backup.stamps, ..self.folders[instance].clone() },
             1 => Folder { stamps: Stamps::new(self.node.now.wall), ..backup },
             _ => backup,
         };
         self.is_in_step = false;
-        if instance != self.primary {
+        let (token, was_standby) = (self.folders[instance].admin_token, instance != self.primary);
+        if self.replaced.contains(&token) && self.rng.random() {
+            if instance == self.primary {
+                self.restart_primary();
+            } else {
+                self.restart_standby();
+                self.take_over();
+            }
+            assert!(self.revoked.contains(&token) && self.live() == self.wanted);
+        }
+        if was_standby {
             self.folders[instance].admin_token = lost;
-            return self.restart_standby();
+            return if instance == self.primary { self.restart_primary() } else { self.restart_standby() };
         }
         if self.folders[instance].admin_token != lost || self.rng.random() {
             self.folders[instance].admin_token = TokenHash::of(&self.fresh().to_string());
@@ -383,6 +391,7 @@ fn an_old_config_undoes_nothing_once_its_revoked_token_is_replaced_or_the_right_
         let right = site.folders[0].clone();
         site.folders[0] = Folder { stamps: right.stamps.clone(), ..old };
         site.restart_primary();
+        assert!(site.revoked.contains(&site.folders[0].admin_token));
         match is_put_back {
             true => site.folders[0] = Folder { stamps: site.folders[0].stamps.clone(), ..right },
             false => site.replace_admin_token(0, false),
