@@ -17,6 +17,8 @@ pub(super) struct Lag {
     written_at: Option<Time>,
     /// When a commit last ended on time.
     timely_at: Time,
+    /// How long that one took.
+    timely: Duration,
 }
 
 impl Lag {
@@ -27,7 +29,7 @@ impl Lag {
             && written_at.is_none_or(|at| at > before)
             && now <= before + MAX_LAG
         {
-            self.timely_at = now;
+            (self.timely_at, self.timely) = (now, now.since(before));
         }
         let Some(excess) = lag.checked_sub(MAX_LAG) else { return false };
         if now - excess >= self.ends_at() {
@@ -41,8 +43,9 @@ impl Lag {
     /// sign that the same overload is still there.
     pub fn is_overloaded(&mut self, now: Time, lag: Duration) -> bool {
         self.watch(now, lag);
-        // Until a commit has been on time, each is a test, and takes no more payments.
-        let tolerated = if self.timely_at > self.last { MAX_LAG / 4 } else { Duration::ZERO };
+        // Until a commit has been on time, each is a test, and takes no more payments. After that only one that is
+        // clearly slower is a sign, since some disks always take most of the limit.
+        let tolerated = if self.timely_at > self.last { self.timely + MAX_LAG / 4 } else { Duration::ZERO };
         self.has_lasted() && (now < self.tested_at() || (now < self.ends_at() && lag > tolerated))
     }
 
@@ -74,5 +77,14 @@ mod tests {
         assert_eq!([(22_300, 0), (22_305, 5)].map(|(at, late)| refused(at, late)), [false, true]);
         assert_eq!([(22_310, 2), (22_358, 50)].map(|(at, late)| refused(at, late)), [false, true]);
         assert!(!refused(24_000, 50));
+    }
+
+    #[test]
+    fn a_disk_that_is_slow_but_on_time_is_no_sign_of_the_last_overload() {
+        let (mut lag, ms) = (Lag::default(), Duration::from_millis);
+        let mut refused = |at, late| lag.is_overloaded(Time(0) + ms(at), ms(late));
+        (0..1_000).for_each(|since| _ = refused(10_000 + since, 200));
+        let later: Vec<_> = (0..800).map(|since| refused(11_200 + since, 1 + since % 80)).collect();
+        assert!(later[80..].iter().all(|refused| !refused), "{later:?}");
     }
 }

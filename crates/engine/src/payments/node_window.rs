@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallow_journal::{Context, Position};
 use tallow_wire::Time;
 
-use super::corridor::{MAX_PAUSE, MEMORY};
+use super::corridor::MAX_PAUSE;
 use crate::switch::MAX_LAG;
 
 /// A commit that takes longer is late.
@@ -28,6 +28,7 @@ pub(super) struct NodeWindow {
     pub is_starved: bool,
     size: Option<f32>,
     cut_at: Time,
+    full_at: Time,
     /// It has refused a payment since the last commit that was timed.
     was_full: bool,
     was_late: bool,
@@ -63,7 +64,11 @@ impl NodeWindow {
             }
         } else if has_ended {
             let was_full = std::mem::take(&mut self.was_full);
-            self.size.take_if(|_| !self.is_starved || (!was_full && now >= self.cut_at + MEMORY));
+            if was_full {
+                self.full_at = now;
+            }
+            // A window that nothing has tested for a while says nothing of the machine as it is now.
+            self.size.take_if(|_| !self.is_starved || now >= self.cut_at.max(self.full_at) + MAX_PAUSE);
             if let Some(size) = self.size.as_mut().filter(|_| was_full) {
                 *size += if now < self.cut_at + MAX_PAUSE { 1.0 } else { 1.0 + *size / 8.0 };
             }
@@ -96,6 +101,14 @@ mod tests {
 
         window.is_starved = false;
         window.adjust(at(400), ms(5), true);
+        assert!(window.admits());
+    }
+
+    #[test]
+    fn a_window_that_has_had_room_for_a_second_refuses_nothing_more() {
+        let mut window = NodeWindow { is_starved: true, size: Some(MIN_SIZE), ..NodeWindow::default() };
+        window.adjust(Time(0) + MAX_PAUSE, Duration::from_millis(5), true);
+        window.under_way = 2;
         assert!(window.admits());
     }
 }
