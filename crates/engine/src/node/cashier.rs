@@ -6,7 +6,7 @@ use tallow_wire::PublicKey;
 
 use crate::history::{Activity, Credit, Payout, PayoutState};
 use crate::node::Node;
-use crate::request::{Refusal, Reply, check_key};
+use crate::request::{Refusal, Reply, check_key, check_new_key};
 use crate::store::entry_key;
 use crate::view::{CreditView, PayoutView};
 
@@ -28,6 +28,7 @@ impl Node {
             let reversed = Activity::find(cx, &entry_key("reversal", account, &key)).is_some();
             return Ok(Reply::Credit(CreditView { credit: first, reversed }));
         }
+        check_new_key(&key)?;
         self.check_holdable(account, method)?;
         if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
             return Err(Refusal::Invalid(format!(

@@ -272,7 +272,11 @@ fn a_key_that_no_url_can_name_is_refused() {
     let mut rig = Rig::line(2).start(1);
     for (key, is_refused) in [(".", true), ("..", true), ("...", false), ("./", false)] {
         let order = Order { key: key.into(), ..rig.order(1, units(5)) };
-        let answer = rig.ask(0, Request::Pay { order, wait: SECOND });
-        assert_eq!(matches!(answer, Err(Refusal::Invalid(_))), is_refused, "{key} got {answer:?}");
+        let (account, method, amount) = (customer(), Rig::method(), order.amount);
+        let credit = Request::Credit { account, key: key.into(), method, amount };
+        for request in [Request::Pay { order, wait: SECOND }, credit] {
+            let answer = rig.ask(0, request);
+            assert_eq!(matches!(answer, Err(Refusal::Invalid(_))), is_refused, "{key} got {answer:?}");
+        }
     }
 }
