@@ -47,7 +47,10 @@ def upgrade(net: Network, site: Site, order: list[int], old: Path, new: Path) ->
             if instance.process.poll() is not None:
                 programs[instance] = new
                 restart(instance)
-        return any(it.is_mirrored() and it.can_take_over() for it in instances)
+        # So no new primary can count on an old standby. It is killed all the same.
+        has_old = old != new and any(programs[it] == old for it in instances)
+        primaries = (it for it in instances if it.is_ready() and it.is_mirrored())
+        return any(it.can_take_over() or (has_old and programs[it] == new) for it in primaries)
 
     def settle() -> Instance:
         time.sleep(1)
