@@ -51,10 +51,11 @@ impl Node {
 
     /// Money in a misspelt method could never be spent or paid out.
     pub(super) fn check_holdable(&self, account: Name, method: Method) -> Result<(), Refusal> {
-        if method != self.account(account)?.method {
-            self.funding.decimals_of(method)?;
+        if method == self.account(account)?.method || self.funding.decimals_of(method)?.is_some() {
+            return Ok(());
         }
-        Ok(())
+        let is_dealt_in = self.funding.view(&self.books).iter().any(|at_hub| at_hub.method == method);
+        is_dealt_in.then_some(()).ok_or(Refusal::Busy("the hub has yet to say whether it keeps that asset"))
     }
 
     pub(super) fn payout(

@@ -146,6 +146,24 @@ fn a_credit_in_a_misspelt_method_is_refused() {
 }
 
 #[test]
+fn until_its_hub_has_answered_a_node_credits_only_methods_that_it_deals_in() {
+    let mut rig = Rig::line(2).start(15);
+    let (account, elsewhere) = ("other".parse().unwrap(), "USD@far".parse().unwrap());
+    for change in [
+        Change::Hub("far".parse().unwrap(), Some(Rig::endpoint(Process::Hub(1)))),
+        Change::Account(account, Some(Account::new(elsewhere, "another token"))),
+    ] {
+        rig.ask(0, Request::Change(change)).unwrap();
+    }
+    rig.kill(Process::Hub(0), Disk::Kept);
+    restart(&mut rig);
+    let mut credit =
+        |method| rig.ask(0, Request::Credit { account, key: "k".into(), method, amount: Total::whole(5) });
+    assert!(matches!(credit("UDS@hub".parse().unwrap()), Err(Refusal::Busy(_))));
+    credit(Rig::method()).unwrap();
+}
+
+#[test]
 fn a_connectors_url_holds_no_password_for_the_read_token_to_see() {
     let mut rig = Rig::line(2).start(16);
     let mut set_url = |url: &str| {
