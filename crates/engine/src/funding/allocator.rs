@@ -83,6 +83,13 @@ impl<K: Copy + Ord> Allocator<K> {
         Total(grant.0.saturating_add_signed(lead >> FRACTION_BITS))
     }
 
+    /// Money that a claim gives back no longer counts as its share, so it is the first to be given more.
+    pub fn note_returned(&mut self, key: K, weight: u64, amount: Total) {
+        let (lead, weight) = (self.leads.entry(key).or_default(), weight.max(1).into());
+        let returned = amount.min(Total::MAX).0.cast_signed() << FRACTION_BITS;
+        *lead = Lead { height: (lead.money() - returned) / weight, weight };
+    }
+
     /// Grants in order of turn, each a multiple of the hub's unit, as `want` and `least` must be. `coming` is the
     /// income that is expected soon.
     pub fn allocate(
@@ -209,6 +216,14 @@ mod tests {
         let (money, claims) = (Total::whole(80), [claim(0, 1000, 100, 1)]);
         let grants = |coming| Allocator::default().allocate(money, Total::whole(coming), 0, &claims);
         assert_eq!([19, 20].map(grants), [vec![(0, money)], vec![]]);
+    }
+
+    #[test]
+    fn f1_a_claim_is_repaid_what_it_gave_back_before_the_rest_is_shared() {
+        let (mut allocator, claims) = (Allocator::default(), [0, 1].map(|key| claim(key, 99, 1, 1)));
+        allocator.note_returned(1, 1, Total::whole(10));
+        let grants = allocator.allocate(Total::whole(30), Total::MAX, 0, &claims);
+        assert_eq!(grants, [(1, Total::whole(20)), (0, Total::whole(10))]);
     }
 
     #[test]

@@ -179,6 +179,9 @@ impl HubAccount {
         let (sent, released) = usage.observe(now, lane, &mut self.sizes);
         usage.warn(lane, parts.events);
         self.returned += released;
+        if self.short && released > Total::ZERO {
+            self.allocator.note_returned(Claimant::Lane(id), usage.weight(lane), released);
+        }
         self.supply.note_spent(now, sent);
         self.uncaptured += lane.uncaptured();
         self.uncaptured -= mem::replace(&mut usage.uncaptured, lane.uncaptured());
@@ -219,8 +222,13 @@ impl HubAccount {
         is_new && self.capital.is_some()
     }
 
+    fn pays_its_way(&self) -> bool {
+        self.supply.pays_its_way(self.uncaptured + self.balance.available)
+    }
+
     /// While the account is short and its money drains away, a lane that cannot live on its share keeps a reserve.
     fn ration(&mut self, now: Time, id: LaneId, lane: &mut Lane) {
+        let pays_its_way = self.pays_its_way();
         let usage = self.lanes.get_mut(&id).expect("it has been reviewed");
         // A burst would be over before the next batch finds the account short.
         let deficit = usage.full(lane).saturating_sub(usage.credit);
@@ -228,8 +236,7 @@ impl HubAccount {
             return usage.stop_rationing(lane);
         }
         let large = self.sizes.within(largest_packet(lane)).large;
-        let on_its_way = self.uncaptured + self.balance.available;
-        if self.supply.pays_its_way(on_its_way) || self.supply.is_ample(now, usage.weight(lane), large) {
+        if pays_its_way || self.supply.is_ample(now, usage.weight(lane), large) {
             usage.stop_rationing(lane);
         } else {
             self.due = earliest([self.due, usage.ration(now, lane, large)]);

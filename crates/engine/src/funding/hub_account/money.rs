@@ -13,7 +13,7 @@ use crate::funding::Parts;
 use crate::funding::allocator::{Allocator, Claim};
 use crate::funding::outbox::Payable;
 use crate::funding::targets::{self, Tier};
-use crate::funding::usage::{RELEASE_WITHIN, REMEMBER, Usage, largest_packet};
+use crate::funding::usage::{RELEASE_WITHIN, Usage, largest_packet};
 
 /// How often the operator is told of a shortage.
 const REMIND_EVERY: Duration = Duration::from_secs(10);
@@ -76,6 +76,7 @@ impl HubAccount {
         };
         let mut demands = self.demands(now, books, sum, floor);
         let is_refusing = self.lanes.values().any(|usage| usage.starved);
+        let is_draining = !self.pays_its_way();
         let outflow: Total = self.lanes.values().map(Usage::outflow).sum();
         for (demand, (id, usage)) in demands.iter_mut().zip(&self.lanes) {
             if !books[*id].agreed {
@@ -86,13 +87,11 @@ impl HubAccount {
             }
             // A lane that has its credit keeps it, until the bundle has come again.
             let level = demand.through(Tier::Customers);
-            let is_late =
-                demand.turns[Tier::Customers as usize].is_some_and(|it| now.since(it.since) >= REMEMBER);
-            if usage.credit < level && level <= usage.credit + expected && !is_late {
+            if usage.credit < level && level <= usage.credit + expected {
                 demand.levels[Tier::Customers as usize] = Total::ZERO;
             }
-            // While money goes round, a lane's share of it adds up to a bundle.
-            demand.turns[Tier::Traffic as usize].take_if(|turn| turn.level <= outflow);
+            // While money goes round, a lane's share adds up to a bundle. While it drains, lenders are not repaid.
+            demand.turns[Tier::Traffic as usize].take_if(|turn| turn.level <= outflow || is_draining);
         }
         // No lane is left without its floor only so that another has it.
         if for_payouts == Total::ZERO
