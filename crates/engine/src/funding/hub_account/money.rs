@@ -12,7 +12,7 @@ use crate::event::Event;
 use crate::funding::Parts;
 use crate::funding::allocator::{Allocator, Claim};
 use crate::funding::outbox::Payable;
-use crate::funding::targets::{self, Tier};
+use crate::funding::targets::{self, Demand, Tier};
 use crate::funding::usage::{RELEASE_WITHIN, Usage, largest_packet};
 
 /// How often the operator is told of a shortage.
@@ -94,9 +94,8 @@ impl HubAccount {
             demand.turns[Tier::Traffic as usize].take_if(|turn| turn.level <= outflow || is_draining);
         }
         // No lane is left without its floor only so that another has it.
-        if for_payouts == Total::ZERO
-            && demands.iter().all(|demand| demand.through(Tier::Customers) == Total::ZERO)
-        {
+        let is_met = |(demand, usage): (&Demand, &Usage)| demand.through(Tier::Customers) <= usage.credit;
+        if for_payouts == Total::ZERO && demands.iter().zip(self.lanes.values()).all(is_met) {
             for (demand, (id, usage)) in demands.iter_mut().zip(&self.lanes) {
                 let lane = &books[*id];
                 demand.held =
