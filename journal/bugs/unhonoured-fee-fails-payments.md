@@ -1,8 +1,10 @@
-# A relay that announced no fee and carried nothing failed every payment by slippage
+# A relay that announces no fee and carries nothing fails payments by slippage
+
+**Still open.**
 
 - **Found by:** Independent testing as a dishonest peer.
-- **Showed as:** None of 10 payments went by the honest relay, whose fee was 1.5%.
-- **Cause:** A route that was only planned set the payment's minimum, and the lowest fee for the next minute.
-- **Fix:** Only a route that was quoted or has delivered is remembered, and its fee stands in for a lower one that is only announced. With nothing remembered, a refusal counts as a fee of 1%.
-- **Test:** `peers/unhonoured-fee-fails-payments`.
-- **Cost:** The first payment on a route that has become cheaper, or after a refusal with no delivery in the last minute, may have a minimum up to 1% lower. After an idle minute the liar can still fail one payment, and any that follows a quote.
+- **Shows as:** None of 10 payments goes by the honest relay, whose fee is 1.5%. Nothing is sent. It takes an honest route that is dearer than the liar's by more than the slippage.
+- **Cause:** The cheapest route is the quote, and sets the payment's minimum. To the sender, the liar looks like an honest relay that is full, and then a dearer one may get the payment only if the slippage covers it.
+- **Tried:** Taking the quote at the last fee that was paid, or at 1% after a refusal. The script passed, but honest payments got minimums up to 1% under their payers' limits (`refusal-widens-next-slippage`), so that was undone. A route that was only planned is still not remembered as the lowest fee.
+- **Not tried:** Leaving a relay out of quotes once it has refused several whole payments.
+- **Test:** `peers/unhonoured-fee-fails-payments`, which is expected to fail.

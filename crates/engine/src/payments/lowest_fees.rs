@@ -56,20 +56,11 @@ impl Seen {
 
 impl LowestFees {
     pub(super) fn note(&mut self, now: Time, want: &Want<'_>, plan: &Plan) {
-        self.note_at(now, want, plan, fee_of(&plan.path));
-    }
-
-    /// An announced fee is no longer taken on trust for this destination, until a route has been quoted or has delivered.
-    pub(super) fn note_refusal(&mut self, now: Time, want: &Want<'_>, plan: &Plan) {
-        self.note_at(now, want, plan, MAX_USUAL);
-    }
-
-    fn note_at(&mut self, now: Time, want: &Want<'_>, plan: &Plan, fee: Ppm) {
         if now >= self.swept_at + REMEMBERED {
             self.seen.retain(|_, routes| routes.iter().any(|route| now < route.until));
             self.swept_at = now;
         }
-        let largest_bundle = largest_bundle(plan);
+        let (fee, largest_bundle) = (fee_of(&plan.path), largest_bundle(plan));
         let new = Seen { fee, largest_bundle, until: now + REMEMBERED, recorded_until: WallTime(0) };
         self.insert(now, (want.from, want.to, want.to_method), new);
     }
@@ -127,18 +118,9 @@ impl LowestFees {
 
     /// Among the routes that can carry `bundle` at once.
     pub(super) fn lowest(&self, now: Time, want: &Want<'_>, bundle: Total) -> Option<Ppm> {
-        Some(self.cheapest(now, want, bundle).unwrap_or(MAX_USUAL).min(MAX_USUAL))
-    }
-
-    /// The fee at which a payment's first plan is its quote. The plan's own counts only if nothing else is known, or a
-    /// relay that announced none and carried nothing would put every honest route under the minimum.
-    pub(super) fn of_quote(&self, now: Time, want: &Want<'_>, plan: &Plan) -> Ppm {
-        self.cheapest(now, want, plan.value.total()).unwrap_or(fee_of(&plan.path))
-    }
-
-    fn cheapest(&self, now: Time, want: &Want<'_>, bundle: Total) -> Option<Ppm> {
         let mut routes = self.seen.get(&(want.from, want.to, want.to_method)).into_iter().flatten();
-        routes.find(|route| now < route.until && bundle <= route.largest_bundle).map(|route| route.fee)
+        let seen = routes.find(|route| now < route.until && bundle <= route.largest_bundle);
+        Some(seen.map_or(MAX_USUAL, |route| route.fee.min(MAX_USUAL)))
     }
 }
 

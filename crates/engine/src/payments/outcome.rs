@@ -34,18 +34,15 @@ impl Payments {
             unreachable!("only a bundle in flight has an outcome");
         };
         plan.iter().for_each(|plan| host.parts.routes.vacate(&plan.path, &plan.amounts));
-        if let Some(plan) = plan.as_ref().filter(|_| attempt.value > Amount::ZERO) {
-            match outcome {
-                Outcome::Fulfilled(_) => {
-                    for (step, amount) in plan.swaps(sending.progress.exit().1) {
-                        let taken = amount.share(attempt.value, plan.value, Round::Up);
-                        host.parts.prices.note_swap(cx.now, step.node, step.method, taken);
-                    }
-                    self.fees.note(cx.now.time, &sending.want(), plan);
-                    self.fees.record(cx, &sending.want());
-                }
-                Outcome::Rejected(_) => self.fees.note_refusal(cx.now.time, &sending.want(), plan),
+        if let (Some(plan), Outcome::Fulfilled(_)) = (&plan, &outcome)
+            && attempt.value > Amount::ZERO
+        {
+            for (maker, pair, amount) in plan.swaps(sending.progress.exit().1) {
+                let taken = amount.share(attempt.value, plan.value, Round::Up);
+                host.parts.prices.note_swap(cx.now, maker, pair, taken);
             }
+            self.fees.note(cx.now.time, &sending.want(), plan);
+            self.fees.record(cx, &sending.want());
         }
         if sending.progress.outside.is_some() {
             return self.absorb_outside(cx, host, sending, (since, &keys.1, plan), &attempt, &outcome);

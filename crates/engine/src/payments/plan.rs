@@ -441,7 +441,13 @@ impl Surveyor<'_, '_> {
             let (first, last, conversions) = (&run[0], &run[run.len() - 1], run.len() as u32);
             let (maker, from, to, given) = (doubted.maker, first.from, last.to, last.given);
             let relays = path.steps[..last.index.min(path.steps.len() - 1)].iter().skip(first.index);
-            let taken = relays.fold(first.taken, |left, step| step.fee.take_from(left));
+            let mut taken = relays.fold(first.taken, |left, step| step.fee.take_from(left));
+            // A run is allowed one spread. That is for the doubted makers, so the others' count as fees do.
+            if from != to && !trusted.contains(&maker) {
+                let sure = run.iter().filter(|it| it.maker == self.home || trusted.contains(&it.maker));
+                taken =
+                    sure.fold(taken, |left, it| self.prices.cost_of(self.cx.now, it.maker).take_from(left));
+            }
             let via = &Vec::from_iter(path.steps[..last.index].iter().map(|step| step.node));
             let quoted = Quoted { maker, via, from, to, taken, given, conversions, needs_backing };
             // Or a chain of makers that one party runs could take the whole band at each of them.
@@ -504,11 +510,13 @@ impl Plan {
         shared.map_or(Amount::ZERO, |own| self.amounts[own])
     }
 
-    /// Each other node that converts the bundle, with what it is sent.
-    pub fn swaps(&self, to_method: Method) -> impl Iterator<Item = (&Step, Amount)> {
+    /// Each other node that converts the bundle, with its pair and what it is sent.
+    pub fn swaps(&self, to_method: Method) -> impl Iterator<Item = (NodeId, (Method, Method), Amount)> {
         let gives = self.path.steps.iter().skip(1).map(|next| next.method).chain([to_method]);
         let steps = self.path.steps.iter().zip(self.amounts.iter().copied()).zip(gives);
-        steps.filter(|((step, _), gives)| step.method != *gives).map(|(swap, _)| swap)
+        steps
+            .filter(|((step, _), gives)| step.method != *gives)
+            .map(|((step, amount), gives)| (step.node, (step.method, gives), amount))
     }
 
     fn is_dust(&self) -> bool {

@@ -153,7 +153,7 @@ impl Progress {
         Some((first.offset, u32::from(first.stripe?.index) + self.payment.attempts - first.number))
     }
 
-    /// The first plan, at the `lowest_fee` in place of its own, is the quote under which a slippage sets the
+    /// The first plan, at the `lowest_fee` if that is lower than its own, is the quote under which a slippage sets the
     /// minimum. `None` if that quote overflows.
     pub(super) fn next_attempt(
         &mut self,
@@ -166,7 +166,8 @@ impl Progress {
         {
             let fee = fee_of(&plan.path);
             let quote = plan.scaled(plan.credible, self.principal())?;
-            let quote = quote.scale(left_after(lowest_fee.unwrap_or(fee)), left_after(fee), Round::Down)?;
+            let quote =
+                quote.scale(left_after(lowest_fee.unwrap_or(fee).min(fee)), left_after(fee), Round::Down)?;
             let is_whole = self.payment.order.mode == Mode::Whole;
             let rounded = quote.saturating_sub(if is_whole {
                 Total::ZERO

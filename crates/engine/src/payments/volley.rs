@@ -44,7 +44,6 @@ impl Payments {
         let lowest_fee = sending.lowest_fee(now, &self.fees);
         let planned = self.plan_piece(cx, host, sending, lowest_fee);
         let (proven, plan) = (sending.proven.take(), planned?);
-        let lowest_fee = lowest_fee.map(|fee| fee.min(self.fees.of_quote(now, &sending.want(), &plan)));
         let is_proven = proven.is_some_and(|path| path == plan.path);
         if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
             let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());

@@ -183,9 +183,27 @@ impl Board {
     }
 
     /// The most of `from` that the maker would convert, however slowly it came.
-    pub(super) fn room(&self, from: Method, to: Method) -> Option<Total> {
+    /// The swaps in `used` are not on the board yet. Each comes off the sides that it took from.
+    pub(super) fn room(
+        &self,
+        from: Method,
+        to: Method,
+        used: impl Iterator<Item = ((Method, Method), Total)>,
+    ) -> Option<Total> {
         let (bid, ask) = (&self.ladders[self.find(from).ok()?], &self.ladders[self.find(to).ok()?]);
-        let value = bid.room.bid.min(ask.room.ask);
+        let mut left = [bid.room.bid, ask.room.ask];
+        for ((taken_in, given_in), taken) in used {
+            let Some(mid) = self.find(taken_in).ok().and_then(|ladder| self.ladders[ladder].mid) else {
+                continue;
+            };
+            let value = Total(taken.0.saturating_mul(mid.steps()) / Price::STEPS).saturating_amount();
+            for (room, is_shared) in left.iter_mut().zip([taken_in == from, given_in == to]) {
+                if is_shared && *room < Amount::MAX {
+                    *room = room.saturating_sub(value);
+                }
+            }
+        }
+        let value = left[0].min(left[1]);
         // A room that is too large to state has no bound.
         let room = (value < Amount::MAX).then_some(u128::from(value.0) * Price::STEPS / bid.mid?.steps());
         Some(room.map_or(Total::MAX, |room| Total(room).min(Total::MAX)))

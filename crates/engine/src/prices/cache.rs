@@ -19,8 +19,8 @@ pub const MAX_SUBSCRIPTIONS: usize = MAX_MAKERS / 4;
 const MAX_EVICTED: usize = 32_768;
 /// No snapshot lives this long after a later one has arrived.
 const LONGEST_LIFE: Duration = MAX_VALIDITY.saturating_add(CLOCK_TOLERANCE);
-/// Swaps of one method this close together are noted as one.
-const USE_STEP: Duration = Duration::from_millis(50);
+/// Swaps of one pair in one such step of the clock are noted as one.
+const USE_STEP_MS: u64 = 50;
 /// What a bad signature costs its link, in good ones.
 const FORGERY_COST: u32 = 20;
 
@@ -58,7 +58,7 @@ pub(super) struct Known {
     /// Whether this node has wanted it for itself, and not only for a peer.
     is_wanted: bool,
     /// What this node has had converted there since `held` was issued, and when. Its board does not show that yet.
-    used: Vec<(WallTime, Method, Total)>,
+    used: Vec<(WallTime, (Method, Method), Total)>,
 }
 
 #[derive(Default)]
@@ -241,16 +241,17 @@ fn check_times(now: Now, head: &Head, until: Time, memory: Duration) -> Result<(
 }
 
 impl Known {
-    pub fn note_swap(&mut self, now: WallTime, from: Method, taken: Amount) {
-        let last = self.used.iter_mut().rfind(|(at, method, _)| *method == from && *at > now);
-        match last {
-            Some((.., total)) => *total += taken,
-            None => self.used.push((now + USE_STEP, from, taken.total())),
+    pub fn note_swap(&mut self, now: WallTime, pair: (Method, Method), taken: Amount) {
+        let mut in_step =
+            self.used.iter_mut().rev().take_while(|(at, ..)| at.0 / USE_STEP_MS == now.0 / USE_STEP_MS);
+        match in_step.find(|(_, noted, _)| *noted == pair) {
+            Some((at, _, total)) => (*at, *total) = (now, *total + taken.total()),
+            None => self.used.push((now, pair, taken.total())),
         }
     }
 
-    pub fn used(&self, from: Method) -> Total {
-        self.used.iter().filter(|(_, method, _)| *method == from).map(|(.., total)| *total).sum()
+    pub fn used(&self) -> impl Iterator<Item = ((Method, Method), Total)> {
+        self.used.iter().map(|(_, pair, total)| (*pair, *total))
     }
 
     fn check_sequence(&self, head: &Head, bytes: &[u8]) -> Result<(), Rejection> {

@@ -246,18 +246,28 @@ impl Prices {
     pub fn has_room(&self, now: Now, from: Method, to: Method, total: Total) -> bool {
         let mut left = total;
         self.recent_boards(now).1.any(|(maker, board)| {
-            let used = self.exchange.cache.makers.get(&maker).map(|known| known.used(from));
-            let room = board.room(from, to).unwrap_or_default().saturating_sub(used.unwrap_or_default());
-            left = left.saturating_sub(room);
+            let used = self.exchange.cache.makers.get(&maker).into_iter().flat_map(|known| known.used());
+            left = left.saturating_sub(board.room(from, to, used).unwrap_or_default());
             left == Total::ZERO
         })
     }
 
     /// A payment of this node has taken some of another maker's room.
-    pub fn note_swap(&mut self, now: Now, maker: NodeId, from: Method, taken: Amount) {
+    pub fn note_swap(&mut self, now: Now, maker: NodeId, pair: (Method, Method), taken: Amount) {
         if let Some(known) = self.exchange.cache.makers.get_mut(&maker) {
-            known.note_swap(now.wall, from, taken);
+            known.note_swap(now.wall, pair, taken);
         }
+    }
+
+    /// What a maker keeps of a swap at the top of its ladders.
+    pub fn cost_of(&self, now: Now, maker: NodeId) -> Ppm {
+        let held = if maker == self.id {
+            self.maker.live(now.time)
+        } else {
+            self.exchange.cache.live(now.time, maker)
+        };
+        let offset = held.map_or(0, |held| held.snapshot.board.shape.offset(0)).min(board::MILLION);
+        Ppm((2 * offset * board::MILLION / (board::MILLION + offset)) as u32)
     }
 
     /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about

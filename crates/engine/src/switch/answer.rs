@@ -310,7 +310,7 @@ impl Switch {
         self.exits.note_reject(cx.now.time, parts, &flight, &rejection);
         let Flight { passage, path, downstream, held, deadline, .. } = flight;
         if let Some(path) = path
-            && let Some(lesson) = self.exits.lesson(&path, &rejection)
+            && let Some(lesson) = self.exits.lesson(cx.now.time, passage.upstream, &path, &rejection)
         {
             parts.routes.report(cx.now, &path, lesson);
         }

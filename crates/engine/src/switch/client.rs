@@ -113,17 +113,27 @@ impl Switch {
         want: &Want<'_>,
         amount: Amount,
     ) -> Result<Path, Rejection> {
-        let mut has_room = |path: &Path| {
+        let mut avoided = Vec::new();
+        let mut is_usable = |path: &Path| {
             let first =
                 path.steps.first().filter(|step| step.method == want.from).map_or(Amount::ZERO, |_| amount);
             let from = Party::Account(account, want.from);
-            self.check_first_lane(cx, (parts.links, parts.books), path, from, Load::of(first, 1)).is_ok()
+            if self.check_first_lane(cx, (parts.links, parts.books), path, from, Load::of(first, 1)).is_err()
+            {
+                return false;
+            }
+            let since = self.exits.avoided_since(cx.now.time, account, path);
+            avoided.extend(since.map(|since| (since, path.clone())));
+            since.is_none()
         };
-        // If none has room, the best one is refused with the right code.
-        let found = parts
-            .routes
-            .find(cx.now, want, &mut has_room)
-            .or_else(|_| parts.routes.find(cx.now, want, &mut |_| true));
+        let found = parts.routes.find(cx.now, want, &mut is_usable).or_else(|_| {
+            match avoided.into_iter().min_by_key(|(since, _)| *since) {
+                // Paths that only reject take turns.
+                Some((_, path)) => Ok(path),
+                // If none has room, the best one is refused with the right code.
+                None => parts.routes.find(cx.now, want, &mut |_| true),
+            }
+        });
         found.map_err(|why| {
             let code = if self.is_final(cx, parts, why) {
                 Code::F02_UNREACHABLE

@@ -10,11 +10,13 @@ use tallow_wire::{NodeId, Time};
 use super::handed::{FREE_UNPAID_PACKETS, leaves_unknown};
 use super::{Downstream, Flight, Parts, Passage, lesson};
 use crate::frame::{Bundle, Handover, Rejection};
-use crate::routes::{Outcome, Path, Refusal};
+use crate::routes::{Outcome, Path};
 use crate::upstream::Upstream;
 
 /// Far more than the probes with which a sender begins, and which its receiver turns away.
 const TRUSTED_REJECTS: usize = 32;
+/// After those, the account keeps off the path for this long from each further one.
+const AVOIDED_FOR: Duration = Duration::from_secs(30);
 const MAX_PATHS: usize = 4_096;
 /// The last node cannot tell this node's accounts apart, so each may use a quarter of what it allows them all.
 const MOST_UNCLEAR: u32 = FREE_UNPAID_PACKETS / 4;
@@ -22,8 +24,8 @@ const UNCLEAR_FADES: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(super) struct Exits {
-    /// The final Rejects that each path has brought since it last delivered.
-    rejects: BTreeMap<Vec<NodeId>, usize>,
+    /// The final Rejects that each path has brought each account since it last delivered, and when the last came.
+    rejects: BTreeMap<Vec<NodeId>, BTreeMap<Name, (usize, Time)>>,
     /// When all will have faded of the packets that an account has left unpaid at a last node.
     unclear_until: BTreeMap<(Name, NodeId), Time>,
     sweep_at: Time,
@@ -109,8 +111,15 @@ impl Exits {
     }
 
     /// What a Reject of a client's packet says of its path, if anything. A receiver turns probes away, and a packet can
-    /// be too large, too small or too late, but any relay can say so too.
-    pub fn lesson(&mut self, path: &Path, rejection: &Rejection) -> Option<Outcome> {
+    /// be too large, too small or too late, but any relay can say so too. Such a Reject counts only for the account
+    /// that got it, which can have as many as it likes for nothing.
+    pub fn lesson(
+        &mut self,
+        now: Time,
+        from: Upstream,
+        path: &Path,
+        rejection: &Rejection,
+    ) -> Option<Outcome> {
         let code = rejection.reject.code;
         let is_by_relay = (1..path.steps.len()).contains(&rejection.distance.into());
         let is_about_packet = matches!(
@@ -122,14 +131,25 @@ impl Exits {
         if code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT || (is_by_relay && !is_about_packet) {
             return Some(lesson(rejection));
         }
-        if self.rejects.len() >= MAX_PATHS {
-            self.rejects.clear();
+        if let Upstream::Client { account, .. } = from
+            && path.steps.len() > 1
+        {
+            if self.rejects.len() >= MAX_PATHS {
+                self.rejects.clear();
+            }
+            let (count, last) = self.rejects.entry(nodes(path)).or_default().entry(account).or_default();
+            (*count, *last) = (*count + 1, now);
         }
-        let rejects = self.rejects.entry(nodes(path)).or_default();
-        *rejects += 1;
-        // No word says which relay it is, so each takes its turn.
-        let turn = rejects.checked_sub(TRUSTED_REJECTS)?.checked_rem(path.steps.len().checked_sub(1)?)?;
-        Some(Outcome::Refused { by: turn + 1, kind: Refusal::Other })
+        None
+    }
+
+    /// When the path last rejected a packet of this account, if the account should try another.
+    pub fn avoided_since(&self, now: Time, account: Name, path: &Path) -> Option<Time> {
+        if self.rejects.is_empty() {
+            return None;
+        }
+        let (count, last) = *self.rejects.get(&nodes(path))?.get(&account)?;
+        (count >= TRUSTED_REJECTS && now < last + AVOIDED_FOR).then_some(last)
     }
 
     /// It rides on rounds that happen anyway.
