@@ -273,6 +273,7 @@ impl Sending {
                 return self.keep_off(path.clone());
             }
             allowed = self.tiny_limits.drain(..).fold(allowed, Amount::max);
+            self.smallest_packet = Amount::ZERO;
             self.avoid.clear();
         }
         self.packet = allowed;

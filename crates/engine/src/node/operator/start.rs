@@ -109,11 +109,11 @@ impl Node {
             }
         }
         let edited = self.make_edits(cx, &sifting, &edits);
+        self.seek_hubs(cx, &sifting.file);
         if edited.is_ok() {
             record_edits(cx, if is_first_config { &[] } else { &edits });
             self.end_filing(&sifting, &sifting.file.changes_since(&self.filed));
         }
-        self.seek_hubs(cx, &sifting.file);
         match edited.and(added) {
             Err(refusal) if was_tried.get() => {
                 tracing::error!(%refusal, "the config's edits are not all in force")
@@ -123,13 +123,15 @@ impl Node {
         }
     }
 
-    /// Nothing says whether a restored journal or its file has a hub's later address, and a start may wait for that hub.
-    /// So both are dialled. Only the hub can answer with its key.
+    /// Nothing says whether a restored journal or its file has the later address of a hub that the start waits for.
+    /// So one that the journal has not seen in the file is dialled too. Only the hub can answer with its key.
     fn seek_hubs(&self, cx: &mut Context<'_>, file: &Settings) {
-        for (name, hub) in &self.settings.hubs {
-            if let Some(filed) = file.hubs.get(name).filter(|filed| filed.key == hub.key && *filed != hub) {
-                cx.net
-                    .keep(&Endpoint { key: hub.key, address: format!("{},{}", hub.address, filed.address) });
+        for name in self.funding.awaited_hubs() {
+            let [known, filed, found] = [&self.settings, &self.filed, file].map(|it| it.hubs.get(&name));
+            if let Some((hub, new)) = known.zip(found).filter(|_| found != known && found != filed)
+                && new.key == hub.key
+            {
+                cx.net.keep(&Endpoint { key: hub.key, address: format!("{},{}", hub.address, new.address) });
             }
         }
     }

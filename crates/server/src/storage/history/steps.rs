@@ -12,6 +12,9 @@ use tallow_wire::WallTime;
 const LEAST_STEP_MS: u64 = 1_000;
 /// Beyond this the smallest is forgotten. The first release dated rows by their beginnings, which looks like many.
 const MAX_STEPS: usize = 64;
+/// Any quiet night explains a shorter step. A leap is proof only if the step ends within one such part of its length
+/// from where the leap began.
+const CLOSE_MATCH: u32 = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Steps {
@@ -77,7 +80,8 @@ impl Steps {
         let from = std::mem::replace(&mut self.latest, at);
         let before = self.leaps.iter().rfind(|leap| leap.length() >= from.since(at));
         let ahead_for = before.map_or(from.since(at), |leap| at.since(leap.from));
-        let (undone_by, ahead_from) = (from + ahead_for, before.map(|leap| leap.to));
+        let is_close = ahead_for <= from.since(at) / CLOSE_MATCH;
+        let (undone_by, ahead_from) = (from + ahead_for, before.filter(|_| is_close).map(|leap| leap.to));
         self.steps.push(Step { place, from, to: at, undone_by, is_undone: false, ahead_from });
         if self.steps.len() > MAX_STEPS {
             let size = |index: &usize| self.steps[*index].from.since(self.steps[*index].to);

@@ -123,7 +123,7 @@ fn is_reformatted(key: &str) -> bool {
     let has_time = |(day, time): (&str, &str)| time.contains(':') && is_date(day) && is_date(time);
     let is_moment = is_date(clock) || clock.rsplit_once([' ', 't']).is_some_and(has_time);
     ((is_number || is_moment) && key.contains(|it: char| it.is_ascii_digit()))
-        || key.starts_with('=')
+        || key.starts_with(['=', '+', '-', '@'])
         || matches!(key.as_str(), "true" | "false")
 }
 
@@ -164,6 +164,9 @@ mod tests {
             "1,000.50",
             "true",
             "=A1",
+            "+A1",
+            "-A1",
+            "@x",
         ]) {
             assert!(key(cell, false).unwrap_err().to_string().contains("spreadsheet"), "{cell}");
             assert_eq!(key(cell, true).unwrap(), format!("may/{cell}"));
