@@ -19,7 +19,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [One bad copy](copies.md) | The rules by which a takeover trusts a mirror, and what each costs |
 | [Records of deliveries](delivery-records.md) | Journalling each packet that a client is given, and paying only against that |
 | [Cost of the fixes](cost-of-fixes.md) | Speed and memory against the second release |
-| [Changed checks](changed-checks.md), and [later ones](changed-checks-2.md) | Each check that a fix changed, and a second reader's verdict on it |
+| [Changed checks](changed-checks.md), [later ones](changed-checks-2.md), and [the latest](changed-checks-3.md) | Each check that a fix changed, and a second reader's verdict on it |
 | [Formats](formats.md) | Changing what is stored and sent, while old folders still open |
 | [The config's baseline](config-baseline.md) | Telling an edit from a fresh or restored config |
 | [Restarts](restarts.md) | Starting quickly under load, a stall between rounds, and what resident memory is made of |
