@@ -4,22 +4,8 @@ Connector `old` announces g.bank. The operator moves that prefix from its `accep
 withdraws it and `new` announces it, but packets still go to `old`. With --control `old` keeps the right to it.
 """
 
-import time
-
 from operators import need
-from wire import CONTROL, Client, Prepare, fulfill, octets, plain, run, sha256, varuint
-
-
-def broadcast(connector, epoch, new=(), withdrawn=()):
-    data = sha256(connector.name.encode())[:16] + b"".join(n.to_bytes(4) for n in (epoch, epoch - 1, epoch, 45_000))
-    data += octets(f"g.{connector.name}".encode()) + varuint(len(new))
-    data += b"".join(octets(prefix.encode()) + varuint(0) + bytes(32) + varuint(0) for prefix in new)
-    data += varuint(len(withdrawn)) + b"".join(octets(prefix.encode()) for prefix in withdrawn)
-    need(
-        "the update",
-        lambda: "Fulfill" == connector.send(Prepare(0, time.time() + 30, sha256(bytes(32)), "peer.route.update", data)),
-    )
-    time.sleep(1)
+from wire import CONTROL, Client, broadcast, fulfill, plain, run
 
 
 def case(net):

@@ -129,8 +129,12 @@ impl Node {
 
     fn make(&mut self, cx: &mut Context<'_>, change: Change) {
         for prefix in self.routes_revoked_by(&change) {
-            self.make(cx, Change::Route(prefix, None));
+            self.enact(cx, Change::Route(prefix, None));
         }
+        self.enact(cx, change);
+    }
+
+    fn enact(&mut self, cx: &mut Context<'_>, change: Change) {
         Record::Change(Cow::Borrowed(&change)).append(cx, Urgency::Now);
         self.leave_traces(cx, &change);
         let mut removed = None;

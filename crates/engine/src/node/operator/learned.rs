@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallow_ilp::address::has_prefix;
+use tallow_ilp::address::{has_prefix, prefixes};
 use tallow_journal::{Context, Urgency};
 
 use crate::node::Node;
@@ -22,7 +22,13 @@ impl Node {
     ) -> Result<(), Refusal> {
         let is_new = self.settings.routes.get(&prefix) != Some(&gateway);
         if is_new {
-            self.change(cx, Change::Route(prefix.clone(), Some(gateway)))?;
+            // The operator may have changed a route since the broadcast was judged.
+            if !may_announce(self.account_at(gateway), &prefix, gateway, |it| self.own_route(it)) {
+                return Ok(());
+            }
+            let change = Change::Route(prefix.clone(), Some(gateway));
+            self.check_change(cx, &self.settings, &change)?;
+            self.enact(cx, change);
         }
         if is_new || !self.route_origins.contains_key(&prefix) {
             self.note_origin(cx, prefix, Some(true));
@@ -42,20 +48,65 @@ impl Node {
         };
     }
 
-    /// The routes that a connector has announced, and could no longer withdraw. The file's own stay.
+    /// The routes that connectors have announced, and could not announce after the operator's change.
     pub(super) fn routes_revoked_by(&self, change: &Change) -> Vec<String> {
-        let Change::Account(name, after) = change else { return Vec::new() };
-        if self.settings.accounts.get(name).is_none_or(|it| it.interledger.accept_routes.is_empty()) {
-            return Vec::new();
-        }
-        let accepts = |account: &Account, prefix: &str| {
-            account.interledger.accept_routes.iter().any(|within| has_prefix(prefix, within))
+        let is_revoked = |prefix: &str, to: Gateway| match change {
+            Change::Account(name, after) if to == Gateway::Account(*name) => {
+                !may_announce(after.as_ref(), prefix, to, |it| self.own_route(it))
+            }
+            Change::Route(changed, after) if prefix != changed && has_prefix(prefix, changed) => {
+                let own_route = |it: &str| if it == changed { *after } else { self.own_route(it) };
+                !may_announce(self.account_at(to), prefix, to, own_route)
+            }
+            _ => false,
         };
-        (self.settings.routes.iter().filter(|(_, to)| **to == Gateway::Account(*name)))
-            .filter(|(prefix, _)| self.route_origins.get(*prefix) == Some(&true))
-            .filter(|(prefix, to)| self.filed.routes.get(*prefix) != Some(to))
-            .filter(|(prefix, _)| !after.iter().any(|it| accepts(it, prefix)))
+        let within = match change {
+            Change::Route(prefix, _) => prefix.as_str(),
+            Change::Account(name, _)
+                if self
+                    .settings
+                    .accounts
+                    .get(name)
+                    .is_some_and(|it| !it.interledger.accept_routes.is_empty()) =>
+            {
+                ""
+            }
+            _ => return Vec::new(),
+        };
+        (self.settings.routes.range(within.to_owned()..).take_while(|(prefix, _)| prefix.starts_with(within)))
+            .filter(|(prefix, to)| self.own_route(prefix).is_none() && is_revoked(prefix, **to))
             .map(|(prefix, _)| prefix.clone())
             .collect()
     }
+
+    /// The operator's route for just this prefix. The file's are the operator's, even if they are announced too.
+    fn own_route(&self, prefix: &str) -> Option<Gateway> {
+        let is_learned = self.route_origins.get(prefix) == Some(&true);
+        self.settings
+            .routes
+            .get(prefix)
+            .copied()
+            .filter(|to| !is_learned || self.filed.routes.get(prefix) == Some(to))
+    }
+
+    fn account_at(&self, gateway: Gateway) -> Option<&Account> {
+        let Gateway::Account(name) = gateway else { return None };
+        self.settings.accounts.get(&name)
+    }
+}
+
+/// Whether `accept_routes` covers the prefix, with a longer one than any route of the operator's that leads elsewhere.
+fn may_announce(
+    account: Option<&Account>,
+    prefix: &str,
+    gateway: Gateway,
+    own_route: impl Fn(&str) -> Option<Gateway>,
+) -> bool {
+    let is_named =
+        |within: &str| account.is_some_and(|it| it.interledger.accept_routes.iter().any(|it| it == within));
+    let nearest = prefixes(prefix).find_map(|within| match own_route(within) {
+        Some(to) => Some(to == gateway),
+        None => is_named(within).then_some(true),
+    });
+    nearest == Some(true) && prefixes(prefix).any(is_named)
 }
