@@ -176,7 +176,9 @@ impl Payments {
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
         } else if is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
-            sending.insist_on_offer(host);
+            if is_repeat {
+                sending.insist_on_offer();
+            }
             self.publish_doubt(cx, host, entry, &mut sending);
             sending.waiters.push((self.waits.set(cx.now.time + CHARGE_WAIT, (entry, ticket)), ticket));
             self.sending.insert(entry, sending);
@@ -186,7 +188,7 @@ impl Payments {
             return Ok(None);
         } else if doubt != Doubt::Reserve {
             if doubt == Doubt::Charge {
-                self.charge_doubt(cx, host, &mut sending);
+                self.charge_for_good(cx, host, &mut sending);
             } else {
                 sending.progress.payment.written_off = sending.progress.doubt();
             }

@@ -183,7 +183,9 @@ impl Payments {
             let max_fee = combined([fee, DEFAULT_SLIPPAGE]);
             return match host.plan(cx, &Shipment { minimum: None, sets_minimum: true, max_fee, ..shipment }) {
                 Err(Stuck::ForNow(_) | Stuck::ForGood(_)) => {
-                    host.plan(cx, &shipment).map(|plan| Plan { credible: Amount::ZERO, ..plan })
+                    let minimum = shipment.minimum.filter(|_| !sending.progress.is_insisted());
+                    host.plan(cx, &Shipment { minimum, ..shipment })
+                        .map(|plan| Plan { credible: Amount::ZERO, ..plan })
                 }
                 planned => planned,
             };

@@ -34,6 +34,8 @@ pub(crate) struct Outside {
     pub is_offer_open: bool,
     /// The last packet is to be smaller than the one that showed the rate, so it is first sent as a probe.
     pub needs_probe: bool,
+    /// The first attempt since the operator charged a reimbursement that was waiting. It goes on any terms from then on.
+    pub insisted_from: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -235,7 +235,7 @@ impl Payments {
                 let cause = if host.has_old_exit(&sending.progress) {
                     "a packet has arrived, and its connector's node must upgrade to be paid safely: a charge pays it anyway"
                 } else {
-                    "a packet has arrived, and the connector that carried it cannot be paid yet"
+                    "a packet has arrived, and the connector that carried it cannot be paid yet: a charge lets it be paid less"
                 };
                 self.report_doubt(cx, host, key, sending, cause);
             }
@@ -355,11 +355,25 @@ impl Payments {
         arrived: u64,
     ) {
         self.charge_doubt(cx, host, sending);
+        sending.outside().insisted_from = None;
         if arrived != UNTOLD {
             let total = sending.outside().total.map(|known| known + arrived);
             sending.count_packet(cx.now.time, Some(arrived), total);
         }
         sending.record(cx);
+    }
+
+    /// The operator charges what nobody is to be offered. What the receiver has confirmed counts as delivered.
+    pub(in crate::payments) fn charge_for_good(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+    ) {
+        match sending.progress.outside.as_ref().map(|it| it.stage) {
+            Some(Stage::Reimbursing(arrived)) => self.settle_arrival(cx, host, sending, arrived),
+            _ => self.charge_doubt(cx, host, sending),
+        }
     }
 
     /// The last packet did not arrive. That is journalled, or a restart would doubt it again.
@@ -401,9 +415,17 @@ impl Progress {
     /// Comes before a new attempt is sealed, and again with `false` if that did not leave. It goes in the clear only on
     /// the operator's word, since any relay could keep it then, and can make a last node seem old.
     pub(in crate::payments) fn address_offer(&mut self, has_old_exit: bool) {
-        if let Some(outside) = self.outside.as_mut().filter(|it| it.stage == Stage::Reimbursing(UNTOLD)) {
+        let is_insisted = self.is_insisted();
+        if let Some(outside) =
+            self.outside.as_mut().filter(|it| is_insisted || it.stage == Stage::Reimbursing(UNTOLD))
+        {
             outside.is_offer_open = has_old_exit;
         }
+    }
+
+    /// Whether the operator wants the carrier paid, however little reaches it.
+    pub(in crate::payments) fn is_insisted(&self) -> bool {
+        self.outside.as_ref().is_some_and(|it| it.insisted_from.is_some())
     }
 }
 
@@ -428,10 +450,11 @@ impl Sending {
     }
 
     /// The operator charges a payment whose carrier is being offered the money already.
-    pub(in crate::payments) fn insist_on_offer(&mut self, host: &Host<'_>) {
-        if host.has_old_exit(&self.progress) {
-            self.reimburse(UNTOLD);
-        }
+    pub(in crate::payments) fn insist_on_offer(&mut self) {
+        let next = self.progress.payment.attempts;
+        self.outside().insisted_from.get_or_insert(next);
+        self.setbacks = 0;
+        self.avoid.clear();
     }
 
     /// The packet's route did carry it, and another would bring the carrier less.

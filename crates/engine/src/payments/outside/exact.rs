@@ -91,10 +91,16 @@ impl Progress {
         // The minimum is a rate, which also holds for a bill that takes only a part of the amount.
         let most = self.payment.minimum.filter(|minimum| *minimum > wanted);
         let most = most.map_or(Total::MAX, |minimum| principal.share(wanted, minimum, Round::Up));
-        outside.cost = Some((self.payment.sent + rest.min(Total::MAX)).min(most));
-        // A smaller packet takes less of a maker's ladder, so it gets a better rate and would bring too much.
         let converts = self.payment.outside_asset != Some(self.payment.order.from.asset());
-        outside.needs_probe = converts && Total::ZERO < rest && rest.0 < value.0 - value.0 / SAME_SIZE;
+        // A crumb would convert to nothing, so a Tallow node's invoice takes it in a larger packet.
+        let takes_more = converts && outside.details.due() == Some(wanted) && !outside.has_carrier();
+        let carrier = Some(outside.least_packet(self.payment.order.amount, attempt, reply))
+            .filter(|carrier| takes_more && Total::ZERO < rest && rest < *carrier);
+        let cost = |rest: Total| self.payment.sent + rest.min(Total::MAX);
+        outside.cost = Some(carrier.map_or(cost(rest).min(most), cost));
+        // A smaller packet takes less of a maker's ladder, so it gets a better rate and would bring too much.
+        let is_smaller = Total::ZERO < rest && rest.0 < value.0 - value.0 / SAME_SIZE;
+        outside.needs_probe = converts && is_smaller && carrier.is_none();
     }
 
     /// Ends the payment if its least unit would bring more than is lacking, and more than the receiver has `room` for.

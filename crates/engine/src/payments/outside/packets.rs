@@ -67,7 +67,8 @@ impl Outside {
     /// The data of a reimbursement for a packet that ended at `reached`.
     pub(super) fn offer(&self, attempt: &Attempt, reached: Total) -> Vec<u8> {
         let (most, doubt) = (left_after(DEFAULT_SLIPPAGE), reached.saturating_sub(attempt.offset));
-        let share = most.scale(attempt.value.total(), doubt, Round::Down).filter(|_| attempt.completes);
+        let is_held = attempt.completes && self.insisted_from.is_none_or(|first| attempt.number < first);
+        let share = most.scale(attempt.value.total(), doubt, Round::Down).filter(|_| is_held);
         let share = Ppm(share.unwrap_or_default().min(most).0 as u32);
         owed_data(DEFAULT_SLIPPAGE.take_from(self.expected), attempt.number, share)
     }

@@ -60,6 +60,7 @@ impl Payments {
             expected: Amount::ZERO,
             is_offer_open: false,
             needs_probe: false,
+            insisted_from: None,
         })))
     }
 
@@ -129,6 +130,15 @@ impl Payments {
         if let Some(plan) = plan.filter(|_| !is_final) {
             host.parts.routes.report(cx.now, &plan.path, taught);
         }
+    }
+}
+
+impl Outside {
+    /// For a payment of `amount`, at the rate that the reply shows.
+    pub(super) fn least_packet(&self, amount: Total, attempt: &Attempt, reply: &Packet) -> Total {
+        let passes =
+            attempt.value.total().scale(SMALLEST_PACKET, self.in_billionths(reply.amount), Round::Up);
+        passes.unwrap_or_default().max(SMALLEST_PACKET).min(Total(amount.0 / DUST))
     }
 }
 
@@ -247,11 +257,9 @@ impl Sending {
 
     /// Keeps the next packet to the room that the receiver has advertised. Rounded up, so that it leaves no crumb.
     fn fit_window(&mut self, attempt: &Attempt, reply: &Packet) {
-        let (value, brought) = (attempt.value.total(), self.outside().in_billionths(reply.amount));
+        let (value, amount) = (attempt.value.total(), self.progress.payment.order.amount);
         let fits = value.scale(packets::room(reply).total(), Amount(reply.amount).total(), Round::Up);
-        let passes =
-            value.scale(SMALLEST_PACKET, brought, Round::Up).unwrap_or_default().max(SMALLEST_PACKET);
-        let least = passes.min(Total(self.progress.payment.order.amount.0 / DUST));
+        let least = self.outside().least_packet(amount, attempt, reply);
         let fits = fits.filter(|fits| *fits > Total::ZERO);
         self.room = fits.map_or(Amount::MAX, |fits| fits.max(least).saturating_amount());
     }

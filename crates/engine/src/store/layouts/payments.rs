@@ -172,6 +172,8 @@ layout!(
         is_offer_open: bool,
         #[since(3, false)]
         needs_probe: bool,
+        #[since(3, None)]
+        insisted_from: Option<u32>,
     }
 );
 layout!(enum Stage {

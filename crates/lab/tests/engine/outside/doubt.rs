@@ -637,6 +637,30 @@ fn a_dear_route_carries_a_reimbursement_only_if_it_brings_the_connector_its_due(
     }
 }
 
+#[test]
+fn a_charge_ends_a_reimbursement_that_waits_for_better_terms() {
+    for minimum in [Total::ZERO, units(49).total()] {
+        let mut world = World::new(2, Counting::Remembers);
+        let Request::PayOutside { order, details, wait } = world.request("key", None) else { unreachable!() };
+        let order = Order { minimum: Minimum::Amount(minimum), ..order };
+        world.rig.send(0, Request::PayOutside { order, details, wait });
+        world.lose_answer();
+        world.rig.ask(1, Request::Change(Change::Fee(Ppm(100_000)))).unwrap();
+        world.rig.run(SECOND * 3);
+        let carry_a_while = |world: &mut World| {
+            let until = world.rig.mesh.now() + SECOND * 10;
+            world.carry(|world, delivery| (delivery.is_none() && world.rig.mesh.now() > until).then_some(()));
+        };
+        carry_a_while(&mut world);
+        assert_eq!(gain(&mut world.rig, 2), 0);
+
+        world.rig.send(0, Request::Abandon { account: customer(), key: "key".into(), doubt: Doubt::Charge });
+        carry_a_while(&mut world);
+        assert_eq!((gain(&mut world.rig, 2), world.reserved()), (units(45).0.into(), Total::ZERO));
+        assert_eq!(unpaid(&mut world.rig, 2).len(), 1);
+    }
+}
+
 /// A relay that fulfils the first reimbursement with what it can read in it, passes on a crumb of the second, and
 /// sends each packet for the connector once more under another id.
 #[derive(Default)]

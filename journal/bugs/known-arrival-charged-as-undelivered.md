@@ -1,0 +1,8 @@
+# A packet that the receiver confirmed ended as `sent 50, delivered 0`
+
+- **Found by:** Independent testing of the fix for [old-announcement-bares-reimbursement](old-announcement-bares-reimbursement.md).
+- **Showed as:** The last node was of the second release. The operator's charge paid the connector, but the payment ended `abandoned` with nothing delivered.
+- **Cause:** One value stood both for "the amount is unknown" and for "the operator has spoken", so the charge overwrote the amount.
+- **Fix:** The operator's word is journalled apart, in `insisted_from`. A charge that ends the offers also counts what the receiver has confirmed.
+- **Test:** `connectors/known-arrival-charged-as-undelivered`.
+- **Cost:** One more field in the record of an outside payment.

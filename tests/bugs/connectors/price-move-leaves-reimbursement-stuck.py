@@ -1,0 +1,52 @@
+"""After a lost answer and a price move of 1.5%, a delivered payment never ends, and its connector gets nothing.
+
+The payer has one maker, which it does not list as trusted, so it states a minimum: 80 EUR for 100 USD. The connector delivers 90.8 EUR
+and answers 502. The euro then gains 1.5%, far within that minimum. The last node's operator pays the connector from its list, and
+the payer's operator charges the payment, and still nothing ends. With --control the price stays.
+"""
+
+import time
+
+from operators import need
+from wire import CONTROL, Client, Receiver, pay, route, run, told, unpaid
+
+
+def case(net):
+    corridor = net.corridor("1000 USD", "1000 EUR", '{"USD": "1", "EUR": "1.1"}')
+    payer, last = corridor.sender, corridor.receiver
+    payer.put("/v1/trusted-makers", {"makers": []})
+    receiver, is_down = Receiver("EUR"), []
+
+    def carry(prepare):
+        if is_down:
+            return 503
+        answer = receiver.answer(prepare)
+        is_down.extend([True] * bool(prepare.amount))
+        return 502 if is_down else answer
+
+    connector = Client(last, "acme", carry, method="EUR@york")
+    route("g.acme", connector, payer)
+    order = {"key": "k", "amount": "100", "minimum": "80", "timeout_s": 10} | receiver.details("g.acme.bruno")
+    pay(payer, order, 0)
+    need("the packet to arrive", lambda: is_down)
+    if not CONTROL:
+        corridor.feed.prices = '{"USD": "1", "EUR": "1.117"}'
+    time.sleep(2)
+    is_down.clear()
+    first, reimbursed = pay(payer, order, 40), connector.balance()
+    for packet in unpaid(last):
+        last.must("unpaid", "pay", packet["id"])
+    payer.run("payment", "k", "--abandon", "--charge")
+    time.sleep(10)
+    payment, reserved = pay(payer, order, 0), payer.balance(field="reserved")
+    return (
+        payment["sent"] == "100.00" and reserved == 0,
+        "the payment to end, at the latest once both operators have settled it",
+        (
+            f"{told(first)}; the connector delivered {receiver.received()} and was reimbursed {reimbursed}; "
+            f"after `unpaid pay` and a charge: {payment['state']}, sent {payment['sent']}, {reserved} still reserved"
+        ),
+    )
+
+
+run(case)
