@@ -1,0 +1,9 @@
+# A mirror that restarts before the primary has noticed a silent mirror and a lost standby stops commits
+
+Still open.
+
+- **Found by:** Review of [the earlier fix](lost-mirror-restart-and-cut-standby-stop-commits.md).
+- **Shows as:** The standby is down, one of three mirrors falls silent, and 1 s later another restarts. Nothing is confirmed (watched for 35 s), and the spare does not step in. A restart 13 s later does no harm.
+- **Cause:** A restarted mirror is doubted until every other mirror, or every standby, vouches for the epoch. The silent mirror had not been written off yet, which takes up to 10 s.
+- **Why it stays:** [No rule can allow it](../copies.md#what-no-rule-can-do) and also let the standby take over.
+- **Test:** `journal/early-mirror-restart-stops-commits`.

@@ -1,0 +1,9 @@
+# A wrong operator key that was reloaded is not mended by a restart and a reload
+
+Still open.
+
+- **Found by:** Independent testing of the operator's tools.
+- **Shows as:** A wrong key is put in `hub.operator` and reloaded. The right one is put back, and the hub is restarted and reloaded. `tallow ledger` still refuses the right key.
+- **Cause:** Any reload marks its key as used, and that the config was edited does not outlast the restart. It is the cost of [keeping a leaked key out of office](old-config-reload-revives-operator-key.md), which leaves the same records.
+- **Way round:** As the log says: name the wrong key, reload, name the right one, and reload.
+- **Test:** `operations/reloaded-slip-is-not-mended`.
