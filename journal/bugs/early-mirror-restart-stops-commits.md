@@ -1,6 +1,6 @@
 # A mirror that restarts before the primary has noticed a silent mirror and a lost standby stops commits
 
-Still open.
+**Still open.**
 
 - **Found by:** Review of [the earlier fix](lost-mirror-restart-and-cut-standby-stop-commits.md).
 - **Shows as:** The standby is down, one of three mirrors falls silent, and 1 s later another restarts. Nothing is confirmed (watched for 35 s), and the spare does not step in. A restart 13 s later does no harm.

@@ -1,6 +1,6 @@
 # Five customers together shut a connector to all who come by the same lane
 
-Still open.
+**Still open.**
 
 - **Found by:** Review of [the fix for one customer](free-packets-shut-connector-for-a-lane.md).
 - **Shows as:** Five accounts of one node each send 5,600 billionths, which their own receiver answers with R00, and go on sending. Another customer's payments through that connector fail with T05. With four accounts, they completed.

@@ -1,6 +1,6 @@
 # A misspelt home method is accepted while its hub is down
 
-Still open.
+**Still open.**
 
 - **Found by:** Review of [the fix for misspelt credits](misspelt-credit-while-hub-is-down.md).
 - **Shows as:** After a restart in an outage of the hub, an account is opened in `UDS@york` and credited. Its payout is still pending 15 s after the hub is back.

@@ -1,6 +1,6 @@
 # A wrong operator key that was reloaded is not mended by a restart and a reload
 
-Still open.
+**Still open.**
 
 - **Found by:** Independent testing of the operator's tools.
 - **Shows as:** A wrong key is put in `hub.operator` and reloaded. The right one is put back, and the hub is restarted and reloaded. `tallow ledger` still refuses the right key.

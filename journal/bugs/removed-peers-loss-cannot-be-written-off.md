@@ -1,6 +1,6 @@
 # A loss on a removed peer's lane cannot be written off
 
-Still open.
+**Still open.**
 
 - **Found by:** Review of write-offs.
 - **Shows as:** A relay loses 450 to its next hop, and removes that peer. `tallow books` shows the money as stranded, and `peer write-off` says that there is no such peer.
