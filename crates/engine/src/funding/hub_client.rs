@@ -354,7 +354,8 @@ impl HubClient {
         parts: &mut Parts<'_>,
     ) {
         let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
-        if sequence > own_sequence && cx.journal.has_accepted_loss() {
+        let was_lost_whole = own_sequence == 0 && sequence > 0 && super::accepted_loss().find(cx).is_some();
+        if sequence > own_sequence && (cx.journal.has_accepted_loss() || was_lost_whole) {
             tracing::error!(
                 %hub,
                 "the books lack what went with batches {} to {sequence} at this hub. Its statement and its holds \

@@ -93,6 +93,11 @@ fn last_batch_at(hub: PublicKey) -> Memo<u64> {
     Memo::new(entry_key("last batch", own_account(), &hub.to_string()))
 }
 
+/// The books that were lost may have known hubs that these do not.
+fn accepted_loss() -> Memo<WallTime> {
+    Memo::new(entry_key("accepted loss", own_account(), ""))
+}
+
 impl Record {
     fn append(self, cx: &mut Context<'_>, urgency: Urgency) {
         crate::store::Record::Funding(self).append(cx, urgency);
@@ -140,6 +145,10 @@ impl Funding {
 
     pub fn start(&mut self, cx: &mut Context<'_>, own: PublicKey) {
         self.identity = Some(Identity { key: own, settled_in_at: cx.now.time + LONGEST_EXPIRY });
+        if cx.journal.has_accepted_loss() {
+            let at = cx.now.wall;
+            accepted_loss().write(cx, &at);
+        }
         // Without mirrors no start is witnessed, and none could do without a hub.
         let is_in_doubt = cx.journal.has_mirrors() && !cx.journal.is_witnessed();
         for client in self.hubs.values_mut().filter(|client| client.progress.has_account()) {
