@@ -182,6 +182,10 @@ impl Usage {
         [self.by_customers, self.by_anyone].iter().any(|it| it.since.is_some() && it.at(now) > self.credit)
     }
 
+    pub fn wanted_by_anyone(&self, now: Time) -> Total {
+        self.by_anyone.at(now)
+    }
+
     pub fn wanted_by_customers(&self, now: Time) -> Total {
         self.by_customers.at(now)
     }

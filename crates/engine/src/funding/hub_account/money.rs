@@ -69,7 +69,13 @@ impl HubAccount {
         let large = |lane: &Lane| self.sizes.within(largest_packet(lane)).large;
         // Idle lanes keep a large packet's credit only as far as half of the money, and one such packet, go round.
         let idle = self.lanes.iter().filter(|(id, usage)| usage.is_idle(now) && books[**id].agreed).count();
-        let for_idle = |lane: &Lane| Total((sum.0 / 2 + large(lane).0) / idle.max(1) as u128);
+        // That packet gives way to a refused bundle that the other half could carry.
+        let refused =
+            self.lanes.values().map(|usage| usage.wanted_by_anyone(now).round_to(decimals, Round::Up));
+        let refused = refused.filter(|bundle| bundle.0 <= sum.0 / 2).max();
+        let most =
+            refused.filter(|bundle| *bundle > Total::ZERO).map_or(u128::MAX, |bundle| sum.0 - bundle.0);
+        let for_idle = |lane: &Lane| Total((sum.0 / 2 + large(lane).0).min(most) / idle.max(1) as u128);
         let is_crowded_out = |lane: &Lane, usage: &Usage| usage.is_idle(now) && large(lane) > for_idle(lane);
         let floor = |lane: &Lane, usage: &Usage| {
             if is_crowded_out(lane, usage) { for_idle(lane) } else { large(lane) }
