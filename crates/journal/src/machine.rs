@@ -83,6 +83,10 @@ pub trait Journal {
         false
     }
 
+    /// Records, urgently, that these books are known to lack what was once confirmed. From then on they replace no
+    /// earlier copy that has anything which they lack.
+    fn mark_as_old(&mut self) {}
+
     /// Whether mirrors vouched for the books at this run's start. Copies that have restarted may have gone back together.
     fn is_witnessed(&self) -> bool;
 

@@ -169,6 +169,7 @@ impl Hub {
         }
         if self.ledger.lost_run() < Some(mark.run) {
             self.write(cx, Change::Lost(mark.run)).expect("it moves no money");
+            cx.journal.mark_as_old();
         }
     }
 }

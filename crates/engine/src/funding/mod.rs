@@ -254,7 +254,10 @@ impl Funding {
         }
         self.hubs.values_mut().for_each(|client| client.end_round(cx, identity, parts));
         if self.hubs.values().any(|client| client.halted.is_some()) {
-            let halts_at = *self.halts_at.get_or_insert_with(|| cx.journal.read_barrier());
+            let halts_at = *self.halts_at.get_or_insert_with(|| {
+                cx.journal.mark_as_old();
+                cx.journal.read_barrier()
+            });
             self.is_halted = cx.journal.committed() >= halts_at;
         }
     }

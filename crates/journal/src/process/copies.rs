@@ -16,6 +16,8 @@ pub struct Copies {
     /// Its replica is the process's own log too, so it is always up to date in memory.
     pub store: Store,
     pub mirrors: Mirrors,
+    /// No copy is left to wait for its turn.
+    pub writes_to_all: bool,
     eager: Eager,
     own_pace: Pace,
 }
@@ -23,7 +25,7 @@ pub struct Copies {
 impl Copies {
     pub fn new(key: PublicKey, mut store: Store, mirrors: Mirrors, eager: Eager) -> Self {
         store.change(key);
-        Self { key, store, mirrors, eager, own_pace: Pace::default() }
+        Self { key, store, mirrors, writes_to_all: false, eager, own_pace: Pace::default() }
     }
 
     pub fn own(&self) -> &Replica {
@@ -54,6 +56,15 @@ impl Copies {
     /// The highest value that is on every copy.
     pub fn everywhere<T: Ord>(&self, value: impl Fn(Summary) -> Option<T>) -> Option<T> {
         self.mirrors.voters().map(|link| value(link.granted()?)).fold(value(self.own().durable), Option::min)
+    }
+
+    /// The highest value that is on every copy that can be reached.
+    pub fn within_reach<T: Ord>(&self, value: impl Fn(Summary) -> Option<T>) -> Option<T> {
+        self.mirrors
+            .voters()
+            .filter_map(Link::granted)
+            .map(&value)
+            .fold(value(self.own().durable), Option::min)
     }
 
     /// Writes the log to the copies that a commit waits for, and to the others when their turn comes.
@@ -119,7 +130,7 @@ impl Copies {
             .collect();
         ranked.sort_unstable();
         let (own, prefers_own) = (self.own_pace.health(now), self.eager == Eager::OwnDisk);
-        if self.mirrors.is_swapping() {
+        if self.writes_to_all || self.mirrors.is_swapping() {
             return (true, ranked.into_iter().map(|(_, index)| index).collect());
         }
         let needed = self.mirrors.voters().count();

@@ -2,12 +2,15 @@
 //!
 //! A later epoch holds all that an earlier one committed, unless it began on copies that had all gone back. A hub
 //! halts such a run, but its log stays the furthest, and would replace the right one when that is brought back.
+//! So the run says in its log that its books are old, and then any batch that an earlier copy has beyond them counts
+//! as committed. Without that word, only those count that the copy's last batch shows to have been everywhere.
 
 use bytes::Bytes;
 
 use super::batch::everywhere_in;
 use super::copies::Copies;
 use super::roster::Cut;
+use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Log, Mark};
 use crate::protocol::Request;
@@ -33,16 +36,23 @@ fn parting(log: &Log, cuts: &[Cut], copy: Mark) -> Option<u64> {
     (shared < copy.tip && cuts.iter().all(|cut| cut.epoch <= copy.epoch)).then_some(shared)
 }
 
-fn commits_beyond(sealer: &Sealer, (number, last): (u64, Option<&Bytes>), shared: u64) -> bool {
-    last.and_then(|last| everywhere_in(sealer, number, last)) > Some(shared)
+fn commits_beyond(
+    sealer: &Sealer,
+    found_old: Option<Epoch>,
+    (copy, last): (Mark, Option<&Bytes>),
+    shared: u64,
+) -> bool {
+    Some(copy.epoch) < found_old || last.and_then(|last| everywhere_in(sealer, copy.tip, last)) > Some(shared)
 }
 
 impl Copies {
     /// Comes before `log` takes the own disk's place.
     pub fn vet_own(&self, sealer: &Sealer, log: &Log) -> Result<(), Failure> {
+        let found_old = self.mirrors.roster.found_old;
         let is_forked = |own: &Log| {
-            parting(log, self.mirrors.roster.cuts(), own.mark())
-                .is_some_and(|shared| commits_beyond(sealer, (own.mark().tip, own.batches.last()), shared))
+            parting(log, self.mirrors.roster.cuts(), own.mark()).is_some_and(|shared| {
+                commits_beyond(sealer, found_old, (own.mark(), own.batches.last()), shared)
+            })
         };
         if self.own().log().is_some_and(is_forked) {
             Err(Failure::Forked("the data folder".into()))
@@ -59,7 +69,7 @@ impl Copies {
             return Ok(());
         };
         // A start accepts the loss of what it cannot reach, and of nothing that it can.
-        let cuts = self.mirrors.roster.cuts();
+        let (cuts, found_old) = (self.mirrors.roster.cuts(), self.mirrors.roster.found_old);
         let cuts = &cuts[..cuts.partition_point(|cut| serves || cut.epoch < log.epoch)];
         for to in self.mirrors.links.iter_mut().flat_map(|link| &mut link.connection) {
             let Some(copy) = to.granted() else { continue };
@@ -78,9 +88,9 @@ impl Copies {
                         continue;
                     };
                     to.vetting = Vetting::Done;
-                    if tail
-                        .is_some_and(|it| commits_beyond(sealer, (it.mark().tip, it.batches.last()), shared))
-                    {
+                    if tail.is_some_and(|it| {
+                        commits_beyond(sealer, found_old, (it.mark(), it.batches.last()), shared)
+                    }) {
                         if !serves {
                             return Err(Failure::Forked(format!("mirror {}", to.mirror)));
                         }

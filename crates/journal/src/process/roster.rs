@@ -18,6 +18,8 @@ pub struct Roster {
     /// Those that have left stay in it, as [`Seat::Spare`].
     members: Vec<(Endpoint, Seat)>,
     cuts: Vec<Cut>,
+    /// The last run that learnt that its books were old.
+    pub found_old: Option<Epoch>,
     /// The first batch of the log from which it has had these members. It is not stored.
     since: u64,
 }
@@ -42,13 +44,18 @@ impl Roster {
         let is_same =
             members.len() == self.members.len() && members.iter().all(|it| self.members.contains(it));
         let since = if is_same { self.since } else { number };
-        Ok(Self { members, cuts: if bytes.is_empty() { Vec::new() } else { decode(bytes)? }, since })
+        let cuts = if bytes.is_empty() { Vec::new() } else { take(&mut bytes)? };
+        let found_old = if bytes.is_empty() { None } else { Some(decode(bytes)?) };
+        Ok(Self { members, cuts, found_old, since })
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
         encode_into(&self.members, out);
-        if !self.cuts.is_empty() {
+        if !self.cuts.is_empty() || self.found_old.is_some() {
             encode_into(&self.cuts, out);
+        }
+        if let Some(epoch) = &self.found_old {
+            encode_into(epoch, out);
         }
     }
 

@@ -28,6 +28,8 @@ const MAX_LOG: usize = 256;
 const PIECES_PER_LOG: usize = 16;
 /// A primary that has a commit waiting for this long leaves the journal to a standby that could commit.
 const STUCK: Duration = Duration::from_secs(10);
+/// A copy that hangs keeps a process with old books from halting for no longer than this.
+const MARKING: Duration = Duration::from_secs(2);
 /// The index does not say when it has room again.
 const INDEX_POLL: Duration = Duration::from_millis(100);
 
@@ -41,6 +43,9 @@ pub struct Running {
     checkpointed_at: Time,
     checkpoint_bytes: usize,
     everywhere: u64,
+    /// The batch that says that the books are old, and until when its commit waits for every copy within reach. The
+    /// process may halt on that commit, and any one copy may be all that the operator leaves of this run.
+    marking: Option<(u64, Time)>,
     pub own_backlog: Backlog,
 }
 
@@ -65,6 +70,7 @@ impl Running {
             checkpointed_at: now,
             checkpoint_bytes,
             everywhere,
+            marking: None,
             own_backlog: Backlog::caught_up(),
         }
     }
@@ -81,9 +87,13 @@ impl Running {
     /// Takes in what the copies have made durable.
     pub fn before_machine(&mut self, now: Time, copies: &Copies, writer: &mut Writer) -> Result<(), Failure> {
         (writer.lacks_copies, writer.distance) = (copies.are_too_few(), copies.distance(now));
+        self.marking = self.marking.filter(|(number, until)| {
+            now < *until && copies.within_reach(|copy| self.tip_of(copy)) < Some(*number)
+        });
         if writer.is_committing()
             && let Some(safe) = self.safe_tip(copies)
         {
+            let safe = self.marking.map_or(safe, |(number, _)| safe.min(number - 1));
             while let Some(archive_end) = writer.end_commit(safe)? {
                 self.archive.committed = archive_end;
             }
@@ -107,6 +117,7 @@ impl Running {
     ) -> Result<(), Failure> {
         let now = io.now.time;
         writer.awaits_round_end = false;
+        copies.writes_to_all = self.marking.is_some();
         self.observe(now, copies);
         self.swap_mirrors(io, copies, writer);
         self.commit_if_due(now, copies, writer);
@@ -192,8 +203,13 @@ impl Running {
         if self.swaps.is_unrecorded {
             self.swaps.recorded_in = Some(number);
         }
+        let marks_as_old = std::mem::take(&mut writer.marks_as_old);
+        if marks_as_old {
+            copies.mirrors.roster.found_old = Some(self.sealer.epoch());
+            (self.marking, copies.writes_to_all) = (self.marking.or(Some((number, now + MARKING))), true);
+        }
         // A checkpoint carries them too, since the batches before it are dropped.
-        let names_members = std::mem::take(&mut self.swaps.is_unrecorded) || piece.is_some();
+        let names_members = std::mem::take(&mut self.swaps.is_unrecorded) || marks_as_old || piece.is_some();
         let roster = names_members.then(|| copies.mirrors.record());
         let trailer = Trailer { everywhere: self.everywhere, piece };
         let batch =
@@ -231,7 +247,8 @@ impl Running {
             true => Some(writer.now + HEARTBEAT),
             false => self.upkeep.deadline(copies, &self.archive),
         };
-        earliest([self.commit_at(copies, writer), copies.deadline(writer.is_committing()), upkeep, swap])
+        let (commit, marking) = (self.commit_at(copies, writer), self.marking.map(|(_, until)| until));
+        earliest([commit, copies.deadline(writer.is_committing()), upkeep, swap, marking])
     }
 }
 

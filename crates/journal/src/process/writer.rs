@@ -33,6 +33,8 @@ pub struct Writer {
     pub has_accepted_loss: bool,
     pub is_witnessed: bool,
     pub has_mirrors: bool,
+    /// The next batch must say that the books are old.
+    pub marks_as_old: bool,
     gathering: Batch,
     last_begun_at: Time,
     in_flight: VecDeque<Commit>,
@@ -78,6 +80,7 @@ impl Writer {
             has_accepted_loss: false,
             is_witnessed: false,
             has_mirrors: false,
+            marks_as_old: false,
             gathering,
             last_begun_at: Time(0),
             in_flight,
@@ -227,6 +230,11 @@ impl Journal for Writer {
 
     fn has_accepted_loss(&self) -> bool {
         self.has_accepted_loss
+    }
+
+    fn mark_as_old(&mut self) {
+        self.marks_as_old = true;
+        self.demand_commit();
     }
 
     fn is_witnessed(&self) -> bool {

@@ -1,6 +1,6 @@
 //! After a start on copies that had all gone back, the latest ones are brought back.
 
-use tallow_journal::Eager;
+use tallow_journal::{Eager, Journal};
 
 use crate::random::Files;
 use crate::spares::configure;
@@ -62,6 +62,68 @@ fn no_start_writes_older_books_over_a_copy_that_was_brought_back() {
         start(&mut world, copies);
         world.run(2 * SECOND);
         assert!(world.is_ready(0) && world.confirmed() > shared, "{back:?}");
+    }
+}
+
+/// As [`forked`], but a mirror was down while the latest books were written. The later start says that its books are
+/// old, and stops as soon as that has committed.
+fn forked_with_a_mirror_down() -> (World, [Files; 3], [Files; 3]) {
+    let mut world = busy(2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(2 * SECOND);
+    let (snapshot, shared) = (stop(&mut world), world.confirmed());
+    start(&mut world, snapshot.clone());
+    world.run(SECOND);
+    world.kill_mirror(1);
+    (world.load, world.padding) = (0.01, 0);
+    world.run(2 * SECOND);
+    let latest = stop(&mut world);
+    assert!(world.confirmed() > shared);
+    world.journals[0].confirmed.truncate(shared);
+    (world.load, world.now.wall.0) = (0.0, world.now.wall.0 + 1_000);
+    start(&mut world, snapshot);
+    world.run(2 * SECOND);
+    let marked = journal(&mut world, |journal| {
+        journal.mark_as_old();
+        journal.flush()
+    });
+    while journal(&mut world, |journal| journal.committed()) < marked {
+        world.step();
+    }
+    let old = stop(&mut world);
+    (world, latest, old)
+}
+
+fn journal<T>(world: &mut World, call: impl FnOnce(&mut dyn Journal) -> T) -> T {
+    let result = world.hosts[0].with(world.now, |process, io| process.call(io, |_, cx| call(cx.journal)));
+    result.flatten().expect("it is ready")
+}
+
+#[test]
+fn books_that_are_known_to_be_old_replace_no_copy_that_has_more() {
+    for back in [&[0][..], &[1], &[0, 1], &[1, 2]] {
+        let (mut world, latest, mut copies) = forked_with_a_mirror_down();
+        back.iter().for_each(|copy| copies[*copy] = latest[*copy].clone());
+        world.journals[0].settings.accept_loss = true;
+        start(&mut world, copies);
+        expect_halt(&mut world, 0, "holds confirmed records");
+
+        let (mut copies, shared) = (stop(&mut world), world.confirmed());
+        (0..3).filter(|copy| !back.contains(copy)).for_each(|copy| copies[copy].clear());
+        start(&mut world, copies);
+        world.run(2 * SECOND);
+        assert!(world.is_ready(0) && world.confirmed() > shared, "{back:?}");
+    }
+}
+
+#[test]
+fn books_that_were_once_marked_as_old_still_start_after_any_crash() {
+    let (mut world, _, mut copies) = forked_with_a_mirror_down();
+    world.load = 0.5;
+    for _ in 0..20 {
+        start(&mut world, copies);
+        world.expect_progress();
+        copies = stop(&mut world);
     }
 }
 
