@@ -5,60 +5,9 @@ as the error says to, and the next start writes the old books over it. With --bu
 all at once. With --control no mirror is down, and they are written over 5 s.
 """
 
-import shutil
-import signal
 import sys
-import time
 
+from brought_back import bring_back_latest
 from frame import run
-from journal_rig import Site
-from operators import Network, need, within
 
-
-def case(net: Network, control: bool) -> tuple[bool, str]:
-    hub = net.hub("york", "USD:2")
-    site = Site(net, hub).start()
-    node, everyone = site.primary, [site.primary, *site.mirrors]
-
-    def stop() -> None:
-        time.sleep(2.5)
-        for it in everyone:
-            it.process.send_signal(signal.SIGTERM if it is node else signal.SIGKILL)
-            it.process.wait()
-
-    hub.deposit(site.node, "500 USD")
-    time.sleep(2.5)
-    is_burst = "--burst" in sys.argv and not control
-    if not (control or is_burst):
-        site.mirrors[1].kill()
-    for it in everyone:
-        shutil.copytree(it.data, it.data.with_name("snapshot"))
-    for _ in range(5):
-        hub.deposit(site.node, "10 USD")
-        need("a credit", node.credit)
-        time.sleep(0 if is_burst else 1)
-    stop()
-    for it in everyone:
-        it.data.rename(it.data.with_name("latest"))
-        it.data.with_name("snapshot").rename(it.data)
-        it.start()
-    need("the halt", lambda: "books are old" in node.log.read_text())
-    stop()
-
-    shutil.rmtree(node.data)
-    node.data.with_name("latest").rename(node.data)
-    for it in everyone:
-        it.start()
-    time.sleep(2)
-    stop()
-    # A second try, from what was brought back alone.
-    for it in site.mirrors:
-        shutil.rmtree(it.data)
-    node.set("accept_loss", "true")
-    for it in everyone:
-        it.start()
-    held = within(8, lambda: node.balance() == 555)
-    return held, f"expected a balance of 555 from the folder that was brought back: {node.balance()}"
-
-
-run(case)
+run(lambda net, control: bring_back_latest(net, control, is_burst="--burst" in sys.argv and not control))
