@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { KES, units, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
 import {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { KES, units, USD } from "../interop/support/mesh.js";
+import { test } from "node:test";
+import { units } from "../interop/support/mesh.js";
 import {
   assertFits,
   assertStaysText,

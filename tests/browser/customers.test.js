@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { KES, units, USD } from "../interop/support/mesh.js";
+import { units, USD } from "../interop/support/mesh.js";
 import {
   assertFits,
   assertStaysText,

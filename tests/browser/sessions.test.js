@@ -7,7 +7,7 @@ import { readFileSync } from "node:fs";
 import { request } from "node:http";
 import { createServer } from "node:https";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { units, USD } from "../interop/support/mesh.js";
 import { eventually, HOST } from "../interop/support/processes.js";
 import { holdBack, open, pay, press, screenshot, setUp, shown } from "./support.js";
