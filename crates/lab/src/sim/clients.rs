@@ -40,6 +40,8 @@ struct Customer {
     proven: Option<Payment>,
     /// Its slippage was refused for want of a second opinion, in a network that may have none to give, and it trusts no maker.
     needs_minimum: bool,
+    /// When a probe was refused whose quote a liar about fees had set, and the minimum that this gave it.
+    misquoted: Option<(Duration, Total)>,
 }
 
 #[derive(Clone)]
@@ -90,7 +92,8 @@ impl<'a> Clients<'a> {
             if let Some(proven) =
                 self.customers[node].proven.filter(|_| self.customers[node].asked.is_empty())
             {
-                let minimum = self.customers[node].needs_minimum.then(|| self.minimum(&proven, at));
+                let Customer { needs_minimum, misquoted, .. } = self.customers[node];
+                let minimum = (needs_minimum || misquoted.is_some()).then(|| self.minimum(&proven, at));
                 self.ask(
                     mesh,
                     node,
@@ -172,12 +175,7 @@ impl<'a> Clients<'a> {
                 self.customers[node].needs_minimum |= self.plan.makers().len() <= 2
                     && self.plan.trusted_makers(node).next().is_none()
                     && told.failure.as_ref().is_some_and(|it| it.message == unconfirmed);
-                // A liar goes on announcing that it is free, and real fees then count against the slippage.
-                self.customers[node].needs_minimum |=
-                    told.failure.as_ref().is_some_and(|it| it.code == "F04")
-                        && (0..self.plan.nodes.len())
-                            .any(|it| self.plan.schedule.ever_performs(it, Act::FalseRoutes));
-                self.customers[node].proven.take_if(|_| told.state == PaymentState::Complete);
+                self.on_probe_end(at, node, &told);
             }
             (Ask::Repeat(_, before), Ok(Reply::Payment(told))) if told == before => {}
             (Ask::Repeat(_, before), reply) => {
@@ -208,6 +206,32 @@ impl<'a> Clients<'a> {
         let ticket = Ticket(self.issued);
         mesh.request(node, ticket, ask.request(self.plan, node, ticket));
         self.customers[node].asked.insert(ticket, ask);
+    }
+
+    /// Allows for the open bug `unhonoured-fee-fails-payments`: a liar goes on announcing that it is free, so real
+    /// fees count against the slippage. A stated minimum proves progress only if they did exceed it.
+    fn on_probe_end(&mut self, at: Duration, node: usize, told: &tallow_engine::Payment) {
+        let is_misquoted =
+            told.failure.as_ref().is_some_and(|it| it.code == "F04") && self.tried_a_liar(told);
+        let customer = &mut self.customers[node];
+        if told.state == PaymentState::Complete {
+            let was_dearer = |(since, least): (_, Total)| {
+                told.delivered.to_f64() < least.to_f64() * self.market.play(since, at)
+            };
+            if customer.needs_minimum || customer.misquoted.take().is_none_or(was_dearer) {
+                customer.proven = None;
+            }
+        } else if is_misquoted {
+            customer.misquoted = customer.misquoted.or(told.minimum.map(|least| (at, least)));
+        }
+    }
+
+    /// Whether its first route, which is its quote's, passed a node that has lied in gossip.
+    fn tried_a_liar(&self, told: &tallow_engine::Payment) -> bool {
+        let route = told.attempt_log.iter().map(|it| &it.route).find(|route| !route.is_empty());
+        let mut liars =
+            (0..self.plan.nodes.len()).filter(|&it| self.plan.schedule.ever_performs(it, Act::FalseRoutes));
+        liars.any(|liar| route.into_iter().flatten().any(|hop| hop.node == self.plan.nodes[liar].id))
     }
 
     fn on_end(&mut self, at: Duration, payment: Payment, told: Box<tallow_engine::Payment>) {

@@ -91,6 +91,8 @@ fn a_sender_that_trusts_a_forger_is_held_to_its_own_minimum() {
 
 #[test]
 fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_itself_dry() {
+    let open = include_str!("../../../../tests/bugs/open.toml");
+    assert!(open.contains("unhonoured-fee-fails-payments"), "the simulator's probes still allow for it");
     for seed in [12_145, 15_431, 15_624, 3385, 6117, 12_197] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
