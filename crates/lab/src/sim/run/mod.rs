@@ -10,6 +10,7 @@ use std::time::Duration;
 use chores::Chore;
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Request, Ticket};
+use tallow_ledger::HoldId;
 use tallow_wire::{Time, WallTime};
 
 use super::agenda::Agenda;
@@ -19,7 +20,7 @@ use super::hardware::Hardware;
 use super::mesh::{FIRST_WALL, Mesh};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
-use crate::plan::{HEALING, Plan, Process, WARM_UP};
+use crate::plan::{HEALING, Lane, Plan, Process, WARM_UP};
 use crate::report::{Report, judge_takeovers};
 use crate::scenario::Act;
 use crate::traffic::{Payment, Traffic};
@@ -159,10 +160,35 @@ impl Run<'_> {
         });
         self.wait(LONGEST_PHASE, |run| run.clients.is_idle());
         self.give_up();
-        for payment in self.clients.unproven().filter(|payment| !needs_a_pump(self.plan, payment)) {
+        for payment in Vec::from_iter(self.clients.unproven().filter(|it| !self.needs_a_spent_hold(it))) {
             let [from, to] = [payment.sender, payment.receiver].map(Process::Node);
             self.violations.push(format!("P7: {from} can no longer pay {to}, long after the last fault"));
         }
+    }
+
+    /// Whether every way needs a hold that its payer has spent on bundles that its books never saw.
+    fn needs_a_spent_hold(&self, payment: &Payment) -> bool {
+        let (plan, usd) = (self.plan, |method| self.market.usd(method, self.clock()));
+        let needed_usd = payment.amount().total().to_f64() * usd(plan.nodes[payment.sender].home);
+        let is_spent = |node: usize, lane: &Lane| {
+            let method = &plan.methods[lane.method];
+            let [payer, payee] = [node, lane.peer_of(node)].map(|it| plan.nodes[it].key);
+            let id = HoldId { payer, payee, asset: method.name.asset() };
+            let left = self.mesh.ledger(method.hub).map(|ledger| ledger.hold(&id).locked());
+            plan.schedule.ever_performs(node, Act::PumpAndCapture)
+                && left.is_some_and(|left| left.to_f64() * usd(lane.method) < needed_usd)
+        };
+        // A place is a node, and the method that the money is in there. Only a maker changes that.
+        let [start, end] = [payment.sender, payment.receiver].map(|node| (node, plan.nodes[node].home));
+        let (mut reached, mut next) = (BTreeSet::from([start]), vec![start]);
+        while let Some((node, method)) = next.pop() {
+            let lanes = plan.nodes[node].lanes.iter().map(|&lane| &plan.lanes[lane]);
+            let open = lanes.filter(|lane| lane.method == method && !is_spent(node, lane));
+            let swaps = plan.methods_of(node).into_iter().filter(|_| plan.nodes[node].is_maker());
+            let places = open.map(|lane| (lane.peer_of(node), method)).chain(swaps.map(|to| (node, to)));
+            next.extend(places.filter(|&place| reached.insert(place)));
+        }
+        !reached.contains(&end)
     }
 
     fn settle(&mut self) {
@@ -259,15 +285,4 @@ impl Run<'_> {
             self.advance(self.mesh.now() + GLANCE);
         }
     }
-}
-
-/// Whether every way leads through a node that has spent its own holds on bundles that its books never saw.
-fn needs_a_pump(plan: &Plan, payment: &Payment) -> bool {
-    let (mut reached, mut next) = (BTreeSet::from([payment.sender]), vec![payment.sender]);
-    while let Some(node) = next.pop() {
-        let peers = plan.nodes[node].lanes.iter().map(|&lane| plan.lanes[lane].peer_of(node));
-        let sound = peers.filter(|&peer| !plan.schedule.ever_performs(peer, Act::PumpAndCapture));
-        next.extend(sound.filter(|&peer| reached.insert(peer)));
-    }
-    !reached.contains(&payment.receiver)
 }
