@@ -8,6 +8,7 @@ use tallow_money::{Ppm, Total};
 
 use crate::market::{MAX_CONVERSIONS, Market};
 use crate::plan::{DEAREST_SWAP, Plan, RELAY_FEE};
+use crate::scenario::Act;
 use crate::traffic::Payment;
 
 fn left(ppm: Ppm) -> f64 {
@@ -42,5 +43,9 @@ pub fn is_breached(
     let rounding_usd = step_usd * f64::from(payment.packets) * 2.0 * MAX_HOPS as f64;
     // A sender believes a price that is within its band of other makers'.
     let believed = if plan.has_liars() { left(Settings::default().quote_band_ppm) } else { 1.0 };
-    delivered_usd + rounding_usd < least_usd * believed / market.play(payment.due, at)
+    // A forger signs a twin in its own name, at twice the price, which only a node that trusts it believes.
+    let has_forged =
+        |maker| plan.schedule.first_performs(maker, Act::ForgedPrices).is_some_and(|from| from <= at);
+    let twins = if plan.trusted_makers(payment.sender).any(has_forged) { MAX_CONVERSIONS as i32 } else { 0 };
+    delivered_usd + rounding_usd < least_usd * believed * 0.5f64.powi(twins) / market.play(payment.due, at)
 }

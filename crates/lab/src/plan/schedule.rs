@@ -102,8 +102,13 @@ impl Schedule {
     }
 
     pub fn ever_performs(&self, node: usize, act: Act) -> bool {
-        let episodes = self.episodes(Target::Process(Process::Node(node)));
-        episodes.iter().any(|episode| matches!(&episode.fault, Fault::Hostile(acts) if acts.contains(&act)))
+        self.first_performs(node, act).is_some()
+    }
+
+    pub fn first_performs(&self, node: usize, act: Act) -> Option<Duration> {
+        let episodes = self.episodes(Target::Process(Process::Node(node))).iter();
+        let shows = episodes.filter(|it| matches!(&it.fault, Fault::Hostile(acts) if acts.contains(&act)));
+        shows.map(|episode| episode.from).min()
     }
 
     /// Whether a node ever signs a price that is not its feed's.

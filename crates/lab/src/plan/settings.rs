@@ -11,7 +11,7 @@ use tallow_wire::{Endpoint, PublicKey};
 
 use super::fees::{SPREAD, fee};
 use super::{DOLLAR, Instance, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
-use crate::scenario::{Act, Sizing};
+use crate::scenario::Sizing;
 
 /// A lane's count cap covers at least this many seconds of its packets.
 const COUNT_S: f64 = 2.0;
@@ -173,10 +173,8 @@ impl Plan {
     pub fn relies_on_a_liar(&self, node: usize) -> bool {
         let misleads = |&maker: &usize| self.schedule.lies_about_prices(maker) || self.follows_a_liar(maker);
         let misleading = self.makers().filter(misleads).count();
-        // A forger can sign a false twin in its own name, which only a node that trusts it believes.
-        let forges = |maker| self.schedule.ever_performs(maker, Act::ForgedPrices);
         self.follows_a_liar(node)
-            || self.trusted_makers(node).any(|maker| misleads(&maker) || forges(maker))
+            || self.trusted_makers(node).any(|maker| misleads(&maker))
             || misleading > 0 && 2 * misleading >= self.makers().len()
     }
 
