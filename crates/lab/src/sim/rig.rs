@@ -34,6 +34,7 @@ use crate::witness::LaneTally;
 
 const HUB: Process = Process::Hub(0);
 const MIRRORS: [Process; 2] = [Process::Mirror(0), Process::Mirror(1)];
+const OWN_MIRRORS: [Process; 2] = [Process::Mirror(2), Process::Mirror(3)];
 /// A test that waits longer than this, in simulated time, has failed.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -45,6 +46,8 @@ pub struct Layout {
     pub funds: Total,
     /// What is added to every round trip to the second mirror.
     pub far_mirror: Duration,
+    /// A node that shares its mirrors with nobody.
+    pub apart: Option<usize>,
     wraps: BTreeMap<usize, Wrap>,
 }
 
@@ -78,6 +81,7 @@ impl Layout {
             hardware: Hardware::steady(),
             funds: Rig::FUNDS,
             far_mirror: Duration::ZERO,
+            apart: None,
             wraps: BTreeMap::new(),
         }
     }
@@ -128,12 +132,14 @@ impl Layout {
         }
         let clients: Vec<_> = roles.iter().map(|(process, _)| Rig::endpoint(*process).key).collect();
         roles.extend(
-            MIRRORS.map(|mirror| {
+            MIRRORS.into_iter().chain(self.apart.into_iter().flat_map(|_| OWN_MIRRORS)).map(|mirror| {
                 (mirror, Role::Mirror { clients: clients.clone(), gateway: Default::default() })
             }),
         );
-        let mirrors = MIRRORS.map(Rig::endpoint);
-        let program = |(process, role)| (process, Program::new(key(process), mirrors.to_vec(), role));
+        let program = |(process, role)| {
+            let mirrors = if self.apart.map(Process::Node) == Some(process) { OWN_MIRRORS } else { MIRRORS };
+            (process, Program::new(key(process), mirrors.map(Rig::endpoint).to_vec(), role))
+        };
         roles.into_iter().map(program).collect()
     }
 }

@@ -277,15 +277,16 @@ fn set_disks(rig: &mut Rig, condition: Condition) {
 
 #[test]
 fn a_node_whose_disks_are_slow_takes_no_packet_that_it_could_not_answer_in_time() {
-    let mut rig = Rig::line(2).start(16);
+    let mut layout = Rig::line(2);
+    layout.apart = Some(0);
+    let mut rig = layout.start(16);
     let first = send(&mut rig, 0, 1, units(1));
     let (id, _) = delivery(&mut rig);
     set_disks(&mut rig, Condition { sync_delay: MARGIN, ..Condition::default() });
     rig.send(1, Request::Answer { id, answer: Ok(Fulfill { preimage: PREIMAGE, data: Vec::new() }) });
     rig.run(MARGIN / 2);
 
-    // Node 0 has the same mirrors, and would wait for them before a packet with money left it.
-    for (from, to, amount) in [(0, 1, Amount::ZERO), (1, 0, units(1))] {
+    for (from, to, amount) in [(0, 1, units(1)), (0, 1, Amount::ZERO), (1, 0, units(1))] {
         let second = send(&mut rig, from, to, amount);
         assert_eq!(refusal(&mut rig, second).code, Code::T03_CONNECTOR_BUSY);
     }
