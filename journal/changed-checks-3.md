@@ -20,7 +20,7 @@ Read up to 692b4fd by a second reader, who wrote none of them. From diffs and co
 | 9fedf44 | Simulator, paying again past a node that has pumped | doubtful | Its holds are indeed funded behind its books, and a sender with a way around must still pay. But nothing looks whether they are spent. Could hide: an honest neighbour that never funds or routes that lane again. | Excuse it only if the hub shows a hold of that node, on each such way, with too little left for the payment. **Done.** A way keeps its method, except at a maker. |
 | 51a2c0e | Checker, an instance that is cut off | doubtful | The old cut hit the standby too, which was wrong. But the cut-off primary now gets its hubs back as well, and the standby's own log line brings that about. No blackout is demanded. Could hide: a standby that waits for a hub with no cause, or that needs the old primary to reach one. | Give each instance its own way to the hubs, and keep the cut whole. Or record each sparing, and demand a blackout before it. |
 | a621543 | `packets.rs`, a node with slow disks | doubtful | The sender shares the slow mirrors, and has had to commit first since 7f30b5f. So the peer's packet went from 1 to 0, where the set-up could have changed. The added case has money, but is the node's own client's. Could hide: a slow node that takes a peer's packet with money, and cannot answer in time. | Give node 0 mirrors of its own, and send 1 as before. Keep the added case. **Done.** |
-| 8e9600b* | `blame.rs`, one next hop and a blamed peer's room | doubtful | The workload changed inside a product commit, with no reason given: 800 blamed for 300, and 33 packets for 25. The new rule does narrow the room only later, and the last packet must still pass. But the old case was dropped, and only the bug's script still has it. Could hide: one next hop that fills the room under a small charge. | Run both charges. With 300, offer more than the cap, and demand that the other route's packet passes. |
+| 8e9600b* | `blame.rs`, one next hop and a blamed peer's room | doubtful | The workload changed inside a product commit, with no reason given: 800 blamed for 300, and 33 packets for 25. The new rule does narrow the room only later, and the last packet must still pass. But the old case was dropped, and only the bug's script still has it. Could hide: one next hop that fills the room under a small charge. | Run both charges. With 300, offer more than the cap, and demand that the other route's packet passes. **Done in part:** both charges run, 300 with its old 25 packets. The rest fails and was left out: of 60 packets of 10 the next hop gets 43, and the other route's 100 is refused. It is the same with no charge, so that demand asks more than an unblamed lane gives. With 600 blamed it gets 40, and the 100 is refused too. |
 
 ## Confirmed
 

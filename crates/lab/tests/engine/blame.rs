@@ -190,18 +190,20 @@ fn one_dishonest_next_hop_cannot_shut_an_honest_peers_other_routes() {
 #[test]
 fn one_next_hop_cannot_fill_the_room_that_a_blamed_peer_has_left() {
     let keeps_fulfills = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
-    let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3), (1, 4)]).layer(2, keeps_fulfills).start(10);
-    for _ in 0..2 {
-        fill(&mut rig, units(100), 4).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-        rig.run(SECOND * 90);
-    }
-    assert_eq!(rig.lane(1, 0).loss, Total::whole(800));
+    for (rounds, packets, loss, offered) in [(1, 3, 300, 25), (2, 4, 800, 33)] {
+        let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3), (1, 4)]).layer(2, keeps_fulfills).start(10);
+        for _ in 0..rounds {
+            fill(&mut rig, units(100), packets).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND * 90);
+        }
+        assert_eq!(rig.lane(1, 0).loss, Total::whole(loss));
 
-    // It need not be the next hop that brought the blame.
-    (0..33).for_each(|_| _ = send(&mut rig, 0, 4, units(10)));
-    let kept = fill(&mut rig, units(10), 0).len();
-    send(&mut rig, 0, 3, units(100));
-    assert_eq!((kept, fill(&mut rig, units(100), 0).len()), (25, 1));
+        // It need not be the next hop that brought the blame.
+        (0..offered).for_each(|_| _ = send(&mut rig, 0, 4, units(10)));
+        let kept = fill(&mut rig, units(10), 0).len();
+        send(&mut rig, 0, 3, units(100));
+        assert_eq!((kept, fill(&mut rig, units(100), 0).len()), (25, 1), "with {loss} blamed");
+    }
 }
 
 #[test]
