@@ -9,7 +9,7 @@ Read up to 692b4fd by a second reader, who wrote none of them. From diffs and co
 |---|---|---|---|---|
 | 37998e9 | `old-last-node-refuses-reimbursement.py` | eased | The connector is now paid only once the script itself runs `--abandon --charge`. A relay could keep a reimbursement in the clear, but these two nodes are direct peers, so the old demand can be met (A73). The changelog gives the step, and the known issues do not. The payer's balance is now exact too. Could hide: an old node's connector that stays unpaid though no relay is in the way. | Keep the new form for a route with a relay. Keep the old demand for direct peers, and meet it or list it as open. **Done:** the old demand is back, and open as `old-peers-connector-waits-for-operator`. The new form still runs between direct peers. |
 | 9fedf44 | Simulator, paying again after `false-routes` | eased | Once any node has lied in gossip, any sender's F04 turns its probe into one with a low minimum. The liar need not be on its route, nor the honest route dearer than the slippage. The message calls the refusal right, but its like is now listed as `unhonoured-fee-fails-payments`. Could hide: default payments that fail for good after a lie, whatever the cause (C38, C52). | Fall back only if the refused quote passed the liar, and the real fees exceed it by more than the slippage. Tie the allowance to the open bug. **Done:** the refused probe's first route must pass a liar, and the next must deliver less than the refused minimum, give or take the market's moves. A test fails once the bug is off `open.toml`. |
-| ccfc1de | Checker, a standby's wait over a write-off | eased | It excuses a wait that 00ecea4 brought in, where a takeover was demanded (C59, O43). The product writes a mirror off only while no standby runs, but the check does not ask for that. Any fault on a mirror or a spare in the last 12 s will do. A later takeover is still demanded. Could hide: a write-off beside a live standby, or one that outlasts the standby's return. | Demand too that the standby was down or cut off during that fault, and that the primary has not shown `can_take_over` since (O42). Add a doctored record of each. |
+| ccfc1de | Checker, a standby's wait over a write-off | eased | It excuses a wait that 00ecea4 brought in, where a takeover was demanded (C59, O43). The product writes a mirror off only while no standby runs, but the check does not ask for that. Any fault on a mirror or a spare in the last 12 s will do. A later takeover is still demanded. Could hide: a write-off beside a live standby, or one that outlasts the standby's return. | Demand too that the standby was down or cut off during that fault, and that the primary has not shown `can_take_over` since (O42). Add a doctored record of each. **Done,** with both records. Any other fault on the pair or its gateways counts as the standby's absence, and so does a second lost mirror, through which it would be heard. The two need only fall in the same 12 s. |
 | 4c40dcb, 518c69c | `unhonoured-fee-fails-payments.py` | eased | Unchanged, but open since its fix in f040c11 was undone for lowering honest minimums. It is listed, and can fail no run. Could hide: the same attack, with an honest route that the slippage covers. | Fix the system, so that this and `refusal-widens-next-slippage` both hold, and take it off `open.toml`. |
 
 ## Doubtful

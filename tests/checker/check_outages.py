@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from evidence import Evidence
+from evidence import AFTERMATH_S, Evidence
 from plan import Process
 from record import Event
 from takeovers import TAKEOVER_S, THIRD, UNWITNESSED_S, WITNESSED_S, WRITE_OFF
@@ -21,18 +21,23 @@ def lost_instance(evidence: Evidence, loss: Event) -> Process:
     return next(process for process in evidence.plan.processes if process.name == loss["lost"])
 
 
-def _restarted(evidence: Evidence, loss: Event) -> set[Process]:
-    """The mirrors that have just restarted, and were not shown as caught up between that and the loss."""
+def _caught_up(evidence: Evidence, loss: Event, since: float) -> list[Event]:
+    """What the primary showed between then and the loss."""
     lost = lost_instance(evidence, loss)
-    since = loss["since"] - (WITNESSED_S if loss["steady"] else UNWITNESSED_S)
     # Under a fault, a primary may still speak of a mirror's last run.
-    shown = [
-        event["asked"]
+    return [
+        event
         for event in evidence.of("caught up")
         if event["process"] == lost.pair[0].name and since < event["asked"] and event["t"] < loss["since"]
         if not evidence.was_disturbed(lost.committers, event["asked"], event["t"])
     ]
-    since = max([since, *shown])
+
+
+def _restarted(evidence: Evidence, loss: Event) -> set[Process]:
+    """The mirrors that have just restarted, and were not shown as caught up between that and the loss."""
+    lost = lost_instance(evidence, loss)
+    since = loss["since"] - (WITNESSED_S if loss["steady"] else UNWITNESSED_S)
+    since = max([since, *(event["asked"] for event in _caught_up(evidence, loss, since))])
     names = {event["process"] for event in evidence.of("restart") if since < event["t"] < loss["t"]}
     return {mirror for mirror in lost.mirrors if mirror.name in names}
 
@@ -48,10 +53,33 @@ def _absent(evidence: Evidence, loss: Event, since: float, until: float) -> set[
     }
 
 
+def _standby_was_away(evidence: Evidence, wait: Event, since: float) -> bool:
+    lost, until = lost_instance(evidence, wait), wait["since"]
+    names = {instance.name for instance in lost.pair}
+    # An act on both instances is recorded under the first, and the latest is the one that this loss is part of.
+    acts = (event["t"] for event in evidence.of("fault") if event["target"] == lost.pair[0].name)
+    began = max((at for at in acts if at <= until), default=until)
+    ends = [event["t"] for event in evidence.of("takeover") if event["lost"] in names - {lost.name}]
+    ends += [event["t"] for event in evidence.of("restart") if event["process"] in names]
+    return (
+        any(since - AFTERMATH_S < end <= until for end in ends)
+        or evidence.was_disturbed(lost.pair, since, began)
+        or evidence.was_disturbed([it.gateway for it in lost.pair if it.gateway], since, until)
+    )
+
+
+def _may_be_written_off(evidence: Evidence, wait: Event) -> bool:
+    """The primary had lost a mirror and its standby, and has not said since that a takeover would work."""
+    since = wait["since"] - WITNESSED_S
+    since = max([since, *(event["asked"] for event in _caught_up(evidence, wait, since) if event["can_take_over"])])
+    absent = _absent(evidence, wait, since, wait["since"])
+    # The primary hears of its standby through the other mirrors.
+    return len(absent) > 1 or (bool(absent) and _standby_was_away(evidence, wait, since))
+
+
 def _has_cause(evidence: Evidence, wait: Event) -> bool:
     if wait["waited"] == WRITE_OFF:
-        # The primary had lost a mirror, and may not have had it back.
-        return bool(_absent(evidence, wait, wait["since"] - WITNESSED_S, wait["since"]))
+        return _may_be_written_off(evidence, wait)
     absent = _absent(evidence, wait, wait["since"], wait["t"])
     return any(wait["waited"] != THIRD or absent - {mirror} for mirror in _restarted(evidence, wait))
 

@@ -683,9 +683,31 @@ def a_wait_for_a_mirror_that_had_just_caught_up(evidence: Evidence) -> Check:
     return check_outages.a_standby_takes_over
 
 
-def a_wait_over_a_write_off_that_should_just_have_ended(evidence: Evidence) -> Check:
-    wait, _ = _wait_after_restart(evidence, WITNESSED_S + AFTERMATH_S + MILLISECOND, WRITE_OFF)
+def _wait_over_write_off(evidence: Evidence, mirror_s: float, standby_s: float) -> tuple[Event, Process]:
+    """A mirror and the standby restarted so long before it."""
+    wait, lost = _wait_after_restart(evidence, mirror_s, WRITE_OFF)
+    standby = next(instance for instance in lost.pair if instance is not lost)
+    evidence.of("restart").append({"process": standby.name, "t": wait["since"] - standby_s})
     evidence.of("doomed").append({"alive": True, "t": wait["since"] + MILLISECOND})
+    return wait, lost
+
+
+def a_wait_over_a_write_off_that_should_just_have_ended(evidence: Evidence) -> Check:
+    _wait_over_write_off(evidence, WITNESSED_S + AFTERMATH_S + MILLISECOND, 1)
+    return check_outages.a_standby_takes_over
+
+
+def a_write_off_beside_a_live_standby(evidence: Evidence) -> Check:
+    wait, lost = _wait_over_write_off(evidence, 1, WITNESSED_S + AFTERMATH_S + MILLISECOND)
+    evidence.of("fault").append({"target": lost.pair[0].name, "t": wait["since"] - MILLISECOND})
+    return check_outages.a_standby_takes_over
+
+
+def a_write_off_that_outlasted_the_standbys_return(evidence: Evidence) -> Check:
+    shown = evidence.of("caught up")[0] | {"can_take_over": True}
+    wait, lost = _wait_over_write_off(evidence, AFTERMATH_S + 2 * MILLISECOND, AFTERMATH_S + 2 * MILLISECOND)
+    times = dict.fromkeys(("asked", "t"), wait["since"] - MILLISECOND)
+    evidence.of("caught up").append(shown | times | {"process": lost.pair[0].name})
     return check_outages.a_standby_takes_over
 
 
@@ -767,6 +789,8 @@ OF_STANDBYS: list[Callable[[Evidence], Check]] = [
     a_wait_for_a_third_mirror_that_was_up,
     a_wait_for_a_mirror_that_had_just_caught_up,
     a_wait_over_a_write_off_that_should_just_have_ended,
+    a_write_off_beside_a_live_standby,
+    a_write_off_that_outlasted_the_standbys_return,
     a_webhook_that_began_again,
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {

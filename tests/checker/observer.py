@@ -58,7 +58,7 @@ async def sample_node(machine: Machine, node: Node) -> None:
 def _note_mirrors(machine: Machine, name: str, asked: float, journal: Event) -> None:
     is_primary = machine.plan.has_standbys and not journal["standby"]["is_standby"]
     if is_primary and all(mirror["connected"] and mirror["caught_up"] for mirror in journal["mirrors"]):
-        machine.record.add("caught up", process=name, asked=asked)
+        machine.record.add("caught up", process=name, asked=asked, can_take_over=journal["standby"]["can_take_over"])
 
 
 async def sample_hub(machine: Machine, hub: str) -> None:
