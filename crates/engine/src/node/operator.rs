@@ -21,6 +21,7 @@ pub(crate) use self::learned::RouteOrigins;
 pub(crate) use self::reload::Reloads;
 pub(crate) use self::removed::RemovedPeers;
 pub(crate) use self::start::Unapplied;
+use self::traces::Trace;
 use crate::books::{Lane, LaneId};
 use crate::history::own_account;
 use crate::node::Node;
@@ -247,7 +248,8 @@ impl Node {
         if let Some((key, first)) = key.zip(memo.as_ref().and_then(|memo| memo.find(cx))) {
             return if terms == first { Ok(()) } else { Err(Refusal::KeyReused(key)) };
         }
-        let lane = self.books.find(self.peer(name)?.key, method);
+        let removed = |unknown| Memo::new(Trace::PeerKey(name).key()).find(cx).ok_or(unknown);
+        let lane = self.books.find(self.peer(name).map(|peer| peer.key).or_else(removed)?, method);
         let lane =
             lane.ok_or_else(|| Refusal::NotFound(format!("there is no lane {method} with peer {name}")))?;
         let loss = self.books.cost(lane);

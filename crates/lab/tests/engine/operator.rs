@@ -81,6 +81,29 @@ fn closing_a_lane_gives_the_rest_of_both_holds_back() {
 }
 
 #[test]
+fn a_removed_peers_loss_is_written_off_under_the_name_that_it_had() {
+    let withhold = |frame: &mut Frame<'_>| !matches!(frame, Frame::Fulfill(..));
+    let mut rig = Rig::line(2).layer(1, move || Tamper(withhold)).start(4);
+    rig.pay(0, 1, units(300));
+    rig.run_until(|rig| rig.lane(0, 1).loss == Total::whole(300));
+    rig.ask(0, Request::Change(Change::Peer(PEER.name(), None))).unwrap();
+    rig.kill(Process::Node(0), tallow_lab::scenario::Disk::UnsyncedLost);
+    rig.heal(Process::Node(0));
+    rig.run(SECOND * 30);
+
+    let write_off = |peer, units| Request::WriteOff {
+        key: None,
+        peer,
+        method: Rig::method(),
+        amount: Total::whole(units),
+    };
+    assert!(matches!(rig.ask(0, write_off(Process::Node(2).name(), 1)), Err(Refusal::NotFound(_))));
+    rig.ask(0, write_off(PEER.name(), 200)).unwrap();
+    assert!(matches!(rig.ask(0, write_off(PEER.name(), 101)), Err(Refusal::Invalid(_))));
+    rig.ask(0, write_off(PEER.name(), 100)).unwrap();
+}
+
+#[test]
 fn a_loss_survives_removing_the_peer_and_only_a_write_off_restores_the_room() {
     let withhold = |frame: &mut Frame<'_>| !matches!(frame, Frame::Fulfill(..));
     let layout = Rig::line(2).layer(1, move || Tamper(withhold));

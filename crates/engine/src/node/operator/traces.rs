@@ -31,6 +31,8 @@ pub(super) enum Trace<'a> {
     /// It was the account's home method, until that was changed.
     Home(Name, Method),
     RemovedPeer(Name),
+    /// The key of the last peer that was removed under this name.
+    PeerKey(Name),
     RemovedHub(Name),
     /// The entry's [`Trail`] in the journal's copy of the config.
     Former(&'a Place),
@@ -45,6 +47,7 @@ impl Trace<'_> {
             Self::Token(name, token) => entry_key("revoked token", name, &token.to_string()),
             Self::Home(name, method) => entry_key("former home", name, &method.to_string()),
             Self::RemovedPeer(name) => entry_key("removed peer", name, ""),
+            Self::PeerKey(name) => entry_key("removed peer's key", name, ""),
             Self::RemovedHub(name) => entry_key("removed hub", name, ""),
             Self::Former(place) => {
                 entry_key("former values", own_account(), &data_encoding::HEXLOWER.encode(&encode(place)))
@@ -80,8 +83,9 @@ impl Node {
                     Trace::Closed(name).leave(cx);
                 }
             }
-            Change::Peer(name, None) if self.settings.peers.contains_key(&name) => {
+            Change::Peer(name, None) if let Some(old) = self.settings.peers.get(&name) => {
                 Trace::RemovedPeer(name).leave(cx);
+                Memo::new(Trace::PeerKey(name).key()).write(cx, &old.key);
             }
             Change::Hub(name, None) if self.settings.hubs.contains_key(&name) => {
                 Trace::RemovedHub(name).leave(cx);
