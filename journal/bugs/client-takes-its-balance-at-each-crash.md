@@ -6,4 +6,4 @@
 - **Fix:** The packet is journalled before it leaves. The next run keeps its amount reserved, asks the next hop for 15 s, and charges the account if it was fulfilled. A Reject waits until the record has ended.
 - **Turned down:** Blame, as for a peer. It would freeze honest customers' money after every crash. Not waiting for the record, since a client that sends without pause always has its balance in the last commit.
 - **Test:** The script, and `packets::a_client_pays_for_just_the_packets_that_were_fulfilled_while_its_node_was_down`.
-- **Cost:** One more commit before a client's packet leaves, and one before its Reject. A next hop keeps a Fulfill for 20 to 40 s, so a longer outage still makes drift that no account pays for.
+- **Cost:** One more commit before a client's packet leaves, and one before its Reject. Longer outages are in `client-keeps-what-a-long-outage-lost`.

@@ -111,6 +111,15 @@ impl Link {
         self.connection.is_none() && self.unanswered == 0 && self.replies.iter().next().is_none()
     }
 
+    /// A peer that is away cannot ask for its answers, so they age only while it is heard on one connection.
+    fn sweep_replies(&mut self, now: Time) {
+        if !self.wanted {
+            self.replies.sweep(now);
+        } else if self.open_connection().is_some_and(|it| it.opened_at + KEEP <= self.heard_at) {
+            self.replies.sweep(self.heard_at);
+        }
+    }
+
     /// Open, and not silent.
     pub fn is_alive(&self) -> bool {
         self.open_connection().is_some_and(|connection| !connection.is_silent)
@@ -443,7 +452,7 @@ impl Links {
             self.schedule(id);
         }
         if self.sweep_at.is_some_and(|at| at <= now) {
-            self.links.values_mut().for_each(|link| link.replies.sweep(now));
+            self.links.values_mut().for_each(|link| link.sweep_replies(now));
             self.sweep_at = Some(now + KEEP);
         }
     }

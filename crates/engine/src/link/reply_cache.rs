@@ -11,7 +11,7 @@ use tallow_wire::Time;
 use crate::frame::BundleId;
 use crate::store::KeptFulfill;
 
-/// A peer that does not say `Forget` has its answers kept this long, or up to twice as long.
+/// A peer that does not say `Forget` has its answers kept until it has been heard for this long.
 pub(crate) const KEEP: Duration = Duration::from_secs(20);
 /// Over this, the peer's Prepares get T05.
 const MAX_BYTES: usize = 8 << 20;

@@ -439,7 +439,7 @@ impl Machine for Node {
         for event in std::mem::take(&mut self.events) {
             self.gate.pass(Output::Event(event));
         }
-        if self.switch.in_flight() == 0 && self.draining.is_some() {
+        if self.draining.is_some() && self.switch.is_drained() {
             self.books.lower_ceilings(cx, true);
             for ticket in self.draining.as_mut().map(std::mem::take).unwrap_or_default() {
                 self.gate.reply(cx, ticket, Ok(Reply::Done));

@@ -37,7 +37,8 @@ impl Switch {
         if answer.is_err() {
             parts.links[link].hear_reject(id);
         }
-        if let Some(flight) = self.flights.remove_if(id, awaited) {
+        if let Some(mut flight) = self.flights.remove_if(id, awaited) {
+            flight.prolong(cx.now.time, parts.books);
             // The peer may have sent its Fulfill unasked, and will send it again for the repeat.
             if flight.is_repeat && answer.is_ok() {
                 parts.links[link].bar(cx, id);
@@ -154,7 +155,11 @@ impl Switch {
         self.forget_late(cx);
         self.handed.sweep(cx);
         self.exits.sweep(cx.now.time);
-        while let Some((id, flight)) = self.flights.pop_expired(cx.now.time) {
+        while let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) {
+            if flight.prolong(cx.now.time, parts.books) {
+                self.flights.insert(id, flight);
+                continue;
+            }
             if let Downstream::Peer { link, .. } = flight.downstream
                 && !flight.held
             {

@@ -1,11 +1,12 @@
 //! Packets that ILP clients had out on lanes when the last run ended.
 //!
 //! Each is in flight again, and keeps its amount reserved, until the next hop has said what came of it. That does not
-//! end with the packet's expiry, which its sender chose.
+//! end with the packet's expiry, which its sender chose, nor with the next hop's silence. Only the operator ends it, by
+//! closing the lane.
 
 use tallow_journal::{Context, Position};
 use tallow_money::Amount;
-use tallow_wire::{decode, encode};
+use tallow_wire::{Time, decode, encode};
 
 use super::forward::PASSED;
 use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
@@ -31,7 +32,31 @@ pub(super) fn record_client_packet(
     Some(books.open_packet(cx, bundle.id, ClientPacket { account, method, taken, fill, lane, question }))
 }
 
+impl Flight {
+    fn is_question(&self) -> bool {
+        matches!(
+            (self.passage.upstream, self.downstream),
+            (Upstream::Client { ticket: None, .. }, Downstream::Peer { .. })
+        )
+    }
+
+    /// Gives a question more time while its lane is open, and returns whether it did.
+    pub(super) fn prolong(&mut self, now: Time, books: &Books) -> bool {
+        let waits = self.is_question()
+            && matches!(self.downstream, Downstream::Peer { lane, .. } if books[lane].limits.is_some());
+        if waits {
+            self.deadline = now + LONGEST_EXPIRY;
+        }
+        waits
+    }
+}
+
 impl Switch {
+    /// Nothing is in flight but questions, which the next run would ask again.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.flights.iter().all(|(_, flight)| flight.is_question())
+    }
+
     /// The questions leave when their links open.
     pub(super) fn ask_about_client_packets(&mut self, cx: &Context<'_>, parts: &mut Parts<'_>) {
         for (id, packet) in Vec::from_iter(parts.books.client_packets()) {

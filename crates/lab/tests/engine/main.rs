@@ -2,6 +2,7 @@
 
 mod accounts;
 mod agreement;
+mod asking;
 mod attempts;
 mod blame;
 mod choices;
