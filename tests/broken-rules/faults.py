@@ -135,7 +135,7 @@ PATCHES = [
     ),
     (
         "switch/answer.rs",
-        "if let Some(flight) = self.flights.remove_if(id, awaited) {",
+        "if let Some(mut flight) = self.flights.remove_if(id, awaited) {",
         """if let Some((lane, given)) = crate::ENDED.with_borrow_mut(|ended| ended.remove(&(parts.id, id)))
             && answer.is_ok()
         {
