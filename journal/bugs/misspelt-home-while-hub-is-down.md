@@ -7,3 +7,4 @@
 - **Cause:** Until the node has heard which assets the hub keeps, it believes any home method, even that of an account opened meanwhile.
 - **Way round:** Open accounts in a new method while its hub is up.
 - **Test:** `settlement/misspelt-home-while-hub-is-down`.
+- **Tried:** In `check_holdable`, believe a home method only if the account has been credited in it or the node has never dealt with its hub. Others get `busy`. No config is refused, so a start in an outage is as before. The script and 1,200 seeds passed, but only in one build with [an attempt that failed a test](deposit-credited-later-reopens-position-limit.md). A node that has never reached its hub still took the credit.
