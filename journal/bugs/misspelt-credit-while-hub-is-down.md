@@ -5,4 +5,4 @@
 - **Cause:** The node had not yet heard which assets the hub keeps, and took that for a yes.
 - **Fix:** Until it has heard, it takes only the account's home method and those that it already deals in. Others get `busy`.
 - **Test:** `lab/tests/engine/operator.rs`, and `settlement/misspelt-credit-while-hub-is-down`.
-- **Cost:** The first credit, invoice or fee in a new method waits for the hub. A home method that was misspelt during the outage is still believed.
+- **Cost:** The first credit, invoice or fee in a new method waits for the hub. Misspelt home methods have [a page of their own](misspelt-home-while-hub-is-down.md).

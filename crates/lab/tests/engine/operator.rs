@@ -187,6 +187,20 @@ fn until_its_hub_has_answered_a_node_credits_only_methods_that_it_deals_in() {
 }
 
 #[test]
+fn a_home_method_that_is_set_in_an_outage_takes_no_credit_until_its_hub_has_answered() {
+    let mut rig = Rig::line(2).start(15);
+    rig.kill(Process::Hub(0), Disk::Kept);
+    restart(&mut rig);
+    let mut open_and_credit = |name: &str, method| {
+        let account = name.parse().unwrap();
+        rig.ask(0, Request::Change(Change::Account(account, Some(Account::new(method, name))))).unwrap();
+        rig.ask(0, Request::Credit { account, key: "k".into(), method, amount: Total::whole(5) })
+    };
+    assert!(matches!(open_and_credit("slip", "UDS@hub".parse().unwrap()), Err(Refusal::Busy(_))));
+    open_and_credit("shop", Rig::method()).unwrap();
+}
+
+#[test]
 fn a_connectors_url_holds_no_password_for_the_read_token_to_see() {
     let mut rig = Rig::line(2).start(16);
     let mut set_url = |url: &str| {
