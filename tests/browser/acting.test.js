@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { KES, units, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
 import {
@@ -46,6 +47,8 @@ async function hold(names) {
       amount: "500",
       payer: { name },
     });
+    // Reviews of one millisecond have no order.
+    await sleep(2);
   }
   return held();
 }
