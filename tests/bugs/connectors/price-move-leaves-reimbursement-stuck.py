@@ -7,32 +7,12 @@ the payer's operator charges the payment, and still nothing ends. With --control
 
 import time
 
-from operators import need
-from wire import CONTROL, Client, Receiver, pay, route, run, told, unpaid
+from lost_answer import lose_answer
+from wire import pay, run, told, unpaid
 
 
 def case(net):
-    corridor = net.corridor("1000 USD", "1000 EUR", '{"USD": "1", "EUR": "1.1"}')
-    payer, last = corridor.sender, corridor.receiver
-    payer.put("/v1/trusted-makers", {"makers": []})
-    receiver, is_down = Receiver("EUR"), []
-
-    def carry(prepare):
-        if is_down:
-            return 503
-        answer = receiver.answer(prepare)
-        is_down.extend([True] * bool(prepare.amount))
-        return 502 if is_down else answer
-
-    connector = Client(last, "acme", carry, method="EUR@york")
-    route("g.acme", connector, payer)
-    order = {"key": "k", "amount": "100", "minimum": "80", "timeout_s": 10} | receiver.details("g.acme.bruno")
-    pay(payer, order, 0)
-    need("the packet to arrive", lambda: is_down)
-    if not CONTROL:
-        corridor.feed.prices = '{"USD": "1", "EUR": "1.117"}'
-    time.sleep(2)
-    is_down.clear()
+    payer, last, connector, receiver, order = lose_answer(net)
     first, reimbursed = pay(payer, order, 40), connector.balance()
     for packet in unpaid(last):
         last.must("unpaid", "pay", packet["id"])

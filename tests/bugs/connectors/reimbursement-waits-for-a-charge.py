@@ -1,0 +1,18 @@
+"""After a lost answer and a price move of 1.5%, far within its minimum, a delivered payment waits for its operator.
+
+With --control the price stays.
+"""
+
+from lost_answer import lose_answer
+from operators import Network
+from wire import pay, run, told
+
+
+def case(net: Network) -> tuple[bool, str, str]:
+    payer, _, connector, _, order = lose_answer(net)
+    payment = pay(payer, order, 40)
+    seen = f"{told(payment)}; the connector has {connector.balance()}"
+    return payment["state"] == "complete", "the payment to end by itself", seen
+
+
+run(case)
