@@ -56,3 +56,25 @@ Read up to 692b4fd by a second reader, who wrote none of them. From diffs and co
 
 - Signatures, imports or layout only: 1723a1f, 7c21259, 52acc06, 614a69b, 67b6d2e, 769ada4. The script that 00ecea4 has run alone is new.
 - `scenarios/` and the patches of broken rules are unchanged, and no test file was deleted. New tests and scripts were not judged.
+
+## After 692b4fd
+
+Read up to 50b607a, in the same way. None is eased. The three doubtful ones are stricter than what they replace, but fall short of the strict forms above.
+
+| Commit | Check | Verdict | Reason | Strict form |
+|---|---|---|---|---|
+| 9fc153f | Audit, the market's price | doubtful | The floor is whole again until the first forgery. After it, every payment of a sender that trusts the forger may deliver a sixteenth, even one that converts nothing. Could hide: such a sender that believes a bad signature, another's name or a date a year ahead, as before (C11). | Halve only for each conversion that the payment made at a trusted forger. Give the other forgeries a price that twins cannot explain. |
+| 3418f97 | Checker, a standby's wait over a write-off | doubtful | It asks for `can_take_over`, and has both records. But the primary's own fault or restart counts as the standby's absence, and need not overlap the mirror's. Any two mirrors or spares, lost at different times, need no absence at all. Could hide: a write-off beside a live standby, in a run with many faults. | Demand that the mirror's fault overlaps a time when the standby was down, or had no way to the primary. Doctor a record with two faults that do not overlap, and one with a mirror and a spare. |
+| 68f3340 | `blame.rs`, one next hop and a blamed peer's room | doubtful | It only adds a case, and the demand at 300 was indeed more than an unblamed lane gives. But all 25 packets are kept, where 15 once were, so that case meets no limit. At 600 the room is narrowed and the 100 is refused, though the bug's page promises a largest packet where two fit. That is neither tested nor listed. Could hide: one next hop that fills a slightly narrowed room. | Offer 60 packets with 0, 300 and 600 blamed. Pin what is kept, and demand that the other route gets what is left. At 600 demand the 100, and meet that or list it as open, unless `bound.md` gives the smaller figure and its reason. |
+
+| Commit | Check | Verdict | Reason | Could hide |
+|---|---|---|---|---|
+| bb3e684 | `old-peers-connector-waits-for-operator.py` | confirmed | Matches: the old steps and demand, word for word, and listed as open. | It can fail no run while it is open. No script has the new form with a relay. |
+| 8f9d310 | Simulator, paying again after `false-routes` | confirmed | Matches: a liar on the first route, a dearer delivery, and a tie to the open bug. | A refusal that was wrong by less than the market's moves and the feeds' errors. |
+| 15ef9c0 | Simulator, paying again past a node that has pumped | confirmed | Matches: the hub must show the pumper's own hold as too small. Only makers convert, so no real way is left out. | A payment that several such holds could carry between them. |
+| 8c2d92b | `packets.rs`, a node with slow disks | confirmed | Matches: the peer's packet has 1 again, with the same seed and delay. Both other cases stay, and other rigs are as they were. | Nothing new. |
+| c7db7b3 | `client-keeps-what-a-long-outage-lost.py` | confirmed | Stricter: the same 45 s, 17 s and packet, then a hung next hop. The limit rose by just the 100 more paid in, and holds after each round. | Nothing new. |
+| f15f2b5, 7b026df* | `halted-start-overwrites-unsynced-books.py` and `revoked-route-stays.py` | confirmed | Moved into support, with the same steps, waits and demands. | Nothing new. |
+| 981145d | Broken rules, a Fulfill that counts twice | confirmed | Only the line that the patch looks for, which gained `mut` in 9b082b0 and occurs once. The fault is the same. | Nothing new. |
+
+Imports only: 6b56f93, 42950a1. Four scripts left `open.toml` (fadf7de, 98a3a63, ef7bf63), and so must now pass. Those that joined it are all new.
