@@ -53,7 +53,8 @@ pub fn maker() -> MakerSettings {
 fn node(own: usize) -> Node {
     let peers = NODES.into_iter().filter(|other| other.abs_diff(own) == 1);
     let settings = Settings {
-        hubs: [(method(false).hub(), Endpoint { key: key(0).public(), address: String::new() })].into(),
+        hubs: [(method(false).hub(), Endpoint { key: key(0).public(), address: "hub.example:7700".into() })]
+            .into(),
         peers: peers.map(|other| (peer_name(other), peer(other))).collect(),
         accounts: [(customer(), Account::new(method(false), "token"))].into(),
         maker: (own == 2).then(maker),
@@ -185,7 +186,8 @@ impl World {
                 replayed.replay(record).expect("a node replays its own records");
             }
             let replayed = books(&replayed);
-            assert_eq!(live.symmetric_difference(&replayed).next(), None, "replay gives other books");
+            let (lost, gained) = (&live - &replayed, &replayed - &live);
+            assert!(lost.is_empty() && gained.is_empty(), "replay gives {gained:?} in place of {lost:?}");
         }
         bench.restart(node(own));
         let pairs = (0..PAIRS.len()).filter(|pair| PAIRS[*pair].0 == own || PAIRS[*pair].1 == own);
@@ -208,9 +210,10 @@ fn books(node: &Node) -> BTreeSet<Vec<u8>> {
     const LOOSE_TAGS: [u8; 3] = [1, 5, 11];
     const BALANCE_TAG: u8 = 4;
     let mut records = BTreeSet::new();
+    // A record begins with its version, and then its tag.
     node.checkpoint(&mut |record| {
-        let is_blank_balance = record[0] == BALANCE_TAG && record.ends_with(&[0, 0]);
-        if !LOOSE_TAGS.contains(&record[0]) && !is_blank_balance {
+        let is_blank_balance = record[1] == BALANCE_TAG && record.ends_with(&[0, 0]);
+        if !LOOSE_TAGS.contains(&record[1]) && !is_blank_balance {
             records.insert(record.to_vec());
         }
     });
