@@ -11,7 +11,7 @@ use tallow_journal::Machine;
 use tallow_journal::memory::Bench;
 use tallow_ledger::{Frame, Hub, Movement, Order, ToHub};
 use tallow_money::{Amount, Name, Total};
-use tallow_wire::{Conn, Endpoint, NetEvent, Now, encode};
+use tallow_wire::{Conn, Endpoint, NetEvent, Now, WallTime, encode, take};
 
 /// Processes are numbered as their keys are: the hub is 0, and node 2 is the maker.
 pub const NODES: [usize; 3] = [1, 2, 3];
@@ -206,18 +206,28 @@ impl World {
 /// The node's checkpoint and its maker's risk, without what a replay need not give again.
 fn books(node: &Node) -> BTreeSet<Vec<u8>> {
     /// Kept Fulfills, since `Forget` is not journalled; payments, whose tries are journalled only as they leave;
-    /// and prices, whose marks are not journalled while nothing is open.
-    const LOOSE_TAGS: [u8; 3] = [1, 5, 11];
+    /// prices, whose marks are not journalled while nothing is open; and lowest fees, which a start sorts out.
+    const LOOSE_TAGS: [u8; 4] = [1, 5, 11, 20];
     const BALANCE_TAG: u8 = 4;
     let mut records = BTreeSet::new();
     // A record begins with its version, and then its tag.
     node.checkpoint(&mut |record| {
         let is_blank_balance = record[1] == BALANCE_TAG && record.ends_with(&[0, 0]);
         if !LOOSE_TAGS.contains(&record[1]) && !is_blank_balance {
-            records.insert(record.to_vec());
+            records.insert(without_confirmed_batch(record).unwrap_or_else(|| record.to_vec()));
         }
     });
     let risk = node.prices().view(Now::default()).risk;
     records.extend(risk.map(|risk| encode(&(risk.loss, risk.positions))));
     records
+}
+
+/// A record of progress at a hub, less its last confirmed batch. That is journalled only after a batch that moves money
+/// out of the account, since the loss of any other shows in a hold's counters.
+fn without_confirmed_batch(record: &[u8]) -> Option<Vec<u8>> {
+    let [_, 12, 0, fields @ ..] = record else { return None };
+    let mut rest = fields;
+    let before: (Name, u64, u64, Option<WallTime>) = take(&mut rest).expect("it is a hub's progress");
+    take::<u64>(&mut rest).expect("it is a hub's progress");
+    Some([&record[..3], &encode(&before), rest].concat())
 }
