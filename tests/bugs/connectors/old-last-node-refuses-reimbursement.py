@@ -1,7 +1,8 @@
 """A connector at a node of the last release is never reimbursed by a payer that has upgraded.
 
-a - b, both made by 4724764 (TALLOW_OLD_BIN). a is upgraded and pays 50 through b's connector, which delivers it, and the
-answer is lost. Only the operator's charge may send b the money in the form that it needs. With --control b is upgraded too.
+a - relay - b, all made by 4724764 (TALLOW_OLD_BIN). a is upgraded and pays 50 through b's connector, which delivers it, and the
+answer is lost. Past a relay, only the operator's charge may send b the money in the form that it needs. With --control b is
+upgraded too.
 """
 
 import os
@@ -16,7 +17,7 @@ def case(net):
     if "TALLOW_OLD_BIN" not in os.environ:
         raise SetupError("TALLOW_OLD_BIN is not set")
     new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
-    a, b = net.line(2)
+    a, _, b = net.line(3)
     net.binary = new
     for node in (a, b) if CONTROL else (a,):
         node.restart()

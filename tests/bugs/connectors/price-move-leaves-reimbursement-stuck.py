@@ -1,7 +1,7 @@
 """After a lost answer and a price move of 1.5%, a delivered payment never ends, and its connector gets nothing.
 
-The payer has one maker, which it does not list as trusted, so it states a minimum: 80 EUR for 100 USD. The connector delivers 90.8 EUR
-and answers 502. The euro then gains 1.5%, far within that minimum. The last node's operator pays the connector from its list, and
+The payer has one maker, which it does not list as trusted, so it states a minimum: 90 EUR for 100 USD. The connector delivers 90.8 EUR
+and answers 502. The euro then gains 1.5%, which passes that minimum. The last node's operator pays the connector from its list, and
 the payer's operator charges the payment, and still nothing ends. With --control the price stays.
 """
 
@@ -12,7 +12,7 @@ from wire import pay, run, told, unpaid
 
 
 def case(net):
-    payer, last, connector, receiver, order = lose_answer(net)
+    payer, last, connector, receiver, order = lose_answer(net, "90")
     first, reimbursed = pay(payer, order, 40), connector.balance()
     for packet in unpaid(last):
         last.must("unpaid", "pay", packet["id"])

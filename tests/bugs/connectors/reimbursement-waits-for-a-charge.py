@@ -9,7 +9,7 @@ from wire import pay, run, told
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    payer, _, connector, _, order = lose_answer(net)
+    payer, _, connector, _, order = lose_answer(net, "80")
     payment = pay(payer, order, 40)
     seen = f"{told(payment)}; the connector has {connector.balance()}"
     return payment["state"] == "complete", "the payment to end by itself", seen

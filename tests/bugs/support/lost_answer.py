@@ -7,7 +7,7 @@ from operators import Network, Node, need
 from wire import CONTROL, Client, Receiver, pay, route
 
 
-def lose_answer(net: Network) -> tuple[Node, Node, Client, Receiver, dict[str, Any]]:
+def lose_answer(net: Network, minimum: str) -> tuple[Node, Node, Client, Receiver, dict[str, Any]]:
     """The payer, the last node, its connector, the receiver and the order. Nobody confirms the new price, which is 1.5% worse."""
     corridor = net.corridor("1000 USD", "1000 EUR", '{"USD": "1", "EUR": "1.1"}')
     payer, last = corridor.sender, corridor.receiver
@@ -23,7 +23,7 @@ def lose_answer(net: Network) -> tuple[Node, Node, Client, Receiver, dict[str, A
 
     connector = Client(last, "acme", carry, method="EUR@york")
     route("g.acme", connector, payer)
-    order = {"key": "k", "amount": "100", "minimum": "80", "timeout_s": 10} | receiver.details("g.acme.bruno")
+    order = {"key": "k", "amount": "100", "minimum": minimum, "timeout_s": 10} | receiver.details("g.acme.bruno")
     pay(payer, order, 0)
     need("the packet to arrive", lambda: is_down)
     if not CONTROL:
