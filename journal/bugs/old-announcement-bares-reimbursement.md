@@ -5,5 +5,5 @@
 - **Cause:** The preimage went in the clear to a node whose announcement did not say that it keeps records, and announcements never expire.
 - **Fix:** Every reimbursement is sealed. Only the operator's charge sends one in the clear, and only to such a node.
 - **Test:** `peers/old-announcement-bares-reimbursement`, `connectors/old-last-node-refuses-reimbursement`, `connectors/old-last-node-loses-answer-to-reimbursement`.
-- **Cost:** After a lost answer, a connector at a node of the second release is reimbursed only once that node upgrades or the payer's operator charges the payment.
+- **Cost:** After a lost answer, a connector at a node of the second release, unless that is [a direct peer](old-peers-connector-waits-for-operator.md), is reimbursed only once that node upgrades or the payer's operator charges the payment.
 - **Not taken:** Any automatic fallback. An old node cannot sign its refusal, so a relay can play one.

@@ -193,8 +193,7 @@ impl Progress {
         // What is lacking is unknown once a hop has cut the receiver's total from a Fulfill. A bundle that starts too
         // early is refused, and brings that total back.
         let offset = if self.lacking().is_some() { self.told } else { offset };
-        // A route that nobody vouches for must bring a carrier what it is owed, which only the last node knows.
-        let completes = exact.is_some() || (self.is_offering() && plan.credible == Amount::ZERO);
+        let completes = exact.is_some();
         let number = self.payment.attempts;
         let attempt = Attempt {
             number,

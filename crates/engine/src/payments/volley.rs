@@ -10,7 +10,6 @@ use tallow_wire::Time;
 
 use super::Payments;
 use super::envelope::Envelope;
-use super::fees::combined;
 use super::host::Host;
 use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
@@ -18,7 +17,6 @@ use super::sending::{Phase, Sending};
 use crate::business::Id;
 use crate::frame::{Bundle, BundleId, Part, Rejection};
 use crate::gate::Held;
-use crate::order::DEFAULT_SLIPPAGE;
 use crate::prices;
 use crate::switch::Switch;
 use crate::upstream::Upstream;
@@ -42,7 +40,11 @@ impl Payments {
     ) -> Result<(), Stuck> {
         let now = cx.now.time;
         let lowest_fee = sending.lowest_fee(now, &self.fees);
-        let planned = self.plan_piece(cx, host, sending, lowest_fee);
+        let planned = if sending.progress.is_offering() {
+            self.plan_offer(cx, host, sending)
+        } else {
+            self.plan_piece(cx, host, sending, lowest_fee)
+        };
         let (proven, plan) = (sending.proven.take(), planned?);
         let is_proven = proven.is_some_and(|path| path == plan.path);
         if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
@@ -177,19 +179,6 @@ impl Payments {
                 sending.window.total(),
             );
         }
-        if sending.progress.is_offering() {
-            // The packet has arrived, and prices may never return. So it goes as a new payment by slippage would.
-            let fee = self.fees.lowest(cx.now.time, &shipment.want, Total::ZERO).unwrap_or_default();
-            let max_fee = combined([fee, DEFAULT_SLIPPAGE]);
-            return match host.plan(cx, &Shipment { minimum: None, sets_minimum: true, max_fee, ..shipment }) {
-                Err(Stuck::ForNow(_) | Stuck::ForGood(_)) => {
-                    let minimum = shipment.minimum.filter(|_| !sending.progress.is_insisted());
-                    host.plan(cx, &Shipment { minimum, ..shipment })
-                        .map(|plan| Plan { credible: Amount::ZERO, ..plan })
-                }
-                planned => planned,
-            };
-        }
         let plan = host.plan(cx, &shipment)?;
         if sending.progress.outside.is_some() {
             return Ok(host.in_whole_units(cx, &sending.progress, &shipment, plan));
@@ -222,9 +211,9 @@ impl Payments {
         let attempt = progress
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
-        progress.address_offer(progress.is_offering() && host.has_old_exit(progress));
+        progress.address_offer(&attempt, progress.is_offering() && host.has_old_exit(progress));
         self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
-            sending.progress.address_offer(false);
+            sending.progress.address_offer(&attempt, false);
             Stuck::AtFirstLane(attempt.value, None, rejection)
         })?;
         sending.progress.launched(attempt);

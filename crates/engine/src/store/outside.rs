@@ -1,6 +1,6 @@
 //! What is journalled of an outside receiver.
 
-use tallow_money::{Amount, Method, Total};
+use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use crate::frame::PacketId;
@@ -34,8 +34,10 @@ pub(crate) struct Outside {
     pub is_offer_open: bool,
     /// The last packet is to be smaller than the one that showed the rate, so it is first sent as a probe.
     pub needs_probe: bool,
-    /// The first attempt since the operator charged a reimbursement that was waiting. It goes on any terms from then on.
-    pub insisted_from: Option<u32>,
+    /// The operator has charged a reimbursement that was waiting. It goes on any terms from then on.
+    pub is_insisted: bool,
+    /// How far short of the packet the last node may let the latest reimbursement fall.
+    pub shortfall: Ppm,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

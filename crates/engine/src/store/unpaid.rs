@@ -18,6 +18,8 @@ pub(crate) struct Unpaid {
     pub id: Id,
     pub account: Name,
     pub method: Method,
+    /// What the client was given. Zero if only its sender knows.
+    pub amount: Amount,
     /// What the client has yet to be paid, if it took the packet.
     pub due: Amount,
     /// What the operator has paid for it, and its sender has not.
@@ -48,7 +50,19 @@ impl Unpaid {
             hashed(&(bundle, condition, expires))
         };
         let (destination, advanced, older, newer) = (handed.destination.clone(), Amount::ZERO, None, None);
-        Self { id, account, method, due: amount, advanced, condition, destination, expires, older, newer }
+        Self {
+            id,
+            account,
+            method,
+            amount,
+            due: amount,
+            advanced,
+            condition,
+            destination,
+            expires,
+            older,
+            newer,
+        }
     }
 
     /// Of a packet that is given only once. Its sender names it so.

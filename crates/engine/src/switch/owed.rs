@@ -10,7 +10,7 @@
 use data_encoding::HEXLOWER;
 use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Round};
 use tallow_wire::{ExchangeKey, encode, hmac, sha256};
 
 use super::{Parts, Passage, Switch};
@@ -25,7 +25,7 @@ pub(super) struct Debt {
     preimage: [u8; 32],
 }
 
-/// The data of such a bundle. It must bring `least`, and this `share` of what the last node still owes. `number` gives
+/// The data of such a bundle. It must bring `least`, and this `share` of what the client was given. `number` gives
 /// each a preimage of its own.
 pub(crate) fn owed_data(least: Amount, number: u32, share: Ppm) -> Vec<u8> {
     [&least.0.to_le_bytes()[..], &number.to_le_bytes(), &share.0.to_le_bytes()].concat()
@@ -102,6 +102,7 @@ impl Switch {
                 id,
                 account,
                 method,
+                amount: Amount::ZERO,
                 due: Amount::MAX,
                 advanced: Amount::ZERO,
                 condition,
@@ -119,10 +120,8 @@ impl Switch {
         if parts.settings.accounts.get(&packet.account).is_none_or(|open| open.method != packet.method) {
             return Err(refuse(Code::F07_CANNOT_RECEIVE, "the account that carried the packet is closed"));
         }
-        // Of an inherited packet, only the sender knows the amount.
-        let owed = if packet.due == Amount::MAX { Total::ZERO } else { packet.due.total() + packet.advanced };
-        let share = owed.share(Total(share.0.into()), Total(Ppm::WHOLE.0.into()), Round::Down);
-        Ok(Debt { packet, least: least.max(share.saturating_amount()), preimage })
+        let share = packet.amount.share(Amount(share.0.into()), Amount(Ppm::WHOLE.0.into()), Round::Down);
+        Ok(Debt { packet, least: least.max(share), preimage })
     }
 
     /// What comes beyond the client's due stays with the node, whose operator may have paid it. What is lacking is listed.

@@ -21,7 +21,7 @@ use crate::payments::Payments;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
-use crate::payments::plan::{Flight, Plan};
+use crate::payments::plan::Flight;
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::request::Refusal;
@@ -211,7 +211,9 @@ impl Payments {
         };
         let is_unanswerable = total.is_none() || *stage == Stage::Unanswerable;
         let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
-        match stage {
+        let is_stuck = is_overdue && sending.setbacks > MAX_REIMBURSEMENT_TRIES;
+        let dust = host.parts.settings.dust_of(sending.progress.payment.order.from.asset());
+        match *stage {
             Stage::Paying if sending.is_closing(now) && sending.progress.owes_close() => {
                 sending.outside().stage = Stage::Closing;
             }
@@ -231,7 +233,14 @@ impl Payments {
                 self.give_up_place(sending);
                 return false;
             }
-            Stage::Reimbursing(_) if is_overdue && sending.setbacks > MAX_REIMBURSEMENT_TRIES => {
+            // It may round to nothing on every route. The last node goes on listing it.
+            Stage::Reimbursing(arrived)
+                if is_stuck && (1..dust.total().0).contains(&sending.progress.doubt().0) =>
+            {
+                self.settle_arrival(cx, host, sending, arrived);
+                return self.review_outside(cx, host, key, sending);
+            }
+            Stage::Reimbursing(_) if is_stuck => {
                 let cause = if host.has_old_exit(&sending.progress) {
                     "a packet has arrived, and its connector's node must upgrade to be paid safely: a charge pays it anyway"
                 } else {
@@ -300,54 +309,8 @@ impl Payments {
         }
     }
 
-    /// The last node pays no more than its client is owed, so the money is offered until that node takes or refuses it.
-    pub(super) fn absorb_reimbursement(
-        &mut self,
-        cx: &mut Context<'_>,
-        host: &mut Host<'_>,
-        sending: &mut Sending,
-        (attempt, plan): (&Attempt, Option<&Plan>),
-        rejection: Option<&Rejection>,
-        arrived: u64,
-    ) {
-        let Progress { receiver: last, reached, .. } = sending.progress;
-        let outside = sending.outside();
-        let (code, was_in_clear) = (rejection.map(|it| it.reject.code), outside.is_offer_open);
-        outside.is_offer_open &=
-            matches!(code, Some(Code::R00_TRANSFER_TIMED_OUT | Code::F05_WRONG_CONDITION));
-        let is_final = |rejection: &Rejection| {
-            if was_in_clear {
-                return usize::from(rejection.distance) == attempt.route.len()
-                    && matches!(
-                        rejection.reject.code,
-                        Code::F00_BAD_REQUEST | Code::F02_UNREACHABLE | Code::F07_CANNOT_RECEIVE
-                    );
-            }
-            let packet = (outside.last_packet, outside.details.destination.as_str());
-            last.is_some_and(|last| {
-                host.switch.refuses_owed(&last, packet, &outside.offer(attempt, reached), rejection)
-            })
-        };
-        let is_final = attempt.value > Amount::ZERO && rejection.is_some_and(is_final);
-        match rejection {
-            None => _ = self.spend(host, sending, attempt.end()),
-            Some(_) if is_final => return self.settle_arrival(cx, host, sending, arrived),
-            Some(rejection) => {
-                if rejection.reject.code == Code::F08_AMOUNT_TOO_LARGE && attempt.value > Amount::ZERO {
-                    sending.fit_packet(attempt.value, plan.map(|plan| &plan.path), rejection);
-                }
-                sending.setbacks += 1;
-            }
-        }
-        if sending.progress.doubt() == Total::ZERO {
-            self.settle_arrival(cx, host, sending, arrived);
-        } else {
-            sending.record(cx);
-        }
-    }
-
     /// The packet in doubt brought this much, in the receiver's units.
-    fn settle_arrival(
+    pub(super) fn settle_arrival(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
@@ -355,7 +318,7 @@ impl Payments {
         arrived: u64,
     ) {
         self.charge_doubt(cx, host, sending);
-        sending.outside().insisted_from = None;
+        sending.outside().is_insisted = false;
         if arrived != UNTOLD {
             let total = sending.outside().total.map(|known| known + arrived);
             sending.count_packet(cx.now.time, Some(arrived), total);
@@ -412,20 +375,18 @@ impl Progress {
         self.doubt() > Total::ZERO && self.outside.as_deref().is_some_and(is_offering)
     }
 
-    /// Comes before a new attempt is sealed, and again with `false` if that did not leave. It goes in the clear only on
-    /// the operator's word, since any relay could keep it then, and can make a last node seem old.
-    pub(in crate::payments) fn address_offer(&mut self, has_old_exit: bool) {
-        let is_insisted = self.is_insisted();
-        if let Some(outside) =
-            self.outside.as_mut().filter(|it| is_insisted || it.stage == Stage::Reimbursing(UNTOLD))
-        {
-            outside.is_offer_open = has_old_exit;
+    /// Comes before a new attempt is sealed, and again with `false` if that did not leave. Past a relay it goes in the
+    /// clear only on the operator's word, since the relay could keep it then, and can make a last node seem old.
+    pub(in crate::payments) fn address_offer(&mut self, attempt: &Attempt, has_old_exit: bool) {
+        if let Some(outside) = &mut self.outside {
+            let is_charged = outside.is_insisted || outside.stage == Stage::Reimbursing(UNTOLD);
+            outside.is_offer_open = has_old_exit && (is_charged || attempt.route.len() == 1);
         }
     }
 
     /// Whether the operator wants the carrier paid, however little reaches it.
-    pub(in crate::payments) fn is_insisted(&self) -> bool {
-        self.outside.as_ref().is_some_and(|it| it.insisted_from.is_some())
+    pub(super) fn is_insisted(&self) -> bool {
+        self.outside.as_ref().is_some_and(|it| it.is_insisted)
     }
 }
 
@@ -451,9 +412,7 @@ impl Sending {
 
     /// The operator charges a payment whose carrier is being offered the money already.
     pub(in crate::payments) fn insist_on_offer(&mut self) {
-        let next = self.progress.payment.attempts;
-        self.outside().insisted_from.get_or_insert(next);
-        self.setbacks = 0;
+        (self.outside().is_insisted, self.setbacks) = (true, 0);
         self.avoid.clear();
     }
 

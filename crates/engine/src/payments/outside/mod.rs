@@ -7,6 +7,7 @@ mod doubt;
 mod exact;
 mod incoming;
 mod misses;
+mod offers;
 mod packets;
 mod receiver;
 mod sender;

@@ -35,7 +35,7 @@ impl Outside {
         attempt: &Attempt,
     ) -> Vec<u8> {
         if matches!(self.stage, Stage::Reimbursing(_)) {
-            return self.offer(attempt, progress.reached);
+            return self.offer(progress, attempt);
         }
         let money = Frame::StreamMoney { stream: STREAM, shares: 1 };
         let frames = match self.stage {
@@ -64,12 +64,11 @@ impl Outside {
         envelope.seal(self.nonce.map(u64::to_le_bytes).as_ref().map_or(&[], |nonce| nonce), &packet)
     }
 
-    /// The data of a reimbursement for a packet that ended at `reached`.
-    pub(super) fn offer(&self, attempt: &Attempt, reached: Total) -> Vec<u8> {
-        let (most, doubt) = (left_after(DEFAULT_SLIPPAGE), reached.saturating_sub(attempt.offset));
-        let is_held = attempt.completes && self.insisted_from.is_none_or(|first| attempt.number < first);
-        let share = most.scale(attempt.value.total(), doubt, Round::Down).filter(|_| is_held);
-        let share = Ppm(share.unwrap_or_default().min(most).0 as u32);
+    /// The data of a reimbursement. A piece answers only for its own part of the packet.
+    pub(super) fn offer(&self, progress: &Progress, attempt: &Attempt) -> Vec<u8> {
+        let packet = progress.reached.saturating_sub(progress.told).max(attempt.value.total());
+        let share =
+            Ppm(left_after(self.shortfall).share(attempt.value.total(), packet, Round::Down).0 as u32);
         owed_data(DEFAULT_SLIPPAGE.take_from(self.expected), attempt.number, share)
     }
 

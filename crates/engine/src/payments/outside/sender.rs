@@ -60,7 +60,8 @@ impl Payments {
             expected: Amount::ZERO,
             is_offer_open: false,
             needs_probe: false,
-            insisted_from: None,
+            is_insisted: false,
+            shortfall: Ppm::WHOLE,
         })))
     }
 
@@ -280,24 +281,37 @@ impl Sending {
     }
 
     fn refused_outside(&mut self, now: Time, attempt: &Attempt, plan: Option<&Plan>, rejection: &Rejection) {
-        let reject = &rejection.reject;
-        match reject.code {
-            Code::F08_AMOUNT_TOO_LARGE if attempt.value.0 > 1 => {
-                self.fit_packet(attempt.value, plan.map(|plan| &plan.path), rejection);
-                self.set_back(now, None, rejection);
-            }
+        match rejection.reject.code {
             // A pause or a slow commit makes any hop say that a packet is late.
             code if code.is_temporary()
-                || matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::R02_INSUFFICIENT_TIMEOUT) =>
+                || matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::R02_INSUFFICIENT_TIMEOUT)
+                || (code == Code::F08_AMOUNT_TOO_LARGE && attempt.value.0 > 1) =>
             {
-                // A smaller packet is no help against a limit on their number.
-                if code == Code::T04_INSUFFICIENT_LIQUIDITY {
-                    self.narrow(attempt.value, rejection);
-                }
-                self.set_back(now, plan.map(|plan| plan.path.clone()), rejection);
+                self.steer_outside(now, attempt, plan, rejection);
             }
-            code => self.fail(now, plan, code, &reject.message),
+            code => self.fail(now, plan, code, &rejection.reject.message),
         }
+    }
+
+    /// The next try is smaller, or takes another route, or both.
+    pub(super) fn steer_outside(
+        &mut self,
+        now: Time,
+        attempt: &Attempt,
+        plan: Option<&Plan>,
+        rejection: &Rejection,
+    ) {
+        let path = plan.map(|plan| &plan.path);
+        match rejection.reject.code {
+            Code::F08_AMOUNT_TOO_LARGE if attempt.value.0 > 1 => {
+                self.fit_packet(attempt.value, path, rejection);
+                return self.set_back(now, None, rejection);
+            }
+            // A smaller packet is no help against a limit on their number.
+            Code::T04_INSUFFICIENT_LIQUIDITY => self.narrow(attempt.value, rejection),
+            _ => {}
+        }
+        self.set_back(now, path.cloned(), rejection);
     }
 
     /// Any hop may be lying, so even a final Reject gets a few more tries, on routes that share as few lanes as they can.

@@ -26,6 +26,7 @@ layout!(
         id: Id,
         account: Name,
         method: Method,
+        amount: Amount,
         due: Amount,
         advanced: Amount,
         condition: [u8; 32],

@@ -172,8 +172,10 @@ layout!(
         is_offer_open: bool,
         #[since(3, false)]
         needs_probe: bool,
-        #[since(3, None)]
-        insisted_from: Option<u32>,
+        #[since(3, false)]
+        is_insisted: bool,
+        #[since(3, Ppm::WHOLE)]
+        shortfall: Ppm,
     }
 );
 layout!(enum Stage {

@@ -1,15 +1,16 @@
 //! Payments through a connector that loses, repeats and misreports answers.
 
 mod clocks;
+mod offers;
 
 use std::collections::HashSet;
 
 use tallow_engine::frame::{Bundle, Handover, Proof};
-use tallow_engine::{Account, Change, Doubt, Payment, Reply};
+use tallow_engine::{Account, Address, Change, Doubt, Payment, Reply};
 use tallow_ilp::{Answer, Code, Reject};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::sim::Layout;
-use tallow_money::{Ppm, Total};
+use tallow_money::{Method, Ppm, Total};
 use tallow_wire::{Conn, NetEvent, decode, encode};
 
 use super::*;
@@ -39,6 +40,8 @@ struct World {
     conditions: HashSet<[u8; 32]>,
     closes: usize,
     scale: u8,
+    /// The connector's.
+    method: Method,
 }
 
 impl World {
@@ -48,12 +51,22 @@ impl World {
 
     fn on(mut layout: Layout, exit: usize, counting: Counting) -> Self {
         layout.settings[1].fee_ppm = Ppm(0);
-        let (rig, conditions) = (layout.start(1), HashSet::new());
-        Self { rig, exit, counting, received: 0, stream_total: None, conditions, closes: 0, scale: SCALE }
+        let (rig, conditions, method) = (layout.start(1), HashSet::new(), Rig::method());
+        Self {
+            rig,
+            exit,
+            counting,
+            received: 0,
+            stream_total: None,
+            conditions,
+            closes: 0,
+            scale: SCALE,
+            method,
+        }
     }
 
     fn request(&self, key: &str, pointer: Option<&str>) -> Request {
-        let destination = format!("{}.client", Rig::address(self.exit));
+        let destination = format!("{}.client", Address { method: self.method, ..Rig::address(self.exit) });
         let to = Payee::Outside(pointer.map_or(destination.clone(), String::from));
         let order = Order {
             mode: Mode::Streamed,
@@ -105,7 +118,7 @@ impl World {
             total_received,
         };
         let asset = stream::Frame::ConnectionAssetDetails {
-            code: Rig::method().asset().to_string(),
+            code: self.method.asset().to_string(),
             scale: self.scale,
         };
         let frames = total.map(window).into_iter().chain([asset]).collect();

@@ -1,0 +1,129 @@
+//! Reimbursements that the first route, size or price does not bring to the connector.
+
+use super::*;
+use crate::swaps::{euros, market_layout, price_the_euro};
+
+/// A relay that answers some reimbursements itself.
+struct Refuser(fn(Amount) -> Option<Code>);
+
+impl Layer for Refuser {
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        if let NetEvent::Frame(conn, bytes) = event
+            && let Ok(Frame::Prepare(bundle @ Bundle { handover: Handover::Owed { .. }, .. })) = decode(bytes)
+            && let Some(code) = self.0(bundle.parts[0].amount)
+        {
+            wire.net.send(conn, &encode(&Frame::Reject(bundle.id, Reject::new(code, "", "no").into())));
+            return Verdict::Drop;
+        }
+        Verdict::Pass
+    }
+}
+
+fn no_room_for_20(amount: Amount) -> Option<Code> {
+    (amount > units(20)).then_some(Code::T04_INSUFFICIENT_LIQUIDITY)
+}
+
+impl World {
+    fn pay_at_least(&mut self, amount: Amount, minimum: Amount) -> Ticket {
+        let Request::PayOutside { order, details, wait } = self.request("key", None) else { unreachable!() };
+        let order = Order { amount: amount.total(), minimum: Minimum::Amount(minimum.total()), ..order };
+        self.rig.send(0, Request::PayOutside { order, details, wait })
+    }
+
+    fn set_fee(&mut self, node: usize, fee: u32) {
+        self.rig.ask(node, Request::Change(Change::Fee(Ppm(fee)))).unwrap();
+        self.rig.run(SECOND * 3);
+    }
+
+    /// What the connector is paid, and what stays listed, once the payment is complete.
+    fn reimbursed(&mut self, ticket: Ticket) -> (i128, Total) {
+        let payment = self.finish(ticket);
+        assert_eq!((payment.state, self.reserved()), (PaymentState::Complete, Total::ZERO), "{payment:?}");
+        let listed = unpaid(&mut self.rig, self.exit).iter().map(|packet| packet.amount).sum();
+        (gain(&mut self.rig, self.exit), listed)
+    }
+}
+
+#[test]
+fn a_reimbursement_goes_round_a_relay_that_refuses_it() {
+    // The second fee is more than a payment by slippage would pay.
+    for fee in [5_000, 30_000] {
+        let mut layout = Rig::diamond().layer(1, || Refuser(|_| Some(Code::F02_UNREACHABLE)));
+        layout.settings[2].fee_ppm = Ppm(fee);
+        let mut world = World::on(layout, 3, Counting::Remembers);
+        world.set_fee(1, 2 * fee);
+        let ticket = world.pay_at_least(units(50), Amount::ZERO);
+        world.lose_answer();
+        world.set_fee(1, 0);
+        assert_eq!(world.reimbursed(ticket), (Ppm(fee).take_from(units(50)).0.into(), Total::ZERO));
+    }
+}
+
+#[test]
+fn a_reimbursement_goes_in_pieces_through_a_lane_with_little_room() {
+    let mut world = World::on(Rig::line(3).layer(1, || Refuser(no_room_for_20)), 2, Counting::Remembers);
+    world.pay("key");
+    world.lose_answer();
+    world.assert_paid_once("key");
+    world.assert_connector_paid();
+}
+
+#[test]
+fn what_earlier_pieces_lacked_is_not_asked_of_the_last() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.set_fee(1, 40_000);
+    let ticket = world.pay_at_least(units(50), Amount::ZERO);
+    world.lose_answer();
+    let limits = tallow_engine::Limits { largest_packet: units(20), ..world.rig.lane(1, 2).limits.unwrap() };
+    world.rig.send(1, Request::Change(Change::Lane(Process::Node(2).name(), Rig::method(), Some(limits))));
+    world.set_fee(1, 48_000);
+    let (paid, listed) = world.reimbursed(ticket);
+    assert_eq!((paid + listed.0 as i128, listed.0 / 1_000), (units(48).0.into(), 400_000));
+}
+
+#[test]
+fn a_reimbursement_that_brings_its_due_is_not_held_to_the_payments_minimum() {
+    let mut world = World::new(2, Counting::Remembers);
+    world.set_fee(1, 40_000);
+    let ticket = world.pay_at_least(units(50), units(48));
+    world.lose_answer();
+    world.set_fee(1, 42_000);
+    assert_eq!(world.reimbursed(ticket), (47_900_000_000, Total(100_000_000)));
+}
+
+#[test]
+fn a_crumb_that_can_no_longer_cross_does_not_hold_up_its_payment() {
+    let mut world = World::new(2, Counting::Remembers);
+    let ticket = world.pay_at_least(Amount(1), Amount::ZERO);
+    world.lose_answer();
+    world.set_fee(1, 1_000);
+    assert_eq!(world.reimbursed(ticket), (0, Total(1)));
+}
+
+#[test]
+fn a_reimbursement_takes_a_price_that_nobody_confirms_only_within_the_minimum_and_a_tenth() {
+    for (minimum, price, ends) in [(30, "1.3", true), (39, "1.3", false), (1, "1.5", false)] {
+        let mut layout = market_layout();
+        layout.settings[0].trusted_makers.clear();
+        let mut world = World { method: euros(), ..World::on(layout, 2, Counting::Remembers) };
+        let account = Account::new(euros(), "token");
+        world.rig.ask(2, Request::Change(Change::Account(customer(), Some(account)))).unwrap();
+        let hold_price = |world: &mut World, price, seconds| {
+            for _ in 0..seconds {
+                price_the_euro(&mut world.rig, price);
+                world.rig.run(SECOND);
+            }
+        };
+        hold_price(&mut world, "1.25", 1);
+        let ticket = world.pay_at_least(units(50), units(minimum));
+        world.lose_answer();
+        hold_price(&mut world, price, 5);
+        for _ in 0..90 {
+            price_the_euro(&mut world.rig, price);
+            let until = world.rig.mesh.now() + SECOND;
+            world.carry(|world, delivery| (delivery.is_none() && world.rig.mesh.now() > until).then_some(()));
+        }
+        let state = if ends { PaymentState::Complete } else { PaymentState::Abandoned };
+        assert_eq!(world.rig.payment(ticket).state, state, "{minimum} at {price}");
+    }
+}
