@@ -4,6 +4,7 @@
 //! under way is kept apart, and an account that is closed with nothing in it moves to the disk.
 
 mod bookings;
+mod free_rows;
 mod policies;
 mod reviews;
 
@@ -15,6 +16,8 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
 use self::bookings::Packets;
+pub(crate) use self::free_rows::Free;
+use self::free_rows::FreeRows;
 use self::policies::Policies;
 use self::reviews::Reviews;
 use crate::books::Load;
@@ -54,6 +57,7 @@ type Key = (Name, Method);
 pub(crate) struct Accounts {
     pub policies: Policies,
     pub reviews: Reviews,
+    pub free_rows: FreeRows,
     balances: OrdMap<Key, Balance>,
     under_way: BTreeMap<Key, UnderWay>,
     /// How many of those were not idle when the others were last dropped.

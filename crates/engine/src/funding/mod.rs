@@ -38,7 +38,7 @@ use self::hub_account::HubAccount;
 use self::hub_client::{HubClient, Identity};
 pub(crate) use self::loss::describe_loss;
 pub(crate) use self::refunds::key_of_line;
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Free};
 use crate::books::{Books, Counters, Lane, LaneId};
 use crate::event::Event;
 use crate::gate::Gate;
@@ -289,6 +289,7 @@ impl Funding {
         if amount > available {
             return Err(Refusal::Insufficient { method, available, needed: amount });
         }
+        parts.accounts.free_rows.admit(cx.now.time, account, Free::Payout)?;
         let payout = Payout { state: PayoutState::Pending, ..payout };
         parts.accounts.debit(cx, account, method, amount);
         self.queue_payout(cx, &payout, Some(parts.accounts.booking(account, method, -amount)));

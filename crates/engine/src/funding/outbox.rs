@@ -14,6 +14,7 @@ use tallow_wire::{PublicKey, Time};
 use super::refunds::{self, Refunds};
 use super::trail::Trail;
 use super::{Parts, Record};
+use crate::accounts::Free;
 use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Payout, PayoutState};
 use crate::statement::Booking;
@@ -442,6 +443,7 @@ fn is_for_lost_line(trail: &Trail, payout: &Payout) -> bool {
 /// Capital was taken from no balance, and is equity again as soon as it is not owed.
 fn give_back(cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: &Payout) -> Option<Booking> {
     (!payout.is_capital()).then(|| {
+        parts.accounts.free_rows.add(cx.now.time, payout.account, Free::Payout);
         parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
         parts.accounts.booking(payout.account, payout.method, payout.amount)
     })

@@ -6,8 +6,9 @@ use std::time::Duration;
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 
+use super::Node;
 use super::screening::check_amount;
-use super::{Node, repeats};
+use crate::accounts::Free;
 use crate::address::Address;
 use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
@@ -92,8 +93,10 @@ impl Node {
             }
             Request::OpenInvoice { account, key, method, amount, reference, expires_in_s } => {
                 let (id, at) = (self.payments.seals.invoice_id(account, &key), cx.now.wall);
-                if Invoice::find(cx, account, id).is_none() {
+                let is_new = Invoice::find(cx, account, id).is_none();
+                if is_new {
                     self.check_holdable(account, method)?;
+                    self.accounts.free_rows.admit(cx.now.time, account, Free::Invoice)?;
                 }
                 let address = Address { node: self.id, method, account };
                 let (expires_at, state) = (at + Duration::from_secs(expires_in_s.into()), InvoiceState::Open);
@@ -112,7 +115,11 @@ impl Node {
                     payment,
                     opened_by,
                 };
-                invoice.open(cx).map(Reply::Invoice)
+                let invoice = invoice.open(cx)?;
+                if is_new {
+                    self.accounts.free_rows.add(cx.now.time, account, Free::Invoice);
+                }
+                Ok(Reply::Invoice(invoice))
             }
             Request::Invoice { account, id } => Invoice::get(cx, account, id).map(Reply::Invoice),
             Request::Incoming(request) => self.payments.on_incoming(cx, self.id, request).map(Reply::Invoice),
@@ -120,7 +127,7 @@ impl Node {
                 Receipt::find(cx, account, id).map(|it| Reply::Receipt(it.into()))
             }
             Request::Fingerprint { account, key, offered } => {
-                repeats::fingerprint(cx, account, &key, offered).map(Reply::Fingerprint)
+                self.fingerprint(cx, account, &key, offered).map(Reply::Fingerprint)
             }
             Request::SetAccount { account, terms, keep } => self.set_account(cx, account, terms, keep),
             Request::ReplaceToken { account, token } => self.replace_token(cx, account, token),

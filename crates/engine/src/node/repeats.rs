@@ -4,6 +4,7 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name};
 
 use super::Node;
+use crate::accounts::Free;
 use crate::business::{self, Id, Invoice};
 use crate::history::Activity;
 use crate::request::{Refusal, Request, check_key};
@@ -37,16 +38,23 @@ impl Node {
         *method =
             first.filter(|first| first != method && Self::was_home(cx, account, *first)).unwrap_or(*method);
     }
-}
 
-/// The first that was offered for the account's file with this key.
-pub(super) fn fingerprint(
-    cx: &mut Context<'_>,
-    account: Name,
-    key: &str,
-    offered: Option<Id>,
-) -> Result<Option<Id>, Refusal> {
-    check_key(key)?;
-    let memo = Memo::new(entry_key("file", account, key));
-    Ok(memo.find(cx).or_else(|| offered.inspect(|id| memo.write(cx, id))))
+    /// The first that was offered for the account's file with this key.
+    pub(super) fn fingerprint(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        key: &str,
+        offered: Option<Id>,
+    ) -> Result<Option<Id>, Refusal> {
+        check_key(key)?;
+        let memo = Memo::new(entry_key("file", account, key));
+        let first = memo.find(cx);
+        if let (None, Some(id)) = (first, &offered) {
+            self.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
+            self.accounts.free_rows.add(cx.now.time, account, Free::Payment);
+            memo.write(cx, id);
+        }
+        Ok(first.or(offered))
+    }
 }

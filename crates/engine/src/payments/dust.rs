@@ -13,6 +13,8 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Total};
 use tallow_wire::{Budget, Now, Time, WallTime};
 
+use crate::accounts::Free;
+use crate::address::Address;
 use crate::allowance::Allowance;
 use crate::business::Id;
 use crate::frame::Rejection;
@@ -86,22 +88,26 @@ impl Dust {
 }
 
 impl Payments {
-    /// Whether the history has room for the receipt of what `passage` gives in `method`.
+    /// Whether the history has room for the receipt of what `passage` gives.
     pub(super) fn afford_receipt(
         &mut self,
         cx: &Context<'_>,
         host: &mut Host<'_>,
         passage: &Passage,
-        method: Method,
+        to: &Address,
     ) -> Result<(), Rejection> {
-        let allowance = &mut self.dust.allowance;
-        if !is_dust(host, passage, method) {
-            allowance.earn(1);
-            return Ok(());
-        }
+        let (allowance, is_dust) = (&mut self.dust.allowance, is_dust(host, passage, to.method));
         // This node has written more for its own customer's payment already.
         let is_own = matches!(passage.upstream, Upstream::Payment { .. });
-        if is_own || allowance.take(cx.now.time) { Ok(()) } else { Err(no_room()) }
+        if !is_dust {
+            allowance.earn(1);
+        } else if !is_own && !allowance.take(cx.now.time) {
+            return Err(no_room());
+        }
+        if !matches!(passage.upstream, Upstream::Payment { account, .. } if account == to.account) {
+            host.parts.accounts.free_rows.forgive(cx.now.time, to.account, Free::Invoice, is_dust);
+        }
+        Ok(())
     }
 
     /// Closes a payment that has no receipt, and returns whether that takes one. Once the allowance is spent, all

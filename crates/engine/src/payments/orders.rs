@@ -6,11 +6,12 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::WallTime;
+use tallow_wire::{Time, WallTime};
 
 use super::Payments;
 use super::sending::Sending;
 use super::{PreparedOrder, Progress, StreamDetails};
+use crate::accounts::Free;
 use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
@@ -61,6 +62,8 @@ impl Payments {
             sending.record(cx);
         } else {
             self.check_load(cx, &sending)?;
+            let account = sending.progress.payment.order.account;
+            host.parts.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
         }
         self.join_connection(cx, &mut sending.progress)?;
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
@@ -303,6 +306,7 @@ impl Payments {
             payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));
         }
         host.note_return(cx, &payment);
+        host.count_row(cx.now.time, &payment);
         Record::PaymentEnded(key).append(cx, Urgency::Now);
         self.publish(cx, host, key, (payment, true), sending.waiters);
     }
@@ -345,6 +349,21 @@ impl Payments {
         let next = places.next().and(page.last()).map(|last| **last);
         let report = |place: &PendingCursor| self.sending.get_mut(&place.2).expect("it is listed").report(cx);
         Reply::Pending(page.into_iter().map(report).collect(), next)
+    }
+}
+
+impl Host<'_> {
+    /// A payment to its own account and method costs only its fee.
+    fn count_row(&mut self, now: Time, Payment { order, sent, fee, .. }: &Payment) {
+        let own = (self.parts.id, order.account, order.from);
+        let is_circle = order.to.address().is_some_and(|to| (to.node, to.account, to.method) == own);
+        let (cost, rows) = (if is_circle { *fee } else { *sent }, &mut self.parts.accounts.free_rows);
+        if cost == Total::ZERO {
+            rows.add(now, order.account, Free::Payment);
+        } else {
+            let is_dust = cost < self.parts.settings.dust_of(order.from.asset()).total();
+            rows.forgive(now, order.account, Free::Payment, is_dust);
+        }
     }
 }
 

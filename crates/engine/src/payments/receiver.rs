@@ -107,7 +107,7 @@ impl Payments {
             if let Err(rejection) = self.check_ceiling(host, to, credit) {
                 return Ok((full, Err(rejection.reject)));
             }
-            self.afford_receipt(cx, host, passage, to.method)?;
+            self.afford_receipt(cx, host, passage, to)?;
             if let Some(particulars) = particulars {
                 receipt.invoice = particulars.invoice;
                 receipt.payer.clone_from(&particulars.payer);

@@ -12,6 +12,7 @@ mod endings;
 mod exact;
 mod exits;
 mod filing;
+mod free_rows;
 mod freezes;
 mod income;
 mod makers;

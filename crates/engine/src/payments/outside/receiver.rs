@@ -98,7 +98,7 @@ impl Payments {
         let is_withheld = host.withholds(&receipt, passage.upstream);
         if is_paid {
             self.check_ceiling(host, &to, amount)?;
-            self.afford_receipt(cx, host, &passage, to.method)?;
+            self.afford_receipt(cx, host, &passage, &to)?;
             (receipt.delivered, receipt.packets) =
                 (receipt.delivered + amount, receipt.packets.saturating_add(1));
             receipt.stream_total = (receipt.stream_total + amount).min(Total::MAX);
