@@ -1,5 +1,7 @@
 //! Tolls that steer one payment away from the paths that it has tried.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashSet;
 
 use super::Path;
@@ -28,6 +30,10 @@ pub(super) struct Detour {
     edges: FxHashSet<(VertexIndex, VertexIndex)>,
     /// Where the first lanes lead that are kept off before all else.
     pub barred: Vec<VertexIndex>,
+    /// The nodes that converted on the paths tried.
+    makers: BTreeSet<NodeIndex>,
+    /// For each turn so far, those of them whose conversions were kept off. The last holds.
+    maker_turns: Vec<BTreeSet<NodeIndex>>,
     /// The ports at which all paths begin and end.
     ends: [VertexIndex; 2],
     pub is_wide: bool,
@@ -40,6 +46,8 @@ impl Detour {
         self.first_lanes.clear();
         self.edges.clear();
         self.barred.clear();
+        self.makers.clear();
+        self.maker_turns.clear();
         (self.ends, self.is_wide) = (ends, false);
         tried.iter().rev().take(MAX_AVOIDED).for_each(|path| self.avoid(graph, path));
     }
@@ -66,7 +74,21 @@ impl Detour {
     fn note_conversion(&mut self, graph: &Graph, from: VertexIndex, to: VertexIndex) {
         if from != to && graph.owner(from) == graph.owner(to) {
             self.edges.insert((from, graph.node(graph.owner(from)).vertices.end - 1));
+            self.makers.insert(graph.owner(from));
         }
+    }
+
+    /// A path may have been refused for its way to a good maker, while each lane of the right way was tried with a bad
+    /// one. So the makers of each refused path have a turn without the others. False once all have had theirs.
+    pub fn turn_to_next_makers(&mut self, graph: &Graph, refused: &[Vec<Hop>]) -> bool {
+        let others = |hops: &Vec<Hop>| {
+            let takes = [self.ends[0]].into_iter().chain(hops.iter().map(|hop| hop.to));
+            let gives = hops.iter().map(|hop| hop.from).chain([self.ends[1]]);
+            let own = takes.zip(gives).filter(|(from, to)| from != to).map(|(from, _)| graph.owner(from));
+            &self.makers - &own.collect()
+        };
+        let next = refused.iter().map(others).find(|it| !it.is_empty() && !self.maker_turns.contains(it));
+        next.map(|others| self.maker_turns.push(others)).is_some()
     }
 
     /// False if it was wide already.
@@ -77,6 +99,11 @@ impl Detour {
     pub fn toll(&self, graph: &Graph, home: NodeIndex, hop: Hop) -> Cost {
         if graph.owner(hop.from) == home && self.barred.contains(&hop.to) {
             return LAST_RESORT;
+        }
+        if !graph.is_lane(hop)
+            && self.maker_turns.last().is_some_and(|it| it.contains(&graph.owner(hop.from)))
+        {
+            return LAST_RESORT / 2;
         }
         let again = if self.is_wide && self.edges.contains(&(hop.from, hop.to)) { NO_FIT } else { 0 };
         let times = match graph.owner(hop.from) {

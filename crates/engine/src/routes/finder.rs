@@ -350,6 +350,9 @@ impl Finder {
                     self.detour.barred.extend(refused.iter().filter_map(|hops| Some(hops.first()?.to)));
                     continue;
                 }
+                if self.detour.turn_to_next_makers(&self.view.graph, &refused) {
+                    continue;
+                }
                 break;
             }
             if !self.view.verify(&hops) {
@@ -359,6 +362,10 @@ impl Finder {
             if want.avoid.contains(&path) {
                 if self.detour.widen() {
                     failed = Some((hops, path));
+                    continue;
+                }
+                if self.detour.turn_to_next_makers(&self.view.graph, &refused) {
+                    failed.get_or_insert((hops, path));
                     continue;
                 }
                 (hops, path) = failed.take().unwrap_or((hops, path));

@@ -2,7 +2,9 @@
 
 use tallow_engine::frame::Frame;
 use tallow_engine::prices::MakerSettings;
-use tallow_engine::{Account, Address, Change, Limits, Minimum, Mode, Order, Payment, PaymentState, Request};
+use tallow_engine::{
+    Account, Address, Change, Limits, Minimum, Mode, Order, Payment, PaymentState, Reply, Request,
+};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
@@ -222,4 +224,30 @@ fn a_whole_payment_may_take_all_of_seven_eighths_of_a_cap() {
     let mut rig = layout.start(1);
     assert_eq!(code(&rig.pay(0, 2, units(1_009))), "F08");
     assert_eq!(rig.pay(0, 2, units(1_008)).failure, None);
+}
+
+#[test]
+fn a_maker_with_no_price_and_a_voter_on_the_nearest_route_do_not_hide_the_way_round_both() {
+    let [near, voter, far, x, y, z, receiver] = [1, 2, 3, 4, 5, 6, 7];
+    let in_dollars = [(0, near), (0, x), (x, voter), (voter, far), (voter, y), (far, y), (y, near)];
+    let in_both = [(far, z), (z, receiver), (near, receiver)];
+    for seed in 0..4 {
+        let mut layout = Layout::new(&[&in_dollars[..], &in_both].concat());
+        for (node, peer) in in_both.into_iter().flat_map(|(a, b)| [(a, b), (b, a)]) {
+            let peer = layout.settings[node].peers.get_mut(&Process::Node(peer).name()).unwrap();
+            peer.lanes.insert(euros(), Limits::for_hold(Rig::HOLD));
+        }
+        for node in [near, voter, far] {
+            layout.settings[node].maker = market_layout().settings.swap_remove(1).maker;
+        }
+        let mut rig = layout.start(seed);
+        price_the_euro_at(&mut rig, near, "1");
+        rig.run(SECOND * 7);
+        for _ in 0..3 {
+            [voter, far].into_iter().for_each(|maker| price_the_euro_at(&mut rig, maker, "1"));
+            let order = in_euros(&mut rig, receiver, units(10));
+            let payment = pay(&mut rig, 0, order);
+            assert_eq!((payment.state, payment.hops), (PaymentState::Complete, 5), "{seed}: {payment:?}");
+        }
+    }
 }
