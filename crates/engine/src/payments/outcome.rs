@@ -1,5 +1,7 @@
 //! What a sender makes of the answer to a bundle: the charge to the account, and the lesson for the next try.
 
+use std::time::Duration;
+
 use tallow_ilp::Code;
 use tallow_ilp::stream::Kind;
 use tallow_journal::Context;
@@ -10,12 +12,15 @@ use super::admission::RETRY_COST;
 use super::envelope::Verdict;
 use super::plan::{Flight, Plan};
 use super::progress::{Attempt, Progress};
-use super::sending::Sending;
+use super::sending::{PROMPT_RETRIES, Sending};
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::routes::{self, Path, Refusal};
 use crate::switch::{Outcome, lesson};
+
+/// A lane that is only waiting for a top-up has room again sooner.
+const LET_DOWN_AFTER: Duration = Duration::from_secs(1);
 
 impl Payments {
     pub(super) fn absorb(
@@ -43,6 +48,12 @@ impl Payments {
             }
             self.fees.note(cx.now.time, &sending.want(), plan);
             self.fees.record(cx, &sending.want());
+            host.parts.routes.misquotes.clear(&sending.want(), &plan.path);
+        } else if let Some(plan) = &plan
+            && attempt.value > Amount::ZERO
+            && sending.is_let_down(cx.now.time)
+        {
+            host.parts.routes.misquotes.add(cx.now.time, &sending.want(), &plan.path);
         }
         if sending.progress.outside.is_some() {
             return self.absorb_outside(cx, host, sending, (since, &keys.1, plan), &attempt, &outcome);
@@ -186,6 +197,13 @@ impl Payments {
 }
 
 impl Sending {
+    /// Its tries have long been refused on the way, and nothing of it has arrived.
+    fn is_let_down(&self, now: Time) -> bool {
+        self.setbacks > PROMPT_RETRIES
+            && self.progress.payment.sent == Total::ZERO
+            && self.failing_since.is_some_and(|since| now >= since + LET_DOWN_AFTER)
+    }
+
     /// Any hop may be lying, so no Reject is final: each only steers the next attempt.
     fn refused(&mut self, now: Time, attempt: &Attempt, path: Option<Path>, rejection: &Rejection) {
         self.set_back(now, path, rejection);

@@ -8,7 +8,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::{NodeId, Time};
 
 use super::exact::{Exact, least_enough};
-use super::fees::fee_of;
+use super::fees::{combined, fee_of};
 use super::host::Host;
 use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MAX_PARTS, Rejection};
@@ -63,6 +63,8 @@ pub(super) struct Shipment<'a> {
     pub minimum: Option<(Total, Total)>,
     /// The most that the relays may take together.
     pub max_fee: Ppm,
+    /// Of a payment that stated no minimum.
+    pub slippage: Option<Ppm>,
     /// The plan's quote will become the payment's minimum, and nobody will look at it first.
     pub sets_minimum: bool,
     /// The payment has few tries left, so it goes as far from the paths that failed as it can.
@@ -137,7 +139,7 @@ struct Surveyor<'a, 'b> {
 
 impl Host<'_> {
     pub(super) fn plan(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
-        let usual = self.plan_route(cx, shipment);
+        let usual = self.plan_route(cx, shipment).and_then(|plan| self.pass_misquotes(cx, shipment, plan));
         let has_failed =
             |path| shipment.want.avoid.contains(path) || self.parts.routes.is_failing(cx.now, path);
         if shipment.value > Total::ZERO || usual.as_ref().is_ok_and(|plan| !has_failed(&plan.path)) {
@@ -147,6 +149,36 @@ impl Host<'_> {
         let (mut surveyor, routes) = self.surveyor(cx);
         let path = routes.find_for_errand(cx.now, &shipment.want);
         path.and_then(|path| surveyor.fit(&path, shipment).ok()).map_or(usual, Ok)
+    }
+
+    /// The plan, unless cheap paths have lately carried nothing, and its quote would shut out the best of the others.
+    /// That one is still held to the lowest fees that were quoted or paid.
+    fn pass_misquotes(
+        &mut self,
+        cx: &Context<'_>,
+        shipment: &Shipment<'_>,
+        plan: Plan,
+    ) -> Result<Plan, Stuck> {
+        let misquotes = self.parts.routes.misquotes.of(cx.now.time, &shipment.want);
+        let Some(slippage) = shipment.slippage.filter(|_| !misquotes.is_empty() && plan.value > Amount::ZERO)
+        else {
+            return Ok(plan);
+        };
+        let covered = combined([fee_of(&plan.path), slippage]);
+        let allows_dearer = shipment.minimum.map_or(covered < shipment.max_fee, |(least, of)| {
+            least.share(plan.value.total(), of, Round::Up) < slippage.take_from(plan.credible).total()
+        });
+        if !allows_dearer {
+            return Ok(plan);
+        }
+        let avoid = &[shipment.want.avoid, misquotes].concat();
+        match self
+            .plan_route(cx, &Shipment { want: Want { avoid, ..shipment.want }, is_wide: true, ..*shipment })
+        {
+            Ok(other) if fee_of(&other.path) > covered && !avoid.contains(&other.path) => Ok(other),
+            Err(Stuck::Unpriced(maker, path)) if !avoid.contains(&path) => Err(Stuck::Unpriced(maker, path)),
+            _ => Ok(plan),
+        }
     }
 
     fn plan_route(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {

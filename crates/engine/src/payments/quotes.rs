@@ -145,6 +145,7 @@ impl Payments {
             max_fee: lowest_fee
                 .filter(|_| sets_minimum)
                 .map_or(Ppm::WHOLE, |fee| combined([fee, DEFAULT_SLIPPAGE])),
+            slippage: sets_minimum.then_some(DEFAULT_SLIPPAGE),
             sets_minimum,
             is_wide: false,
         };
@@ -163,8 +164,11 @@ impl Payments {
         };
         let refusal = match planned {
             Ok(plan) => {
-                self.fees.note(cx.now.time, &want, &plan);
-                self.fees.record(cx, &want);
+                // Or each quote would hold the next to a fee that nobody honours.
+                if host.parts.routes.misquotes.of(cx.now.time, &want).is_empty() {
+                    self.fees.note(cx.now.time, &want, &plan);
+                    self.fees.record(cx, &want);
+                }
                 if let Some(quote) = self.quote_of(cx, &plan, enquiry) {
                     // Its payment is held to its fees, after a restart too.
                     return host.parts.gate.output(cx, Output::Reply(ticket, Ok(Reply::Quote(quote))));

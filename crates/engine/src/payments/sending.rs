@@ -398,6 +398,7 @@ impl Sending {
             packet: self.packet,
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
             flights: &self.flights,
+            slippage: if let Minimum::Slippage(slippage) = order.minimum { Some(slippage) } else { None },
             sets_minimum: payment.minimum.is_none(),
             is_wide: self.final_rejects > 0,
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),

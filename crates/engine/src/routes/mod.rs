@@ -15,6 +15,7 @@ mod graph;
 mod makers;
 mod market;
 mod message;
+mod misquotes;
 mod neighbour;
 mod path;
 mod planner;
@@ -44,6 +45,7 @@ use announcement::Announcement;
 use finder::Finder;
 use gossip::Gossip;
 pub use message::MAX_GOSSIP_BYTES;
+use misquotes::Misquotes;
 pub use path::{MAX_PATH_STEPS, NoRoute, Outcome, Path, Refusal, Step, Want};
 pub use planner::{Choices, Planner};
 pub use profile::{Conversions, NodeInfo, Offer, Profile};
@@ -61,6 +63,7 @@ const QUIET: Duration = Duration::from_secs(1);
 const MAX_UNSETTLED: Duration = Duration::from_secs(30);
 
 pub struct Routes {
+    pub(crate) misquotes: Misquotes,
     key: SecretKey,
     table: Table,
     gossip: Gossip,
@@ -78,7 +81,14 @@ impl Routes {
     pub fn with_capacity(key: &SecretKey, table_bytes: usize) -> Self {
         let home = key.public().node_id();
         let (table, finder) = (Table::new(home, table_bytes), Finder::new(home));
-        Self { key: key.clone(), table, gossip: Gossip::new(), finder, joined: None }
+        Self {
+            misquotes: Misquotes::default(),
+            key: key.clone(),
+            table,
+            gossip: Gossip::new(),
+            finder,
+            joined: None,
+        }
     }
 
     /// A changed profile needs a higher sequence than any before it. The same pair again causes no gossip.

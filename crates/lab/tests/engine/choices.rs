@@ -251,3 +251,59 @@ fn a_maker_with_no_price_and_a_voter_on_the_nearest_route_do_not_hide_the_way_ro
         }
     }
 }
+
+/// Node 1 announces no fee and passes on no money. Node 2 is honest.
+fn free_relay_that_carries_nothing(fee: Ppm) -> Rig {
+    let mut layout = Rig::diamond();
+    (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), fee);
+    let spoil = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            bundle
+                .parts
+                .iter_mut()
+                .filter(|it| it.amount > Amount::ZERO)
+                .for_each(|it| it.condition = [0; 32]);
+        }
+        true
+    };
+    layout.layer(1, move || Tamper(spoil)).start(1)
+}
+
+fn pay_briefly(rig: &mut Rig) -> Payment {
+    let order = Order { timeout_s: 3, ..rig.order(3, units(100)) };
+    pay(rig, 0, order)
+}
+
+#[test]
+fn a_fee_that_is_never_honoured_stops_setting_minimums_for_ever_longer() {
+    let mut rig = free_relay_that_carries_nothing(Ppm(15_000));
+    let failed = (0..100).filter(|_| {
+        let payment = pay_briefly(&mut rig);
+        // As with no liar: the slippage, under a quote at a fee of 1%.
+        assert!(payment.minimum >= Some("98.01".parse().unwrap()), "{payment:?}");
+        rig.run(SECOND * 10);
+        payment.state == PaymentState::Failed
+    });
+    assert_eq!(Vec::from_iter(failed), [0, 6, 18, 42, 90]);
+}
+
+#[test]
+fn a_fee_that_is_never_honoured_opens_no_route_that_would_be_too_dear_without_it() {
+    let mut rig = free_relay_that_carries_nothing(Ppm(25_000));
+    (0..3).for_each(|_| assert_eq!(pay_briefly(&mut rig).state, PaymentState::Failed));
+}
+
+#[test]
+fn a_payer_who_always_asks_for_a_quote_gets_past_a_fee_that_is_never_honoured() {
+    let mut rig = free_relay_that_carries_nothing(Ppm(15_000));
+    let (from, to, amount, mode) = (Rig::method(), Rig::address(3), Total::whole(100), Mode::Whole);
+    let states = [(); 10].map(|()| {
+        let Ok(Reply::Quote(quote)) = rig.ask(0, Request::Quote { from, to, amount, mode }) else {
+            panic!("no quote")
+        };
+        let minimum = Minimum::Amount(quote.terms.minimum);
+        let order = Order { minimum, timeout_s: 10, ..rig.order(3, units(100)) };
+        pay(&mut rig, 0, order).state
+    });
+    assert_eq!(states[7..], [PaymentState::Complete; 3], "{states:?}");
+}
