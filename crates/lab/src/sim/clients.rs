@@ -1,6 +1,6 @@
 //! Every node's customer: it sends the scenario's payments, and keeps a record of what it was told.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallow_engine::{AccountView, Minimum, Order, PaymentState, Refusal, Reply, Request, Ticket, prices};
@@ -9,7 +9,7 @@ use tallow_money::Total;
 use super::mesh::Mesh;
 use crate::audit::{Evidence, least_share};
 use crate::market::Market;
-use crate::plan::{Plan, Process, customer};
+use crate::plan::{Lane, Plan, Process, customer};
 use crate::report::{Answer, Tally};
 use crate::scenario::Act;
 use crate::traffic::Payment;
@@ -175,7 +175,7 @@ impl<'a> Clients<'a> {
                 self.customers[node].needs_minimum |= self.plan.makers().len() <= 2
                     && self.plan.trusted_makers(node).next().is_none()
                     && told.failure.as_ref().is_some_and(|it| it.message == unconfirmed);
-                self.on_probe_end(at, node, &told);
+                self.on_probe_end(at, &payment, &told);
             }
             (Ask::Repeat(_, before), Ok(Reply::Payment(told))) if told == before => {}
             (Ask::Repeat(_, before), reply) => {
@@ -208,12 +208,12 @@ impl<'a> Clients<'a> {
         self.customers[node].asked.insert(ticket, ask);
     }
 
-    /// Allows for the open bug `unhonoured-fee-fails-payments`: a liar goes on announcing that it is free, so real
-    /// fees count against the slippage. A stated minimum proves progress only if they did exceed it.
-    fn on_probe_end(&mut self, at: Duration, node: usize, told: &tallow_engine::Payment) {
+    /// A liar that stands on every way goes on announcing that it is free, so its real
+    /// fee counts against the slippage. A stated minimum proves progress only if they did exceed it.
+    fn on_probe_end(&mut self, at: Duration, payment: &Payment, told: &tallow_engine::Payment) {
         let is_misquoted =
-            told.failure.as_ref().is_some_and(|it| it.code == "F04") && self.tried_a_liar(told);
-        let customer = &mut self.customers[node];
+            told.failure.as_ref().is_some_and(|it| it.code == "F04") && self.needs_a_liar(payment, told);
+        let customer = &mut self.customers[payment.sender];
         if told.state == PaymentState::Complete {
             let was_dearer = |(since, least): (_, Total)| {
                 told.delivered.to_f64() < least.to_f64() * self.market.play(since, at)
@@ -226,12 +226,13 @@ impl<'a> Clients<'a> {
         }
     }
 
-    /// Whether its first route, which is its quote's, passed a node that has lied in gossip.
-    fn tried_a_liar(&self, told: &tallow_engine::Payment) -> bool {
+    /// Whether its first route, which is its quote's, passed a node that has lied in gossip, and every other way does.
+    fn needs_a_liar(&self, payment: &Payment, told: &tallow_engine::Payment) -> bool {
         let route = told.attempt_log.iter().map(|it| &it.route).find(|route| !route.is_empty());
-        let mut liars =
-            (0..self.plan.nodes.len()).filter(|&it| self.plan.schedule.ever_performs(it, Act::FalseRoutes));
+        let is_liar = |node| self.plan.schedule.ever_performs(node, Act::FalseRoutes);
+        let mut liars = (0..self.plan.nodes.len()).filter(|&it| is_liar(it));
         liars.any(|liar| route.into_iter().flatten().any(|hop| hop.node == self.plan.nodes[liar].id))
+            && !has_way(self.plan, payment, |node, _| node == payment.sender || !is_liar(node))
     }
 
     fn on_end(&mut self, at: Duration, payment: Payment, told: Box<tallow_engine::Payment>) {
@@ -305,4 +306,19 @@ fn code_of(refusal: &Refusal) -> &'static str {
         Refusal::Unreachable(_) => "F02",
         Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) | Refusal::Frozen(_) => "F00",
     }
+}
+
+/// Whether the payment could go by lanes that are each open to the node that pays on them.
+pub(super) fn has_way(plan: &Plan, payment: &Payment, is_open: impl Fn(usize, &Lane) -> bool) -> bool {
+    // A place is a node, and the method that the money is in there. Only a maker changes that.
+    let [start, end] = [payment.sender, payment.receiver].map(|node| (node, plan.nodes[node].home));
+    let (mut reached, mut next) = (BTreeSet::from([start]), vec![start]);
+    while let Some((node, method)) = next.pop() {
+        let lanes = plan.nodes[node].lanes.iter().map(|&lane| &plan.lanes[lane]);
+        let open = lanes.filter(|lane| lane.method == method && is_open(node, lane));
+        let swaps = plan.methods_of(node).into_iter().filter(|_| plan.nodes[node].is_maker());
+        let places = open.map(|lane| (lane.peer_of(node), method)).chain(swaps.map(|to| (node, to)));
+        next.extend(places.filter(|&place| reached.insert(place)));
+    }
+    reached.contains(&end)
 }

@@ -3,7 +3,6 @@
 mod chores;
 mod inspect;
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use tallow_wire::{Time, WallTime};
 
 use super::agenda::Agenda;
 use super::cast::{self, Acts, Short};
-use super::clients::Clients;
+use super::clients::{Clients, has_way};
 use super::hardware::Hardware;
 use super::mesh::{FIRST_WALL, Mesh};
 use crate::audit::{Evidence, Moment, audit, conclude};
@@ -178,17 +177,7 @@ impl Run<'_> {
             plan.schedule.ever_performs(node, Act::PumpAndCapture)
                 && left.is_some_and(|left| left.to_f64() * usd(lane.method) < needed_usd)
         };
-        // A place is a node, and the method that the money is in there. Only a maker changes that.
-        let [start, end] = [payment.sender, payment.receiver].map(|node| (node, plan.nodes[node].home));
-        let (mut reached, mut next) = (BTreeSet::from([start]), vec![start]);
-        while let Some((node, method)) = next.pop() {
-            let lanes = plan.nodes[node].lanes.iter().map(|&lane| &plan.lanes[lane]);
-            let open = lanes.filter(|lane| lane.method == method && !is_spent(node, lane));
-            let swaps = plan.methods_of(node).into_iter().filter(|_| plan.nodes[node].is_maker());
-            let places = open.map(|lane| (lane.peer_of(node), method)).chain(swaps.map(|to| (node, to)));
-            next.extend(places.filter(|&place| reached.insert(place)));
-        }
-        !reached.contains(&end)
+        !has_way(plan, payment, |node, lane| !is_spent(node, lane))
     }
 
     fn settle(&mut self) {
