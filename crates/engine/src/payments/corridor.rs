@@ -12,7 +12,9 @@ use tallow_money::{Method, Total};
 use tallow_wire::{NodeId, Time};
 
 use super::line::MAX_DELAY;
+use super::queueing::Queueing;
 use crate::books::LaneId;
+use crate::routes::Path;
 
 /// The least window, and that of a corridor on which the receiver has not answered lately.
 const MIN_WINDOW: f32 = 4.0;
@@ -34,6 +36,7 @@ pub(super) struct Corridor {
     window: Option<Window>,
     answered_at: Option<Time>,
     silence: Option<Silence>,
+    queueing: Queueing,
     /// The node's own lane that a search last found to be the best and full, and when.
     pub full_lane: Option<(LaneId, Time)>,
 }
@@ -71,6 +74,18 @@ impl Corridor {
         self.under_way -= 1;
     }
 
+    /// A busy hop refuses only once a long queue stands before it, and a window that opened until then would bring the
+    /// overload back. So answers that come through a queue narrow it instead, by half in each round trip.
+    pub fn timed(&mut self, now: Time, path: &Path, took: Duration) {
+        if self.queueing.watch(now, path, took, self.window.is_some() || self.silence.is_some())
+            && let Some(window) = self.window.as_mut().filter(|window| window.refused == Total::ZERO)
+        {
+            window.size = MIN_WINDOW.max(window.size - window.size.recip() - 0.5);
+            // It counts as a cut, but does not put off the next.
+            window.cut_at = window.cut_at.max(now - LASTING);
+        }
+    }
+
     /// The receiver has answered. While payments are `waiting`, the window grows rather than being lifted.
     pub fn answered(&mut self, now: Time, waiting: bool) {
         self.answered_at = Some(now);
@@ -78,6 +93,10 @@ impl Corridor {
             self.silence.take_if(|silence| silence.is_busy || now >= silence.since + LASTING)
         {
             let cut_at = if silence.is_busy { now } else { now - MAX_PAUSE };
+            if !silence.is_busy {
+                // A standby may be answering now, from further away.
+                self.queueing = Queueing::default();
+            }
             self.window = Some(Window { size: MIN_WINDOW, cut_at, refused: Total::ZERO });
         }
         self.silence = None;

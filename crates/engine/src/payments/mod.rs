@@ -29,6 +29,7 @@ mod prefetch;
 pub(crate) mod prepared;
 mod probe;
 mod progress;
+mod queueing;
 mod quotes;
 mod receipts;
 mod receiver;

@@ -70,7 +70,7 @@ impl NodeWindow {
             // A window that nothing has tested for a while says nothing of the machine as it is now.
             self.size.take_if(|_| !self.is_starved || now >= self.cut_at.max(self.full_at) + MAX_PAUSE);
             if let Some(size) = self.size.as_mut().filter(|_| was_full) {
-                *size += if now < self.cut_at + MAX_PAUSE { 1.0 } else { 1.0 + *size / 8.0 };
+                *size += if now < self.cut_at + MAX_PAUSE { 1.0 } else { 1.0 + *size / 32.0 };
             }
         }
         if has_ended {

@@ -127,6 +127,10 @@ impl Payments {
         if sending.closed && !moved {
             self.note_delivery(sending);
         }
+        if let Some(plan) = plan.as_ref().filter(|_| reply.is_some()) {
+            let corridor = self.corridors.entry(sending.progress.corridor()).or_default();
+            corridor.timed(now, &plan.path, now.since(since));
+        }
         self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none()));
         if let Some(plan) = &plan {
             host.parts.routes.report_bundle(cx.now, &plan.path, taught);

@@ -13,7 +13,11 @@ const STAR: &str = "
 ";
 
 fn clean_run(events: &str, frame: Duration) -> Report {
-    let plan = Plan::new(format!("event = [{events}]{STAR}").parse().unwrap(), 1);
+    clean_run_on(1, events, frame)
+}
+
+fn clean_run_on(seed: u64, events: &str, frame: Duration) -> Report {
+    let plan = Plan::new(format!("seed = {seed}\nevent = [{events}]{STAR}").parse().unwrap(), 1);
     let options = Options { hardware: Hardware { frame, ..Hardware::default() }, ..Options::default() };
     let report = run(&plan, options).unwrap().report;
     assert_eq!(report.audit.violations, [""; 0]);
@@ -35,6 +39,19 @@ fn a_surge_is_refused_in_part_and_leaves_no_slump() {
     assert!(report.rejected.keys().eq(["T03"]), "{:?}", report.rejected);
     let is_well = |second: &Second| second.fulfilled == second.offered && second.p99_ms < Some(250.0);
     assert!(report.timeline[13..].iter().all(is_well), "{:?}", report.timeline);
+}
+
+#[test]
+fn a_surge_keeps_no_long_queue_before_a_relay_so_all_is_well_a_second_after_it() {
+    for seed in [6, 7, 8] {
+        let surge = r#"{ at_s = 1, kind = "surge", times = 5, for_s = 10 }"#;
+        let timeline = clean_run_on(seed, surge, Duration::from_micros(400)).timeline;
+        assert!(timeline[7..11].iter().all(|second| second.p99_ms < Some(2000.0)), "{seed}: {timeline:?}");
+        assert!(
+            timeline[12..].iter().all(|second| second.fulfilled == second.offered),
+            "{seed}: {timeline:?}"
+        );
+    }
 }
 
 #[test]
