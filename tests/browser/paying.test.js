@@ -204,3 +204,21 @@ test("when both mirrors are down it says so, and does not blame the node", async
   assert.doesNotMatch(await page.locator("#app").innerText(), /no answer from the server/);
   await screenshot(page, "mirrors-down");
 });
+
+test("what is left of an exact payment is what has not arrived", async (t) => {
+  const payer = await west.openAccount("tenant", { method: USD }, "400");
+  const landlord = await west.openAccount("landlord", { method: USD, ceiling: "60" });
+  const bill = { amount: "400", deliver: "100", mode: "auto", packet: "10", timeout_s: 2 };
+  const { state, delivered } = await payer.call("POST", "/payments", {
+    key: "rent",
+    to: landlord.address,
+    ...bill,
+  });
+  assert.equal(state, "partial");
+
+  const page = await open(t, browser, `${west.url}/console/#account=tenant&token=${payer.token}`);
+  await page.locator("#history tr", { hasText: "partial" }).getByRole("button", { name: "Details" }).click();
+  await shown(page, "dialog", "What to do");
+  const [, left] = (await page.locator("dialog").innerText()).match(/only ([\d.]+) USD is left to pay/);
+  assert.equal(units(left) + units(delivered), units("100"));
+});

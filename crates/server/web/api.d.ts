@@ -141,7 +141,14 @@ declare namespace Api {
   };
 
   interface Payment {
-    order: { key: string; from: string; to: string; amount: Amount; memo: string };
+    order: {
+      key: string;
+      from: string;
+      to: string;
+      amount: Amount;
+      minimum: { exact?: Amount };
+      memo: string;
+    };
     at: number;
     id: string | null;
     state: string;

@@ -31,11 +31,15 @@ function attemptItem({ at, count, route, refused_by: by, code, message }) {
 }
 
 /** What to do about one that fell short. The node's words are for programs, which have keys and modes. @param {Api.Payment} payment */
-export function adviceFor({ state, order, sent: paid, failure }) {
+export function adviceFor({ state, order, sent: paid, delivered, outside_asset, failure }) {
   if (state === "abandoned") return "Do not pay again until the receiver has told you how much arrived.";
   // A refund or a return is asked for again, and must not be finished by hand.
   if (failure?.advice?.startsWith("Ask for it again")) return failure.advice;
-  const rest = inFull(fromUnits(toUnits(order.amount) - toUnits(paid)), order.from);
+  // The amount of an order for an exact sum is only a limit.
+  const { exact } = order.minimum;
+  const rest = exact
+    ? inFull(fromUnits(toUnits(exact) - toUnits(delivered)), outside_asset ?? methodOf(order.to))
+    : inFull(fromUnits(toUnits(order.amount) - toUnits(paid)), order.from);
   if (state === "partial") return `Do not pay all of it again: only ${rest} is left to pay.`;
   if (!failure?.advice?.includes(" key")) return failure?.advice ?? "";
   if (failure.code === "F04") return "Get a new quote, and allow more under it if the price keeps moving.";

@@ -117,9 +117,12 @@ fn local_address(listen: SocketAddr) -> SocketAddr {
     }
 }
 
-/// Whether the command was given a [`key::Key`], or a file with keys.
+/// Whether the command names money that may have moved: by its argument, by a [`key::Key`], or by a file with keys.
 fn may_be_repeat(matches: &ArgMatches) -> bool {
     match matches.subcommand() {
+        Some(("payment" | "receipt" | "refund" | "reverse" | "review" | "unpaid", inner)) => {
+            !matches!(inner.subcommand_name(), Some("list"))
+        }
         Some((_, inner)) => may_be_repeat(inner),
         None => ["Key", "file"].into_iter().any(|id| matches.try_contains_id(id).unwrap_or(false)),
     }
@@ -150,9 +153,9 @@ mod tests {
     }
 
     #[test]
-    fn only_a_command_with_a_key_may_be_a_repeat() {
-        let lines = ["pay --file rows.csv", "deposit 1 USD --key k", "deposit 1 USD", "payment k"];
+    fn only_a_command_that_names_its_money_may_be_a_repeat() {
+        let lines = ["pay --file rows.csv", "deposit 1 USD --key k", "payment k", "deposit 1 USD", "status"];
         let matches = |line| Cli::command().get_matches_from(format!("tallow {line}").split(' '));
-        assert_eq!(lines.map(|line| may_be_repeat(&matches(line))), [true, true, false, false]);
+        assert_eq!(lines.map(|line| may_be_repeat(&matches(line))), [true, true, true, false, false]);
     }
 }

@@ -26,7 +26,7 @@ pub struct Invoice {
     pub at: WallTime,
     pub expires_at: WallTime,
     pub state: InvoiceState,
-    /// The payment that paid it, or the latest part of it.
+    /// The payment that paid it, or the latest part of it to be credited.
     pub payment: Option<Id>,
     /// Set if it is not the account's own invoice. Its key and reference are then empty.
     pub opened_by: Option<Box<Opener>>,

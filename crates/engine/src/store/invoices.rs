@@ -64,7 +64,9 @@ impl Invoice {
         if is_withheld {
             self.withheld = (self.withheld + amount).min(Total::MAX);
         }
-        (self.received, self.payment) = ((self.received + amount).min(Total::MAX), Some(payment));
+        self.received = (self.received + amount).min(Total::MAX);
+        // What is withheld may go back, and must not then take the name of a part that stays with it.
+        self.payment = self.payment.filter(|_| is_withheld).or(Some(payment));
         if self.due() == Some(Total::ZERO) {
             self.state = self.state_when_whole();
         }
@@ -85,6 +87,8 @@ impl Invoice {
         if is_returned {
             invoice.received = invoice.received.saturating_sub(review.amount);
             invoice.payment.take_if(|payment| *payment == review.id);
+        } else {
+            invoice.payment = Some(review.id);
         }
         if invoice.state == InvoiceState::Processing {
             // One without an amount is processing because its client has ended it.

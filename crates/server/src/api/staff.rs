@@ -163,9 +163,15 @@ fn cut(mut text: String) -> String {
     text
 }
 
-/// A misspelt field is recorded too, so any name that has one of these words in it is hidden.
+/// A misspelt field is recorded too, so any name that has one of these words in it is hidden. So is a URL that may
+/// have a password or a token in it, whether or not it is well formed.
 fn without_secrets(json: Value) -> Value {
-    let Value::Object(fields) = json else { return json };
+    let fields = match json {
+        Value::Object(fields) => fields,
+        Value::Array(items) => return items.into_iter().map(without_secrets).collect(),
+        Value::String(text) if text.contains("://") && text.contains(['@', '?']) => return HIDDEN.into(),
+        other => return other,
+    };
     let hide = |(name, value): (String, Value)| {
         let is_secret = ["token", "secret", "payer"].iter().any(|word| name.to_lowercase().contains(word))
             && !value.is_null();

@@ -200,7 +200,7 @@ impl Event {
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Void => Body::InvoiceVoided(invoice),
             // The review has an event of its own.
             Activity::Invoice(invoice) if invoice.withheld > Total::ZERO => return Ok(None),
-            Activity::Invoice(invoice) if invoice.payment.is_some() => Body::InvoicePartlyPaid(invoice),
+            Activity::Invoice(invoice) if invoice.received > Total::ZERO => Body::InvoicePartlyPaid(invoice),
             Activity::Invoice(invoice) if invoice.at == entry.at => Body::InvoiceCreated(invoice),
             // All that it had received has been returned.
             Activity::Invoice(_) => return Ok(None),

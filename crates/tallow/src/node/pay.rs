@@ -4,14 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use tallow_engine::Address;
 use tallow_engine::business::Id;
+use tallow_engine::{Address, PaymentState};
 use tallow_server::api::{Destination, Enquiry, NewPayment};
 
 use super::batch::{self, FileOptions};
 use super::remote::{Node, explain, explain_repeat};
-use super::sent::{EARLIER, report};
+use super::sent::{EARLIER, PENDING, report};
 use super::terms::{ModeFlags, Terms};
+use crate::exit::Exit;
 use crate::key::Key;
 use crate::output::{columns, printable, row, spinner_with_key, table, timestamp};
 use crate::percent::as_percent;
@@ -177,6 +178,9 @@ impl Single {
         if sent.is_earlier {
             crate::output::remark(format!("It was {EARLIER}."));
         }
-        report(node, &sent.payment)
+        report(node, &sent.payment).map_err(|error| match sent.payment.state {
+            PaymentState::Pending => Exit::unknown(PENDING, &key),
+            _ => error,
+        })
     }
 }

@@ -9,6 +9,7 @@ use crate::exit::Exit;
 use crate::output::{or_dash, printable, row, table, timestamp};
 
 pub const EARLIER: &str = "sent before with another memo or other terms, and not sent again";
+pub const PENDING: &str = "the payment is still pending";
 
 pub struct Sent {
     pub payment: Payment,
@@ -83,7 +84,7 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     match exit_for(payment.state) {
         None => Ok(()),
         Some(_) if payment.state == PaymentState::Pending => {
-            Err(Exit::unknown("the payment is still pending", &payment.order.key))
+            Err(Exit::Unknown.because(format!("{PENDING}: to learn the outcome, run the command again")))
         }
         Some(exit) => Err(exit.because(printable(&failure(payment)))),
     }

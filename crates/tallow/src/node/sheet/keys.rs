@@ -58,9 +58,9 @@ impl<'a> Keys<'a> {
         let own = match cell {
             Some("") => bail!("the key is empty"),
             Some(key) if !self.are_verbatim && is_reformatted(key) => bail!(
-                "a spreadsheet takes the key {key:?} for a number, a date or a formula, and if it changes a key, that row is \
-                 paid again. In a new file, begin each key with a word that is no month. To go on with one that has been run, \
-                 give it the keys of its first run, and say --verbatim-keys"
+                "a spreadsheet may change the key {key:?}, or has done so, and that row would be paid again. In a new \
+                 file, begin each key with a word that is no month, and use only ASCII, with no `?`. To go on with one \
+                 that has been run, give it the keys of its first run, and say --verbatim-keys"
             ),
             Some(key) => match self.seen.insert(digest(key), line.try_into()?) {
                 Some(first) => bail!("the key {key:?} is on line {first} too"),
@@ -110,13 +110,17 @@ fn id(number: u128) -> Id {
 
 /// Whether a spreadsheet would save the cell differently, or has done so: `0017`, `17.0`, `2.02701E+14`, `5%`, `2027-01`, `may-17`.
 fn is_reformatted(key: &str) -> bool {
+    // A file that is opened or saved in another code page turns `José` into `JosÃ©`, and `Łukasz` into `?ukasz`.
+    if !key.is_ascii() || key.contains('?') {
+        return true;
+    }
     let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
     if is_digits(key) {
         return key.len() > MOST_DIGITS_KEPT || (key.len() > 1 && key.starts_with('0'));
     }
     let key = key.to_lowercase().replace(", ", " ");
     let is_number =
-        key.trim_matches(['%', '$', '€', '£', '¥', '(', ')', ' ']).replace(',', "").parse::<f64>().is_ok();
+        key.trim_matches(['%', '$', '+', '-', '(', ')', ' ']).replace(',', "").parse::<f64>().is_ok();
     let is_date_part = |part: &str| (is_digits(part) && part.len() <= 4) || is_month(part);
     let is_date = |text: &str| text.splitn(3, ['-', '/', '.', ':', ' ']).all(is_date_part);
     let clock = key.trim_end_matches("am").trim_end_matches("pm").trim_end();
@@ -167,6 +171,11 @@ mod tests {
             "+A1",
             "-A1",
             "@x",
+            "17+",
+            "€5",
+            "wage-José",
+            "wage-?ukasz",
+            "O’Brien",
         ]) {
             assert!(key(cell, false).unwrap_err().to_string().contains("spreadsheet"), "{cell}");
             assert_eq!(key(cell, true).unwrap(), format!("may/{cell}"));
