@@ -14,6 +14,7 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 | A running primary has the other mirrors confirm such a mirror | If a mirror restarts at the moment that another and a standby are lost, commits stop until either is back. Commits are no slower |
 | With no standby there, a primary writes off a lost mirror at the others | If that mirror was only cut off, and the primary dies before a standby is back, the takeover needs the last primary or all three mirrors |
 | No log replaces a copy that has committed what it lacks | One more round trip for a mirror that returns with batches which were dropped |
+| A start without two witnesses records what it adopted, and from which copies | Its first commit waits for every copy within reach. A folder that it did without, and that returns with an uncommitted tail, must be emptied by hand |
 | With standbys, a start writes its own disk first, and serves once two mirrors hold its log | One more sync in a takeover. A start waits for a mirror that is full |
 | Every journal records its mirrors, and changes them by two records | One batch at each start. A running process that has lost both mirrors can no longer be given new ones by a reload: it takes empty mirrors with the old keys, or `accept_loss` |
 | A first start hears every listed mirror and spare, and needs the file `first-start` | It waits for a spare that is down. A config that is written by hand needs that file |

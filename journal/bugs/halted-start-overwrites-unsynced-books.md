@@ -9,4 +9,4 @@
 - **Test:** `journal/halted-start-overwrites-unsynced-books`, in two forms, and `books_that_are_known_to_be_old_replace_no_copy_that_has_more` in `crates/journal/tests/recovery/forks.rs`. The latter fails without the rule, and without the wait.
 - **Cost:** The halt takes one more commit, and up to 2 s if a copy hangs. The list of mirrors in the log gains an optional field.
   An earlier copy whose extra batches were never committed, and which the halted run did not reach, must be emptied by hand, unless `accept_loss` has given them up.
-- **What is left:** [A wrong run that never learns of it](unhalted-start-overwrites-unsynced-books.md).
+- **Fixed later:** [A wrong run that never learns of it](unhalted-start-overwrites-unsynced-books.md).

@@ -1,16 +1,16 @@
 //! No log is written over a copy that has committed what it lacks.
 //!
-//! A later epoch holds all that an earlier one committed, unless it began on copies that had all gone back. A hub
-//! halts such a run, but its log stays the furthest, and would replace the right one when that is brought back.
-//! So the run says in its log that its books are old, and then any batch that an earlier copy has beyond them counts
-//! as committed. Without that word, only those count that the copy's last batch shows to have been everywhere.
+//! A later epoch holds all that an earlier one committed, unless it began on copies that had all gone back. Its log is
+//! then the furthest, and would replace the right one when that is brought back. But a crash too leaves batches that
+//! a later log lacks. They count as committed if a start in doubt heard that very copy without them, if a run has
+//! learnt that its books are old, or if the copy's last batch shows that one of them was everywhere.
 
 use bytes::Bytes;
+use tallow_wire::PublicKey;
 
 use super::batch::everywhere_in;
 use super::copies::Copies;
-use super::roster::Cut;
-use crate::epoch::Epoch;
+use super::roster::{Cut, Roster};
 use crate::failure::Failure;
 use crate::log::{Log, Mark};
 use crate::protocol::Request;
@@ -31,27 +31,32 @@ pub enum Vetting {
 }
 
 /// The last batch that a copy may share with `log`, if it has more. A start with `accept_loss` has given those up.
-fn parting(log: &Log, cuts: &[Cut], copy: Mark) -> Option<u64> {
+fn parting(log: &Log, roster: &Roster, cuts: &[Cut], copy: Mark) -> Option<u64> {
     let shared = log.base + log.batches.partition_point(|batch| sealed_by(batch) <= Some(copy.epoch)) as u64;
+    // A checkpoint may have dropped the batch at which they part.
+    let doubts = roster.doubts().iter().filter(|doubt| doubt.missed(copy));
+    let shared = doubts.map(|doubt| doubt.adopted.tip).fold(shared, u64::min);
     (shared < copy.tip && cuts.iter().all(|cut| cut.epoch <= copy.epoch)).then_some(shared)
 }
 
 fn commits_beyond(
     sealer: &Sealer,
-    found_old: Option<Epoch>,
-    (copy, last): (Mark, Option<&Bytes>),
+    roster: &Roster,
+    (holder, copy, last): (PublicKey, Mark, Option<&Bytes>),
     shared: u64,
 ) -> bool {
-    Some(copy.epoch) < found_old || last.and_then(|last| everywhere_in(sealer, copy.tip, last)) > Some(shared)
+    roster.doubts().iter().any(|doubt| doubt.missed(copy) && doubt.heard.contains(&holder))
+        || Some(copy.epoch) < roster.found_old
+        || last.and_then(|last| everywhere_in(sealer, copy.tip, last)) > Some(shared)
 }
 
 impl Copies {
     /// Comes before `log` takes the own disk's place.
-    pub fn vet_own(&self, sealer: &Sealer, log: &Log) -> Result<(), Failure> {
-        let found_old = self.mirrors.roster.found_old;
+    pub fn vet_own(&self, sealer: &Sealer, log: &Log, instance: PublicKey) -> Result<(), Failure> {
+        let roster = &self.mirrors.roster;
         let is_forked = |own: &Log| {
-            parting(log, self.mirrors.roster.cuts(), own.mark()).is_some_and(|shared| {
-                commits_beyond(sealer, found_old, (own.mark(), own.batches.last()), shared)
+            parting(log, roster, roster.cuts(), own.mark()).is_some_and(|shared| {
+                commits_beyond(sealer, roster, (instance, own.mark(), own.batches.last()), shared)
             })
         };
         if self.own().log().is_some_and(is_forked) {
@@ -69,7 +74,7 @@ impl Copies {
             return Ok(());
         };
         // A start accepts the loss of what it cannot reach, and of nothing that it can.
-        let (cuts, found_old) = (self.mirrors.roster.cuts(), self.mirrors.roster.found_old);
+        let (roster, cuts) = (&self.mirrors.roster, self.mirrors.roster.cuts());
         let cuts = &cuts[..cuts.partition_point(|cut| serves || cut.epoch < log.epoch)];
         for to in self.mirrors.links.iter_mut().flat_map(|link| &mut link.connection) {
             let Some(copy) = to.granted() else { continue };
@@ -77,7 +82,7 @@ impl Copies {
                 Vetting::Due => {
                     to.vetting = Vetting::Done;
                     if let Some(mark) = copy.log
-                        && let Some(shared) = parting(log, cuts, mark)
+                        && let Some(shared) = parting(log, roster, cuts, mark)
                     {
                         to.channel.queue(&Request::ReadLog(Some(Mark { tip: mark.tip - 1, ..mark })));
                         to.vetting = Vetting::Reading { shared };
@@ -89,7 +94,7 @@ impl Copies {
                     };
                     to.vetting = Vetting::Done;
                     if tail.is_some_and(|it| {
-                        commits_beyond(sealer, found_old, (it.mark(), it.batches.last()), shared)
+                        commits_beyond(sealer, roster, (to.mirror, it.mark(), it.batches.last()), shared)
                     }) {
                         if !serves {
                             return Err(Failure::Forked(format!("mirror {}", to.mirror)));

@@ -45,6 +45,7 @@ impl Swaps {
         if self.is_unrecorded || progress.safe_tip < self.recorded_in {
             return;
         }
+        mirrors.links.iter_mut().for_each(|link| link.has_just_joined = link.seat == Seat::Joining);
         if mirrors.is_swapping() {
             mirrors.reseat(Seat::Joining, Seat::Member);
             mirrors.reseat(Seat::Leaving, Seat::Spare);
@@ -91,6 +92,8 @@ impl Swaps {
                 if let Some(new) = links.iter_mut().find(is_ready) {
                     tracing::warn!(new = %new.endpoint.key, "replacing a mirror with a spare");
                     new.seat = Seat::Filling;
+                    // It is claimed in the next round, which an idle process would not have.
+                    mirrors.ask_again();
                 }
             }
             None => {}

@@ -85,6 +85,8 @@ pub struct Link {
     pub connection: Option<Connection>,
     pub seat: Seat,
     pub listing: Option<Listing>,
+    /// The record that ends its swap has yet to commit, so a start would still need the old list.
+    pub has_just_joined: bool,
     /// It has granted this run's epoch, on any connection.
     has_granted: bool,
     /// Like the next, it outlasts a connection.
@@ -101,6 +103,7 @@ impl Link {
             connection: None,
             seat,
             listing,
+            has_just_joined: false,
             has_granted: false,
             failing_since: None,
             archived: 0,

@@ -1,16 +1,18 @@
 //! What a log records of its mirrors, and how a start takes that together with its config.
 
 use serde::{Deserialize, Serialize};
-use tallow_wire::{Endpoint, Malformed, Network, decode, encode_into, take};
+use tallow_wire::{Endpoint, Malformed, Network, PublicKey, decode, encode_into, take};
 
 use super::mirrors::{Link, Listing, Mirrors, Seat};
 use crate::JournalSettings;
 use crate::epoch::Epoch;
+use crate::log::Mark;
 use crate::store::Summary;
 
 /// The oldest are forgotten beyond these.
 const MAX_FORMER: usize = 64;
 const MAX_CUTS: usize = 16;
+const MAX_DOUBTS: usize = 16;
 
 /// It follows a batch's trailer. Its layout is a stored format.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +22,7 @@ pub struct Roster {
     cuts: Vec<Cut>,
     /// The last run that learnt that its books were old.
     pub found_old: Option<Epoch>,
+    doubts: Vec<Doubt>,
     /// The first batch of the log from which it has had these members. It is not stored.
     since: u64,
 }
@@ -29,6 +32,22 @@ pub struct Roster {
 pub struct Cut {
     pub epoch: Epoch,
     pub end: u64,
+}
+
+/// A start that no two witnesses vouched for, so its copies may have gone back together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    pub epoch: Epoch,
+    pub adopted: Mark,
+    /// The copies that it heard: mirrors by their keys, and its own disk by its instance's.
+    pub heard: Vec<PublicKey>,
+}
+
+impl Doubt {
+    /// Whether a copy has batches from before this start, which this start did not find.
+    pub fn missed(&self, copy: Mark) -> bool {
+        (self.adopted.epoch..self.epoch).contains(&copy.epoch) && copy.tip > self.adopted.tip
+    }
 }
 
 /// Where a copy's archive must be cut off, if it holds abandoned history.
@@ -45,18 +64,30 @@ impl Roster {
             members.len() == self.members.len() && members.iter().all(|it| self.members.contains(it));
         let since = if is_same { self.since } else { number };
         let cuts = if bytes.is_empty() { Vec::new() } else { take(&mut bytes)? };
-        let found_old = if bytes.is_empty() { None } else { Some(decode(bytes)?) };
-        Ok(Self { members, cuts, found_old, since })
+        let (found_old, doubts) = if bytes.is_empty() { Default::default() } else { decode(bytes)? };
+        Ok(Self { members, cuts, found_old, doubts, since })
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
         encode_into(&self.members, out);
-        if !self.cuts.is_empty() || self.found_old.is_some() {
+        let is_in_doubt = self.found_old.is_some() || !self.doubts.is_empty();
+        if !self.cuts.is_empty() || is_in_doubt {
             encode_into(&self.cuts, out);
         }
-        if let Some(epoch) = &self.found_old {
-            encode_into(epoch, out);
+        if is_in_doubt {
+            encode_into(&(self.found_old, &self.doubts), out);
         }
+    }
+
+    pub fn doubts(&self) -> &[Doubt] {
+        &self.doubts
+    }
+
+    pub fn add_doubt(&mut self, doubt: Doubt) {
+        if self.doubts.len() >= MAX_DOUBTS {
+            self.doubts.remove(0);
+        }
+        self.doubts.push(doubt);
     }
 
     pub fn cuts(&self) -> &[Cut] {

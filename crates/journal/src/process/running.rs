@@ -43,8 +43,8 @@ pub struct Running {
     checkpointed_at: Time,
     checkpoint_bytes: usize,
     everywhere: u64,
-    /// The batch that says that the books are old, and until when its commit waits for every copy within reach. The
-    /// process may halt on that commit, and any one copy may be all that the operator leaves of this run.
+    /// The batch that says that the books are old, or may be, and until when its commit waits for every copy within
+    /// reach. The process may halt on that commit, and any one copy may be all that the operator leaves of this run.
     marking: Option<(u64, Time)>,
     pub own_backlog: Backlog,
 }
@@ -200,12 +200,17 @@ impl Running {
             }
             _ => None,
         };
+        let is_in_doubt =
+            copies.mirrors.roster.doubts().last().is_some_and(|it| it.epoch == self.sealer.epoch());
+        let records_doubt = is_in_doubt && self.swaps.recorded_in.is_none();
         if self.swaps.is_unrecorded {
             self.swaps.recorded_in = Some(number);
         }
         let marks_as_old = std::mem::take(&mut writer.marks_as_old);
         if marks_as_old {
             copies.mirrors.roster.found_old = Some(self.sealer.epoch());
+        }
+        if marks_as_old || records_doubt {
             (self.marking, copies.writes_to_all) = (self.marking.or(Some((number, now + MARKING))), true);
         }
         // A checkpoint carries them too, since the batches before it are dropped.

@@ -9,7 +9,7 @@ use super::forks::Vetting;
 use super::mirrors::Link;
 use super::recovery::{Hearing, choose_epoch};
 use super::replayer::Reading;
-use super::roster::{Cut, cut_for};
+use super::roster::{Cut, Doubt, cut_for};
 use super::running::Running;
 use super::standby::Standby;
 use super::verdict::Lack;
@@ -145,7 +145,8 @@ impl<M: Machine> Startup<'_, M> {
     fn restore(&mut self, io: &mut Io<'_>, log: Log, replayed: Replayed) -> Result<Stage, Failure> {
         let (copies, Reading { settings, history, .. }) = (&mut *self.copies, &mut self.reading);
         let (end, sealer) = (replayed.archive.end(), Sealer::new(&settings.key, log.epoch));
-        copies.vet_own(&sealer, &log)?;
+        let instance = copies.key.of_instance(settings.instance());
+        copies.vet_own(&sealer, &log, instance)?;
         if settings.accept_loss {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
         }
@@ -168,6 +169,11 @@ impl<M: Machine> Startup<'_, M> {
         let has_written =
             log.batches.last().and_then(|last| sealed_by(last)) == log.adopted.map(|it| it.epoch);
         copies.mirrors.is_witnessed = conditions.filter(|it| it.is_witness).count() >= 2 && has_written;
+        if let Some(adopted) = log.adopted.filter(|_| log.mirrored && !copies.mirrors.is_witnessed) {
+            let granted = copies.mirrors.voters().filter(|link| link.granted().is_some());
+            let heard = granted.map(|link| link.endpoint.key).chain([instance]).collect();
+            copies.mirrors.roster.add_doubt(Doubt { epoch: log.epoch, adopted, heard });
+        }
         copies.mirrors.release_spares(io.net);
         let restore =
             Restore::new(history.indexed(), copies.store.archive_end(copies.key), replayed.archive.settled);

@@ -56,7 +56,7 @@ impl JournalStatus {
         };
         // Until its swap is over, the mirror that it replaces cannot be given up.
         let member = |link: &Link| {
-            let is_awaited = !matches!(link.seat, Seat::Member | Seat::Leaving);
+            let is_awaited = link.has_just_joined || !matches!(link.seat, Seat::Member | Seat::Leaving);
             MirrorStatus { is_awaited, caught_up: !is_awaited && is_sound(link), ..status(link) }
         };
         let members = Vec::from_iter(mirrors.voters().chain(mirrors.awaited()).map(member));

@@ -1,9 +1,10 @@
 //! After a start on copies that had all gone back, the latest ones are brought back.
 
-use tallow_journal::{Eager, Journal};
+use tallow_journal::{Eager, Journal, Service};
 
 use crate::random::Files;
 use crate::spares::configure;
+use crate::standbys::{pair, time_until_ready};
 use crate::world::World;
 use crate::{SECOND, busy, expect_halt};
 
@@ -65,9 +66,8 @@ fn no_start_writes_older_books_over_a_copy_that_was_brought_back() {
     }
 }
 
-/// As [`forked`], but a mirror was down while the latest books were written. The later start says that its books are
-/// old, and stops as soon as that has committed.
-fn forked_with_a_mirror_down() -> (World, [Files; 3], [Files; 3]) {
+/// As [`forked`], but a mirror was down while the latest books were written, and the later run has only just been booted.
+fn forking_with_a_mirror_down() -> (World, [Files; 3]) {
     let mut world = busy(2, Eager::Mirrors);
     world.load = 0.0;
     world.run(2 * SECOND);
@@ -82,6 +82,12 @@ fn forked_with_a_mirror_down() -> (World, [Files; 3], [Files; 3]) {
     world.journals[0].confirmed.truncate(shared);
     (world.load, world.now.wall.0) = (0.0, world.now.wall.0 + 1_000);
     start(&mut world, snapshot);
+    (world, latest)
+}
+
+/// The later run says that its books are old, and stops as soon as that has committed.
+fn forked_with_a_mirror_down() -> (World, [Files; 3], [Files; 3]) {
+    let (mut world, latest) = forking_with_a_mirror_down();
     world.run(2 * SECOND);
     let marked = journal(&mut world, |journal| {
         journal.mark_as_old();
@@ -114,6 +120,53 @@ fn books_that_are_known_to_be_old_replace_no_copy_that_has_more() {
         world.run(2 * SECOND);
         assert!(world.is_ready(0) && world.confirmed() > shared, "{back:?}");
     }
+}
+
+#[test]
+fn nor_do_books_that_never_learnt_it_however_far_they_have_run() {
+    for (back, seconds) in [&[0][..], &[1], &[0, 1], &[1, 2]].into_iter().flat_map(|it| [(it, 0), (it, 6)]) {
+        let (mut world, latest) = forking_with_a_mirror_down();
+        while world.hosts[0].service.as_ref().is_none_or(|process| !process.has_committed()) {
+            world.step();
+        }
+        let mut copies = stop(&mut world);
+        let shared = world.confirmed();
+        // Through checkpoints and further starts.
+        world.load = 0.5;
+        for _ in 0..seconds {
+            start(&mut world, copies);
+            world.run(SECOND);
+            copies = stop(&mut world);
+        }
+        back.iter().for_each(|copy| copies[*copy] = latest[*copy].clone());
+        (world.load, world.journals[0].settings.accept_loss) = (0.0, true);
+        start(&mut world, copies);
+        world.run(SECOND);
+        let (halted, mut copies) = (world.hosts[0].halted.clone(), stop(&mut world));
+        assert!(halted.is_some_and(|why| why.contains("confirmed records")), "{back:?} {seconds}");
+
+        world.journals[0].confirmed.truncate(shared);
+        (0..3).filter(|copy| !back.contains(copy)).for_each(|copy| copies[copy].clear());
+        start(&mut world, copies);
+        world.run(2 * SECOND);
+        assert!(world.is_ready(0) && world.confirmed() > shared, "{back:?} {seconds}");
+    }
+}
+
+/// The start after the power cut never hears the disk that has the tail.
+#[test]
+fn a_tail_that_was_never_committed_does_not_keep_a_former_primary_from_taking_over() {
+    let mut world = pair(1, 3);
+    (0..3).for_each(|mirror| world.kill_mirror(mirror));
+    world.run(2 * SECOND);
+    world.kill(0);
+    world.load = 0.0;
+    (0..3).for_each(|mirror| world.boot_mirror(mirror));
+    time_until_ready(&mut world, 1);
+    world.boot(0);
+    world.run(5 * SECOND);
+    world.kill(1);
+    time_until_ready(&mut world, 0);
 }
 
 #[test]
