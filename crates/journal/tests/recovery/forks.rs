@@ -1,6 +1,6 @@
 //! After a start on copies that had all gone back, the latest ones are brought back.
 
-use tallow_journal::{Eager, Journal, Service};
+use tallow_journal::{Eager, FileId, Journal, Service};
 
 use crate::random::Files;
 use crate::spares::configure;
@@ -190,11 +190,20 @@ fn nor_is_a_mirror_that_holds_the_latest_filled_as_a_spare() {
     world.run(5 * SECOND);
     world.kill_mirror(0);
     world.mirrors[0].disk.files = latest;
+    let archive = FileId::Archive(world.hosts[0].key);
+    let history = world.mirrors[0].disk.files[&archive].clone();
     world.boot_mirror(0);
     world.journals[0].settings.mirrors[0] = former.clone();
     configure(&mut world, 0);
     world.run(5 * SECOND);
     assert!(world.status(0).mirrors.iter().all(|it| it.key != former.key || it.is_awaited));
+    // Through many checkpoints.
     world.load = 0.5;
-    world.expect_progress();
+    for _ in 0..20 {
+        let confirmed = world.confirmed();
+        world.run(SECOND);
+        assert!(world.confirmed() > confirmed + 50);
+    }
+    assert!(world.status(0).mirrors.iter().all(|it| it.caught_up == (it.key != former.key)));
+    assert!(world.mirrors[0].disk.files[&archive] == history);
 }
