@@ -12,6 +12,7 @@ mod hub_client;
 mod inline;
 mod interledger;
 mod logs;
+mod memory;
 mod runtime;
 pub mod statements;
 pub mod storage;

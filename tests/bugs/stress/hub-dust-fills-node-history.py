@@ -9,7 +9,8 @@ import time
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from operators import SetupError, network
+from floods import honest_payments
+from operators import FLOOD, SetupError, network
 from rawlink import Caller, blob, listed, public, raw, text
 
 AT_ONCE, PAUSE = (1, 1) if "--control" in sys.argv else (90, 0.085)
@@ -20,12 +21,13 @@ def main():
         hub, secret = net.hub("york", "USD:9"), Ed25519PrivateKey.generate()
         node = net.node("a", hub, "100 USD")
         hub.must("ledger", "deposit", text(public(secret)), "0.01", "USD")
-        member, until = Caller(hub.port, secret), time.monotonic() + 30
+        member, until = Caller(hub.port, secret), time.monotonic() + 30 * FLOOD
         transfer = b"\3" + blob(raw(node.key)) + blob("USD") + b"\1\1" + blob("main")
-        while time.monotonic() < until:
-            member.send(b"\2\1\0\0" + listed([b"\3" + os.urandom(16) + transfer for _ in range(AT_ONCE)]))
-            member.frame()
-            time.sleep(PAUSE)
+        with honest_payments(node):
+            while time.monotonic() < until:
+                member.send(b"\2\1\0\0" + listed([b"\3" + os.urandom(16) + transfer for _ in range(AT_ONCE)]))
+                member.frame()
+                time.sleep(PAUSE)
         time.sleep(1)
         rows, cursor = 0, ""
         while cursor is not None:
@@ -35,7 +37,7 @@ def main():
         print(
             f"expected at most about 10,030 rows of dust; saw {rows} rows for {node.balance() - 100:f} USD, and {size >> 10} KiB of data"
         )
-        return int(rows > 10_100)
+        return int(rows > 10_000 + 100 * FLOOD)
 
 
 if __name__ == "__main__":

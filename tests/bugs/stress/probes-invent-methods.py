@@ -9,10 +9,11 @@ import signal
 import sys
 import time
 
-from operators import SetupError, need, network, within
+from floods import honest_payments
+from operators import FLOOD, SetupError, need, network, within
 from rawlink import Peer, add_neighbour, last_panic, node_id, raw, seal_part, text
 
-CONTROL, PROBES = "--control" in sys.argv, 34_000
+CONTROL, PROBES = "--control" in sys.argv, 34_000 * FLOOD
 SHOP = f'[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{"a" * 52}"'
 
 
@@ -35,16 +36,19 @@ def main():
             raise SetupError("the shop could not be paid, or could not spend it")
         peer = Peer(relay, add_neighbour(relay))  # It has no money, and no account at the hub.
         agreed, fulfilled, sent = peer.agree_with(victim.key), 0, 0
-        while fulfilled < PROBES and sent < 3 * PROBES:
-            began, frames = time.monotonic(), []
-            for _ in range(200):
-                sent += 1
-                method = "USD.york" if CONTROL else f"X{sent:026}.york"
-                to, secret = peer.destination(f"g.tallow.{text(node_id(raw(victim.key)))}.{method}.shop", agreed)
-                frames.append(peer.prepare("USD@york", [(victim.key, "USD@york")], to, [(0, *seal_part(secret, 0))]))
-            peer.send(*frames)
-            fulfilled += sum(peer.answers.get(timeout=20)[0] == 3 for _ in frames)
-            time.sleep(max(0, began + 0.1 - time.monotonic()))
+        with honest_payments(victim):
+            while fulfilled < PROBES and sent < 3 * PROBES:
+                began, frames = time.monotonic(), []
+                for _ in range(200):
+                    sent += 1
+                    method = "USD.york" if CONTROL else f"X{sent:026}.york"
+                    to, secret = peer.destination(f"g.tallow.{text(node_id(raw(victim.key)))}.{method}.shop", agreed)
+                    frames.append(
+                        peer.prepare("USD@york", [(victim.key, "USD@york")], to, [(0, *seal_part(secret, 0))])
+                    )
+                peer.send(*frames)
+                fulfilled += sum(peer.answers.get(timeout=20)[0] == 3 for _ in frames)
+                time.sleep(max(0, began + 0.1 - time.monotonic()))
         peer.close()
         if CONTROL and fulfilled < PROBES:
             raise SetupError(f"only {fulfilled} probes were fulfilled")

@@ -9,9 +9,9 @@ import sys
 import threading
 import time
 
-from operators import HOST, SetupError, network
+from operators import FLOOD, HOST, SetupError, network
 
-PATH, CONNECTIONS = "/health" if "--control" in sys.argv else "/v1/openapi.json", 8
+PATH, CONNECTIONS = "/health" if "--control" in sys.argv else "/v1/openapi.json", 8 * FLOOD
 
 
 def flood(port, until):

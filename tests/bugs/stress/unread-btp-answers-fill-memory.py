@@ -9,9 +9,11 @@ import socket
 import sys
 import threading
 import time
+from contextlib import suppress
 
 from customer import Customer
-from operators import HOST, SetupError, network, within
+from floods import honest_payments
+from operators import FLOOD, HOST, SetupError, network, within
 from rawlink import oer, oer_uint, resident_mib
 
 CONTROL = "--control" in sys.argv
@@ -55,24 +57,28 @@ def main():
     with network() as net:
         node = net.node("a", net.hub("york", "USD:2"), "100 USD")
         eve, before, rejected, sent = Customer(node, "eve", "1 USD"), resident_mib(node.process), [], 0
-        *senders, newest = lines = [connect(eve) for _ in range(4)]
+        *senders, newest = lines = [connect(eve) for _ in range(3 * FLOOD + 1)]
         threading.Thread(target=reject_all, args=(newest, rejected), daemon=True).start()
         for line in senders if CONTROL else ():
             threading.Thread(target=read_all, args=(line,), daemon=True).start()
         prepare, until = (
             b"\x0c" + oer(bytes(8) + b"20991231235959999" + bytes(32) + oer(eve.address.encode()) + b"\0"),
-            time.monotonic() + 8,
+            time.monotonic() + 8 * FLOOD,
         )
-        while sent < 48_000 and time.monotonic() < until:
-            for line in senders:
-                line.sendall(b"".join(message(6, os.urandom(4), (b"ilp", prepare)) for _ in range(250)))
-                sent += 250
-            within(2, lambda: len(rejected) >= sent)
+        with honest_payments(node):
+            while sent < 48_000 * FLOOD and time.monotonic() < until:
+                for line in senders:
+                    # So many connections leave enough unread to be closed.
+                    with suppress(ConnectionError if FLOOD > 1 else ()):
+                        line.sendall(b"".join(message(6, os.urandom(4), (b"ilp", prepare)) for _ in range(250)))
+                        sent += 250
+                within(2, lambda: len(rejected) >= sent)
         if len(rejected) < 750:  # So many fill what an account may leave unread.
             raise SetupError(f"only {len(rejected)} packets went round")
         peak = resident_mib(node.process)
         for line in lines:
-            line.shutdown(socket.SHUT_RDWR)
+            with suppress(OSError):
+                line.shutdown(socket.SHUT_RDWR)
             line.close()
         time.sleep(45)  # A kept answer is worth nothing after 35 s.
         after = resident_mib(node.process)

@@ -10,10 +10,11 @@ import time
 from contextlib import suppress
 
 from customer import Customer
-from operators import HOST, SetupError, network
+from floods import honest_payments
+from operators import FLOOD, HOST, SetupError, network
 from rawlink import resident_mib
 
-CONTROL, CONNECTIONS = "--control" in sys.argv, 300
+CONTROL, CONNECTIONS = "--control" in sys.argv, 300 * FLOOD
 
 
 def main():
@@ -25,25 +26,28 @@ def main():
         if not all("payment" in it for it in eve.batch([order | {"key": f"k{index}"} for index in range(500)])):
             raise SetupError("the customer could not pay itself")
         before, lines, peak = resident_mib(node.process), [], 0
-        for _ in range(CONNECTIONS):
-            line = net.cleanup.enter_context(socket.socket())
-            if not CONTROL:
-                line.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-                lines.append(line)
-            line.connect((HOST, eve.port))
-            line.sendall(eve.head("GET", "/history?limit=1000"))
-            if CONTROL:
-                response = http.client.HTTPResponse(line)
-                response.begin()
-                response.read()
-                line.close()
-        heard = dict.fromkeys(lines, b"")
-        for _ in range(1 if CONTROL else 13):  # Past the 30 s after which a connection that reads nothing is closed.
-            time.sleep(3)
-            for line in lines:
-                with suppress(BlockingIOError):  # Its page may be waiting for a turn.
-                    heard[line] += line.recv(8192, socket.MSG_DONTWAIT)
-            peak = max(peak, resident_mib(node.process))
+        with honest_payments(node):
+            for _ in range(CONNECTIONS):
+                line = net.cleanup.enter_context(socket.socket())
+                if not CONTROL:
+                    line.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+                    lines.append(line)
+                line.connect((HOST, eve.port))
+                line.sendall(eve.head("GET", "/history?limit=1000"))
+                if CONTROL:
+                    response = http.client.HTTPResponse(line)
+                    response.begin()
+                    response.read()
+                    line.close()
+            heard = dict.fromkeys(lines, b"")
+            for _ in range(
+                1 if CONTROL else 13
+            ):  # Past the 30 s after which a connection that reads nothing is closed.
+                time.sleep(3)
+                for line in lines:
+                    with suppress(BlockingIOError):  # Its page may be waiting for a turn.
+                        heard[line] += line.recv(8192, socket.MSG_DONTWAIT)
+                peak = max(peak, resident_mib(node.process))
         after = resident_mib(node.process)
         print(
             f"expected memory to stay flat; saw {before} MiB before, {peak} at most, and {after} at the end, for {CONNECTIONS} requests"

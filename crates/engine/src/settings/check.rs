@@ -52,7 +52,9 @@ impl Settings {
             }
             Change::Hub(name, Some(hub)) => {
                 match self.hubs.iter().find(|(n, h)| h.key == hub.key && *n != name) {
-                    Some((other, _)) => Err(format!("hub {name} has the same key as hub {other}: a hub cannot be renamed, so call it {other}")),
+                    Some((other, _)) => Err(format!(
+                        "hub {name} has the same key as hub {other}: a hub cannot be renamed, so call it {other}"
+                    )),
                     None => Ok(()),
                 }
             }

@@ -5,14 +5,14 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::ensure;
-use rustix::process::{Resource, getrlimit};
+
+use crate::memory;
 
 const MAX_BYTES: u64 = 256 << 20;
 const ADVICE: &str = "open accounts with `tallow account add` or the API, which need no place in the file";
 
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
-    let limits = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
-    read_within(path, limits.into_iter().flatten().min().unwrap_or(u64::MAX))
+    read_within(path, memory::own_limit())
 }
 
 fn read_within(path: &Path, memory_bytes: u64) -> anyhow::Result<String> {

@@ -25,6 +25,7 @@ use tallow_wire::{Now, SecretKey};
 
 use crate::api::{Monitor, Vitals};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
+use crate::memory;
 use crate::storage::{DataFolder, Device, Files, HistoryIndex, OperatorFile};
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
@@ -133,7 +134,7 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let side = Side::<MirrorConfig>::spawn(path, config.fixed(), driver.waker(), || serving)?;
     let gateway = config.gateway();
     let mut mirror =
-        Mirror::new(config.clients, Sizes::REAL).with_memory(memory_bytes()).with_gateway(gateway);
+        Mirror::new(config.clients, Sizes::REAL).with_memory(memory::available()).with_gateway(gateway);
     driver.start(&mut mirror)?;
     loop {
         driver.receive(&mut mirror, None)?;
@@ -148,12 +149,6 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
         driver.finish(&mut mirror)?;
         monitor.answer(|| Vitals::Mirror(mirror.load(&mut driver.io())));
     }
-}
-
-/// The machine's memory.
-fn memory_bytes() -> u64 {
-    let system = rustix::system::sysinfo();
-    u64::from(system.mem_unit).saturating_mul(system.totalram as _)
 }
 
 fn journalled<M: Machine>(
