@@ -77,7 +77,7 @@ fn a_replay_after_a_start_is_counted_twice_only_at_the_replayers_cost() {
 
 #[test]
 fn every_node_pays_again_past_makers_with_no_price_and_prices_that_nobody_confirms() {
-    for seed in [901, 1393, 1993, 5637, 6497, 507_053, 511_209, 513_522, 7_310_331] {
+    for seed in [901, 1393, 1993, 3981, 5637, 6497, 507_053, 511_209, 513_522, 7_310_331] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
 }
@@ -91,8 +91,6 @@ fn a_sender_that_trusts_a_forger_is_held_to_its_own_minimum() {
 
 #[test]
 fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_itself_dry() {
-    let open = include_str!("../../../../tests/bugs/open.toml");
-    assert!(open.contains("unhonoured-fee-fails-payments"), "the simulator's probes still allow for it");
     for seed in [12_145, 15_431, 15_624, 3385, 6117, 12_197] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
