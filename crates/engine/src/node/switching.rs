@@ -1,12 +1,12 @@
 //! Joins the switch and the payments to the parts below them, and carries deliveries from the one to the other.
 
-use tallow_ilp::Prepare;
+use tallow_ilp::{Code, Prepare};
 use tallow_journal::Context;
 use tallow_money::Name;
 use tallow_wire::{Conn, decode};
 
 use super::Node;
-use crate::frame::{Bundle, Frame};
+use crate::frame::{Bundle, Frame, Rejection};
 use crate::link::LinkId;
 use crate::payments::{Host, Payments};
 use crate::request::{Refusal, Ticket};
@@ -70,8 +70,18 @@ impl Node {
     }
 
     fn deliver(&mut self, cx: &mut Context<'_>, delivery: &Delivery<'_>) {
+        // Old books would lose the receipt when they are replaced, or deny one that they never had.
+        let may_be_old = !self.funding.awaited_hubs().is_empty();
         self.with_payments(|payments, host| {
-            if let Err(rejection) = payments.deliver(cx, host, delivery) {
+            let delivered = if may_be_old {
+                Err(Rejection::new(
+                    Code::T00_INTERNAL_ERROR,
+                    "the receiver has restarted, and waits for a hub",
+                ))
+            } else {
+                payments.deliver(cx, host, delivery)
+            };
+            if let Err(rejection) = delivered {
                 host.switch.refuse(
                     cx,
                     &mut host.parts,

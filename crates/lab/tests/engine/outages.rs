@@ -161,3 +161,24 @@ fn a_closed_accounts_payment_does_not_go_on_when_it_is_reopened() {
     rig.heal(Process::Node(1));
     assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Failed);
 }
+
+#[test]
+fn a_node_whose_books_may_be_old_takes_no_payment_until_a_hub_has_answered() {
+    let mut layout = Rig::line(3);
+    layout.apart = Some(1);
+    let mut rig = layout.start(1);
+    assert_eq!(rig.pay(0, 1, units(1)).state, PaymentState::Complete);
+    rig.run(SECOND * 2);
+    let machine = [Process::Mirror(2), Process::Mirror(3), Process::Node(1)];
+    [Process::Hub(0)].into_iter().chain(machine).for_each(|process| rig.kill(process, Disk::Kept));
+    machine.into_iter().for_each(|process| rig.heal(process));
+    rig.run(SECOND * 5);
+
+    let order = rig.order(1, units(1));
+    let ticket = rig.begin(0, order);
+    assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete);
+    rig.run(SECOND * 10);
+    assert!(rig.reply(ticket).is_none());
+    rig.heal(Process::Hub(0));
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+}
