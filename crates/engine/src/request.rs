@@ -78,6 +78,8 @@ pub enum Request {
         details: Box<StreamDetails>,
         wait: Duration,
     },
+    /// Refused if the account could not make this payment now, and its key is new. It changes nothing.
+    CheckOrder(Order),
     /// Answers [`Reply::Payment`] at once.
     Payment {
         account: Name,

@@ -270,6 +270,9 @@ impl Engine for Node {
                     payments.pay(cx, host, ticket, order.into(), Some(*details), wait)
                 })
                 .map(later),
+            Request::CheckOrder(order) => {
+                self.with_payments(|payments, host| payments.check_order(cx, host, order)).map(done)
+            }
             Request::Send { account, prepare } => {
                 self.on_client_prepare(cx, ticket, account, &prepare).map(later)
             }

@@ -16,7 +16,7 @@ use tallow_wire::{Budget, Now, Time, WallTime};
 use crate::accounts::Free;
 use crate::address::Address;
 use crate::allowance::Allowance;
-use crate::business::Id;
+use crate::business::{Id, Invoice};
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::host::Host;
@@ -28,6 +28,8 @@ use crate::upstream::Upstream;
 const FREE: Budget = Budget::new(1, 10_000);
 /// Places for invoices that strangers have stored. One is free again when its invoice gets money, or after this long.
 const INVOICE_PLACES: usize = 100;
+/// What a source may hold beyond its share, for its clients that hold none, while a quarter of the places is free.
+const FIRST_PLACES: usize = 10;
 const INVOICE_STAY: Duration = Duration::from_secs(100 * 60);
 const MAX_EARNED: u32 = 100_000;
 const DUST_PER_HOLD: u128 = 1_000_000;
@@ -37,8 +39,8 @@ const GRACE: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub(crate) struct Dust {
     allowance: Allowance,
-    /// When each was stored, and for which source.
-    unpaid: Vec<(Time, u64, Id)>,
+    /// When each was stored, and for which source and client.
+    unpaid: Vec<(Time, u64, Option<Id>, Id)>,
     /// Beyond the places: one for each other stranger's invoice that got money.
     earned_invoices: u32,
     /// No bundle with this date or an earlier one can begin a receipt.
@@ -53,12 +55,20 @@ impl Dust {
         Self { allowance, unpaid: Vec::new(), earned_invoices: 0, closed_until: WallTime(0), moved_at: None }
     }
 
-    /// A source takes no more places than it leaves free.
-    pub(super) fn afford_invoice(&mut self, now: Time, source: u64, id: Id) -> Result<(), Refusal> {
+    /// A source takes no more places than it leaves free. One may be a node, whose customers are a client each.
+    pub(super) fn afford_invoice(
+        &mut self,
+        now: Time,
+        source: u64,
+        invoice: &Invoice,
+    ) -> Result<(), Refusal> {
         self.unpaid.retain(|(at, ..)| now < *at + INVOICE_STAY);
-        let own = self.unpaid.iter().filter(|(_, from, _)| *from == source).count();
-        if own < INVOICE_PLACES - self.unpaid.len() {
-            self.unpaid.push((now, source, id));
+        let (client, free) =
+            (invoice.opened_by.as_ref().map(|it| it.client), INVOICE_PLACES - self.unpaid.len());
+        let mut own = self.unpaid.iter().filter(|(_, from, ..)| *from == source);
+        let (held, is_first) = (own.clone().count(), own.all(|(_, _, by, _)| *by != client));
+        if held < free || (is_first && free > INVOICE_PLACES / 4 && held < free + 2 * FIRST_PLACES) {
+            self.unpaid.push((now, source, client, invoice.id));
         } else {
             let refusal =
                 Refusal::Busy("too many unpaid incoming payments have long metadata: send less, or wait");

@@ -74,6 +74,20 @@ impl Payments {
         Ok(())
     }
 
+    /// For a caller that must ask something of the receiver before it can [`Payments::pay`].
+    pub(crate) fn check_order(
+        &self,
+        cx: &mut Context<'_>,
+        host: &Host<'_>,
+        order: Order,
+    ) -> Result<(), Refusal> {
+        if self.method_of(cx, &order).is_some() {
+            return Ok(());
+        }
+        self.check_new(host, &order)?;
+        self.set_fee(cx, host, &mut Progress::new(order, None, cx.now.wall), false)
+    }
+
     fn check_new(&self, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
         check_new_key(&order.key)?;
         if order.account.as_str() != OWN_ACCOUNT {

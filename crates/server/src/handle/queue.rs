@@ -38,7 +38,9 @@ impl FromParty for () {
 impl FromParty for Request {
     fn party(&self) -> Party {
         match *self {
-            Self::Pay { ref order, .. } | Self::PayOutside { ref order, .. } => Party::Account(order.account),
+            Self::Pay { ref order, .. }
+            | Self::PayOutside { ref order, .. }
+            | Self::CheckOrder(ref order) => Party::Account(order.account),
             Self::PayPrepared { ref order, .. } => Party::Account(order.order().account),
             Self::Payment { account, .. }
             | Self::Pending { account: Some(account), .. }

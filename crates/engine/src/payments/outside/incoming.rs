@@ -71,7 +71,7 @@ impl Payments {
         let unknown = || Refusal::NotFound("there is no such incoming payment".into());
         match request {
             Incoming::Keep { invoice, source } => {
-                self.dust.afford_invoice(cx.now.time, source, invoice.id)?;
+                self.dust.afford_invoice(cx.now.time, source, &invoice)?;
                 invoice.archive(cx);
                 Ok(invoice)
             }

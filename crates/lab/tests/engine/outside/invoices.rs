@@ -163,6 +163,19 @@ fn a_few_strangers_cannot_keep_others_from_storing_invoices() {
 }
 
 #[test]
+fn one_client_cannot_shut_out_the_others_at_its_address_and_many_keys_shut_out_no_other_address() {
+    let mut rig = Rig::line(3).start(1);
+    let mut keep = |source, number, nonce| {
+        let mut invoice = opened(Some(1), nonce).0;
+        invoice.opened_by.as_mut().unwrap().client = client(number);
+        ask(&mut rig, Incoming::Keep { invoice: invoice.into(), source }).is_ok()
+    };
+    assert_eq!((0..60).filter(|nonce| keep(0, 1, *nonce)).count(), 50);
+    assert_eq!((60..120).filter(|nonce| keep(0, *nonce, *nonce)).count(), 10);
+    assert_eq!((120..180).filter(|nonce| keep(1, 2, *nonce)).count(), 20);
+}
+
+#[test]
 fn strangers_store_only_so_many_invoices_that_nobody_pays() {
     let mut rig = Rig::line(3).start(1);
     let keep = |rig: &mut Rig, nonce: u8| keep_for(rig, nonce.into(), nonce);

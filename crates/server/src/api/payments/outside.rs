@@ -33,6 +33,8 @@ pub async fn pay(
     // A repeat is answered from the books, even if the receiver's server has gone since.
     let mut first = find(api, &order).await?;
     if first.is_none() {
+        // A wallet keeps the incoming payment that is opened for it, even if the payment is then refused.
+        api.order(Request::CheckOrder(order.clone())).await?;
         let lifetime = Duration::from_secs(order.timeout_s.into()) + EXPIRY_MARGIN;
         let (payer, wish) =
             (api.payer(order.account), Wish { amount: order.exact(), memo: &order.memo, lifetime });
