@@ -581,7 +581,14 @@ pub fn with_senders(senders: &[Name]) -> Layout {
 #[test]
 fn no_unpaid_packet_is_dropped_and_a_sender_that_leaves_too_many_is_slowed() {
     let senders = ["a", "b", "c", "d", "e"].map(|name| name.parse::<Name>().unwrap());
-    let mut rig = with_senders(&senders).start(26);
+    // Node 0 would stop its own accounts first, if it knew.
+    let as_clear = |frame: &mut Frame<'_>| {
+        if let Frame::Reject(_, rejection) = frame {
+            rejection.reject.code = Code::F99_APPLICATION_ERROR;
+        }
+        true
+    };
+    let mut rig = with_senders(&senders).layer(1, move || Tamper(as_clear)).start(26);
     let given: usize =
         senders.iter().map(|sender| break_answers_to(&mut rig, *sender, 4_200, units(1))).sum();
     assert!((20_000..20_200).contains(&given), "{given}");
