@@ -7,4 +7,4 @@
 - **Turned down:** Judging the reserve as a peer's doubt is judged. Accounts have no blame and no write-off, and the hub cannot say whose packet a loss was.
 - **Test:** The script, which has both forms, and the engine's `asking` tests.
 - **Cost:** While a next hop is away, what clients had out to it at the crash stays reserved. If such a packet converts, it keeps its price for that long. A node keeps the Fulfills of an absent peer, up to the usual 8 MiB.
-- **Not covered:** A next hop of an earlier version still drops its Fulfills. A packet that expires while its node runs, is paused or is cut off gets R00 and is never charged, so a Fulfill that comes too late for it is drift within the lane's bound.
+- **Not covered:** A next hop of an earlier version still drops its Fulfills. A packet that expires while its node runs or is cut off gets R00 and is never charged, so a Fulfill that comes too late for it is drift within the lane's bound.

@@ -1,9 +1,10 @@
-# An ILP client keeps what a long pause of its node has lost
-
-**Still open.**
+# An ILP client kept what a long pause of its node had lost
 
 - **Found by:** Review of the fix of [client-keeps-what-a-long-outage-lost](client-keeps-what-a-long-outage-lost.md).
-- **Shows as:** It fulfils its own packet of 100 at another node while its node is paused for 20 s, and then has 200. The loss is drift on the honest lane, within that lane's bound.
-- **Cause:** A packet that expires while its node runs gets R00, and its reserve is freed. The late Fulfill is charged to nobody.
-- **Tried:** Nothing yet. The reserve could stay until the next hop has answered, as it does after a restart.
-- **Test:** `peers/client-keeps-what-a-long-pause-lost`, which is expected to fail.
+- **Showed as:** It fulfilled its own packet of 100 at another node while its node was paused for 20 s, and then had 200. The loss was drift on the honest lane.
+- **Cause:** On waking the node rejected what had expired meanwhile, before it had heard the next hop.
+- **Fix:** A client's packet that the node finds over half a second overdue stays reserved until the next hop answers, as after a restart. The client gets that answer.
+- **Turned down:** The same for every packet that expires. A next hop could then fulfil as late as it liked, and a connector, whose own sender has gone by then, would pay without limit.
+- **Test:** The script, and `asking::a_client_is_charged_however_long_its_node_was_paused`.
+- **Cost:** A client can be charged after its packet's expiry for a pause, as it can for a restart. A swap keeps its price meanwhile.
+- **Not covered:** A packet that expires in the last half second of a pause, before the link is back, or during a cut, gets R00. A late Fulfill for it is drift within the lane's bound.

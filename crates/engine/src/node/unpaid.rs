@@ -47,7 +47,7 @@ impl Node {
             self.credit(cx, row.account, format!("packet-{id}"), row.method, row.due.total())?;
             row.advanced = row.due;
         }
-        self.switch.handed.unpaid.put(cx, Unpaid { due: Amount::ZERO, ..row });
+        self.switch.handed.put_unpaid(cx, Unpaid { due: Amount::ZERO, ..row });
         Ok(())
     }
 }

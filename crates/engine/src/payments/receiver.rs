@@ -51,7 +51,7 @@ impl Payments {
         let envelope = self.envelope_for(cx, host, passage.upstream, bundle)?;
         let Some(opened) = open(&envelope, bundle) else {
             let preimage = open_probe(&envelope, bundle).ok_or_else(unexpected)?;
-            self.charge_errand(cx, host, passage.upstream)?;
+            host.parts.charge_errand(cx.now.time, passage.upstream)?;
             host.parts
                 .account(to.account)
                 .map_err(|_| Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"))?;
@@ -62,7 +62,7 @@ impl Payments {
             });
         };
         if opened.terms.value == Amount::ZERO {
-            self.charge_errand(cx, host, passage.upstream)?;
+            host.parts.charge_errand(cx.now.time, passage.upstream)?;
         }
         let (tally, credit) = self.account_for(cx, host, &passage, &to, bundle.destination, &opened)?;
         let reply = |kind| envelope.seal_reply(kind, opened.sequence, passage.given, &tally);
@@ -156,24 +156,9 @@ impl Payments {
     ) -> Result<Envelope, Rejection> {
         let sender = sender_of(bundle.destination).ok_or_else(unexpected)?;
         if !self.secrets.knows(&sender) {
-            self.charge_errand(cx, host, upstream)?;
+            host.parts.charge_errand(cx.now.time, upstream)?;
         }
         self.secrets.envelope(&sender, bundle.destination).ok_or_else(unexpected)
-    }
-
-    /// Agreeing on a key, closing a payment and answering a probe cost this node something, and the sender nothing.
-    fn charge_errand(
-        &mut self,
-        cx: &Context<'_>,
-        host: &mut Host<'_>,
-        upstream: Upstream,
-    ) -> Result<(), Rejection> {
-        match upstream {
-            Upstream::Peer { link, .. } if !host.parts.links[link].errands.take(cx.now.time, 1) => Err(
-                Rejection::new(Code::T05_RATE_LIMITED, "too many new senders and empty payments on one link"),
-            ),
-            _ => Ok(()),
-        }
     }
 }
 

@@ -4,11 +4,12 @@
 //! that wait for the operator are linked in a list.
 
 use tallow_journal::{Context, Entry, EntryKey, Urgency};
-use tallow_money::{Amount, Method, Name};
+use tallow_money::{Amount, Method, Name, Round, Total};
 use tallow_wire::{WallTime, sha256, with_encoded};
 
 use super::codec::{read_whole, with_written};
 use super::{Handed, Record, entry_key};
+use crate::books::LaneId;
 use crate::business::Id;
 use crate::frame::{BundleId, PacketId};
 use crate::history::own_account;
@@ -27,6 +28,8 @@ pub(crate) struct Unpaid {
     pub condition: [u8; 32],
     pub destination: String,
     pub expires: WallTime,
+    /// If an outage of this node lost it: the lane that it came by, and what that would have paid.
+    pub outage: Option<(LaneId, Amount)>,
     /// Its neighbours in the list, or those that it last had.
     pub older: Option<Id>,
     pub newer: Option<Id>,
@@ -60,6 +63,7 @@ impl Unpaid {
             condition,
             destination,
             expires,
+            outage: None,
             older,
             newer,
         }
@@ -72,6 +76,11 @@ impl Unpaid {
 
     pub fn find(cx: &mut Context<'_>, id: Id) -> Option<Self> {
         cx.journal.find(&key_of(id)).map(|value| read_whole(&value).expect("the history holds what we wrote"))
+    }
+
+    /// What is still unpaid of that, in the lane's method.
+    pub fn lost_in_outage(&self) -> Total {
+        self.outage.map_or(Total::ZERO, |(_, taken)| taken.share(self.due, self.amount, Round::Up).total())
     }
 
     fn write(&self, cx: &mut Context<'_>) {

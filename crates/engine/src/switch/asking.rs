@@ -1,6 +1,6 @@
-//! Packets that ILP clients had out on lanes when the last run ended.
+//! Packets that ILP clients had out on lanes when the last run ended, or that expired while this node stood still.
 //!
-//! Each is in flight again, and keeps its amount reserved, until the next hop has said what came of it. That does not
+//! Each stays in flight, and keeps its amount reserved, until the next hop has said what came of it. That does not
 //! end with the packet's expiry, which its sender chose, nor with the next hop's silence. Only the operator ends it, by
 //! closing the lane.
 
@@ -9,7 +9,7 @@ use tallow_money::Amount;
 use tallow_wire::{Time, decode, encode};
 
 use super::forward::PASSED;
-use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
+use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Passage, Switch};
 use crate::books::{Books, LaneId};
 use crate::frame::{Bundle, Frame, Part};
 use crate::store::ClientPacket;
@@ -33,17 +33,20 @@ pub(super) fn record_client_packet(
 }
 
 impl Flight {
-    fn is_question(&self) -> bool {
-        matches!(
-            (self.passage.upstream, self.downstream),
-            (Upstream::Client { ticket: None, .. }, Downstream::Peer { .. })
-        )
-    }
-
     /// Gives a question more time while its lane is open, and returns whether it did.
     pub(super) fn prolong(&mut self, now: Time, books: &Books) -> bool {
-        let waits = self.is_question()
-            && matches!(self.downstream, Downstream::Peer { lane, .. } if books[lane].limits.is_some());
+        let (Upstream::Client { .. }, Downstream::Peer { lane, .. }) =
+            (self.passage.upstream, self.downstream)
+        else {
+            return false;
+        };
+        // A node that runs ends a flight on time, so no next hop can bring this about.
+        let stood_still = now > self.deadline + MARGIN;
+        if stood_still && !self.is_question && !self.held && self.passage.taken > Amount::ZERO {
+            self.is_question = true;
+            self.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..self.bundle() }));
+        }
+        let waits = self.is_question && books[lane].limits.is_some();
         if waits {
             self.deadline = now + LONGEST_EXPIRY;
         }
@@ -54,7 +57,7 @@ impl Flight {
 impl Switch {
     /// Nothing is in flight but questions, which the next run would ask again.
     pub(crate) fn is_drained(&self) -> bool {
-        self.flights.iter().all(|(_, flight)| flight.is_question())
+        self.flights.iter().all(|(_, flight)| flight.is_question)
     }
 
     /// The questions leave when their links open.
@@ -72,6 +75,7 @@ impl Switch {
                 deadline: cx.now.time + LONGEST_EXPIRY,
                 held: false,
                 is_repeat: true,
+                is_question: true,
                 delivery: None,
                 conditions: self.conditions.of(&bundle),
                 frame: question,

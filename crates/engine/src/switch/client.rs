@@ -294,6 +294,14 @@ impl Switch {
         if given == Amount::ZERO {
             return Ok(None);
         }
+        // The next outage may lose all that is in flight.
+        if let Upstream::Peer { lane: id, .. } = upstream
+            && let (lane, lost) = (&parts.books[id], self.handed.lost(id, account))
+            && lane.limits.is_some_and(|limits| lost + lane.flying_in.value + taken > limits.bound())
+        {
+            let cause = "outages have left the receiver unpaid for too much that came this way: its operator must settle that";
+            return Err(Rejection::new(Code::T05_RATE_LIMITED, cause));
+        }
         self.afford_listing(cx, upstream, account)?;
         Ok(Some(self.handed.open(cx, bundle.id, handed())))
     }

@@ -1,6 +1,7 @@
 //! What has come of the plain packets that this node's own accounts send to ILP clients at other nodes.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use tallow_ilp::Code;
@@ -18,17 +19,56 @@ const TRUSTED_REJECTS: usize = 32;
 /// After those, the account keeps off the path for this long from each further one.
 const AVOIDED_FOR: Duration = Duration::from_secs(30);
 const MAX_PATHS: usize = 4_096;
-/// The last node cannot tell this node's accounts apart, so each may use a quarter of what it allows them all.
-const MOST_UNCLEAR: u32 = FREE_UNPAID_PACKETS / 4;
+/// The last node cannot tell this node's accounts apart, so they share half of what it allows them all.
+const MOST_UNCLEAR: u32 = FREE_UNPAID_PACKETS / 2;
+/// The other half is for this many of each account, whatever the others have done.
+const ALWAYS_UNCLEAR: u32 = 16;
+/// Each time, this many accounts are forgiven a packet. That is slower than the last node forgives them all.
 const UNCLEAR_FADES: Duration = Duration::from_secs(4);
+const FORGIVEN_ACCOUNTS: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Exits {
     /// The final Rejects that each path has brought each account since it last delivered, and when the last came.
     rejects: BTreeMap<Vec<NodeId>, BTreeMap<Name, (usize, Time)>>,
-    /// When all will have faded of the packets that an account has left unpaid at a last node.
-    unclear_until: BTreeMap<(Name, NodeId), Time>,
-    sweep_at: Time,
+    /// By last node.
+    unclear: BTreeMap<NodeId, Unclear>,
+    faded_at: Time,
+}
+
+/// The packets that this node's accounts have left unpaid at one last node.
+#[derive(Debug, Default)]
+struct Unclear {
+    by_account: BTreeMap<Name, u32>,
+    total: u32,
+    last_forgiven: Option<Name>,
+}
+
+impl Unclear {
+    /// An account may have half of what the others have left.
+    fn room(&self, account: Name) -> u32 {
+        let own = self.by_account.get(&account).copied().unwrap_or(0);
+        (MOST_UNCLEAR.saturating_sub(self.total - own) / 2).max(ALWAYS_UNCLEAR).saturating_sub(own)
+    }
+
+    fn forgive(&mut self, account: Name) {
+        if let Some(count) = self.by_account.get_mut(&account) {
+            (*count, self.total) = (*count - 1, self.total - 1);
+            if *count == 0 {
+                self.by_account.remove(&account);
+            }
+        }
+    }
+
+    /// The accounts take turns.
+    fn fade(&mut self) {
+        for _ in 0..FORGIVEN_ACCOUNTS.min(self.by_account.len()) {
+            let after = (self.last_forgiven.map_or(Unbounded, Excluded), Unbounded);
+            let next = self.by_account.range(after).chain(&self.by_account).next();
+            self.last_forgiven = next.map(|(account, _)| *account);
+            self.last_forgiven.into_iter().for_each(|account| self.forgive(account));
+        }
+    }
 }
 
 fn nodes(path: &Path) -> Vec<NodeId> {
@@ -63,15 +103,13 @@ impl Flight {
 impl Exits {
     pub fn check(
         &self,
-        now: Time,
         parts: &Parts<'_>,
         passage: &Passage,
         next: NodeId,
         bundle: &Bundle<'_>,
     ) -> Result<(), Rejection> {
         let key = sender_and_exit(passage, next, bundle).filter(|_| !bundle.resent);
-        let Some(until) = key.and_then(|key| self.unclear_until.get(&key)).filter(|until| now < **until)
-        else {
+        let Some(room) = key.and_then(|(account, exit)| Some(self.unclear.get(&exit)?.room(account))) else {
             return Ok(());
         };
         // Any that are in flight may end the same way.
@@ -81,7 +119,7 @@ impl Exits {
             }
             _ => 0,
         };
-        if until.since(now) + UNCLEAR_FADES * (flying + 1) <= UNCLEAR_FADES * MOST_UNCLEAR {
+        if flying < room {
             return Ok(());
         }
         let cause = "too many of this account's packets have had no clear answer from the receiver";
@@ -92,21 +130,23 @@ impl Exits {
         if let Some(path) = flight.path.as_ref().filter(|_| !self.rejects.is_empty()) {
             self.rejects.remove(&nodes(path));
         }
-        if !self.unclear_until.is_empty()
-            && let Some((key, _)) = flight.sender_and_exit(parts)
+        if !self.unclear.is_empty()
+            && let Some(((account, exit), _)) = flight.sender_and_exit(parts)
             && flight.passage.given >= parts.settings.dust_of(flight.bundle().method.asset())
         {
-            self.unclear_until.entry(key).and_modify(|until| *until = *until - UNCLEAR_FADES);
+            self.unclear.entry(exit).and_modify(|unclear| unclear.forgive(account));
         }
     }
 
     pub fn note_reject(&mut self, now: Time, parts: &Parts<'_>, flight: &Flight, rejection: &Rejection) {
         if leaves_unknown(rejection.reject.code)
-            && let Some((key, hops)) = flight.sender_and_exit(parts)
+            && let Some(((account, exit), hops)) = flight.sender_and_exit(parts)
             && usize::from(rejection.distance) >= hops
         {
-            let until = self.unclear_until.entry(key).or_default();
-            *until = now.max(*until) + UNCLEAR_FADES;
+            self.sweep(now);
+            let unclear = self.unclear.entry(exit).or_default();
+            *unclear.by_account.entry(account).or_default() += 1;
+            unclear.total += 1;
         }
     }
 
@@ -154,9 +194,13 @@ impl Exits {
 
     /// It rides on rounds that happen anyway.
     pub fn sweep(&mut self, now: Time) {
-        if self.sweep_at <= now {
-            self.sweep_at = now + UNCLEAR_FADES;
-            self.unclear_until.retain(|_, until| now < *until);
+        while !self.unclear.is_empty() && self.faded_at + UNCLEAR_FADES <= now {
+            self.faded_at = self.faded_at + UNCLEAR_FADES;
+            self.unclear.values_mut().for_each(Unclear::fade);
+            self.unclear.retain(|_, unclear| unclear.total > 0);
+        }
+        if self.unclear.is_empty() {
+            self.faded_at = now;
         }
     }
 }

@@ -108,6 +108,7 @@ mod tests {
             deadline,
             held: false,
             is_repeat: false,
+            is_question: false,
             delivery: None,
             conditions: Fingerprint::default(),
             frame: Vec::new(),

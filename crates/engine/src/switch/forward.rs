@@ -73,7 +73,7 @@ impl Switch {
             // It names no time, so each relay waits a margin longer than the next.
             bundle.deadline = cx.now.time + MARGIN * (bundle.route.len() as u32 + 3);
         }
-        let (next, method, least) = self.next_stop(cx, parts, &mut bundle)?;
+        let (next, method, least) = self.next_stop(cx, parts, upstream, &mut bundle)?;
         let relays =
             matches!((upstream, &next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
         let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };
@@ -111,7 +111,8 @@ impl Switch {
     fn next_stop(
         &self,
         cx: &mut Context<'_>,
-        parts: &Parts<'_>,
+        parts: &mut Parts<'_>,
+        upstream: Upstream,
         bundle: &mut Bundle<'_>,
     ) -> Result<(Next, Method, Amount), Rejection> {
         if !bundle.route.is_empty() {
@@ -125,7 +126,7 @@ impl Switch {
                 Ok((Next::Away(Downstream::Client { account, method }), _)) => Some((account, method)),
                 _ => None,
             };
-            let debt = self.find_debt(cx, parts, bundle, (key, packet), client)?;
+            let debt = self.find_debt(cx, parts, upstream, bundle, (key, packet), client)?;
             let (method, least) = (debt.packet.method, debt.least);
             return Ok((Next::Owed(debt.into()), method, least));
         }
@@ -186,7 +187,7 @@ impl Switch {
                 }
                 let (from, load) = (passage.upstream.party(), passage.load_out());
                 parts.links[link].check(cx, from, load)?;
-                self.exits.check(now, parts, &passage, parts.links[link].node, &bundle)?;
+                self.exits.check(parts, &passage, parts.links[link].node, &bundle)?;
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
                 self.check_room(now, parts.books, from, lane, load)?;
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
@@ -238,6 +239,7 @@ impl Switch {
                 deadline,
                 held,
                 is_repeat,
+                is_question: false,
                 delivery: None,
                 conditions,
                 frame,

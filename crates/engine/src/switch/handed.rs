@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::Name;
+use tallow_money::{Name, Total};
 use tallow_wire::{Budget, Time};
 
-use super::LONGEST_EXPIRY;
 use super::inherited::Inherited;
+use super::{LONGEST_EXPIRY, MAX_LAG};
 use crate::allowance::Allowance;
+use crate::books::LaneId;
 use crate::frame::{BundleId, PacketId};
 use crate::store::{Fate, Handed, Party, Record, Source, Unpaid, UnpaidList};
 
@@ -39,6 +40,10 @@ pub(crate) struct HandedPackets {
     pub unpaid: UnpaidList,
     /// From a party's first unpaid packet with an account. Each packet takes one, and a clear answer gives it back.
     allowances: BTreeMap<(Party, Name), Allowance>,
+    /// The value of the listed packets that this node's own outages lost, by the lane that brought them and their client.
+    lost: BTreeMap<(LaneId, Name), Total>,
+    /// Those that clients had when the last run ended. Their answers may have ended with it.
+    revived: BTreeSet<BundleId>,
     pub inherited: Inherited,
 }
 
@@ -122,7 +127,14 @@ impl HandedPackets {
         let handed = self.by_id.get(&id)?.clone();
         if let Some((Fate::Unknown, parties)) = fate.as_ref().zip(handed.parties()) {
             self.begin_counting(parties);
-            self.unpaid.put(cx, Unpaid::new(id, &handed));
+            let was_away = self.revived.contains(&id) || cx.now.wall > handed.expires + MAX_LAG;
+            let outage = match handed.fate {
+                Fate::Open { source: Source::Peer { lane, .. }, taken, .. } if was_away => {
+                    Some((lane, taken))
+                }
+                _ => None,
+            };
+            self.put_unpaid(cx, Unpaid { outage, ..Unpaid::new(id, &handed) });
         } else {
             self.earn(&handed, 1);
         }
@@ -131,10 +143,33 @@ impl HandedPackets {
         Some(self.write(cx, id, fate.map(|fate| Handed { fate, ..handed })))
     }
 
+    pub fn put_unpaid(&mut self, cx: &mut Context<'_>, row: Unpaid) {
+        if let Some((lane, _)) = row.outage {
+            let before = Unpaid::find(cx, row.id).map_or(Total::ZERO, |old| old.lost_in_outage());
+            let value = (self.lost(lane, row.account) + row.lost_in_outage()).saturating_sub(before);
+            Record::LostInOutages(lane, row.account, value).append(cx, Urgency::Now);
+            self.replay_lost((lane, row.account), value);
+        }
+        self.unpaid.put(cx, row);
+    }
+
+    pub(super) fn lost(&self, lane: LaneId, account: Name) -> Total {
+        self.lost.get(&(lane, account)).copied().unwrap_or_default()
+    }
+
+    pub fn replay_lost(&mut self, parties: (LaneId, Name), value: Total) {
+        if value == Total::ZERO {
+            self.lost.remove(&parties);
+        } else {
+            self.lost.insert(parties, value);
+        }
+    }
+
     /// Those that had ended are kept as if they were new, since no clock says how long the node was down.
     pub(super) fn start(&mut self, now: Time) {
-        let ended = self.iter().filter(|(_, handed)| !matches!(handed.fate, Fate::Open { .. }));
-        self.ended = ended.map(|(id, _)| (now + LONGEST_EXPIRY, id)).collect();
+        let is_open = |id: &BundleId| matches!(self.by_id[id].fate, Fate::Open { .. });
+        let (open, ended): (BTreeSet<_>, _) = self.by_id.keys().copied().partition(is_open);
+        (self.revived, self.ended) = (open, ended.into_iter().map(|id| (now + LONGEST_EXPIRY, id)).collect());
     }
 
     /// It rides on rounds that happen anyway.
@@ -150,6 +185,7 @@ impl HandedPackets {
 
     fn write(&mut self, cx: &mut Context<'_>, id: BundleId, handed: Option<Handed>) -> Position {
         let durable_at = Record::Handed(id, handed.as_ref().map(Cow::Borrowed)).append(cx, Urgency::Now);
+        self.revived.remove(&id);
         self.replay(id, handed);
         durable_at
     }
@@ -166,7 +202,9 @@ impl HandedPackets {
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'_>> {
         let handed = self.iter().map(|(id, handed)| Record::Handed(id, Some(Cow::Borrowed(handed))));
-        handed.chain([Record::Unpaid(self.unpaid)]).chain(self.inherited.checkpoint())
+        let lost =
+            self.lost.iter().map(|(&(lane, account), &value)| Record::LostInOutages(lane, account, value));
+        handed.chain([Record::Unpaid(self.unpaid)]).chain(lost).chain(self.inherited.checkpoint())
     }
 }
 

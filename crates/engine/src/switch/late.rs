@@ -55,6 +55,7 @@ impl Switch {
                 deadline: cx.now.time + left,
                 held: false,
                 is_repeat: false,
+                is_question: false,
                 delivery: None,
                 conditions: self.conditions.fingerprint([condition].into_iter()),
                 frame: Vec::new(),

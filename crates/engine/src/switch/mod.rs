@@ -120,6 +120,8 @@ struct Flight {
     held: bool,
     /// An earlier copy may have left on another connection, or in another run.
     is_repeat: bool,
+    /// A client's packet that this node was not there to end. It lasts until the next hop answers.
+    is_question: bool,
     /// The id under which a client was given it.
     delivery: Option<BundleId>,
     conditions: Fingerprint,

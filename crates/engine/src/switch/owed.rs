@@ -16,6 +16,7 @@ use tallow_wire::{ExchangeKey, encode, hmac, sha256};
 use super::{Parts, Passage, Switch};
 use crate::frame::{Bundle, Handover, PacketId, Part, Proof, Rejection};
 use crate::store::{Fate, Party, Unpaid};
+use crate::upstream::Upstream;
 
 /// A packet that a bundle pays for.
 pub(super) struct Debt {
@@ -73,7 +74,8 @@ impl Switch {
     pub(super) fn find_debt(
         &self,
         cx: &mut Context<'_>,
-        parts: &Parts<'_>,
+        parts: &mut Parts<'_>,
+        upstream: Upstream,
         bundle: &Bundle<'_>,
         (key, packet): ([u8; 32], PacketId),
         client: Option<(Name, Method)>,
@@ -85,6 +87,7 @@ impl Switch {
         let (preimage, (least, share)) = if is_in_clear {
             (key, (Amount::ZERO, Ppm(0)))
         } else {
+            parts.charge_errand(cx.now.time, upstream)?;
             let preimage = self.owed_preimage(&ExchangeKey(key), (packet, destination), data);
             preimage.filter(|it| sha256(it) == condition).zip(read_owed_data(data)).ok_or_else(wrong)?
         };
@@ -108,6 +111,7 @@ impl Switch {
                 condition,
                 destination: destination.into(),
                 expires: cx.now.wall,
+                outage: None,
                 older: None,
                 newer: None,
             })
@@ -149,7 +153,7 @@ impl Switch {
         }
         packet.due = if due == Amount::MAX { Amount::ZERO } else { due.saturating_sub(given) };
         packet.advanced = advanced.saturating_sub(surplus);
-        self.handed.unpaid.put(cx, packet);
+        self.handed.put_unpaid(cx, packet);
         self.fulfill(
             cx,
             parts,

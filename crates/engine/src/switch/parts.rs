@@ -1,11 +1,13 @@
 //! What the switch acts on.
 
+use tallow_ilp::Code;
 use tallow_money::Name;
-use tallow_wire::NodeId;
+use tallow_wire::{NodeId, Time};
 
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::books::Books;
+use crate::frame::Rejection;
 use crate::gate::Gate;
 use crate::history::OWN_ACCOUNT;
 use crate::link::Links;
@@ -13,6 +15,7 @@ use crate::prices::Prices;
 use crate::request::Refusal;
 use crate::routes::Routes;
 use crate::settings::{Account, Settings};
+use crate::upstream::Upstream;
 
 /// The parts of a node that lie below the switch, lent for one call.
 pub(crate) struct Parts<'a> {
@@ -32,6 +35,17 @@ pub(crate) struct Parts<'a> {
 impl<'a> Parts<'a> {
     pub fn account(&self, name: Name) -> Result<&'a Account, Refusal> {
         self.settings.accounts.get(&name).ok_or_else(|| Refusal::no_account(name))
+    }
+
+    /// Agreeing on a key, closing a payment and answering a probe cost this node something, and the sender nothing.
+    pub fn charge_errand(&mut self, now: Time, upstream: Upstream) -> Result<(), Rejection> {
+        match upstream {
+            Upstream::Peer { link, .. } if !self.links[link].errands.take(now, 1) => Err(Rejection::new(
+                Code::T05_RATE_LIMITED,
+                "too many new senders and empty payments on one link",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Why nothing may leave the account, if that is so.

@@ -1,4 +1,4 @@
-//! A client's packets that were out on a lane when its node crashed.
+//! A client's packets that were out on a lane when its node crashed or was paused.
 
 use tallow_engine::{Change, Request};
 use tallow_lab::plan::{Condition, Process};
@@ -6,7 +6,7 @@ use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::Total;
 
-use crate::packets::{PREIMAGE, delivery, fulfill, send};
+use crate::packets::{PREIMAGE, answer, delivery, fulfill, send};
 use crate::support::*;
 
 const NODE: Process = Process::Node(0);
@@ -68,4 +68,33 @@ fn closing_the_lane_ends_a_question_at_the_nodes_cost() {
     rig.ask(0, Request::Change(Change::Lane(NEXT_HOP.name(), Rig::method(), None))).unwrap();
     rig.run(SECOND * 16);
     assert_eq!((rig.lane(0, 1).flying_out.count, gain(&mut rig, 0)), (0, 0));
+}
+
+#[test]
+fn a_client_is_charged_however_long_its_node_was_paused() {
+    for paused_s in [16, 20, 100] {
+        let mut rig = Rig::line(3).start(30);
+        let [(paid, id), (unpaid, _)] =
+            [10, 20].map(|amount| (send(&mut rig, 0, 2, units(amount)), delivery(&mut rig).0));
+        pause(&mut rig, 0);
+        fulfill(&mut rig, 2, id, PREIMAGE);
+        rig.run(SECOND * paused_s);
+        rig.heal(NODE);
+        assert_charged_for_the_fulfilled_one(&mut rig);
+        assert!(answer(&mut rig, paid).is_ok() && answer(&mut rig, unpaid).is_err());
+    }
+}
+
+#[test]
+fn a_next_hop_cannot_have_a_client_charged_by_answering_late() {
+    let mut rig = Rig::line(3).start(30);
+    let ticket = send(&mut rig, 0, 2, units(10));
+    let (id, _) = delivery(&mut rig);
+    pause(&mut rig, 1);
+    fulfill(&mut rig, 2, id, PREIMAGE);
+    rig.run(SECOND * 15);
+    assert!(rig.reply(ticket).is_some());
+    rig.heal(NEXT_HOP);
+    rig.run(SECOND * 30);
+    assert_eq!(gain(&mut rig, 0), 0);
 }

@@ -1,15 +1,16 @@
 //! No relay, and no other customer, can keep an account's plain packets from the client that they are for.
 
-use tallow_engine::Output;
 use tallow_engine::frame::{Frame, Rejection};
+use tallow_engine::{Output, Request};
 use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::{Amount, Name, Ppm};
 use tallow_wire::{NetEvent, decode, encode};
 
-use crate::packets::{PREIMAGE, answer, break_answers_to, fulfill, send, with_senders};
+use crate::packets::{PREIMAGE, answer, break_answers_to, fulfill, send, unpaid, with_senders};
 use crate::support::*;
 
 /// Turns every bundle away, in the name of the node at this distance.
@@ -66,4 +67,54 @@ fn one_customer_cannot_use_up_what_a_connector_lists_for_a_whole_lane() {
     fulfill_all(&mut rig);
     assert!(tickets.into_iter().all(|ticket| answer(&mut rig, ticket).is_ok()));
     assert!((5_000..5_010).contains(&listed), "{listed}");
+}
+
+#[test]
+fn many_customers_together_cannot_use_up_what_a_connector_lists_for_a_whole_lane() {
+    let names = Vec::from_iter((0..40).map(|number| format!("odd{number}").parse::<Name>().unwrap()));
+    let mut rig = with_senders(&names).start(2);
+    let mut each_leaves = |packets| -> usize {
+        rig.run(SECOND * 400);
+        names.iter().map(|name| break_answers_to(&mut rig, *name, packets, Amount(1))).sum()
+    };
+    let (at_first, later) = (each_leaves(1_000), each_leaves(100));
+    assert!(at_first < 11_000 && later < 600, "{at_first}, then {later}");
+    let tickets = [(); 10].map(|()| send(&mut rig, 0, 1, units(1)));
+    fulfill_all(&mut rig);
+    assert!(tickets.into_iter().all(|ticket| answer(&mut rig, ticket).is_ok()));
+}
+
+/// Node 1 is away until all that its client has been given has expired. Returns how much that was.
+fn lose_a_cap(rig: &mut Rig, crashes: bool) -> u64 {
+    (0..10).for_each(|_| _ = send(rig, 0, 1, units(30)));
+    rig.run(SECOND);
+    let given = std::mem::take(&mut rig.outputs).into_iter().map(|(_, output)| match output {
+        Output::Deliver { prepare, .. } => prepare.amount,
+        _ => 0,
+    });
+    let given = given.sum();
+    if crashes {
+        rig.kill(Process::Node(1), Disk::Kept);
+    } else {
+        pause(rig, 1);
+    }
+    rig.run(SECOND * if crashes { 1 } else { 20 });
+    rig.heal(Process::Node(1));
+    rig.run(SECOND * 30);
+    given
+}
+
+#[test]
+fn what_a_lanes_packets_cost_a_client_in_its_nodes_outages_stays_within_the_bound() {
+    for crashes in [false, true] {
+        let mut rig = Rig::line(2).start(3);
+        let lost: u64 = (0..10).map(|_| lose_a_cap(&mut rig, crashes)).sum();
+        let bound = rig.lane(1, 0).limits.unwrap().bound();
+        assert!((Rig::HOLD..=bound).contains(&Amount(lost).total()), "{lost}");
+
+        for packet in unpaid(&mut rig, 1) {
+            rig.ask(1, Request::SettlePacket { id: packet.id, pays: false }).unwrap();
+        }
+        assert!(lose_a_cap(&mut rig, crashes) > 0);
+    }
 }

@@ -32,6 +32,7 @@ layout!(
         condition: [u8; 32],
         destination: String,
         expires: WallTime,
+        outage: Option<(LaneId, Amount)>,
         older: Option<Id>,
         newer: Option<Id>,
     }

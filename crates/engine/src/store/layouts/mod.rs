@@ -71,6 +71,7 @@ layout!(enum<'a> Record<'a> {
     40 => Handed(id: BundleId, handed: Option<Cow<'a, Handed>>),
     41 => Unpaid(list: UnpaidList),
     42 => Inherited(until: Option<WallTime>),
+    43 => LostInOutages(lane: LaneId, account: Name, value: Total),
     50 => Stake(record: StakeRecord),
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),

@@ -127,3 +127,24 @@ fn a_reimbursement_takes_a_price_that_nobody_confirms_only_within_the_minimum_an
         assert_eq!(world.rig.payment(ticket).state, state, "{minimum} at {price}");
     }
 }
+
+#[test]
+fn false_reimbursements_get_only_their_links_share_of_key_agreements() {
+    let as_owed = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            bundle.handover = Handover::Owed { preimage: [9; 32], packet: Default::default() };
+        }
+        true
+    };
+    let mut rig = Rig::line(2).layer(0, move || Tamper(as_owed)).start(1);
+    for _ in 0..80 {
+        (0..100).for_each(|_| _ = crate::packets::send(&mut rig, 0, 1, Amount::ZERO));
+        rig.run(SECOND / 200);
+    }
+    rig.run(SECOND);
+    let rejected = status(&mut rig, 1).traffic.rejected;
+    assert!(
+        (4_000..5_000).contains(&rejected["F05"]) && rejected["F05"] + rejected["T05"] == 8_000,
+        "{rejected:?}"
+    );
+}
