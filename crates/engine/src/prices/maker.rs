@@ -128,6 +128,9 @@ impl Maker {
         if std::mem::take(&mut self.risk.unsaved) {
             port.append(Urgency::Soon, Record::Positions(self.risk.positions.clone()));
         }
+        if std::mem::take(&mut self.risk.is_cover_unsaved) {
+            port.append(Urgency::Soon, Record::Cover(self.risk.cover.clone()));
+        }
         repriced
     }
 

@@ -38,7 +38,7 @@ pub use panel::Quoted;
 pub use port::{Halt, Port, PriceEvent, Record};
 pub use price::{Price, PriceError, Reading};
 pub(crate) use risk::Holding;
-pub use risk::{Adjustment, Fill, OwnMoney, Positions, Rebalanced};
+pub use risk::{Adjustment, Cover, Fill, OwnMoney, Positions, Rebalanced};
 pub use sequence::first_number;
 pub use settings::{MIN_REPRICE_MS, MakerSettings};
 pub use snapshot::{CLOCK_TOLERANCE, Head, MAX_VALIDITY, Message, Parcel, Sealed, Snapshot};
@@ -102,7 +102,7 @@ impl Prices {
         match *record {
             Record::Reserved(sequence) => self.maker.sequence.on_durable(sequence),
             Record::Seen { maker, sequence } => self.exchange.cache.unsynced.on_durable(maker, sequence),
-            Record::Positions(_) => {}
+            Record::Positions(_) | Record::Cover(_) => {}
         }
     }
 
@@ -281,6 +281,7 @@ impl Prices {
             Record::Reserved(sequence) => self.maker.sequence.replay(sequence),
             Record::Seen { maker, sequence } => self.exchange.cache.replay(maker, sequence),
             Record::Positions(positions) => self.maker.risk.positions = positions,
+            Record::Cover(cover) => self.maker.risk.cover = cover,
         }
     }
 
@@ -290,7 +291,8 @@ impl Prices {
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
         let positions = Record::Positions(self.maker.risk.positions.clone());
-        self.exchange.cache.records().chain(self.maker.sequence.record()).chain([positions])
+        let cover = Some(self.maker.risk.cover.clone()).filter(|it| !it.is_empty()).map(Record::Cover);
+        self.exchange.cache.records().chain(self.maker.sequence.record()).chain([positions]).chain(cover)
     }
 
     /// The number of the maker's latest snapshot to come into use. One that waits for its commit has not.

@@ -1,11 +1,13 @@
 //! What prices need from the rest of the node, and what they give it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallow_journal::Urgency;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::NodeId;
 
-use super::risk::Positions;
+use super::risk::{Cover, Positions};
 
 pub trait Port {
     fn send(&mut self, peer: NodeId, bytes: &[u8]);
@@ -35,6 +37,8 @@ pub enum Record {
     },
     /// Replaces all earlier ones, and the fills before it.
     Positions(Positions),
+    /// Replaces all earlier ones.
+    Cover(BTreeMap<Name, (Cover, Cover)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

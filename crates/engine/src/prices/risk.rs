@@ -87,6 +87,27 @@ pub(crate) struct Holding {
     pub mark: Option<Price>,
 }
 
+/// Money that moved one way at the hubs, and was taken for the maker's own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cover {
+    pub worked_off: i128,
+    /// What has come since the last of that, and found no position.
+    pub spare: i128,
+}
+
+impl Cover {
+    fn add(&mut self, amount: i128, worked_off: i128) {
+        let spare = if worked_off > 0 { 0 } else { self.spare };
+        self.spare = spare.saturating_add(amount - worked_off);
+        self.worked_off = self.worked_off.saturating_add(worked_off);
+    }
+
+    /// How much of the work is undone if the latest `amount` of the money was a customer's.
+    fn undone_by(self, amount: i128) -> i128 {
+        amount.saturating_sub(self.spare).min(self.worked_off).max(0)
+    }
+}
+
 /// An amount of one asset in each direction.
 #[derive(Clone, Copy, Default)]
 pub(super) struct InOut {
@@ -105,6 +126,10 @@ pub(super) struct Risk {
     pub funds: BTreeMap<Method, Total>,
     /// Whether `positions` has changed in a way that replaying fills would not repeat.
     pub unsaved: bool,
+    /// What deposits and what withdrawals have done, by asset. A credit or a reversal may yet show them to be a customer's.
+    pub cover: BTreeMap<Name, (Cover, Cover)>,
+    /// It changes seldom, so it is journalled apart from `positions`, which each repricing may write.
+    pub is_cover_unsaved: bool,
 }
 
 fn signed(total: Total) -> i128 {
@@ -203,6 +228,10 @@ impl Risk {
         if let Some(held) = assets.get_mut(&method.asset()) {
             done.worked_off = held.work_off(change - done.banked);
         }
+        let (deposits, withdrawals) = self.cover.entry(method.asset()).or_default();
+        let cover = if change > 0 { deposits } else { withdrawals };
+        cover.add((change - done.banked).abs(), done.worked_off.abs());
+        self.is_cover_unsaved = true;
         self.unsaved = true;
         done
     }
@@ -212,8 +241,12 @@ impl Risk {
         self.note_credit(method, done.banked);
         if let Some(held) = self.positions.assets.get_mut(&method.asset()) {
             held.shift(-done.worked_off);
-            self.unsaved = true;
         }
+        if let Some((_, withdrawals)) = self.cover.get_mut(&method.asset()) {
+            *withdrawals = Cover { worked_off: (withdrawals.worked_off + done.worked_off).max(0), spare: 0 };
+            self.is_cover_unsaved = true;
+        }
+        self.unsaved = true;
     }
 
     pub fn note_credit(&mut self, method: Method, change: i128) {
@@ -236,14 +269,23 @@ impl Risk {
         self.positions.assets.get(&asset)?.mark
     }
 
+    /// The least and the most that a position can be. Nothing says whether a credit's money is yet to come, or has come
+    /// and was taken for the maker's own. Each limit holds in both cases, so the order of the two does not matter.
+    pub fn span(&self, asset: Name) -> (i128, i128) {
+        let quantity = self.positions.assets.get(&asset).map_or(0, |held| held.quantity);
+        let unbanked = self.positions.unbanked.get(&asset).copied().unwrap_or_default();
+        let (deposits, withdrawals) = self.cover.get(&asset).copied().unwrap_or_default();
+        (quantity - deposits.undone_by(unbanked), quantity + withdrawals.undone_by(unbanked.saturating_neg()))
+    }
+
     /// How much more of an asset the maker may take and give.
     pub fn room(&self, settings: &MakerSettings, asset: Name) -> InOut {
         let limit = signed(settings.position_limit(asset));
-        let quantity = self.positions.assets.get(&asset).map_or(0, |held| held.quantity);
+        let (least, most) = self.span(asset);
         let pending = self.pending.get(&asset).copied().unwrap_or_default();
         InOut {
-            inward: positive(limit - quantity).saturating_sub(pending.inward),
-            outward: positive(limit + quantity).saturating_sub(pending.outward),
+            inward: positive(limit - most).saturating_sub(pending.inward),
+            outward: positive(limit + least).saturating_sub(pending.outward),
         }
     }
 
@@ -307,6 +349,7 @@ impl Risk {
             Adjustment::Resume => self.positions.is_paused = false,
             Adjustment::ClearPosition(asset) => {
                 self.positions.unbanked.remove(&asset);
+                self.is_cover_unsaved |= self.cover.remove(&asset).is_some();
                 if let Some(held) = self.positions.assets.get_mut(&asset) {
                     held.work_off(-held.quantity);
                 }

@@ -139,7 +139,8 @@ impl RiskView {
         let assets: BTreeSet<_> = settings.position_limits.keys().chain(open).copied().collect();
         let position = |asset| {
             let limit = settings.position_limit(asset);
-            let quantity = risk.positions.assets.get(&asset).map_or(0, |held| held.quantity);
+            let (least, most) = risk.span(asset);
+            let quantity = if most > -least { most } else { least };
             PositionView { asset, long: positive(quantity), short: positive(-quantity), limit }
         };
         let at_stake: Total =

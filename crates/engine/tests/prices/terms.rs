@@ -131,3 +131,52 @@ fn money_that_backs_the_operators_credits_works_no_position_off() {
         assert_eq!(risk(&mesh).positions[0].short, Total::whole(short));
     }
 }
+
+/// Moves whole units of a method: at the hub, or between the maker and a customer.
+fn book(mesh: &mut Mesh, method: tallow_money::Method, steps: &[(&str, i128)]) {
+    for &(kind, units) in steps {
+        match kind {
+            "hub" => mesh.rebalance(0, method, units),
+            _ => mesh.nodes[0].prices.note_credit(method, units * i128::from(Amount::whole(1).0)),
+        }
+    }
+    mesh.run(1000);
+}
+
+#[test]
+fn a_line_and_its_credit_leave_a_position_the_same_in_either_order() {
+    for (steps, left) in [
+        (vec![("hub", 100), ("credit", 100)], 100),
+        (vec![("hub", 100), ("credit", 30)], 30),
+        (vec![("hub", 150), ("credit", 80)], 30),
+        (vec![("hub", 300), ("credit", 100)], 0),
+        (vec![("hub", 40), ("credit", 500)], 100),
+        (vec![("hub", 100), ("credit", 100), ("hub", 60)], 40),
+        (vec![("hub", 100), ("credit", 100), ("credit", -100)], 0),
+    ] {
+        for steps in [steps.clone(), steps.into_iter().rev().collect()] {
+            let mut mesh = short_of_euros();
+            book(&mut mesh, eur(), &steps);
+            book(&mut mesh, usd(), &Vec::from_iter(steps.iter().map(|(kind, units)| (*kind, -units))));
+            mesh.nodes[0].wiring.sync();
+            mesh.restart(0);
+            mesh.run(1000);
+            let positions = risk(&mesh).positions;
+            let expected = Total::whole(left);
+            assert_eq!((positions[0].short, positions[1].long), (expected, expected), "{steps:?}");
+            let refusal = mesh.convert(0, usd(), eur(), Amount::whole(1)).err();
+            assert_eq!(refusal, (left == 100).then_some(Refusal::PositionLimit), "{steps:?}");
+        }
+    }
+}
+
+#[test]
+fn a_credit_opens_no_room_on_the_other_side() {
+    let mut mesh = short_of_euros();
+    book(&mut mesh, eur(), &[("hub", 100)]);
+    book(&mut mesh, usd(), &[("hub", -100)]);
+    mesh.trade(0, eur(), usd(), Amount::whole(100)).unwrap();
+    book(&mut mesh, usd(), &[("hub", 100)]);
+    book(&mut mesh, eur(), &[("credit", 100)]);
+    assert_eq!(mesh.convert(0, eur(), usd(), Amount::whole(1)), Err(Refusal::PositionLimit));
+}

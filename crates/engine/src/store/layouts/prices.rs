@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
-use crate::prices::{self, Fill, Holding, MakerSettings, Positions, Price};
+use crate::prices::{self, Cover, Fill, Holding, MakerSettings, Positions, Price};
 
 scalars!(Price);
 
@@ -9,6 +9,7 @@ layout!(enum prices::Record {
     0 => Reserved(sequence: u64),
     1 => Seen { maker: NodeId, sequence: u64 },
     2 => Positions(positions: Positions),
+    3 => Cover(cover: BTreeMap<Name, (Cover, Cover)>),
 });
 layout!(
     struct Fill {
@@ -49,6 +50,12 @@ impl<'a> Stored<'a> for Positions {
     }
 }
 
+layout!(
+    struct Cover {
+        worked_off: i128,
+        spare: i128,
+    }
+);
 layout!(
     struct Holding {
         quantity: i128,
