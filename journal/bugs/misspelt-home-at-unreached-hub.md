@@ -1,10 +1,8 @@
-# A misspelt home method is believed at a hub that the node has never reached
-
-**Still open.**
+# A misspelt home method was believed at a hub that the node had never reached
 
 - **Found by:** Review of [the fix for outages](misspelt-home-while-hub-is-down.md).
-- **Shows as:** A new node whose hub is down opens an account in `UDS@york`, and credits it.
-- **Cause:** `check_holdable` believes a home method at a hub that the node has never dealt with, so that a new node takes credits before its first connection.
-- **Next:** Dropping that clause would end it, and has not been tried. Whatever credits right after a first start must then wait out `busy`.
-- **Way round:** Credit only once the hub has been reached.
-- **Test:** `settlement/misspelt-home-at-unreached-hub`.
+- **Showed as:** A new node whose hub is down opens an account in `UDS@york`, and credits it.
+- **Cause:** `check_holdable` believed a home method at a hub that the node had never dealt with, so that a new node took credits before its first connection.
+- **Fix:** That clause is gone. Such a credit gets `busy`, as in any other outage.
+- **Test:** `a_home_method_at_a_hub_that_was_never_reached_takes_no_credit`, and `settlement/misspelt-home-at-unreached-hub`.
+- **Cost:** A new node with no lane takes no credit, invoice or fixed fee until its hub has answered. With the hub up, all of 60 credits that were sent as soon as a new node was ready passed.

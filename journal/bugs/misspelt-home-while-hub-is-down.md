@@ -6,4 +6,3 @@
 - **Fix:** A home method gets `busy` like any other that the node does not deal in, unless the account has been credited in it. The check is where money enters, so a start or a takeover in an outage applies its config as before.
 - **Test:** `lab/tests/engine/operator.rs`, and `settlement/misspelt-home-while-hub-is-down`.
 - **Cost:** The first credit, invoice or fee in a new home method waits for the hub. The account itself still opens.
-- **Left:** [A hub that the node has never reached](misspelt-home-at-unreached-hub.md).

@@ -51,14 +51,14 @@ impl Node {
 
     /// Money in a misspelt method could never be spent or paid out.
     pub(super) fn check_holdable(&self, account: Name, method: Method) -> Result<(), Refusal> {
-        // A home method may have been set while its hub was away, so it is believed only with nothing else to go by.
+        // A home method may have been set while its hub was away, so it is believed only once it has had money.
         let is_believed = method == self.account(account)?.method
-            && (!self.funding.has_dealt_with(method.hub())
-                || self.accounts.balance(account, method).credited > Total::ZERO);
+            && self.accounts.balance(account, method).credited > Total::ZERO;
         if is_believed || self.funding.decimals_of(method)?.is_some() {
             return Ok(());
         }
-        let is_dealt_in = self.funding.view(&self.books).iter().any(|at_hub| at_hub.method == method);
+        let is_dealt_in = self.books.in_method(method).next().is_some()
+            || self.funding.view(&self.books).iter().any(|at_hub| at_hub.method == method);
         is_dealt_in.then_some(()).ok_or(Refusal::Busy("the hub has yet to say whether it keeps that asset"))
     }
 

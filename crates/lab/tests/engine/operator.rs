@@ -201,6 +201,17 @@ fn a_home_method_that_is_set_in_an_outage_takes_no_credit_until_its_hub_has_answ
 }
 
 #[test]
+fn a_home_method_at_a_hub_that_was_never_reached_takes_no_credit() {
+    let mut rig = Rig::line(2).start(15);
+    let hub = Rig::endpoint(Process::Hub(1));
+    rig.ask(0, Request::Change(Change::Hub("far".parse().unwrap(), Some(hub)))).unwrap();
+    let (account, method) = ("slip".parse().unwrap(), "UDS@far".parse().unwrap());
+    rig.ask(0, Request::Change(Change::Account(account, Some(Account::new(method, "slip"))))).unwrap();
+    let credit = Request::Credit { account, key: "k".into(), method, amount: Total::whole(5) };
+    assert!(matches!(rig.ask(0, credit), Err(Refusal::Busy(_))));
+}
+
+#[test]
 fn a_connectors_url_holds_no_password_for_the_read_token_to_see() {
     let mut rig = Rig::line(2).start(16);
     let mut set_url = |url: &str| {
