@@ -67,6 +67,8 @@ pub(crate) struct Parts<'a> {
     pub customers: &'a OpenAccounts,
     /// What counts as next to nothing in an asset.
     pub dust_of: &'a dyn Fn(Name) -> Total,
+    /// What swaps in flight will take of the node's own money.
+    pub promised: &'a dyn Fn(Method) -> Total,
     pub events: &'a mut Vec<Event>,
     pub gate: &'a mut Gate,
     /// Lanes whose peer should be asked to release unused credit, until the hold's `released` reaches this total.

@@ -223,8 +223,9 @@ impl Node {
         if !self.funding.has_read_deposits(method) {
             return Err(Refusal::Busy("the node's equity is unknown until it has caught up with the hub"));
         }
-        // A conversion that is in flight will be paid from the equity.
-        let in_flight = self.books.in_method(method).map(|lane| lane.flying_out.value).sum();
+        // A conversion that is in flight will be paid from the equity, and one that a client has is on no lane.
+        let on_lanes = self.books.in_method(method).map(|lane| lane.flying_out.value).sum();
+        let in_flight = self.prices.promised(method).max(on_lanes);
         let available =
             self.funding.withdrawable(&self.books, &self.accounts, method).saturating_sub(in_flight);
         if needed > available { Err(Refusal::NoEquity { method, available, needed }) } else { Ok(()) }

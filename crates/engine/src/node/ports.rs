@@ -41,7 +41,7 @@ impl Node {
         cx: &mut Context<'_>,
         act: impl FnOnce(&mut Funding, &mut Context<'_>, &mut Parts<'_>) -> T,
     ) -> T {
-        let Self { funding, books, accounts, settings, events, gate, .. } = self;
+        let Self { funding, books, accounts, prices, settings, events, gate, .. } = self;
         let mut ask_release = Vec::new();
         let result = act(
             funding,
@@ -51,6 +51,7 @@ impl Node {
                 accounts,
                 customers: &settings.accounts,
                 dust_of: &|asset| settings.dust_of(asset).total(),
+                promised: &|method| prices.promised(method),
                 events,
                 gate,
                 ask_release: &mut ask_release,

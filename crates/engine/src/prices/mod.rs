@@ -166,6 +166,11 @@ impl Prices {
         self.maker.risk.reserve(&fill);
     }
 
+    /// What the swaps in flight will take of the node's own money, wherever they are going.
+    pub fn promised(&self, method: Method) -> Total {
+        self.maker.risk.promised(method)
+    }
+
     pub fn cancel(&mut self, fill: Fill) {
         self.maker.cancel(&fill);
     }

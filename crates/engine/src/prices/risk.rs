@@ -257,8 +257,11 @@ impl Risk {
     }
 
     pub fn payable(&self, method: Method) -> Total {
-        let of = |sums: &BTreeMap<Method, Total>| sums.get(&method).copied().unwrap_or_default();
-        of(&self.funds).saturating_sub(of(&self.promised))
+        self.funds.get(&method).copied().unwrap_or_default().saturating_sub(self.promised(method))
+    }
+
+    pub fn promised(&self, method: Method) -> Total {
+        self.promised.get(&method).copied().unwrap_or_default()
     }
 
     pub fn is_over_budget(&self, settings: &MakerSettings) -> bool {

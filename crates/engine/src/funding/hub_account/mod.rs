@@ -306,6 +306,7 @@ impl HubAccount {
 
     fn payable(&mut self, now: Time, parts: &Parts<'_>) -> Payable {
         let own_money = self.own_money(parts.books, parts.accounts, Total::ZERO);
+        let own_money = own_money.saturating_sub((parts.promised)(self.method));
         self.outbox.payable(now, self.balance.available + self.holds(parts.books).releasable, own_money)
     }
 

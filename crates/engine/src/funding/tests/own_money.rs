@@ -103,6 +103,18 @@ fn a_withdrawal_that_the_equity_no_longer_covers_is_returned() {
 }
 
 #[test]
+fn a_withdrawal_waits_for_a_swap_in_flight_that_needs_its_money() {
+    let mut world = World::new(0, "100");
+    world.node.machine.promised = Box::new(|_| usd("1"));
+    world.withdraw("100");
+    world.run(5.0);
+    assert_eq!(world.withdraw("100"), PayoutState::Pending);
+    world.node.machine.promised = Box::new(|_| Total::ZERO);
+    world.run(1.0);
+    assert_eq!(world.withdraw("100"), PayoutState::Paid);
+}
+
+#[test]
 fn parts_of_a_cent_that_no_hub_can_move_are_not_offered() {
     let mut world = World::new(3, "300");
     for peer in 0..3 {

@@ -56,6 +56,7 @@ pub struct Node {
     pub events: Vec<Event>,
     pub ask_release: Vec<(LaneId, Total)>,
     gate: Gate,
+    pub promised: Box<dyn Fn(Method) -> Total>,
     pub customers: OpenAccounts,
 }
 
@@ -73,12 +74,25 @@ impl Node {
         }
         let customers = [(customer(), Account::new(method(), "token"))].into();
         let (accounts, funding, events, ask_release) = Default::default();
-        Self { books, accounts, funding, events, ask_release, customers, gate: Gate::default() }
+        let promised = Box::new(|_| Total::ZERO);
+        Self { books, accounts, funding, events, ask_release, customers, promised, gate: Gate::default() }
     }
 
     fn split(&mut self) -> (&mut Funding, Parts<'_>) {
-        let Self { books, accounts, funding, events, ask_release, customers, gate } = self;
-        (funding, Parts { books, accounts, customers, dust_of: &|_| usd("0.05"), events, gate, ask_release })
+        let Self { books, accounts, funding, events, ask_release, customers, promised, gate } = self;
+        (
+            funding,
+            Parts {
+                books,
+                accounts,
+                customers,
+                dust_of: &|_| usd("0.05"),
+                promised,
+                events,
+                gate,
+                ask_release,
+            },
+        )
     }
 }
 
