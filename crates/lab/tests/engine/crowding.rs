@@ -114,7 +114,7 @@ fn payments_to_the_nodes_own_accounts_take_turns_in_bounded_rounds() {
     use tallow_money::Amount;
 
     let (mut settings, [heavy, light]) =
-        (Rig::line(1).settings.remove(0), ["heavy", "light"].map(|name| name.parse::<Name>().unwrap()));
+        (Rig::line(2).settings.remove(0), ["heavy", "light"].map(|name| name.parse::<Name>().unwrap()));
     settings.accounts = [heavy, light].map(|name| (name, Account::new(Rig::method(), "a token"))).into();
     let mut node = Bench::new(Node::new(Rig::secret_key(Process::Node(0)), settings).unwrap());
     let ask = |node: &mut Bench<Node>, ticket, request| {
