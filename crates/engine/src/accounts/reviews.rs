@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_ledger::Line;
 use tallow_money::{Method, Name, Total};
-
 use tallow_wire::PublicKey;
 
 use super::{Accounts, Key};
@@ -117,6 +117,19 @@ impl Accounts {
         let ceiling = account.ceiling.filter(|_| method == account.method).unwrap_or(Total::MAX);
         let balance = self.balance(name, method);
         balance.credited + amount <= ceiling + balance.debited + self.reviews.held(name, method)
+    }
+
+    /// Ends the review of a held deposit if this line is its refund, which only books that were lost can have ordered.
+    pub fn note_lost_return(&mut self, cx: &mut Context<'_>, method: Method, line: &Line) -> bool {
+        let is_returned = |review: &&Review| {
+            (review.state, review.method, review.amount) == (ReviewState::Held, method, line.posting.amount)
+                && (review.deposit)
+                    .is_some_and(|it| Payout::refund_key(method.hub(), it.rewinds, it.line) == line.key)
+        };
+        let Some(review) = self.reviews.open.values().find(is_returned).cloned() else { return false };
+        self.debit(cx, review.account, method, review.amount);
+        self.reviews.write(cx, &Review { state: ReviewState::Returned, ..review });
+        true
     }
 
     /// Lets the account have what was held.

@@ -29,6 +29,8 @@ const REREAD_AFTER: Duration = Duration::from_secs(2);
 const MAX_SENT_BACK_AT_ONCE: usize = 256;
 const MAY_REPEAT: &str = "the hub has lost a deposit of this amount that the account had before the node's upgrade. \
     Release this one if it is another. Return it if it is the same: nothing is then sent back";
+const MAY_BE_SPENT: &str = "the account is missing or full, and the books that were lost may have credited this deposit. \
+    Release it if they had. Return it if they had not";
 
 /// Whose money a transfer turned out to be.
 #[derive(PartialEq, Eq)]
@@ -164,8 +166,17 @@ impl Deposits {
                 amount + crumbs.due_to(name, method) <= parts.accounts.room(name, account, method)
             }) && parts.accounts.has_room_for_review(name, method)
         };
+        // Only the refund of a whole line can be matched with its review, should the lost books have made one.
+        let goes_back_alone = from == self.operator || line.trace == Some(Trace::Wanted);
+        let may_be_spent = line.memo.is_some_and(|account| {
+            !has_room(account)
+                && goes_back_alone
+                && parts.accounts.reviews.has_room(account, method)
+                && super::accepted_loss().find(cx).is_some_and(|accepted| line.at < accepted)
+        });
+        let doubt = may_repeat.then_some(MAY_REPEAT).or(may_be_spent.then_some(MAY_BE_SPENT));
         match (line.memo, line.trace) {
-            (Some(account), _) if may_repeat || has_room(account) => {}
+            (Some(account), _) if doubt.is_some() || has_room(account) => {}
             (Some(_), trace) => {
                 let (account, state) = (own_account(), PayoutState::Pending);
                 let refund = Payout { account, key, method, amount, to: from, memo: None, at, state };
@@ -184,12 +195,16 @@ impl Deposits {
             }
             (None, _) => {}
         }
-        if let Some(account) = line.memo.filter(|it| may_repeat || parts.accounts.policies.is_screened(*it)) {
+        if let Some(account) =
+            line.memo.filter(|it| doubt.is_some() || parts.accounts.policies.is_screened(*it))
+        {
             parts.accounts.credit(cx, account, method, amount);
             let mut review = Review::new(Id { bytes: entry }, account, method, amount, at);
+            if let Some(doubt) = doubt {
+                tracing::error!(%account, %method, %amount, "a deposit is held for review: {doubt}");
+                review.memo = doubt.into();
+            }
             if may_repeat {
-                tracing::error!(%account, %method, %amount, "a deposit is held for review: {MAY_REPEAT}");
-                review.memo = MAY_REPEAT.into();
                 review.id.mark_as_possible_repeat(cx);
             }
             parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });

@@ -88,17 +88,17 @@ impl Payments {
             // Whoever turned the money away from the payer's address had a reason.
             usual = it.order.to.address().copied();
             (number, sent) = (number + 1, sent + it.sent);
-            written_off.extend((it.written_off > Total::ZERO).then_some(it.order));
+            written_off.extend((it.written_off > Total::ZERO).then_some(it));
         }
         // What was written off may have arrived, so it goes again only to an address that is named and new.
-        if let Some(doubtful) =
-            written_off.into_iter().rfind(|it| to.is_none_or(|to| Some(&to) == it.to.address()))
-        {
-            return Ok(doubtful);
+        written_off.retain(|it| to.is_none_or(|to| Some(&to) == it.order.to.address()));
+        let left = (amount - sent).saturating_sub(written_off.iter().map(|it| it.written_off).sum());
+        if let Some(doubtful) = written_off.pop().filter(|_| left == Total::ZERO) {
+            return Ok(doubtful.order);
         }
         let no_address = "the payer gave no return address: say where the money is to go";
         let to = to.or(usual).ok_or_else(|| Refusal::Invalid(no_address.into()))?;
-        let order = Order::new(account, format!("{key}:{number}"), method, to, amount - sent);
+        let order = Order::new(account, format!("{key}:{number}"), method, to, left);
         let minimum = minimum.unwrap_or(order.minimum);
         let order = Order { memo, minimum, mode: Mode::Auto, ..order };
         order.check()?;

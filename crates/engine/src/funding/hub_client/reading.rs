@@ -71,6 +71,12 @@ impl HubClient {
             self.open_account(method)?;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
             self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
+        } else if payout.is_none()
+            && to.is_some_and(|to| to != own)
+            && parts.accounts.note_lost_return(cx, method, line)
+        {
+            self.deposits.owes_report = true;
+            Owner::Sender
         } else if payout.as_ref().is_none_or(Payout::is_capital) {
             Owner::Node
         } else {
