@@ -262,9 +262,10 @@ impl Bundles {
             self.record.count_prices(|tally| tally.stale_swaps += 1);
         }
         // The wire does not show which of a maker's own bundles it has converted.
-        if sent.conversion(&self.lanes).is_some() || (cause.is_none() && self.prices.is_maker()) {
-            self.record.set_mark(key, Some(Mark::Sent { most: value.max(offered.unwrap_or_default()) }));
-        }
+        let may_be_swap =
+            sent.conversion(&self.lanes).is_some() || (cause.is_none() && self.prices.is_maker());
+        let most = value.max(offered.unwrap_or_default());
+        self.record.set_mark(key, may_be_swap.then_some(Mark::Sent { most }));
         if let Some((from, taken)) = cause
             && self.lanes[from].method == self.lanes[lane].method
             && value != self.fee.take_from(taken)
@@ -390,6 +391,7 @@ impl Bundles {
         } else if let Some(sent) = self.sent.get(&key).filter(|sent| sent.stage != Stage::Fulfilled) {
             let tally = self.record.tally_mut(sent.lane);
             tally.honestly_unended = tally.honestly_unended.saturating_sub(sent.honest_value(&self.lanes));
+            self.record.set_mark(key, None);
             self.end(key);
         }
     }
@@ -402,9 +404,9 @@ impl Bundles {
         }
     }
 
+    /// Its mark stays: a Reject to the previous hop may be lost, and the bundle sent again.
     fn end(&mut self, key: Key) {
         if let Some(mut sent) = self.sent.remove(&key) {
-            self.record.set_mark(key, None);
             sent.leave_flight(&mut self.lanes, Stage::Doubtful);
         }
     }
