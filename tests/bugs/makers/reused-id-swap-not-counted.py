@@ -40,8 +40,13 @@ def case(net):
         peer.send(peer.prepare(USD, route, to, parts, 8, None if CONTROL else id))
         peer.answers.get(timeout=20)
         time.sleep(0.05)
+    # A barred id refuses the swap, so swaps under new ids show that the limit is what stops the selling.
+    for _ in range(8):
+        peer.send(peer.prepare(USD, route, *payment(peer, agreed, far.address, 8), 8))
+        peer.answers.get(timeout=20)
     time.sleep(3)
     sold = far.balance() - 1
+    need("sales up to the limit", lambda: sold > 40)
     return (
         sold <= 50,
         "the maker sells at most its position limit of 50 EUR",
