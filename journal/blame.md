@@ -20,15 +20,23 @@ way was not enough. The relay cannot tell which neighbour is at fault, so rule 6
 
 - The first version made a bundle wait until its pair's ceiling was durable, and kept a lane's ceilings to a quarter of `cap_in` in all. With many thin pairs many bundles waited:
   in the simulator, on disks of 40 ms, the median payment took 504 ms, against 442 without the rule and 446 now, and a test of overload failed. (The choice was made on a comparison with an
-  older build's 270 ms, which overstated that cost.) A ceiling is now written as its bundle leaves, so a crash within that one commit goes uncharged.
+  older build's 270 ms, which overstated that cost.) The next version wrote a ceiling as its bundle left, which [left crashes uncharged](bugs/crash-before-ceiling-goes-uncharged.md). So a bundle waits again, but ceilings still cover half.
 - Charging the previous hop for a late Fulfill moves the loss to the sender, who has been told R00 and may have paid again.
 - Asking the next hop what it has earned would be exact, but no frame carries a balance, and older peers would not answer.
 - Keeping a doubt until the lane is idle would need no new frame. A busy lane is never idle, so each outage of a next hop would shrink it for good.
 - Stopping the lane until its next capture would too. It would stop honest traffic after every crash, and a receiver that holds packets could keep the lane from ever being still.
 
+## What a next hop gains by lying
+
+| It | And gets | Test in `blame` |
+|---|---|---|
+| Names a falsely high total in `Capturing` | Its senders blamed for their doubts, up to its own hold in all, as it could by capturing that | `a_false_total_of_captures_…` |
+| Lets a bundle expire every few seconds, so that its trial never comes | Its own pairs' doubts kept, which the hold gives way for | `a_next_hop_that_keeps_putting_off_its_trial_…` |
+| Fills the room of a lane that is blamed for 600 of 1,500 | 400 of the 450, so another route's 100 goes in pieces. With no blame it could keep 437 of 500 | `room_that_blame_has_narrowed_a_little_…` |
+
 ## Costs
 
-- A bundle that takes a lane past half of its `cap_in` waits for one more commit at the relay. One that raises a ceiling starts a commit, and does not wait.
+- A bundle that takes a lane past half of its `cap_in` waits for one more commit at the relay. So does one above its pair's ceiling on disk.
 - For 20 s after a crash a lane relays up to half less at once.
 - An honest peer is blamed for drift that its packets met in a long outage, and has that much less room until a write-off.
 - Two dishonest next hops together can stop an honest peer's packets from being relayed, until a write-off.

@@ -171,6 +171,9 @@ impl Bundle<'_> {
     }
 }
 
+/// Every release words it so, and it is too short to be stripped.
+const REPLAY: &str = "a bundle with this id was fulfilled before";
+
 impl Rejection {
     /// Made by this node.
     pub fn new(code: Code, message: impl Into<String>) -> Self {
@@ -181,6 +184,16 @@ impl Rejection {
     pub(crate) fn on_behalf_of(mut self, node: NodeId) -> Self {
         self.reject.triggered_by = format!("{}.{node}", crate::address::PREFIX);
         self
+    }
+
+    pub(crate) fn of_replay() -> Self {
+        Self::new(Code::F00_BAD_REQUEST, REPLAY)
+    }
+
+    /// Whether the peer has refused a Prepare as a replay. That ends no bundle: if the Prepare crossed the Fulfill, it
+    /// has had its answer, and its id may have been used again since.
+    pub fn is_of_replay(&self) -> bool {
+        self.distance == 0 && self.reject.code == Code::F00_BAD_REQUEST && self.reject.message == REPLAY
     }
 
     pub fn is_within_limits(&self) -> bool {

@@ -5,9 +5,9 @@
 //! hop may have arranged it. So a bundle is *at stake* until its Fulfill is durable or it is rejected. One that ends in
 //! any other way is *in doubt*, until [`super::blame`] has judged it.
 //!
-//! A crash must not wipe that out. So the journal has a ceiling for each pair, which costs no wait, and all of which is
-//! in doubt after a crash. Ceilings cover only part of a lane, or an honest peer would have no room left then. A bundle
-//! beyond that part is *listed*: it waits for a record of its own, which its repeat takes over.
+//! A crash must not wipe that out. So the journal has a ceiling for each pair, under which bundles leave at once, and all
+//! of which is in doubt after a crash. Ceilings cover only part of a lane, or an honest peer would have no room left then.
+//! A bundle beyond that part is *listed*: it waits for a record of its own, which its repeat takes over.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Add, Sub};
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::{Round, Total};
+use tallow_money::Total;
 use tallow_wire::{Time, WallTime};
 
 use super::blame::Trial;
@@ -34,7 +34,7 @@ pub(super) struct Stakes {
     pub pairs: BTreeMap<Pair, Tally>,
     pub listed: FxHashMap<BundleId, (Listed, Stage)>,
     /// Bundles that stay at stake until a record is durable, and whether each was listed.
-    landing: VecDeque<(Position, Pair, Total, bool)>,
+    landing: VecDeque<(Position, Pair, Stake, bool)>,
     /// When the last run's bundles will have expired, until that has come.
     pub resumed_at: Option<Time>,
     pub lower_at: Option<Time>,
@@ -59,8 +59,10 @@ pub(super) struct Tally {
     /// The listed bundles that are not in flight.
     pub listed_doubt: Stake,
     at_stake: Total,
-    unlisted: Total,
-    peak: Total,
+    unlisted: Stake,
+    peak: Stake,
+    /// Where the ceiling was last raised, and how high it is on disk until that has committed.
+    raised: (Position, Stake),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,10 +99,22 @@ impl Sub for Stake {
     }
 }
 
+/// Each lane is compared by itself, since no one bundle's rate holds for the others.
 impl Stake {
-    /// Another amount at the same rate.
-    fn resized(self, taken: Total) -> Self {
-        Self { taken, given: self.given.scale(taken, self.taken, Round::Down).unwrap_or(taken) }
+    fn covers(self, other: Self) -> bool {
+        self.taken >= other.taken && self.given >= other.given
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self { taken: self.taken.max(other.taken), given: self.given.max(other.given) }
+    }
+
+    fn min(self, other: Self) -> Self {
+        Self { taken: self.taken.min(other.taken), given: self.given.min(other.given) }
+    }
+
+    fn quarter(self) -> Self {
+        Self { taken: Total(self.taken.0 / 4), given: Total(self.given.0 / 4) }
     }
 }
 
@@ -111,6 +125,11 @@ impl Tally {
 
     pub fn in_doubt(&self) -> Total {
         self.doubted_bundles().taken + self.counters.forgotten.taken
+    }
+
+    fn durable_ceiling(&self, committed: Position) -> Stake {
+        let ((at, before), ceiling) = (self.raised, self.counters.ceiling);
+        if at <= committed { ceiling } else { before.min(ceiling) }
     }
 
     fn charged(&self) -> Total {
@@ -135,7 +154,7 @@ impl Lane {
         self.relayed.charged + self.relayed.forgotten
     }
 
-    /// What no one pair may take of the lane's `room` to relay. The peer keeps a share of the cap for its other senders,
+    /// What no one next hop may take of the lane's `room` to relay. The peer keeps a share of the cap for its other senders,
     /// but cannot know that charges have left less than the cap.
     fn spared_of(&self, room: Total, largest_packet: Total) -> Total {
         let beyond_a_packet = room.saturating_sub(largest_packet).max(Total(room.0 / 8));
@@ -171,17 +190,31 @@ impl Books {
         let bound = limits.bound();
         // What no one next hop can use up, so that the peer's other routes stay open.
         let spared = Total((limits.hold.0 / 2).max(bound.0 / 8));
-        let of_pair = (bound - spared)
-            .saturating_sub(tally.charged() + tally.counters.forgotten.taken.min(lane.relayed.forgotten));
+        let (mut at_stake, mut charged, mut forgotten) = (Total::ZERO, Total::ZERO, Total::ZERO);
+        for tally in self.to_same_peer(pair) {
+            at_stake += tally.at_stake;
+            charged += tally.charged();
+            forgotten += tally.counters.forgotten.taken;
+        }
+        let of_hop = (bound - spared).saturating_sub(charged + forgotten.min(lane.relayed.forgotten));
         let of_lane = bound.saturating_sub(lane.charged());
         // A hold that is empty now may be filled while the bundle is at stake.
         let held = lane.committed().min(limits.hold).max(lane.allowed_hold());
         let (room, lasting) = (of_lane.saturating_sub(held), of_lane.saturating_sub(lane.allowed_hold()));
-        let for_pair = |room| of_pair.min(room - lane.spared_of(room, limits.largest_packet.total()));
+        let for_hop = |room| of_hop.min(room - lane.spared_of(room, limits.largest_packet.total()));
         (
-            for_pair(room).saturating_sub(tally.at_stake).min(room.saturating_sub(lane.relayed.at_stake)),
-            for_pair(lasting),
+            for_hop(room).saturating_sub(at_stake).min(room.saturating_sub(lane.relayed.at_stake)),
+            for_hop(lasting),
         )
+    }
+
+    /// The pairs from the same lane to each of the next hop's lanes.
+    fn to_same_peer(&self, Pair { from, to }: Pair) -> impl Iterator<Item = &Tally> {
+        let key = (self[to].peer, self[to].method);
+        let is_same = move |((peer, _), _): &(&(_, _), _)| *peer == key.0;
+        let before = self.by_peer.range(..key).rev().take_while(is_same);
+        let lanes = before.chain(self.by_peer.range(key..).take_while(is_same));
+        lanes.filter_map(move |(_, &to)| self.stakes.pairs.get(&Pair { from, to }))
     }
 
     /// Whether the next hop's answer to this bundle will be its answer to one from before the restart. It rejects a
@@ -214,18 +247,20 @@ impl Books {
         self.stakes.lower_at.get_or_insert(cx.now.time + CEILING_KEPT);
         let (most_unlisted, relayed) = (self[pair.from].most_unlisted(), &mut self[pair.from].relayed);
         let is_unlisted = !is_repeat && relayed.forgotten + relayed.unlisted + stake.taken <= most_unlisted;
-        let unlisted = if is_unlisted { stake.taken } else { Total::ZERO };
-        (relayed.at_stake, relayed.unlisted) = (relayed.at_stake + stake.taken, relayed.unlisted + unlisted);
+        let unlisted = if is_unlisted { stake } else { Stake::default() };
+        (relayed.at_stake, relayed.unlisted) =
+            (relayed.at_stake + stake.taken, relayed.unlisted + unlisted.taken);
         let tally = self.stakes.pairs.entry(pair).or_default();
         (tally.at_stake, tally.unlisted) = (tally.at_stake + stake.taken, tally.unlisted + unlisted);
         tally.peak = tally.peak.max(tally.unlisted);
-        if tally.unlisted > tally.counters.ceiling.taken {
+        let covered = tally.durable_ceiling(cx.journal.committed());
+        if !tally.counters.ceiling.covers(tally.unlisted) {
             // A quarter more, so that a growing load writes few records.
-            tally.counters.ceiling = stake.resized(tally.unlisted + Total(tally.unlisted.0 / 4));
-            write(cx, Urgency::Now, StakeRecord::Pair(pair, tally.counters));
+            tally.counters.ceiling = tally.counters.ceiling.max(tally.unlisted + tally.unlisted.quarter());
+            tally.raised = (write(cx, Urgency::Now, StakeRecord::Pair(pair, tally.counters)), covered);
         }
         if is_repeat || is_unlisted {
-            return None;
+            return (is_unlisted && !covered.covers(tally.unlisted)).then_some(tally.raised.0);
         }
         let listed = Listed { pair, stake, repeats_until: cx.now.wall + LONGEST_EXPIRY };
         self.stakes.listed.insert(id, (listed, Stage::Flying));
@@ -244,7 +279,7 @@ impl Books {
         }
         let was_listed = self.unlist(cx, id).is_some();
         let durable_at = match ending {
-            Ending::Void => return self.free_stake(pair, stake.taken, was_listed),
+            Ending::Void => return self.free_stake(pair, stake, was_listed),
             Ending::Counted(durable_at) => durable_at,
             _ if self.stakes.listed.len() >= MAX_LISTED => {
                 self.amend_pair(cx, pair, |tally| tally.counters.doubt = tally.counters.doubt + stake);
@@ -260,7 +295,7 @@ impl Books {
         if !matches!(ending, Ending::Counted(_)) {
             self.stakes.trials.insert(pair.to, None);
         }
-        self.stakes.landing.push_back((durable_at, pair, stake.taken, was_listed));
+        self.stakes.landing.push_back((durable_at, pair, stake, was_listed));
     }
 
     /// The peer with these lanes has answered a bundle that is not in flight.
@@ -280,17 +315,17 @@ impl Books {
     }
 
     pub(super) fn finish_landings(&mut self, cx: &Context<'_>) {
-        while let Some((_, pair, taken, was_listed)) =
+        while let Some((_, pair, stake, was_listed)) =
             self.stakes.landing.pop_front_if(|(at, ..)| *at <= cx.journal.committed())
         {
-            self.free_stake(pair, taken, was_listed);
+            self.free_stake(pair, stake, was_listed);
         }
     }
 
-    fn free_stake(&mut self, pair: Pair, taken: Total, was_listed: bool) {
-        let unlisted = if was_listed { Total::ZERO } else { taken };
+    fn free_stake(&mut self, pair: Pair, stake: Stake, was_listed: bool) {
+        let (taken, unlisted) = (stake.taken, if was_listed { Stake::default() } else { stake });
         let relayed = &mut self[pair.from].relayed;
-        (relayed.at_stake, relayed.unlisted) = (relayed.at_stake - taken, relayed.unlisted - unlisted);
+        (relayed.at_stake, relayed.unlisted) = (relayed.at_stake - taken, relayed.unlisted - unlisted.taken);
         let tally = self.stakes.pairs.get_mut(&pair).expect("a pair is kept while it has a stake");
         (tally.at_stake, tally.unlisted) = (tally.at_stake - taken, tally.unlisted - unlisted);
     }
@@ -301,8 +336,7 @@ impl Books {
         for pair in Vec::from_iter(self.stakes.pairs.keys().copied()) {
             self.amend_pair(cx, pair, |tally| {
                 let needed = if is_stopping { tally.unlisted } else { tally.peak };
-                let ceiling = &mut tally.counters.ceiling;
-                *ceiling = ceiling.resized(needed.min(ceiling.taken));
+                tally.counters.ceiling = tally.counters.ceiling.min(needed);
                 tally.peak = tally.unlisted;
             });
         }

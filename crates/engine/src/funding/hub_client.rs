@@ -16,7 +16,7 @@ use tallow_wire::{Conn, PublicKey, Time, earliest};
 use super::connection::{Channel, HubConnection};
 use super::crumbs::Crumbs;
 use super::deposits::Deposits;
-use super::hub_account::HubAccount;
+use super::hub_account::{CAPTURE_AFTER, HubAccount};
 use super::outbox::NoRoom;
 use super::rollback::ForkSearch;
 use super::trail::Trail;
@@ -90,6 +90,8 @@ pub struct HubClient {
     next_batch: Time,
     next_request: Time,
     next_unpark: Time,
+    /// When payers were last told of captures that are overdue.
+    foretold_at: Time,
 }
 
 impl HubClient {
@@ -121,6 +123,7 @@ impl HubClient {
             next_batch: Time(0),
             next_request: Time(0),
             next_unpark: Time(0),
+            foretold_at: Time(0),
         }
     }
 
@@ -507,6 +510,10 @@ impl HubClient {
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
             self.read_on(cx, parts, identity.key);
         }
+        if self.next_foretelling_at().is_some_and(|at| at <= cx.now.time) {
+            self.foretold_at = cx.now.time;
+            self.accounts.values_mut().for_each(|account| account.foretell_captures(parts.books));
+        }
         self.accounts.values_mut().for_each(HubAccount::tell_loss);
         if let Some(connection) = &mut self.connection {
             connection.end_round(cx);
@@ -518,6 +525,7 @@ impl HubClient {
             self.next_request_at(),
             self.next_reading_at(),
             self.next_unpark_at(),
+            self.next_foretelling_at(),
             self.connection.as_ref().and_then(HubConnection::deadline),
         ])
     }
@@ -533,6 +541,12 @@ impl HubClient {
         earliest([pressing, batch, self.is_unmarked.then_some(self.next_mark)])
             .filter(|_| self.may_ask(Channel::Orders))
             .map(|at| at.max(self.next_request))
+    }
+
+    /// A payer that hears its hub clears its doubts if it sees no capture, so it must hear of one that is held up.
+    fn next_foretelling_at(&self) -> Option<Time> {
+        let due = self.due.filter(|_| self.accounts.values().any(|account| account.has_untold));
+        due.map(|due| due.max(self.next_batch).max(self.foretold_at) + CAPTURE_AFTER)
     }
 
     fn next_unpark_at(&self) -> Option<Time> {

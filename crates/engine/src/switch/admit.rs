@@ -76,9 +76,7 @@ impl Switch {
                 parts.links[link].send_fulfill(cx, &fulfill);
             } else {
                 // The peer is passing on another's replay, and would count the same Fulfill a second time.
-                let rejection =
-                    Rejection::new(Code::F00_BAD_REQUEST, "a bundle with this id was fulfilled before");
-                self.refuse_peer(cx, parts, (link, conn, id), rejection, None);
+                self.refuse_peer(cx, parts, (link, conn, id), Rejection::of_replay(), None);
             }
             return None;
         }

@@ -33,6 +33,9 @@ impl Switch {
         id: BundleId,
         answer: Answer<'_>,
     ) {
+        if answer.as_ref().is_err_and(Rejection::is_of_replay) {
+            return;
+        }
         let awaited = |flight: &Flight| flight.awaits(link);
         if answer.is_err() {
             parts.links[link].hear_reject(id);

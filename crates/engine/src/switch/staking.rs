@@ -2,7 +2,7 @@
 
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
-use tallow_money::Round;
+use tallow_money::{Amount, Round};
 
 use super::{Downstream, Flight, Parts, Passage};
 use crate::books::{Books, Ending};
@@ -21,7 +21,9 @@ impl Passage {
         else {
             return None;
         };
-        Some((Pair { from, to }, Stake { taken: self.taken.total(), given: self.given.total() }))
+        // What gives nothing can lose nothing. It may leave on a blank lane too, which no pair must outlive.
+        let taken = if self.given == Amount::ZERO { Amount::ZERO } else { self.taken };
+        Some((Pair { from, to }, Stake { taken: taken.total(), given: self.given.total() }))
     }
 }
 

@@ -9,7 +9,7 @@ use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
-use tallow_wire::{Conn, decode};
+use tallow_wire::{Conn, NetEvent, Time, decode};
 
 use crate::packets::{PREIMAGE, answer, delivery, fulfill, send};
 use crate::support::*;
@@ -22,8 +22,8 @@ const CAP: Total = Total::whole(40);
 struct Cheat;
 
 impl Layer for Cheat {
-    fn inbound(&mut self, _: &mut Wire<'_>, event: tallow_wire::NetEvent<'_>) -> Verdict {
-        let tallow_wire::NetEvent::Frame(_, bytes) = event else { return Verdict::Pass };
+    fn inbound(&mut self, _: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        let NetEvent::Frame(_, bytes) = event else { return Verdict::Pass };
         if matches!(decode(bytes), Ok(Frame::Release(..))) { Verdict::Drop } else { Verdict::Pass }
     }
 
@@ -100,6 +100,95 @@ fn packets_that_leave_with_no_record_of_their_own_are_charged_too() {
         rig.run(SECOND * 30);
     }
     check_cost(&mut rig);
+}
+
+#[test]
+fn crashes_before_a_ceiling_is_on_disk_do_not_add_up_past_the_bound() {
+    let mut layout = Rig::line(3).layer(0, || Cheat);
+    layout.apart = Some(1);
+    *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+    let mut rig = layout.start(13);
+    for _ in 0..6 {
+        let disks = [RELAY, Process::Mirror(2), Process::Mirror(3)];
+        let slow = Condition { sync_delay: SECOND, ..Condition::default() };
+        disks.into_iter().for_each(|disk| rig.mesh.set_condition(disk, slow.clone()));
+        let held = fill(&mut rig, units(5), 4);
+        disks.into_iter().for_each(|disk| rig.kill(disk, Disk::UnsyncedLost));
+        disks.into_iter().for_each(|disk| rig.heal(disk));
+        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 40);
+    }
+    let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
+    assert!(lost <= CAP && shown + Total::unit(2) >= lost, "{shown} of {lost}");
+    assert_eq!(fill(&mut rig, units(5), 4).len(), 4);
+}
+
+/// The fee leaves nothing of a billionth, and a repeat that only asks is passed on all the same.
+fn asks_for_billionths(frame: &mut Frame<'_>) -> bool {
+    match frame {
+        Frame::Prepare(bundle) if bundle.resent => return false,
+        Frame::Prepare(bundle) if bundle.parts[0].amount == Amount(1) => {
+            (bundle.resent, bundle.deadline) = (true, Time(0));
+        }
+        _ => {}
+    }
+    true
+}
+
+/// It needs no credit, so it can leave on a lane that was never funded, which is forgotten with its peer.
+#[test]
+fn a_bundle_that_gives_nothing_is_never_in_doubt() {
+    let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
+    let mut rig = Rig::line(3).layer(0, || Tamper(asks_for_billionths)).layer(2, never_answers).start(19);
+    fill(&mut rig, Amount(1), 1);
+    rig.run(SECOND * 3);
+    assert_eq!(status(&mut rig, 1).traffic.rejected["R00"], 1);
+    assert_eq!(rig.lane(1, 0).charges, []);
+}
+
+#[test]
+fn a_bundle_that_gives_nothing_does_not_make_its_pairs_ceiling_worthless() {
+    let mut rig = Rig::line(3).layer(0, || Tamper(asks_for_billionths)).start(18);
+    let held = [units(4), units(1), Amount(1)].map(|size| fill(&mut rig, size, 1)).concat();
+    restart_relay(&mut rig);
+    held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+    rig.run(SECOND * 40);
+    let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
+    assert!(lost > Total::whole(4) && shown + Total::unit(2) >= lost, "{shown} of {lost}");
+}
+
+/// The hub hears nothing from the node once the rig has started.
+struct CutFromHub;
+
+impl Layer for CutFromHub {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, _: &[u8]) -> Verdict {
+        let is_to_hub = wire.conns().get(&conn) == Some(&Rig::endpoint(Process::Hub(0)).key);
+        if is_to_hub && wire.now.time > Time(0) + SECOND * 10 { Verdict::Drop } else { Verdict::Pass }
+    }
+}
+
+#[test]
+fn a_next_hop_that_cannot_reach_the_hub_hides_no_loss() {
+    for is_relay_back in [true, false] {
+        let mut layout = Rig::line(3).layer(0, || Cheat).layer(2, || CutFromHub);
+        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+        let mut rig = layout.start(14);
+        rig.run(SECOND * 60);
+        for _ in 0..8 {
+            let held = fill(&mut rig, units(5), 3);
+            if is_relay_back {
+                restart_relay(&mut rig);
+            } else {
+                rig.kill(RELAY, Disk::Kept);
+            }
+            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND * 10);
+            rig.heal(RELAY);
+            rig.run(SECOND * 35);
+        }
+        assert_eq!(rig.hold(1, 2).captured, Total::ZERO);
+        check_cost(&mut rig);
+    }
 }
 
 /// Node 0 pays node 2 packet after packet, which a slow hub hears of only after many more.
@@ -221,6 +310,60 @@ fn a_next_hop_gets_a_peer_blamed_for_no_more_than_its_own_hold() {
     let mut rig = with_a_thieving_next_hop(Total::whole(100));
     let (blamed, lost) = (rig.lane(1, 0).loss, rig.lane(1, 2).loss);
     assert!(lost > Total::whole(50) && blamed <= Total::whole(100), "{blamed}, {lost}");
+}
+
+#[test]
+fn a_false_total_of_captures_gets_a_peer_blamed_for_no_more_than_the_liar_could_take() {
+    let overstates = || {
+        Tamper(|frame| {
+            if let Frame::Capturing(_, total) = frame {
+                *total = Total::MAX;
+            }
+            true
+        })
+    };
+    let mut layout = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer(2, overstates);
+    *limits(&mut layout, 1, 2) = Limits::for_hold(Total::whole(100));
+    let mut rig = layout.start(15);
+    for _ in 0..12 {
+        assert_eq!(rig.pay(0, 2, units(5)).state, PaymentState::Complete);
+        assert_ne!(fill(&mut rig, units(10), 3), []);
+        restart_relay(&mut rig);
+        rig.run(SECOND * 40);
+    }
+    let blamed = rig.lane(1, 0).loss;
+    assert!(blamed > Total::ZERO && blamed <= Total::whole(101), "{blamed}");
+    assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
+}
+
+#[test]
+fn a_next_hop_that_keeps_putting_off_its_trial_leaves_the_whole_cap_for_other_routes() {
+    let never_answers = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..) | Frame::Reject(..)));
+    let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer(2, never_answers).start(16);
+    // Each packet that expires begins the trial anew.
+    for _ in 0..80 {
+        fill(&mut rig, units(5), 1);
+        rig.run(SECOND * 3);
+    }
+    let charges = rig.lane(1, 0).charges;
+    assert!(charges[0].in_doubt > Total::whole(350), "{charges:?}");
+    assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
+}
+
+#[test]
+fn room_that_blame_has_narrowed_a_little_still_carries_other_routes_in_pieces() {
+    let keeps_fulfills = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
+    let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3), (1, 4)]).layer(2, keeps_fulfills).start(17);
+    for _ in 0..2 {
+        fill(&mut rig, units(100), 3).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 90);
+    }
+    assert_eq!(rig.lane(1, 0).loss, Total::whole(600));
+    (0..43).for_each(|_| _ = send(&mut rig, 0, 4, units(10)));
+    assert_eq!(fill(&mut rig, units(10), 0).len(), 40);
+    let order =
+        tallow_engine::Order { mode: tallow_engine::Mode::Auto, timeout_s: 5, ..rig.order(3, units(100)) };
+    assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Complete);
 }
 
 #[test]

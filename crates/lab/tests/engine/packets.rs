@@ -456,6 +456,33 @@ fn a_next_hops_late_reject_does_not_end_a_later_bundle_with_the_same_id() {
     assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
 }
 
+/// Stands for an earlier Prepare with the same id, which crossed a Fulfill and whose refusal is still on its way.
+struct StaleRefusals;
+
+impl Layer for StaleRefusals {
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        if let NetEvent::Frame(conn, bytes) = event
+            && let Ok(Frame::Prepare(bundle)) = decode(bytes)
+        {
+            let refusal =
+                Reject::new(Code::F00_BAD_REQUEST, "", "a bundle with this id was fulfilled before");
+            wire.net.send(conn, &encode(&Frame::Reject(bundle.id, refusal.into())));
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn a_next_hops_refusal_of_a_replay_does_not_end_a_later_bundle_with_the_same_id() {
+    let mut rig = Rig::line(3).layer(2, || StaleRefusals).start(20);
+    let ticket = send(&mut rig, 0, 2, units(10));
+    let (id, _) = delivery(&mut rig);
+    fulfill(&mut rig, 2, id, PREIMAGE);
+    rig.run(SECOND);
+    assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
+    assert!(answer(&mut rig, ticket).is_ok());
+}
+
 fn restart(rig: &mut Rig, node: usize) {
     rig.kill(Process::Node(node), Disk::UnsyncedLost);
     rig.heal(Process::Node(node));

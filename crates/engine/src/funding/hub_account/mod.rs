@@ -31,7 +31,7 @@ use crate::history::Payout;
 use crate::view::{HubAccountView, PayoutWait};
 
 /// How long earnings stay in a hold while the account has money enough.
-const CAPTURE_AFTER: Duration = Duration::from_secs(2);
+pub(super) const CAPTURE_AFTER: Duration = Duration::from_secs(2);
 /// How long a small top-up waits. Each one wakes the peer.
 const TOP_UP_AFTER: Duration = Duration::from_secs(10);
 /// The first wait after the hub refuses a top-up. It doubles up to [`TOP_UP_AFTER`].
@@ -60,6 +60,8 @@ pub struct HubAccount {
     returned: Total,
     /// Of all the lanes, as last seen.
     uncaptured: Total,
+    /// A lane with something to capture has changed since the payers were last told.
+    pub has_untold: bool,
     due: Option<Time>,
     /// When even small top-ups go, and refused ones are tried again.
     top_up_all_at: Option<Time>,
@@ -100,6 +102,7 @@ impl HubAccount {
             allocator: Allocator::default(),
             returned: Total::ZERO,
             uncaptured: Total::ZERO,
+            has_untold: false,
             due: None,
             top_up_all_at: None,
             is_urgent: false,
@@ -188,6 +191,7 @@ impl HubAccount {
 
         let counters = lane.counters();
         let uncaptured = lane.uncaptured() >= unit;
+        self.has_untold |= uncaptured;
         let releases = usage.to_release(lane) >= unit || counters.released > counters.hold_in.released;
         let collect_at = if (self.short && uncaptured) || (lane.limits.is_none() && !usage.postponed) {
             now
@@ -320,6 +324,17 @@ impl HubAccount {
         }
     }
 
+    /// Tells each payer what is about to be captured, or would be if the hub could be reached.
+    pub fn foretell_captures(&mut self, books: &mut Books) {
+        self.has_untold = false;
+        for id in self.lanes() {
+            let total = books[id].capturable().round_to(self.decimals, Round::Down);
+            if total > books[id].counters().hold_in.captured {
+                books.capturing.push((id, total));
+            }
+        }
+    }
+
     /// Rule 5. What is under the hub's unit stays in the counters until it adds up.
     fn collect(
         &mut self,
@@ -328,6 +343,7 @@ impl HubAccount {
         release_from: Time,
         orders: &mut Vec<Order>,
     ) {
+        self.foretell_captures(books);
         let (now, asset) = (cx.now.time, self.method.asset());
         for (&id, usage) in &mut self.lanes {
             let amount = usage.to_release(&books[id]).round_to(self.decimals, Round::Down);
@@ -342,7 +358,6 @@ impl HubAccount {
             let earned = books[id].capturable().round_to(self.decimals, Round::Down);
             if earned > counters.hold_in.captured {
                 orders.push(Order::Capture { payer, asset, total: earned });
-                books.capturing.push((id, earned));
             }
             if counters.released > counters.hold_in.released {
                 orders.push(Order::Release { payer, asset, total: counters.released });

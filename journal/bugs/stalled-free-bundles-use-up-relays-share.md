@@ -1,0 +1,10 @@
+# A neighbour with no money can use up its relay's share of the next lane
+
+**Still open.**
+
+- **Found by:** Independent testing as a dishonest peer.
+- **Shows as:** It keeps 14,336 packets of nothing in flight through a, b and c. 456 of 490 packets of a's own client get T04 at b. No money is lost.
+- **Cause:** Shares do not compose. a gives the neighbour seven eighths of a lane's count, and b gives all that comes through a the same seven eighths.
+- **Considered:** A smaller share for peers, which b would apply to a as well. A share that shrinks with the hops that remain, which helps only routes shorter than the attacker's.
+  What may work is for a to shrink the share of its largest sender when b refuses another's bundle for want of a share. That has not been built.
+- **Test:** `peers/stalled-free-bundles-use-up-relays-share`, which is expected to fail.
