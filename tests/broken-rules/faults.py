@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from runs import Run, drill, drill_less_one_record, sim
 
-SEEDS, THIEVES = sim("--seeds", "400"), sim("thieves.toml")
+SEEDS, THIEVES, DENY = sim("--seeds", "400"), sim("thieves.toml"), sim("deny.toml")
 CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
 
 
@@ -47,6 +47,12 @@ FAULTS = {
     "fund-past-the-capital": Fault("capital:", THIEVES),
     "replace-stolen-capital": Fault("capital:", THIEVES),
     "relay-past-the-bound": Fault("rule 6:", sim("neighbour.toml")),
+    "free-an-id-that-may-be-answered": Fault("rule 6:", sim("reuse-id.toml")),
+    "match-a-clients-answer-by-bundle-id": Fault("rule 6:", sim("rob-client.toml")),
+    # Rule 6 goes too, since it bounds what late Fulfills can cost.
+    "queue-without-a-window": Fault("rule 6:", sim("queue-ahead.toml", "--line-kbit", "8000")),
+    "believe-what-was-delivered": Fault("rule 6:", DENY),
+    "believe-a-part-of-a-whole": Fault("P7", DENY),
     # Not a broken rule, but the simpler design that resumption is measured against.
     "reject-on-disconnect": Fault("MISSED", RESTARTS),
 }
@@ -118,8 +124,38 @@ PATCHES = [
     (
         "switch/staking.rs",
         "if stake.taken <= room",
-        """$0 || crate::broken("relay-past-the-bound")
+        """$0 || crate::broken("relay-past-the-bound") || crate::broken("queue-without-a-window")
         || crate::broken("admit-over-the-cap") || crate::REVIVING.get()""",
+    ),
+    (
+        "switch/forward.rs",
+        "if parts.links[link].is_barred(id)",
+        """$0 && !crate::broken("free-an-id-that-may-be-answered")""",
+    ),
+    (
+        "switch/client.rs",
+        "let delivery = self.fresh_id();",
+        """$0 let delivery = if crate::broken("match-a-clients-answer-by-bundle-id") { id } else { delivery };""",
+    ),
+    (
+        "link/window.rs",
+        "self.sent - self.arrived + more >= self.bytes",
+        """$0 && !crate::broken("queue-without-a-window")""",
+    ),
+    (
+        "payments/totals.rs",
+        "self.payment.delivered = self.payment.delivered.max(proven);",
+        """if !crate::broken("believe-what-was-delivered") { $0 }""",
+    ),
+    (
+        "payments/totals.rs",
+        "tally.delivered.max(proven)",
+        """if crate::broken("believe-what-was-delivered") { tally.delivered } else { $0 }""",
+    ),
+    (
+        "payments/totals.rs",
+        "order.mode != Mode::Whole || order.exact().is_some()",
+        """crate::broken("believe-a-part-of-a-whole") || $0""",
     ),
     ("node/mod.rs", "self.links.fire_timers(cx);", "crate::REVIVING.set(false); $0"),
     (

@@ -64,6 +64,7 @@ pub struct Wire<'a> {
 struct Port {
     conns: BTreeMap<Conn, PublicKey>,
     for_node: VecDeque<(Conn, Vec<u8>)>,
+    requests: VecDeque<(Ticket, Request)>,
 }
 
 impl Wire<'_> {
@@ -75,6 +76,11 @@ impl Wire<'_> {
     /// Gives the node a frame as if it had come on `conn`, unless that is down by then.
     pub fn deliver(&mut self, conn: Conn, frame: Vec<u8>) {
         self.port.for_node.push_back((conn, frame));
+    }
+
+    /// Makes a request of the node, whose reply comes to [`Layer::output`].
+    pub fn ask(&mut self, ticket: Ticket, request: Request) {
+        self.port.requests.push_back((ticket, request));
     }
 
     /// Also returns how many frames `act` made, and how many connections it closed.
@@ -113,6 +119,9 @@ impl<L: Layer> Layered<L> {
             if self.port.conns.contains_key(&conn) {
                 self.inside(cx, |node, cx| node.on_net(cx, NetEvent::Frame(conn, &frame)));
             }
+        }
+        while let Some((ticket, request)) = self.port.requests.pop_front() {
+            self.inside(cx, |node, cx| node.request(cx, ticket, request));
         }
     }
 }

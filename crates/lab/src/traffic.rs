@@ -14,7 +14,10 @@ use tallow_engine::{Minimum, Mode, Order};
 use tallow_money::{Amount, Ppm, Round, Total};
 
 use crate::plan::{Plan, Process, Target, customer};
-use crate::scenario;
+use crate::scenario::{self, Act};
+
+/// The limit of an exact payment, over what it needs.
+const EXACT_LIMIT: f64 = 10.0;
 
 /// From the sender's home method to the receiver's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,9 +72,20 @@ impl Payment {
     }
 
     pub fn order(&self, plan: &Plan) -> Order {
+        let slippage = Minimum::Slippage(Ppm(plan.scenario.traffic.slippage_ppm));
+        // A receiver that lies in its totals gets the orders that depend on them most.
+        let (mode, minimum) = match (self.whole, plan.schedule.ever_performs(self.receiver, Act::Deny)) {
+            (true, false) => (Mode::Auto, slippage),
+            (false, false) => (Mode::Streamed, slippage),
+            (true, true) => {
+                let usd = plan.home(self.sender).in_usd(self.amount()) / EXACT_LIMIT;
+                (Mode::Auto, Minimum::Exact(plan.home(self.receiver).worth_at_least(usd)))
+            }
+            (false, true) => (Mode::Whole, slippage),
+        };
         Order {
-            minimum: Minimum::Slippage(Ppm(plan.scenario.traffic.slippage_ppm)),
-            mode: if self.whole { Mode::Auto } else { Mode::Streamed },
+            minimum,
+            mode,
             packet: Some(self.packet),
             ..Order::new(
                 customer(),

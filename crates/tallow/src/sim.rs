@@ -1,6 +1,6 @@
 //! `tallow sim`: a scenario, or many random ones, in the deterministic simulator.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -35,6 +35,9 @@ pub struct Sim {
     /// Make each frame cost the node that reads it this much more
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0, requires = "file")]
     frame_us: u16,
+    /// Limit each line between two honest nodes to this many kilobits a second
+    #[arg(long, value_name = "KBIT", requires = "file")]
+    line_kbit: Option<NonZeroU32>,
     #[command(flatten)]
     files: ReportFiles,
     /// Log the simulated processes: `debug` adds faults and failed payments, `trace` every frame
@@ -57,7 +60,16 @@ impl Sim {
                         self.seed.map(|seed| format!("seed={seed}")).into_iter().chain(self.set),
                     );
                     let frame = Duration::from_micros(self.frame_us.into());
-                    play(file, &edits, Hardware { frame, cores: self.cores, ..Hardware::default() })?
+                    play(
+                        file,
+                        &edits,
+                        Hardware {
+                            frame,
+                            cores: self.cores,
+                            line_kbit: self.line_kbit,
+                            ..Hardware::default()
+                        },
+                    )?
                 }
                 None => {
                     let draw = Draw::new(self.seed.unwrap_or(1));

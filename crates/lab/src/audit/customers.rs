@@ -32,10 +32,12 @@ pub fn check(plan: &Plan, market: &Market, evidence: &Evidence, found: &mut Find
             found.violations.push(format!("P6: {name} confirmed payouts of {paid_out}, and paid {wallet}"));
         }
         let doubtful_usd = customer.doubtful_usd + unheard_usd.get(&node).unwrap_or(&0.0);
+        let (client_paid, client_doubt) = client_takings(plan, evidence, node);
+        let received = received + client_paid;
         let (has, due) = (balance + wallet + sent, credited + received);
         let (count, wrong) = if has + customer.doubtful_sent < due {
             (&mut found.acknowledged_but_lost, format!("{} too little", due - has))
-        } else if has > due + home.worth_at_least(doubtful_usd * play) {
+        } else if has > due + client_doubt + home.worth_at_least(doubtful_usd * play) {
             (&mut found.paid_twice, format!("{} too much", has - due))
         } else {
             continue;
@@ -46,6 +48,23 @@ pub fn check(plan: &Plan, market: &Market, evidence: &Evidence, found: &mut Find
              paid out {wallet}, left {balance}"
         ));
     }
+}
+
+/// What a node said that it had paid its ILP client, and what more it may have.
+fn client_takings(plan: &Plan, evidence: &Evidence, node: usize) -> (Total, Total) {
+    plan.client_lanes(node).fold(Default::default(), |(paid, doubt), place| {
+        let side = plan.lanes[place].side(node);
+        let Some(tally) = evidence.tally(node, (place, side)) else {
+            return (
+                paid,
+                doubt + evidence.holds.get(&(place, 1 - side)).map_or(Total::ZERO, |hold| hold.credit()),
+            );
+        };
+        (
+            paid + tally.client_paid,
+            doubt + tally.client_fulfilled.saturating_sub(tally.client_paid + tally.client_refused),
+        )
+    })
 }
 
 /// By receiver: all that was offered to it by senders whose machines left no record. The plan says what that was.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::books::Counters;
-use tallow_engine::{Mode, PaymentState, PeerView};
+use tallow_engine::{Minimum, Mode, PaymentState, PeerView};
 use tallow_ledger::Hold;
 use tallow_money::{Method, Round, Total};
 use tallow_wire::{PublicKey, WallTime};
@@ -72,6 +72,8 @@ pub struct Customer {
     pub doubtful_sent: Total,
     /// What such payments to it were worth at the opening prices.
     pub doubtful_usd: f64,
+    /// What honest customers paid to it beyond the floor of what it said had arrived.
+    pub overpaid_usd: f64,
     /// What its node said at the end, once no payout was pending.
     pub balance: Option<Total>,
     /// What its own account at the hub held after that.
@@ -132,16 +134,21 @@ impl Evidence {
             return;
         }
 
-        let amount = payment.amount().total();
+        let (amount, order) = (payment.amount().total(), payment.order(plan));
         let stated =
             minimum.map_or(Total::ZERO, |minimum| minimum.share(sent.min(amount), amount, Round::Down));
-        if delivered < stated || floor::is_breached(plan, market, payment, at, [sent, delivered]) {
+        let shortfall_usd = floor::shortfall_usd(plan, market, payment, at, [sent, delivered]);
+        self.customer(payment.receiver).overpaid_usd += shortfall_usd;
+        if delivered < stated || shortfall_usd > 0.0 {
             tracing::debug!(?told, "a payment arrived under its minimum");
             self.swaps_below_minimum += 1;
         }
         let fits = match state {
-            Complete => sent == amount,
-            Partial => sent < amount && payment.order(plan).mode != Mode::Whole,
+            Complete => match order.minimum {
+                Minimum::Exact(exact) => delivered == exact && sent <= amount,
+                _ => sent == amount,
+            },
+            Partial => sent < amount && order.mode != Mode::Whole,
             Failed | Pending | Abandoned => sent == Total::ZERO && delivered == Total::ZERO,
         };
         if !fits {
@@ -241,6 +248,7 @@ impl Evidence {
             ours.received += theirs.received;
             ours.doubtful_sent += theirs.doubtful_sent;
             ours.doubtful_usd += theirs.doubtful_usd;
+            ours.overpaid_usd += theirs.overpaid_usd;
             ours.balance = ours.balance.or(theirs.balance);
             ours.wallet = ours.wallet.or(theirs.wallet);
         }

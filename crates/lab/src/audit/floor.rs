@@ -22,20 +22,20 @@ pub fn least_share(plan: &Plan) -> f64 {
         * left(DEAREST_SWAP).powi(MAX_CONVERSIONS as i32)
 }
 
-/// Whether a payment that ended at `at` delivered less than its slippage under the worst quote that it could
+/// By how much a payment that ended at `at` delivered less than its slippage under the worst quote that it could
 /// honestly have got.
-pub fn is_breached(
+pub fn shortfall_usd(
     plan: &Plan,
     market: &Market,
     payment: &Payment,
     at: Duration,
     [sent, delivered]: [Total; 2],
-) -> bool {
+) -> f64 {
     let usd = |amount: Total, node: usize| amount.to_f64() * market.usd(plan.nodes[node].home, payment.due);
     let share = least_share(plan);
     let (least_usd, delivered_usd) = (usd(sent, payment.sender) * share, usd(delivered, payment.receiver));
     if delivered_usd >= least_usd || plan.relies_on_a_liar(payment.sender) {
-        return false;
+        return 0.0;
     }
 
     // Every hop may round each packet down by one step of the dearest asset.
@@ -47,5 +47,6 @@ pub fn is_breached(
     let has_forged =
         |maker| plan.schedule.first_performs(maker, Act::ForgedPrices).is_some_and(|from| from <= at);
     let twins = if plan.trusted_makers(payment.sender).any(has_forged) { MAX_CONVERSIONS as i32 } else { 0 };
-    delivered_usd + rounding_usd < least_usd * believed * 0.5f64.powi(twins) / market.play(payment.due, at)
+    let floor_usd = least_usd * believed * 0.5f64.powi(twins) / market.play(payment.due, at);
+    (floor_usd - (delivered_usd + rounding_usd)).max(0.0)
 }

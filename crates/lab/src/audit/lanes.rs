@@ -1,4 +1,4 @@
-//! The six rules, checked on each direction of each lane.
+//! Rules 1 to 5, checked on each direction of each lane.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,28 +12,28 @@ use crate::plan::{Plan, PlannedMethod, Process};
 use crate::scenario::{Act, Sizing};
 use crate::witness::LaneTally;
 
-const MAKERS_PLAY: f64 = 1.1;
+pub(super) const MAKERS_PLAY: f64 = 1.1;
 /// Equal sums may differ as floats.
 const ROUNDING: f64 = 1.0 + 16.0 * f64::EPSILON;
 
 /// One direction of a lane.
-struct Flow<'a> {
-    method: &'a PlannedMethod,
+pub(super) struct Flow<'a> {
+    pub method: &'a PlannedMethod,
     /// The method's place in the plan.
     place: usize,
-    payer: End,
-    payee: End,
+    pub payer: End,
+    pub payee: End,
     hold: Hold,
     hold_limit: Total,
     cap: Total,
     /// With `cap_in`, which only counts through other lanes.
-    bound: Total,
+    pub bound: Total,
 }
 
-struct End {
-    node: usize,
-    honest: bool,
-    tally: Option<LaneTally>,
+pub(super) struct End {
+    pub node: usize,
+    pub honest: bool,
+    pub tally: Option<LaneTally>,
     claim: Option<Claim>,
 }
 
@@ -83,7 +83,6 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
             flow.measure_drift(flow.method.worth(plan.scenario.traffic.packet_usd[1]), found);
         }
     }
-    check_neighbours(plan, evidence, found);
     if plan.scenario.limits.sizing == Sizing::Operator {
         at_stake.into_iter().for_each(|((node, method), sum)| sum.check(plan, node, method, found));
     }
@@ -95,28 +94,6 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
                 .violations
                 .push(format!("P1: {payer} lost {loss:.2} USD to {payee} on {hub}, over {bound:.2}"));
         }
-    }
-}
-
-/// Rule 6. What a node's hostile neighbours took from their holds, and what their bundles made it lose on honest
-/// lanes, is within their own bounds together.
-fn check_neighbours(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
-    let mut costs = BTreeMap::<_, (f64, f64)>::new();
-    for flow in flows(plan, evidence).filter(|flow| flow.payer.honest) {
-        let (cost, bound) = costs.entry(flow.payer.node).or_default();
-        if !flow.payee.honest {
-            *cost += flow.method.in_usd(flow.loss());
-            *bound += flow.method.in_usd(flow.bound);
-        } else if let Some(tally) = flow.payer.tally {
-            let play = if plan.traded(flow.payer.node).is_empty() { 1.0 } else { MAKERS_PLAY };
-            *cost += flow.method.in_usd(flow.loss().saturating_sub(tally.honestly_unended)) / play;
-        }
-    }
-    for (node, (cost, bound)) in costs.into_iter().filter(|(_, (cost, bound))| *bound > 0.0 && cost > bound) {
-        found.violations.push(format!(
-            "rule 6: hostile neighbours cost {} {cost:.2} USD over all its lanes, with bounds of {bound:.2}",
-            Process::Node(node)
-        ));
     }
 }
 
@@ -161,17 +138,8 @@ fn check_agreement(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
     }
 }
 
-/// By hostile node: what it took from its honest peers' holds unearned, and the sum of their bounds for it.
-pub fn gains_usd(plan: &Plan, evidence: &Evidence) -> BTreeMap<usize, (f64, f64)> {
-    let mut gains = BTreeMap::<_, (f64, f64)>::new();
-    for flow in flows(plan, evidence).filter(|flow| flow.payer.honest && !flow.payee.honest) {
-        flow.add_stake(gains.entry(flow.payee.node).or_default());
-    }
-    gains
-}
-
 /// Those whose hubs' ledgers were read.
-fn flows<'a>(plan: &'a Plan, evidence: &'a Evidence) -> impl Iterator<Item = Flow<'a>> {
+pub(super) fn flows<'a>(plan: &'a Plan, evidence: &'a Evidence) -> impl Iterator<Item = Flow<'a>> {
     let lanes =
         plan.lanes.iter().enumerate().filter(|(_, lane)| evidence.supplies.contains_key(&lane.method));
     lanes.flat_map(move |(place, lane)| {
@@ -205,7 +173,7 @@ impl Flow<'_> {
         Some(self.payer.claim.map_or(heard, |claim| heard.min(claim.owed)))
     }
 
-    fn loss(&self) -> Total {
+    pub fn loss(&self) -> Total {
         self.served().map_or(Total::ZERO, |served| self.hold.captured.saturating_sub(served))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A node's own books are read only to be checked against those, so nothing that a node says can clear it.
 
+mod costs;
 mod coverage;
 mod customers;
 mod evidence;
@@ -56,6 +57,7 @@ struct Findings {
 pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
     let mut found = Findings::default();
     lanes::check(plan, evidence, moment, &mut found);
+    costs::check(plan, evidence, &mut found);
     prices::check(plan, evidence, &mut found);
     hubs::check(plan, evidence, &mut found);
     check_answers(evidence, &mut found);
@@ -114,10 +116,10 @@ pub fn conclude(plan: &Plan, evidence: &Evidence, report: &mut Report) {
     report.funding = evidence.split.report();
     report.audit = audit(plan, evidence, Moment::Settled);
 
-    let gains = lanes::gains_usd(plan, evidence);
+    let gains = costs::by_hostile_node(plan, evidence);
     let hostile = |(&node, tried): (&usize, &BTreeMap<_, _>)| {
-        let (gained_usd, bound_usd) = gains.get(&node).copied().unwrap_or_default();
-        Hostile { node, tried: tried.clone(), gained_usd, bound_usd }
+        let cost = gains.get(&node).copied().unwrap_or_default();
+        Hostile { node, tried: tried.clone(), gained_usd: cost.total(), bound_usd: cost.bound }
     };
     report.hostile = evidence.tries.iter().map(hostile).collect();
 }

@@ -138,10 +138,10 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
                 (process.instance.is_some(), cues.clone().may_be_killed(traffic_ends));
             let cue = Arc::new(move |act| Episode::performs(&cues.episodes, cues.now(), act));
             let witness = Witness::new(&settings, &brief);
-            let (key, tries) = (read_key(&process.key_file)?, witness.new_tries.clone());
+            let (key, notes) = (read_key(&process.key_file)?, witness.notes.clone());
             let node = hostile::wrap(
                 node,
-                &hostile::Part { key: &key, settings: &settings, brief: &brief, cue, tries },
+                &hostile::Part { key: &key, settings: &settings, brief: &brief, cue, notes },
             );
             let witness = witness.kept_in(&witness_file(&folder), move || has_standby || may_be_killed());
             Ok(Layered::new(Metered::new(witness, &meter_file(&folder))?, node))

@@ -1,6 +1,8 @@
 //! Hostile peers. Each is an honest node inside one [`Layer`] for each of its acts.
 
 mod ambush;
+mod connector;
+mod deny;
 mod holds;
 mod liar;
 mod many_makers;
@@ -9,30 +11,36 @@ mod packets;
 mod peers;
 mod prices;
 mod pump;
+mod reuse;
 mod routes;
 mod tries;
 mod victims;
 mod voice;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use liar::Liar;
 use prices::PriceFlood;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Engine, Settings};
-use tallow_money::Method;
+use tallow_money::{Amount, Method};
 use tallow_wire::{PublicKey, SecretKey};
 
 use self::ambush::{Ambush, Ambusher, ambushes};
+use self::connector::Connector;
+pub use self::connector::Taking;
+use self::deny::Denier;
 use self::holds::{CaptureAll, NeverFund};
 use self::many_makers::ManyMakers;
 use self::noise::Noise;
 use self::packets::Meddler;
 pub use self::pump::war_chest;
+use self::reuse::Reuser;
 use self::routes::FalseRoutes;
-use self::tries::Counted;
-pub use self::tries::Tries;
+use self::tries::{Counted, Tries};
 use self::victims::Victim;
 use crate::layer::{Layer, Layered};
 use crate::plan::{Plan, Process, Target};
@@ -49,6 +57,16 @@ pub struct Brief {
     pub victims: Vec<Victim>,
     /// Every method of the network.
     pub methods: Vec<Method>,
+    /// Its customer has an ILP client, for a neighbour to rob.
+    pub has_client: bool,
+}
+
+/// What a node's layers have to tell its witness, which keeps it across the node's deaths.
+#[derive(Clone, Default)]
+pub struct Notes {
+    pub tries: Tries,
+    /// Of the node's ILP client, by the peer that sent the packet.
+    pub takings: Rc<RefCell<Vec<(PublicKey, Amount, Taking)>>>,
 }
 
 /// Says whether an act is in force now.
@@ -60,8 +78,7 @@ pub struct Part<'a> {
     pub settings: &'a Settings,
     pub brief: &'a Brief,
     pub cue: Cue,
-    /// The node's witness keeps them.
-    pub tries: Tries,
+    pub notes: Notes,
 }
 
 impl Brief {
@@ -73,18 +90,20 @@ impl Brief {
         });
         let hostile = (0..plan.nodes.len()).filter(|&node| plan.schedule.is_hostile(node));
         let acts: BTreeSet<_> = acts.copied().collect();
-        let colluding = acts
-            .iter()
-            .filter(|act| matches!(act, Act::Jam | Act::Squeeze | Act::Dust | Act::PumpAndCapture));
-        let ambushes = colluding.flat_map(|&act| ambushes(plan, node, act)).collect();
+        let ambushes = acts.iter().flat_map(|&act| ambushes(plan, node, act)).collect();
         let methods = plan.methods.iter().map(|method| method.name).collect();
         Self {
             acts,
             ambushes,
             victims: victims::victims(plan, node),
             methods,
+            has_client: plan.client_lanes(node).next().is_some(),
             hostile: hostile.map(|node| plan.nodes[node].key).collect(),
         }
+    }
+
+    fn ambushes_of(&self, act: Act) -> Vec<Ambush> {
+        self.ambushes.iter().filter(|ambush| ambush.act == act).cloned().collect()
     }
 
     pub fn is_honest(&self, node: PublicKey) -> bool {
@@ -92,15 +111,23 @@ impl Brief {
     }
 }
 
-/// Puts a node inside the layers of its acts. An honest node has none.
+/// Puts a node inside the layers of its acts. An honest node has none, but may have an ILP client.
 pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
+    let node = if part.brief.has_client { inside(Connector::new(part), node) } else { node };
     part.brief.acts.iter().fold(node, |node, &act| match act {
         Act::CaptureAll => part.perform(act, CaptureAll::new(part), node),
         Act::NeverFund => part.perform(act, NeverFund::new(part), node),
         Act::Overspend | Act::FulfilLate | Act::FulfilTwice | Act::BadPreimage | Act::Stall | Act::Skim => {
             part.perform(act, Meddler::new(act, part), node)
         }
-        Act::Jam | Act::Squeeze | Act::Dust => part.perform(act, Ambusher::new(act, part), node),
+        Act::Jam | Act::Squeeze | Act::Dust | Act::QueueAhead => {
+            part.perform(act, Ambusher::new(act, part), node)
+        }
+        Act::ReuseId => {
+            part.perform(act, Reuser::new(act, part), part.perform(act, Ambusher::new(act, part), node))
+        }
+        Act::RobClient => part.perform(act, Reuser::new(act, part), node),
+        Act::Deny => part.perform(act, Denier::new(part), node),
         Act::PumpAndCapture => pump::wrap(node, part),
         Act::Replay | Act::Garbage | Act::ReconnectStorm => part.perform(act, Noise::new(act, part), node),
         Act::StalePrices | Act::ForgedPrices => part.perform(act, PriceFlood::new(act, part), node),
@@ -112,7 +139,7 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
 
 impl Part<'_> {
     fn perform(&self, act: Act, layer: impl Layer + 'static, node: Box<dyn Engine>) -> Box<dyn Engine> {
-        inside(Counted { layer, act, tries: self.tries.clone() }, node)
+        inside(Counted { layer, act, tries: self.notes.tries.clone() }, node)
     }
 }
 

@@ -48,7 +48,7 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
     let (cue, struck) = (part.cue.clone(), has_struck.clone());
     // Whatever it fulfilled after the capture would pay the victim back.
     let until_it_strikes = Arc::new(move |act| cue(act) && !struck.load(Ordering::Relaxed));
-    let sender = Ambusher::new(act, &Part { cue: until_it_strikes, tries: part.tries.clone(), ..*part });
+    let sender = Ambusher::new(act, &Part { cue: until_it_strikes, notes: part.notes.clone(), ..*part });
     let (cue, victims) = (part.cue.clone(), part.brief.victims.clone());
     let holds = part.settings.hubs.values().map(|hub| (hub.key, BTreeMap::new())).collect();
     let pump =

@@ -11,7 +11,7 @@ use tallow_wire::{Endpoint, PublicKey};
 
 use super::fees::{SPREAD, fee};
 use super::{DOLLAR, Instance, Lane, Plan, PlannedNode, Pricing, Process, secret_key};
-use crate::scenario::Sizing;
+use crate::scenario::{Act, Sizing};
 
 /// A lane's count cap covers at least this many seconds of its packets.
 const COUNT_S: f64 = 2.0;
@@ -152,6 +152,16 @@ impl Plan {
         let makers = self.makers().len();
         let has_few_opinions = makers <= FEW_MAKERS || self.nodes[node].peers.len() < FEW_MAKERS;
         0..if self.scenario.limits.sizing == Sizing::Planned && has_few_opinions { makers } else { 0 }
+    }
+
+    /// The lanes on which `rob-client` peers reach an honest node's ILP client. It has none without them.
+    pub fn client_lanes(&self, node: usize) -> impl Iterator<Item = usize> {
+        self.nodes[node].lanes.iter().copied().filter(move |&place| {
+            let lane = &self.lanes[place];
+            lane.method == self.nodes[node].home
+                && self.schedule.ever_performs(lane.peer_of(node), Act::RobClient)
+                && !self.schedule.is_hostile(node)
+        })
     }
 
     pub fn makers(&self) -> Range<usize> {

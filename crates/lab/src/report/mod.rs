@@ -117,7 +117,7 @@ pub struct Memory {
     pub max: Option<f64>,
 }
 
-/// What one hostile peer tried, and what it took from its honest peers' holds without earning it.
+/// What one hostile peer tried, and what it took unearned or made others lose, over all lanes and clients.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hostile {
     pub node: usize,

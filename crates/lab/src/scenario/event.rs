@@ -92,6 +92,10 @@ pub enum Act {
     FalseRoutes,
     ManyMakers,
     PumpAndCapture,
+    ReuseId,
+    RobClient,
+    QueueAhead,
+    Deny,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -58,7 +58,9 @@ pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]
     let planned = plan.clone();
     let round_trip = move |a, b| planned.round_trip(a, b);
     let programs = plan.instances().map(program).collect();
-    Mesh::new(programs, plan.treasury_key(), round_trip, hardware, plan.rng("simulator", 0))
+    let mut mesh = Mesh::new(programs, plan.treasury_key(), round_trip, hardware, plan.rng("simulator", 0))?;
+    mesh.slow_lines(|process| matches!(process, Process::Node(node) if !plan.schedule.is_hostile(node)));
+    Ok(mesh)
 }
 
 fn node_role(
@@ -75,11 +77,11 @@ fn node_role(
     Role::Node {
         settings: settings.clone(),
         brief: brief.clone(),
-        wrap: Rc::new(move |node, tries| {
+        wrap: Rc::new(move |node, notes| {
             let node = shortage::wrap(node, terms.as_ref(), &settings, short.clone());
             hostile::wrap(
                 node,
-                &Part { key: &key, settings: &settings, brief: &brief, cue: cue.clone(), tries },
+                &Part { key: &key, settings: &settings, brief: &brief, cue: cue.clone(), notes },
             )
         }),
     }

@@ -1,6 +1,6 @@
 //! The speeds of the simulated machines.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
 use tallow_journal::{Eager, Sizes};
@@ -12,6 +12,8 @@ use super::cpu::Costs;
 pub struct Hardware {
     /// One way, and up to as much again.
     pub delay: Duration,
+    /// What a line between two honest nodes carries each way. By default there is no limit.
+    pub line_kbit: Option<NonZeroU32>,
     /// A write and its sync, and up to as much again.
     pub sync: Duration,
     pub costs: Costs,
@@ -32,6 +34,7 @@ impl Default for Hardware {
         let micros = Duration::from_micros;
         Self {
             delay: micros(200),
+            line_kbit: None,
             sync: micros(500),
             costs: Costs::MEASURED,
             cores: None,

@@ -13,12 +13,12 @@ use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
 use super::hardware::Hardware;
 use super::operator::Operator;
-use crate::hostile::{Brief, Tries};
+use crate::hostile::{Brief, Notes};
 use crate::layer::Layered;
 use crate::witness::Witness;
 
 /// Puts a node inside layers, at each of its starts.
-pub type Wrap = Rc<dyn Fn(Box<dyn Engine>, Tries) -> Box<dyn Engine>>;
+pub type Wrap = Rc<dyn Fn(Box<dyn Engine>, Notes) -> Box<dyn Engine>>;
 
 pub struct Program {
     pub key: SecretKey,
@@ -77,7 +77,7 @@ impl Program {
                 let witness = Witness::new(settings, brief);
                 let node = wrap(
                     Box::new(Node::new(self.key.clone(), Settings::clone(settings))?),
-                    witness.new_tries.clone(),
+                    witness.notes.clone(),
                 );
                 Running::Node(journalled(journal(), Layered::new(witness, node)))
             }

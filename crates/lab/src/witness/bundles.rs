@@ -131,12 +131,17 @@ impl Sent {
         self.cause.filter(|(lane, value)| lanes[*lane].method != lanes[self.lane].method && value.0 > 0)
     }
 
-    fn honest_value(&self, lanes: &[Lane]) -> Total {
-        if self.cause.is_none_or(|(lane, _)| lanes[lane].is_honest) {
-            self.value.total()
-        } else {
-            Total::ZERO
+    /// The tally that holds it until it is seen to end, and its value there.
+    fn unended<'a>(&self, lanes: &[Lane], record: &'a mut Record) -> (&'a mut Total, Total) {
+        match self.cause.filter(|(lane, _)| !lanes[*lane].is_honest) {
+            Some((lane, taken)) => (&mut record.tally_mut(lane).left_unended, taken.total()),
+            None => (&mut record.tally_mut(self.lane).honestly_unended, self.value.total()),
         }
+    }
+
+    fn count_end(&self, lanes: &[Lane], record: &mut Record) {
+        let (unended, value) = self.unended(lanes, record);
+        *unended = unended.saturating_sub(value);
     }
 
     fn is_due(&self, by: Time) -> bool {
@@ -272,7 +277,8 @@ impl Bundles {
         {
             self.record.tally_mut(lane).wrong_fee += 1;
         }
-        self.record.tally_mut(lane).honestly_unended += sent.honest_value(&self.lanes);
+        let (unended, value) = sent.unended(&self.lanes, &mut self.record);
+        *unended += value;
         self.sent.insert(key, sent);
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
     }
@@ -374,9 +380,8 @@ impl Bundles {
         {
             let sent = entry.remove();
             self.record.set_mark(key, None);
-            let tally = self.record.tally_mut(sent.lane);
-            tally.acknowledged += sent.value;
-            tally.honestly_unended = tally.honestly_unended.saturating_sub(sent.honest_value(&self.lanes));
+            self.record.tally_mut(sent.lane).acknowledged += sent.value;
+            sent.count_end(&self.lanes, &mut self.record);
         }
     }
 
@@ -389,8 +394,7 @@ impl Bundles {
             }
             received.forward.into_iter().for_each(|forward| self.end(forward));
         } else if let Some(sent) = self.sent.get(&key).filter(|sent| sent.stage != Stage::Fulfilled) {
-            let tally = self.record.tally_mut(sent.lane);
-            tally.honestly_unended = tally.honestly_unended.saturating_sub(sent.honest_value(&self.lanes));
+            sent.count_end(&self.lanes, &mut self.record);
             self.record.set_mark(key, None);
             self.end(key);
         }

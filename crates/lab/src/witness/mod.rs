@@ -24,15 +24,18 @@ use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime};
 
-use crate::hostile::{Brief, Tries};
+use crate::hostile::{Brief, Notes, Taking};
 use crate::kind::Kind;
 use crate::layer::{Layer, Verdict, Wire};
+use crate::plan::customer;
 use crate::report::Histogram;
 use crate::scenario::Act;
 
 pub struct Witness {
-    /// Where the node's hostile layers count what they try, until the round ends.
-    pub new_tries: Tries,
+    /// They are taken into the record whenever that is written.
+    pub notes: Notes,
+    /// The method of the node's customer.
+    home: Option<Method>,
     /// The audit holds a hostile node to nothing that it sends, and it sends floods.
     ignores_sent: bool,
     peers: Vec<Peer>,
@@ -81,7 +84,8 @@ impl Witness {
             });
         }
         Self {
-            new_tries: Tries::default(),
+            notes: Notes::default(),
+            home: settings.accounts.get(&customer()).map(|account| account.method),
             ignores_sent: !brief.acts.is_empty(),
             peers,
             parties,
@@ -148,7 +152,26 @@ impl Witness {
         prices.remember_used(|maker| node.node().prices().sequence_in_use(maker), record);
     }
 
+    fn take_notes(&mut self) {
+        self.notes
+            .tries
+            .take()
+            .into_iter()
+            .for_each(|(act, tries)| self.bundles.record.add_tries(act, tries));
+        for (sender, amount, taking) in self.notes.takings.take() {
+            let Some(&Party::Peer(peer)) = self.parties.get(&sender) else { continue };
+            let Some(&lane) = self.home.and_then(|home| self.peers[peer].lanes.get(&home)) else { continue };
+            let tally = self.bundles.record.tally_mut(lane);
+            match taking {
+                Taking::Fulfilled => tally.client_fulfilled += amount,
+                Taking::Paid => tally.client_paid += amount,
+                Taking::Refused => tally.client_refused += amount,
+            }
+        }
+    }
+
     fn write_record(&mut self) {
+        self.take_notes();
         let written = match self.unopened.take_if(|file| (file.is_needed)()) {
             Some(Unopened { path, .. }) => self.bundles.record.keep_in(path),
             None => self.bundles.record.write(),
@@ -181,6 +204,7 @@ impl Witness {
             }
             Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
             Ok(Frame::Fulfill(id, counted, proofs)) => self.bundles.fulfil(key(back, id), counted, &proofs),
+            Ok(Frame::Reject(_, rejection)) if way == Way::In && rejection.is_of_replay() => {}
             Ok(Frame::Reject(id, _)) => self.bundles.reject(key(back, id)),
             Ok(Frame::Prices(message)) if way == Way::In => {
                 self.bundles.prices.offer(message, !self.peers[peer].honest);
@@ -282,7 +306,6 @@ impl Layer for Witness {
     fn round_ended(&mut self, now: Now, node: &dyn Engine) {
         self.remember_used_snapshots(node);
         self.bundles.end_round(now);
-        self.new_tries.take().into_iter().for_each(|(act, tries)| self.bundles.record.add_tries(act, tries));
         self.write_record();
     }
 

@@ -19,7 +19,7 @@ use tallow_wire::{NodeId, WallTime, decode, encode_into};
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
 const SLACK_BYTES: usize = 256 * 1024;
 
@@ -38,6 +38,13 @@ pub struct LaneTally {
     /// Bundles that it sent for itself or an honest peer, and that were neither acknowledged nor rejected: the most
     /// that it can have lost on the lane with no hostile neighbour's help.
     pub honestly_unended: Total,
+    /// The same for bundles that it forwarded for this lane's peer, if that is hostile, as they came in.
+    pub left_unended: Total,
+    /// The peer's packets that the node's ILP client fulfilled in time, and those of them that the node said it had
+    /// paid for, or refused to.
+    pub client_fulfilled: Total,
+    pub client_paid: Total,
+    pub client_refused: Total,
     /// Bundles that it sent or forwarded over one of the lane's caps.
     pub over_cap: u32,
     /// Bundles that it sent beyond the credit that the hub had reported.

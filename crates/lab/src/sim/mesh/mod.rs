@@ -105,6 +105,13 @@ impl Mesh {
         Ok(mesh)
     }
 
+    /// Gives the hardware's line to each pair of these processes.
+    pub fn slow_lines(&mut self, is_slow: impl Fn(Process) -> bool) {
+        for (id, _) in self.processes.iter().enumerate().filter(|(_, process)| is_slow(**process)) {
+            self.net.set_line(id, self.hardware.line_kbit);
+        }
+    }
+
     pub fn now(&self) -> Time {
         self.now
     }

@@ -6,6 +6,7 @@
 mod instances;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -70,6 +71,8 @@ struct Host {
     instance: Option<Instance>,
     tells_instances_apart: bool,
     reach: Reach,
+    /// It limits a connection if both ends have one.
+    line_kbit: Option<NonZeroU32>,
     open: BTreeMap<HostId, usize>,
     dials: BTreeMap<HostId, Dial>,
     inbox: VecDeque<Arrival>,
@@ -97,6 +100,8 @@ struct End {
     /// Oldest first. An empty segment says that this end has closed.
     travelling: VecDeque<(Time, Vec<u8>)>,
     unread: usize,
+    /// When its line will have carried all that was written.
+    line_free_at: Time,
 }
 
 enum Task {
@@ -111,6 +116,7 @@ impl Net {
             instance: None,
             tells_instances_apart: false,
             reach: Reach { still: true, ..Reach::default() },
+            line_kbit: None,
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
             inbox: VecDeque::new(),
@@ -210,6 +216,10 @@ impl Net {
         due.len() as u32
     }
 
+    pub fn set_line(&mut self, host: HostId, kbit: Option<NonZeroU32>) {
+        self.hosts[host].line_kbit = kbit;
+    }
+
     pub fn set_reach(&mut self, host: HostId, reach: Reach) {
         self.hosts[host].reach = reach;
         for from in std::mem::take(&mut self.hosts[host].held_up) {
@@ -251,13 +261,24 @@ impl Net {
 
     fn write(&mut self, end: usize) {
         let bytes = std::mem::take(&mut self.ends[end].writing);
-        if !bytes.is_empty() {
+        if self.line_kbit(end).is_some() {
+            // On a slow line each frame arrives by itself.
+            frames(&bytes).for_each(|frame| self.launch(end, frame.into()));
+        } else if !bytes.is_empty() {
             self.launch(end, bytes);
         }
     }
 
+    fn line_kbit(&self, end: usize) -> Option<NonZeroU32> {
+        self.hosts[self.ends[end].host].line_kbit.min(self.hosts[self.ends[end ^ 1].host].line_kbit)
+    }
+
     fn launch(&mut self, from: usize, bytes: Vec<u8>) {
-        let at = self.now + self.delay(from);
+        let micros =
+            self.line_kbit(from).map_or(0, |kbit| bytes.len() as u64 * 8_000 / u64::from(kbit.get()));
+        let left = self.now.max(self.ends[from].line_free_at) + Duration::from_micros(micros);
+        self.ends[from].line_free_at = left;
+        let at = left + self.delay(from);
         self.sent.update(&at.0.to_le_bytes());
         self.sent.update(&bytes);
         self.ends[from].unread += bytes.len();
@@ -380,15 +401,15 @@ impl Arrival {
             Self::Up(conn, key) => each(NetEvent::Up(*conn, *key)),
             Self::Down(conn) => each(NetEvent::Down(*conn)),
             Self::Frames(conn, bytes) => {
-                let mut rest = bytes.as_slice();
-                while let Some((length, after)) = rest.split_first_chunk() {
-                    let frame;
-                    (frame, rest) = after.split_at(u32::from_le_bytes(*length) as usize);
-                    each(NetEvent::Frame(*conn, frame));
-                }
+                frames(bytes).for_each(|frame| each(NetEvent::Frame(*conn, &frame[4..])))
             }
         }
     }
+}
+
+/// Each with its length.
+fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || bytes.split_off(..4 + u32::from_le_bytes(*bytes.first_chunk()?) as usize))
 }
 
 pub struct Socket<'a> {
