@@ -231,7 +231,7 @@ impl Bundles {
         }
         self.doubt(now - GRACE);
         // A witness outlives a node that starts again within its process.
-        let offered = self.most_offered(&key).filter(|_| bundle.resent);
+        let offered = self.most_offered(&key).filter(|_| bundle.resent || self.expects_replays);
         if let Some(first) = self.sent.get_mut(&key) {
             if (first.stage, first.value, first.conditions) == (Stage::Flying, value, conditions) {
                 if !only_asks {
@@ -285,6 +285,13 @@ impl Bundles {
 
     fn most_offered(&self, key: &Key) -> Option<Amount> {
         if let Some(Mark::Sent { most }) = self.record.mark(key) { Some(most) } else { None }
+    }
+
+    /// A replay brings a swap back after its answer, and the next hop may then give that answer again.
+    fn forget_offer(&mut self, key: Key) {
+        if !self.expects_replays {
+            self.record.set_mark(key, None);
+        }
     }
 
     fn list(&mut self, key: Key, expiry: Expiry) {
@@ -379,7 +386,7 @@ impl Bundles {
             && entry.get().stage == Stage::Fulfilled
         {
             let sent = entry.remove();
-            self.record.set_mark(key, None);
+            self.forget_offer(key);
             self.record.tally_mut(sent.lane).acknowledged += sent.value;
             sent.count_end(&self.lanes, &mut self.record);
         }
@@ -395,7 +402,7 @@ impl Bundles {
             received.forward.into_iter().for_each(|forward| self.end(forward));
         } else if let Some(sent) = self.sent.get(&key).filter(|sent| sent.stage != Stage::Fulfilled) {
             sent.count_end(&self.lanes, &mut self.record);
-            self.record.set_mark(key, None);
+            self.forget_offer(key);
             self.end(key);
         }
     }

@@ -44,3 +44,19 @@ fn a_neighbour_costs_no_more_than_its_bound_over_all_lanes_however_often_its_vic
         assert!(report.audit.drift_usd > Some(0.0) && report.fulfilled_share >= Some(0.99), "{report}");
     }
 }
+
+#[test]
+fn a_replayed_swap_is_heard_at_the_value_of_its_first_copy() {
+    let scenario = r#"
+        seed = 15
+        network = { nodes = 20, hubs = 2, methods = 4, countries = 4, peers = [4, 12], maker_share = 0.2 }
+        traffic = { seconds = 5, packets_per_s = 1500 }
+        [[event]]
+        at_s = 1
+        kind = "hostile"
+        count = 4
+        acts = ["fulfil-late", "fulfil-twice", "skim", "replay", "reconnect-storm", "garbage", "stall"]
+    "#;
+    let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
+    assert_eq!(report.audit.violations, [""; 0]);
+}
