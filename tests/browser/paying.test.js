@@ -192,19 +192,6 @@ test("a pending payment stays on screen through a reload, and while its node is 
   assert.equal((await bruno.balance()) - before, units(delivered));
 });
 
-test("when both mirrors are down it says so, and does not blame the node", async (t) => {
-  const page = await open(t, browser, `${west.url}/console/#token=${west.token}`);
-  await shown(page, ".tile", "2 of 2 mirrors");
-  await Promise.all(west.children.slice(0, 2).map(kill));
-  void west.call("POST", "/v1/accounts/amina/credits", { key: randomUUID(), amount: "1" }).catch(() => {});
-  await shown(page, "[role=alert]", /mirror/);
-  await page.reload();
-  await shown(page, ".tile", /stopped0 of 2 mirrors/);
-  await shown(page, "[role=alert]", /mirror/);
-  assert.doesNotMatch(await page.locator("#app").innerText(), /no answer from the server/);
-  await screenshot(page, "mirrors-down");
-});
-
 test("what is left of an exact payment is what has not arrived", async (t) => {
   const payer = await west.openAccount("tenant", { method: USD }, "400");
   const landlord = await west.openAccount("landlord", { method: USD, ceiling: "60" });
@@ -221,4 +208,17 @@ test("what is left of an exact payment is what has not arrived", async (t) => {
   await shown(page, "dialog", "What to do");
   const [, left] = (await page.locator("dialog").innerText()).match(/only ([\d.]+) USD is left to pay/);
   assert.equal(units(left) + units(delivered), units("100"));
+});
+
+test("when both mirrors are down it says so, and does not blame the node", async (t) => {
+  const page = await open(t, browser, `${west.url}/console/#token=${west.token}`);
+  await shown(page, ".tile", "2 of 2 mirrors");
+  await Promise.all(west.children.slice(0, 2).map(kill));
+  void west.call("POST", "/v1/accounts/amina/credits", { key: randomUUID(), amount: "1" }).catch(() => {});
+  await shown(page, "[role=alert]", /mirror/);
+  await page.reload();
+  await shown(page, ".tile", /stopped0 of 2 mirrors/);
+  await shown(page, "[role=alert]", /mirror/);
+  assert.doesNotMatch(await page.locator("#app").innerText(), /no answer from the server/);
+  await screenshot(page, "mirrors-down");
 });
