@@ -429,6 +429,7 @@ impl Machine for Node {
         self.links.fire_timers(cx);
         self.note_silences();
         self.retry_deferred(cx);
+        self.payments.is_held = !self.funding.awaited_hubs().is_empty();
         self.with_payments(|payments, host| payments.step(cx, host));
         self.poll_prices(cx);
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));

@@ -83,6 +83,8 @@ pub(crate) struct Payments {
     pub failures: CodeCounts,
     pub dust: Dust,
     pub seals: Seals,
+    /// The books may be old, and the latest may have ended what these have pending.
+    pub is_held: bool,
     sending: HashMap<EntryKey, Box<Sending>>,
     /// The same payments, in the order in which they are listed.
     listed: LazySet<PendingCursor>,
@@ -123,6 +125,7 @@ impl Payments {
             pending_by_account: HashMap::new(),
             dust: Dust::new(),
             seals: Seals::new(key),
+            is_held: false,
             sending: HashMap::new(),
             listed: LazySet::default(),
             fees: LowestFees::default(),

@@ -10,7 +10,7 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{NodeId, Time};
 
-use super::corridor::LASTING;
+use super::corridor::{LASTING, MAX_PAUSE};
 use super::line::MAX_DELAY;
 use super::plan::Stuck;
 use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
@@ -150,7 +150,7 @@ impl Payments {
         key: EntryKey,
         mut sending: Box<Sending>,
     ) {
-        if self.extend_volley(cx, host, key, &mut sending) {
+        if !self.is_held && self.extend_volley(cx, host, key, &mut sending) {
             self.await_answer(cx, host, key, sending);
         } else {
             self.sending.insert(key, sending);
@@ -207,6 +207,10 @@ impl Payments {
         }
         if host.parts.is_draining {
             return self.park(key, sending, None);
+        }
+        if self.is_held {
+            let retry_at = now + sending.spread(MAX_PAUSE, &key);
+            return self.park(key, sending, Some(retry_at));
         }
 
         sending.phase = Phase::Ready;

@@ -163,22 +163,27 @@ fn a_closed_accounts_payment_does_not_go_on_when_it_is_reopened() {
 }
 
 #[test]
-fn a_node_whose_books_may_be_old_takes_no_payment_until_a_hub_has_answered() {
+fn a_node_whose_books_may_be_old_only_relays_until_a_hub_has_answered() {
     let mut layout = Rig::line(3);
     layout.apart = Some(1);
     let mut rig = layout.start(1);
     assert_eq!(rig.pay(0, 1, units(1)).state, PaymentState::Complete);
+    rig.kill(Process::Node(2), Disk::Kept);
     rig.run(SECOND * 2);
+    let own = Order { timeout_s: 60, ..rig.order(2, units(5)) };
+    rig.ask(1, Request::Pay { order: own.clone(), wait: SECOND }).unwrap();
     let machine = [Process::Mirror(2), Process::Mirror(3), Process::Node(1)];
     [Process::Hub(0)].into_iter().chain(machine).for_each(|process| rig.kill(process, Disk::Kept));
-    machine.into_iter().for_each(|process| rig.heal(process));
+    machine.into_iter().chain([Process::Node(2)]).for_each(|process| rig.heal(process));
     rig.run(SECOND * 5);
 
     let order = rig.order(1, units(1));
     let ticket = rig.begin(0, order);
-    assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete);
+    let relayed = rig.pay(0, 2, units(1));
+    assert_eq!(relayed.state, PaymentState::Complete);
     rig.run(SECOND * 10);
     assert!(rig.reply(ticket).is_none());
+    assert_eq!(rig.balance(2), Rig::FUNDS + relayed.delivered);
     rig.heal(Process::Hub(0));
-    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+    assert_eq!([rig.payment(ticket).state, pay(&mut rig, 1, own).state], [PaymentState::Complete; 2]);
 }
