@@ -108,6 +108,7 @@ impl Payments {
                 return Ok((full, Err(rejection.reject)));
             }
             self.afford_receipt(cx, host, passage, to)?;
+            self.secrets.note_payment(destination);
             if let Some(particulars) = particulars {
                 receipt.invoice = particulars.invoice;
                 receipt.payer.clone_from(&particulars.payer);

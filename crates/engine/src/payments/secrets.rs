@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use tallow_wire::{ExchangeKey, NodeId, SecretKey};
 
-use super::envelope::Envelope;
+use super::envelope::{Envelope, sender_of};
 use super::prepared::{MAX_SECRETS, Preparer, Receiver};
 
 /// This node's exchange key, and the secrets that it has agreed on lately.
@@ -12,7 +12,8 @@ use super::prepared::{MAX_SECRETS, Preparer, Receiver};
 pub(super) struct Secrets {
     key: SecretKey,
     pub home: NodeId,
-    agreed: HashMap<ExchangeKey, [u8; 32]>,
+    /// Each with whether its sender has paid this node.
+    agreed: HashMap<ExchangeKey, ([u8; 32], bool)>,
     pub preparer: Preparer,
 }
 
@@ -50,12 +51,26 @@ impl Secrets {
         Some(Envelope::for_payment(&self.agree(other)?, destination))
     }
 
+    pub fn note_payment(&mut self, destination: &str) {
+        if let Some((_, has_paid)) = sender_of(destination).and_then(|sender| self.agreed.get_mut(&sender)) {
+            *has_paid = true;
+        }
+    }
+
     fn agree(&mut self, other: &ExchangeKey) -> Option<[u8; 32]> {
-        self.agreed.get(other).copied().or_else(|| {
+        self.agreed.get(other).map(|(secret, _)| *secret).or_else(|| {
             if self.agreed.len() >= MAX_SECRETS {
-                self.agreed.clear();
+                self.make_room();
             }
-            self.key.agree(other).inspect(|secret| _ = self.agreed.insert(*other, *secret))
+            self.key.agree(other).inspect(|secret| _ = self.agreed.insert(*other, (*secret, false)))
         })
+    }
+
+    /// Keys are free, and a new one waits its turn. So those that have paid stay, unless they are too many themselves.
+    fn make_room(&mut self) {
+        self.agreed.retain(|_, (_, has_paid)| *has_paid);
+        if self.agreed.len() > MAX_SECRETS / 2 {
+            self.agreed.clear();
+        }
     }
 }

@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tallow_engine::frame::{Bundle, Frame};
+use tallow_engine::frame::{Bundle, BundleId, Frame};
 use tallow_engine::{Change, Limits, Order, PaymentState, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
-use tallow_wire::{Conn, decode, encode};
+use tallow_wire::{Conn, Time, decode, encode};
 
 use crate::support::*;
 
@@ -134,4 +134,54 @@ fn a_date_that_a_wrong_clock_has_closed_stops_neither_payments_nor_closings() {
     assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
     close_many(&mut rig);
     assert_hoard_is_refused(&mut rig, &release);
+}
+
+/// Sends worthless copies of its first bundle, each as from a new sender: 10 each millisecond, and ahead of each bundle.
+#[derive(Default)]
+struct NewSenders {
+    first: Option<(Conn, Vec<u8>, Time)>,
+    next_at: Option<Time>,
+    sent: u64,
+}
+
+impl Layer for NewSenders {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        if matches!(decode(bytes), Ok(Frame::Prepare(_))) {
+            self.first.get_or_insert((conn, bytes.into(), wire.now.time));
+            self.next_at = Some(wire.now.time);
+            self.tick(wire);
+        }
+        Verdict::Pass
+    }
+
+    fn tick(&mut self, wire: &mut Wire<'_>) {
+        let now = wire.now.time;
+        let Some((conn, first, at)) = self.first.as_ref().filter(|_| self.next_at <= Some(now)) else {
+            return;
+        };
+        self.next_at = Some(now + SECOND / 1_000);
+        for _ in 0..10 {
+            self.sent += 1;
+            let Ok(Frame::Prepare(mut copy)) = decode(first) else { unreachable!() };
+            copy.parts.iter_mut().for_each(|part| part.amount = Amount::ZERO);
+            let (address, token) = copy.destination.split_once("~1").unwrap();
+            let destination = &format!("{address}~1{:08}{}", self.sent, &token[8..]);
+            let (id, deadline) = (BundleId(self.sent), copy.deadline + now.since(*at));
+            wire.net.send(*conn, &encode(&Frame::Prepare(Bundle { id, deadline, destination, ..copy })));
+        }
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.next_at
+    }
+}
+
+#[test]
+fn a_flood_of_new_senders_holds_up_none_that_has_paid_before() {
+    let mut rig = Rig::line(3).layer(1, NewSenders::default).start(1);
+    for payment in 0..150 {
+        assert_eq!(rig.pay(0, 2, units(1)).attempts, 1, "payment {payment}");
+        rig.run(SECOND / 10);
+    }
+    assert!(status(&mut rig, 2).traffic.rejected["T05"] > 100_000);
 }
