@@ -336,7 +336,7 @@ impl Outbox {
     /// For a transfer that the hub had paid, and has lost. It stays `paid` in the history. Nothing is owed if it came
     /// back, or sent back a line that is lost too.
     pub fn send_again(&mut self, cx: &mut Context<'_>, trail: &Trail, payout: Payout) {
-        if !is_back(cx, &payout) && !is_for_lost_line(trail, &payout) {
+        if !payout.is_back() && !is_for_lost_line(trail, &payout) {
             self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
             self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
         }
@@ -398,7 +398,7 @@ impl Outbox {
         let Some(payout) = Payout::find(cx, &key) else { return false };
         let (account, id) = (payout.account, Id { bytes: key });
         let fits = (payout.to, payout.method, payout.amount) == (deposit.from, method, amount);
-        if !fits || payout.memo.is_none() || is_back(cx, &payout) {
+        if !fits || payout.memo.is_none() || payout.is_back() {
             return false;
         }
         let is_customers = !payout.is_capital();
@@ -412,24 +412,22 @@ impl Outbox {
             let review = Review::new(id, account, method, amount, cx.now.wall);
             let memo = format!("payout {:?} came back, and the account was closed or full", payout.key);
             parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), memo, ..review });
-        } else {
-            self.write(cx, &payout.sent_back(), booking);
         }
+        // What is held enters the statement when it is released.
+        self.write(cx, &payout.sent_back(), booking.filter(|_| has_room));
         is_customers
     }
 }
 
 impl Payout {
-    pub(crate) fn sent_back(self) -> Self {
+    fn is_back(&self) -> bool {
+        matches!(self.state, PayoutState::Returned(_))
+    }
+
+    fn sent_back(self) -> Self {
         let cause = "the payee sent it back: it has no account of that name, or none with room for it";
         Self { state: PayoutState::Returned(cause.into()), ..self }
     }
-}
-
-/// `payout` is as the history has it.
-fn is_back(cx: &mut Context<'_>, payout: &Payout) -> bool {
-    matches!(payout.state, PayoutState::Returned(_))
-        || Review::find(cx, payout.account, Id { bytes: key_of(payout) }).is_ok()
 }
 
 fn is_sent_again(cx: &mut Context<'_>, pending: &Payout) -> bool {

@@ -42,9 +42,13 @@ impl Node {
             Request::BookedBalance { account, method } => {
                 Ok(Reply::Balance(self.accounts.booked_balance(account, method)))
             }
-            Request::Freeze { account, frozen: true } if account == own_account() => Err(Refusal::Invalid(
-                format!("{account} only sends back what was screened, and cannot be frozen"),
-            )),
+            Request::Freeze { account, frozen: true } | Request::SetFee { account, fee: Some(_) }
+                if account == own_account() =>
+            {
+                Err(Refusal::Invalid(format!(
+                    "{account} only sends back what was screened, and cannot be frozen or pay a fee"
+                )))
+            }
             Request::Freeze { account, frozen } => {
                 self.account_view(cx, account)?;
                 self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);

@@ -32,7 +32,7 @@ impl Node {
             Some(deposit) => {
                 self.funding.note_decision(method);
                 match Activity::find(cx, &id.bytes) {
-                    Some(Activity::Payout(payout)) => Activity::Payout(payout.sent_back()),
+                    Some(payout @ Activity::Payout(_)) => payout,
                     _ => Activity::Credit(Credit {
                         account,
                         key: deposit.key(method.hub()),

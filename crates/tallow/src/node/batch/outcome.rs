@@ -58,11 +58,21 @@ impl Outcome {
         let delivered = format!("{} {}", payment.delivered, payment.delivered_in());
         let cause = match (self.earlier, payment.state) {
             (true, PaymentState::Complete) => "paid before, with another memo or other terms".into(),
-            (true, _) => format!("{EARLIER}. {}", failure(payment)),
-            (false, _) => failure(payment),
+            (true, _) => format!("{EARLIER}. {}", cause_of(payment)),
+            (false, _) => cause_of(payment),
         };
         row![self.line, format!("{:?}", payment.state), sent, delivered, cause]
     }
+}
+
+/// The node advises a new key, which for a file would pay every row again.
+fn cause_of(payment: &Payment) -> String {
+    let advice = match payment.state {
+        PaymentState::Failed => "Remove the cause, and run the same command with --retry-failed.",
+        PaymentState::Partial => "Part has arrived, so pay only the rest, apart from this file.",
+        _ => return failure(payment),
+    };
+    payment.failure.as_ref().map_or(String::new(), |it| format!("{} ({}). {advice}", it.message, it.code))
 }
 
 /// How many rows have each exit code.
