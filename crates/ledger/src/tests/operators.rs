@@ -1,5 +1,8 @@
 //! Which key is the operator's, and what a former one may still do.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
 use crate::ledger::Change;
 use crate::{Earlier, Naming};
@@ -19,6 +22,9 @@ fn start(hub: &mut Rig, who: u8, earlier: Earlier) {
 }
 
 fn is_operator(hub: &mut Rig, who: u8) -> bool {
+    if who > STRANGER {
+        hub.deliver(NetEvent::Up(Conn(who.into()), key(who)));
+    }
     let unused = 5_000 + u128::from(hub.0.journal.flush().0);
     hub.order(who, once(unused, deposit(BOB, whole(1)))).is_ok()
 }
@@ -62,6 +68,68 @@ fn a_key_that_a_reload_has_named_is_no_slip_though_it_was_never_used() {
         start(&mut hub, OPERATOR, Earlier::Key(key(STRANGER)));
         assert!(reload(&mut hub, OPERATOR).is_err());
         assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
+    }
+}
+
+/// The key that an instance's config names, and what its data folder has noted.
+#[derive(Clone, Copy)]
+struct Files {
+    config: u8,
+    noted: Option<(u8, Earlier)>,
+}
+
+impl Files {
+    fn read(&mut self) -> Naming {
+        let earlier = match self.noted {
+            Some((last, earlier)) if last == self.config => earlier,
+            Some((last, _)) => Earlier::Key(key(last)),
+            None => Earlier::Nothing,
+        };
+        self.noted = Some((self.config, earlier));
+        Naming { key: key(self.config), earlier, has_standbys: true }
+    }
+}
+
+#[test]
+fn no_rotated_key_returns_in_random_sequences_of_reloads_takeovers_and_restores() {
+    for seed in 0..300 {
+        let (mut hub, mut rng) = (Rig::opened(), ChaCha8Rng::seed_from_u64(seed));
+        let first = Files { config: OPERATOR, noted: Some((OPERATOR, Earlier::Nothing)) };
+        let (mut keys, mut backups, [mut primary, mut standby]) = (vec![OPERATOR], vec![first], [first; 2]);
+        for step in 0..40 {
+            let action = rng.random_range(0..8);
+            match action {
+                0 => {
+                    primary.config = 100 + step;
+                    keys.push(primary.config);
+                    if rng.random() {
+                        standby.config = primary.config;
+                    }
+                }
+                1 | 2 => {}
+                3 => std::mem::swap(&mut primary, &mut standby),
+                4 => {
+                    let backup = backups[rng.random_range(0..backups.len())];
+                    let noted = [None, backup.noted, primary.noted][rng.random_range(0..3)];
+                    primary = Files { noted, ..backup };
+                }
+                5 => backups.push(primary),
+                6 => hub.0.checkpoint(),
+                _ => assert!(is_operator(&mut hub, keys[keys.len() - 1]), "seed {seed}, step {step}"),
+            }
+            match (action, primary.read()) {
+                (0 | 1, naming) => {
+                    hub.0.machine.set_operator(naming);
+                    _ = hub.0.call(Hub::record_operator);
+                }
+                (2..=4, naming) => start(&mut hub, primary.config, naming.earlier),
+                _ => {}
+            }
+            hub.0.settle();
+            for former in &keys[..keys.len() - 1] {
+                assert!(!is_operator(&mut hub, *former), "seed {seed}, step {step}");
+            }
+        }
     }
 }
 
