@@ -10,7 +10,7 @@
 - **Cost:** About 130 bytes for each of the last 16 such starts, wherever the log names its mirrors. Their first commit waits for every copy within reach, for up to 2 s if one hangs.
   A folder with an uncommitted tail, which such a start did without, must be emptied by hand if it is put back.
 - **Not built:** Doubting every copy until a hub vouches for the log. A former primary's uncommitted tail would stop its next takeover, and a hub that missed the lost history vouches wrongly.
-- **What is left:** A copy that the wrong run did not hear, with nothing that every copy had synced, still looks like such a tail. So does any copy if that run died before its first batch, or after 16 more such starts.
+- **What is left:** [A copy that the wrong run did not hear](unheard-mirror-loses-latest-books.md). Any copy counts as that if the run died before its first batch, or after 16 more such starts.
 
 ## Two faults that its change of timing showed
 

@@ -24,9 +24,18 @@ pub struct Records(Vec<u8>);
 #[derive(Serialize, Deserialize)]
 pub struct Trailer<'a> {
     /// The last batch that every copy is known to have synced.
-    pub everywhere: u64,
+    everywhere: u64,
     #[serde(borrow)]
-    pub piece: Option<Piece<'a>>,
+    rest: Rest<'a>,
+}
+
+/// The first two are how formats 1 and 2 wrote an optional piece.
+#[derive(Serialize, Deserialize)]
+enum Rest<'a> {
+    Nothing,
+    Piece(#[serde(borrow)] Piece<'a>),
+    /// How many batches beyond `everywhere` are known to be committed.
+    Committed(u64, #[serde(borrow)] Option<Piece<'a>>),
 }
 
 /// What a log says besides its machine's records.
@@ -66,6 +75,27 @@ pub struct Draft {
     start: usize,
     later: Peekable<LaterRecords>,
     taken: usize,
+}
+
+impl<'a> Trailer<'a> {
+    pub fn new(everywhere: u64, committed: u64, piece: Option<Piece<'a>>) -> Self {
+        Self { everywhere, rest: Rest::Committed(committed.saturating_sub(everywhere), piece) }
+    }
+
+    fn committed(&self) -> u64 {
+        match self.rest {
+            Rest::Committed(more, _) => self.everywhere.saturating_add(more),
+            Rest::Nothing | Rest::Piece(_) => self.everywhere,
+        }
+    }
+
+    fn piece(self) -> Option<Piece<'a>> {
+        match self.rest {
+            Rest::Nothing => None,
+            Rest::Piece(piece) => Some(piece),
+            Rest::Committed(_, piece) => piece,
+        }
+    }
 }
 
 impl Records {
@@ -144,10 +174,10 @@ impl Replayed {
     }
 }
 
-/// [`Trailer::everywhere`] of one batch.
-pub fn everywhere_in(sealer: &Sealer, number: u64, batch: &Bytes) -> Option<u64> {
+/// The last batch that this one knew to be committed.
+pub fn committed_in(sealer: &Sealer, number: u64, batch: &Bytes) -> Option<u64> {
     let (plain, _) = sealer.open(Place::Batch { number }, batch)?;
-    take::<Trailer<'_>>(&mut split_records(&plain).last()?).ok().map(|trailer| trailer.everywhere)
+    take::<Trailer<'_>>(&mut split_records(&plain).last()?).ok().map(|trailer| trailer.committed())
 }
 
 /// Gives `replay` the machine's records, or only those that follow `earlier`, which must lead to this log.
@@ -190,7 +220,7 @@ fn read_batches(
         read.everywhere = trailer.everywhere;
         // A piece of any other checkpoint is of one that was never finished.
         checkpoint.extend_from_slice(
-            trailer.piece.filter(|piece| piece.base == base).map_or(&[], |piece| piece.bytes),
+            trailer.piece().filter(|piece| piece.base == base).map_or(&[], |piece| piece.bytes),
         );
     }
     let mut records = split_records(&checkpoint);

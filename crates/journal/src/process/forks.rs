@@ -3,12 +3,12 @@
 //! A later epoch holds all that an earlier one committed, unless it began on copies that had all gone back. Its log is
 //! then the furthest, and would replace the right one when that is brought back. But a crash too leaves batches that
 //! a later log lacks. They count as committed if a start in doubt heard that very copy without them, if a run has
-//! learnt that its books are old, or if the copy's last batch shows that one of them was everywhere.
+//! learnt that its books are old, or if the copy's last batch says so of one of them.
 
 use bytes::Bytes;
 use tallow_wire::PublicKey;
 
-use super::batch::everywhere_in;
+use super::batch::committed_in;
 use super::copies::Copies;
 use super::roster::{Cut, Roster};
 use crate::failure::Failure;
@@ -47,7 +47,7 @@ fn commits_beyond(
 ) -> bool {
     roster.doubts().iter().any(|doubt| doubt.missed(copy) && doubt.heard.contains(&holder))
         || Some(copy.epoch) < roster.found_old
-        || last.and_then(|last| everywhere_in(sealer, copy.tip, last)) > Some(shared)
+        || last.and_then(|last| committed_in(sealer, copy.tip, last)) > Some(shared)
 }
 
 impl Copies {

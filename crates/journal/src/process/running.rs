@@ -194,6 +194,7 @@ impl Running {
         let (number, group_start) = (tip(copies) + 1, self.archive.tail.len());
         let records = writer.begin_commit(number, |entries| self.archive.push(&mut self.sealer, entries));
         self.everywhere = self.everywhere.max(copies.everywhere(|copy| self.tip_of(copy)).unwrap_or(0));
+        let committed = self.safe_tip(copies).unwrap_or(0);
         let piece = match &mut self.checkpointing {
             Checkpointing::Writing(draft) => {
                 Some(draft.take_piece(records.bytes().max(self.sizes.log_bytes / PIECES_PER_LOG)))
@@ -216,7 +217,7 @@ impl Running {
         // A checkpoint carries them too, since the batches before it are dropped.
         let names_members = std::mem::take(&mut self.swaps.is_unrecorded) || marks_as_old || piece.is_some();
         let roster = names_members.then(|| copies.mirrors.record());
-        let trailer = Trailer { everywhere: self.everywhere, piece };
+        let trailer = Trailer::new(self.everywhere, committed, piece);
         let batch =
             records.seal(&mut self.sealer, number, (&trailer, roster), &self.archive.tail[group_start..]);
         copies.append(now, batch);

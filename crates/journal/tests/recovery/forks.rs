@@ -153,6 +153,29 @@ fn nor_do_books_that_never_learnt_it_however_far_they_have_run() {
     }
 }
 
+#[test]
+fn nor_a_mirror_that_they_never_heard_and_whose_commits_another_had_missed() {
+    let mut world = busy(3, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(2 * SECOND);
+    world.kill_mirror(2);
+    let snapshot = (world.hosts[0].disk.files.clone(), world.mirrors[1].disk.files.clone());
+    let shared = world.confirmed();
+    (world.load, world.padding) = (0.01, 0);
+    world.run(2 * SECOND);
+    world.kill(0);
+    (0..2).for_each(|mirror| world.kill_mirror(mirror));
+    world.journals[0].confirmed.truncate(shared);
+    (world.hosts[0].disk.files, world.mirrors[1].disk.files) = snapshot;
+    (1..3).for_each(|mirror| world.boot_mirror(mirror));
+    world.boot(0);
+    world.run(2 * SECOND);
+    world.boot_mirror(0);
+    world.run(2 * SECOND);
+    let refusal = world.status(0).mirrors[0].refusal.clone();
+    assert!(refusal.is_some_and(|why| why.contains("holds confirmed records")));
+}
+
 /// The start after the power cut never hears the disk that has the tail.
 #[test]
 fn a_tail_that_was_never_committed_does_not_keep_a_former_primary_from_taking_over() {
