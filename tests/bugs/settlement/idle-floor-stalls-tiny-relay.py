@@ -18,7 +18,7 @@ try:
             relay.add_peer(peer, "1000 USD")
             peer.add_peer(relay, "1000 USD")
         time.sleep(20)  # Nodes release nothing in their first 15 s.
-        outcomes = [sender.pay(payee.address, "150", 20, mode="auto") for sender, payee in [(c, b), (b, c)]]
+        outcomes = [sender.pay(payee.address, "150", 8, mode="auto") for sender, payee in [(c, b), (b, c)]]
         credit = [relay.lane(peer)["sendable"] for peer in peers]
         print(f"expected: both complete; seen: {'; '.join(map(str, outcomes))}; the relay's lanes have {credit}")
         sys.exit(0 if all(outcome.complete for outcome in outcomes) else 1)

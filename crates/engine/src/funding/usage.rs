@@ -55,6 +55,8 @@ pub struct Usage {
     fresh: (Total, Total),
     outflow: f64,
     traffic: f64,
+    /// The part of `traffic` that was sent.
+    sent: f64,
     used_at: Option<Time>,
     agreed_at: Option<Time>,
     hold_limit: Total,
@@ -194,6 +196,12 @@ impl Usage {
         let (sent, both_ways) = mem::take(&mut self.fresh);
         self.outflow = self.outflow * decay.outflow + sent.0 as f64;
         self.traffic = self.traffic * decay.traffic + both_ways.0 as f64;
+        self.sent = self.sent * decay.traffic + sent.0 as f64;
+    }
+
+    /// Whether at least half of what these lanes have sent came in on them.
+    pub fn mostly_relay<'a>(lanes: impl Iterator<Item = &'a Self>) -> bool {
+        lanes.map(|lane| lane.traffic - lane.sent - lane.sent / 2.0).sum::<f64>() >= 0.0
     }
 
     /// What the lane asks of a sum whose even share for a floor is `floor`.

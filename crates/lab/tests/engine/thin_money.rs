@@ -1,6 +1,6 @@
 //! Nodes whose limits add up to more than their money, or are narrower than their peers'.
 
-use tallow_engine::{Change, Limits, PaymentState, PayoutState, Reply, Request};
+use tallow_engine::{Change, Limits, Mode, Order, PaymentState, PayoutState, Reply, Request};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::sim::{Layout, Rig};
 use tallow_ledger::Movement;
@@ -50,4 +50,38 @@ fn a_lane_takes_in_no_more_than_its_own_cap_unless_the_operator_says_otherwise()
         limits(&mut layout, 1, 0).cap_in = cap_in;
         assert_eq!(layout.start(1).pay(0, 1, units(1200)).state, state);
     }
+}
+
+/// Node 0 has only `money`, and hold limits of 1,000 with each of its peers.
+fn thin_relay(peers: usize, money: u64) -> Rig {
+    let mut layout = Layout::new(&Vec::from_iter((1..=peers).map(|peer| (0, peer))));
+    (1..=peers).for_each(|peer| *limits(&mut layout, 0, peer) = Limits::for_hold(Total(10_000_000)));
+    let mut rig = layout.start(1);
+    let (account, asset) = (Rig::endpoint(Process::Node(0)).key, Rig::method().asset());
+    rig.operate(Movement::Sweep { account, asset, most: Total::MAX, leave: Total::whole(money) });
+    let wide = Some(Limits::for_hold(Total::whole(1000)));
+    for (node, peer) in (1..=peers).flat_map(|peer| [(0, peer), (peer, 0)]) {
+        rig.ask(node, Request::Change(Change::Lane(Process::Node(peer).name(), Rig::method(), wide)))
+            .unwrap();
+    }
+    rig.run(SECOND * 20);
+    rig
+}
+
+#[test]
+fn a_relay_with_less_than_its_lanes_floors_carries_payments_in_pieces_between_any_two_peers() {
+    let mut failures = Vec::new();
+    for (peers, money) in [(2, 40), (2, 80), (2, 150), (3, 80), (3, 250), (5, 150), (5, 450), (9, 300)] {
+        let mut rig = thin_relay(peers, money);
+        for (from, to) in (1..=peers).flat_map(|from| (1..=peers).map(move |to| (from, to))) {
+            let order = Order { mode: Mode::Auto, timeout_s: 8, ..rig.order(to, units(150)) };
+            let ticket = rig.begin(from, order);
+            let payment = rig.payment(ticket);
+            if payment.state != PaymentState::Complete {
+                let credits = Vec::from_iter((1..=peers).map(|peer| rig.lane(0, peer).sendable.to_string()));
+                failures.push(format!("{money} in {credits:?}: {from} sent {} to {to}", payment.sent));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

@@ -77,12 +77,20 @@ impl HubAccount {
             refused.filter(|bundle| *bundle > Total::ZERO).map_or(u128::MAX, |bundle| sum.0 - bundle.0);
         let for_idle = |lane: &Lane| Total((sum.0 / 2 + large(lane).0).min(most) / idle.max(1) as u128);
         let is_crowded_out = |lane: &Lane, usage: &Usage| usage.is_idle(now) && large(lane) > for_idle(lane);
+        // A thin relay's money comes back as it is spent, but cannot give every lane a large packet. Half of it then
+        // goes where bundles are refused.
+        let is_draining = !self.pays_its_way();
+        let agreed = || self.lanes().map(|id| &books[id]).filter(|lane| lane.agreed);
+        let is_thin = !is_draining
+            && Usage::mostly_relay(self.lanes.values())
+            && agreed().map(large).sum::<Total>() > sum
+            && self.lanes.values().any(|usage| usage.wanted_by_anyone(now) > usage.wanted_by_customers(now));
+        let most_floor = if is_thin { Total(sum.0 / 2 / agreed().count() as u128) } else { Total::MAX };
         let floor = |lane: &Lane, usage: &Usage| {
-            if is_crowded_out(lane, usage) { for_idle(lane) } else { large(lane) }
+            most_floor.min(if is_crowded_out(lane, usage) { for_idle(lane) } else { large(lane) })
         };
         let mut demands = self.demands(now, books, sum, floor);
         let is_refusing = self.lanes.values().any(|usage| usage.starved);
-        let is_draining = !self.pays_its_way();
         let outflow: Total = self.lanes.values().map(Usage::outflow).sum();
         for (demand, (id, usage)) in demands.iter_mut().zip(&self.lanes) {
             if !books[*id].agreed {
@@ -158,7 +166,9 @@ impl HubAccount {
             weight,
             overdue: Duration::MAX,
         });
-        let grants = self.allocator.allocate(money, expected, decimals, &claims);
+        // A thin relay's income is only its own money coming back, and what waits at the hub earns none.
+        let coming = if is_thin { expected.min(in_holds + self.uncaptured) } else { expected };
+        let grants = self.allocator.allocate(money, coming, decimals, &claims);
         let granted: Total = grants.iter().map(|(_, grant)| *grant).sum();
         // What nobody claims is as good as given back: it goes to the next need first, and is no income then.
         let is_kept = granted < claims.iter().map(|claim| claim.want).sum();
