@@ -413,6 +413,7 @@ impl Books {
         } else {
             self[id].seeming_loss = Total::ZERO;
             self.amend(cx, id, |counters| counters.drift = loss);
+            self.acquit(cx, id);
         }
         self[id].may_hide_loss()
     }
@@ -459,7 +460,7 @@ impl Books {
                 (hold_out, hold_out.funded, Total::ZERO);
             (counters.hold_in, counters.released) = (hold_in, hold_in.released);
         });
-        self[id].date_capture(hold_out.captured);
+        self[id].place_capture(hold_out.captured);
     }
 
     /// Rule 5: gives up at most `most` of the peer's unused credit, and returns how much.

@@ -36,6 +36,8 @@ pub(super) struct Capture {
     total: Total,
     /// What had been counted of the packets that it is for.
     carried: Total,
+    /// The peer has sent a notice in this run, so it is of a release that does.
+    is_announced: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,14 +53,20 @@ impl Lane {
     }
 
     /// The capture up to `total` is for no later Fulfill.
+    pub(super) fn place_capture(&mut self, total: Total) {
+        self.last_capture = Capture { total, carried: self.carried(), ..self.last_capture };
+    }
+
+    /// The same, on the peer's word.
     pub(crate) fn date_capture(&mut self, total: Total) {
-        self.last_capture = Capture { total, carried: self.carried() };
+        self.place_capture(total);
+        self.last_capture.is_announced = true;
     }
 
     /// The hub's report dates a capture that the peer has not.
     pub(super) fn note_capture(&mut self) {
         if self.counters.hold_out.captured > self.last_capture.total {
-            self.date_capture(self.counters.hold_out.captured);
+            self.place_capture(self.counters.hold_out.captured);
         }
     }
 
@@ -74,7 +82,7 @@ impl Lane {
 
     /// All that it has lost, with what later Fulfills hide. Those that were only slow count too, until a trial is adjourned.
     fn likely_loss(&self, trial: Trial) -> Total {
-        let Capture { total, carried } = self.last_capture;
+        let Capture { total, carried, .. } = self.last_capture;
         let carried = carried.max(trial.adjourned_with.unwrap_or_default());
         total.saturating_sub(carried).min(self.most_loss()).max(self.shown_loss())
     }
@@ -120,6 +128,16 @@ impl Books {
             self.stakes.lower_at,
             self.stakes.trials.values().flatten().map(|trial| trial.at).min(),
         ])
+    }
+
+    /// A loss that shows while nothing is in doubt is no relayed bundle's, and later doubts must not be blamed for it.
+    /// But a peer that does not announce its captures may have hidden it from the last trial.
+    pub(super) fn acquit(&mut self, cx: &mut Context<'_>, id: LaneId) {
+        let (lane, lost) = (&self[id], self[id].shown_loss());
+        if lost > lane.judged && lane.last_capture.is_announced && !self.stakes.trials.contains_key(&id) {
+            self[id].judged = lost;
+            write(cx, Urgency::Soon, StakeRecord::Judged(id, lost));
+        }
     }
 
     fn judge_lane(&mut self, cx: &mut Context<'_>, to: LaneId, lost: Total) {

@@ -407,3 +407,25 @@ fn twenty_restarts_under_honest_load_shut_no_lane_and_blame_nobody() {
         assert_eq!(fill(&mut rig, units(1), 60).len(), 40);
     }
 }
+
+#[test]
+fn a_restart_blames_nobody_for_an_older_loss_of_the_relays_own() {
+    let mut rig = Rig::line(3).start(20);
+    rig.run(SECOND * 20);
+    let order = tallow_engine::Order { timeout_s: 30, ..rig.order(2, units(100)) };
+    pause(&mut rig, 2);
+    let ticket = rig.begin(1, order);
+    rig.run(MOMENT);
+    pause(&mut rig, 1);
+    rig.heal(Process::Node(2));
+    rig.run(SECOND * 6);
+    rig.heal(RELAY);
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+    rig.run(SECOND * 20);
+    assert_eq!(rig.lane(1, 2).loss, Total::whole(100));
+
+    assert_eq!(rig.pay(0, 2, units(150)).state, PaymentState::Complete);
+    restart_relay(&mut rig);
+    rig.run(SECOND * 40);
+    assert_eq!(rig.lane(1, 0).charges, []);
+}
