@@ -59,6 +59,8 @@ pub(crate) struct Accounts {
     pub reviews: Reviews,
     pub free_rows: FreeRows,
     balances: OrdMap<Key, Balance>,
+    /// How often one of those has changed in this run, its replay included.
+    moves: u64,
     under_way: BTreeMap<Key, UnderWay>,
     /// How many of those were not idle when the others were last dropped.
     busy: usize,
@@ -88,6 +90,10 @@ impl UnderWay {
 impl Accounts {
     pub fn balance(&self, account: Name, method: Method) -> Balance {
         self.balances.get(&(account, method)).copied().unwrap_or_default()
+    }
+
+    pub fn moves(&self) -> u64 {
+        self.moves
     }
 
     pub fn under_way(&self, account: Name, method: Method) -> UnderWay {
@@ -228,7 +234,9 @@ impl Accounts {
         }
         let (new, owed) = (Balance { credited, debited }, self.owed.entry(method).or_default());
         *owed += new.held();
-        *owed -= self.balances.insert((account, method), new).unwrap_or_default().held();
+        let old = self.balances.insert((account, method), new).unwrap_or_default();
+        *owed -= old.held();
+        self.moves += u64::from((old.credited, old.debited) != (credited, debited));
         if self.is_overdrawn((account, method)) {
             self.overdrawn.insert((account, method));
         }

@@ -82,7 +82,7 @@ pub struct HubClient {
     planned: VecDeque<Order>,
     /// When an account next has something to do.
     due: Option<Time>,
-    /// The height of the history that a batch of this run has followed, and whether there is more.
+    /// The [`height`] that a batch of this run has followed, and whether there is more.
     marked: u64,
     is_unmarked: bool,
     next_mark: Time,
@@ -495,7 +495,7 @@ impl HubClient {
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        self.is_unmarked = self.is_up() && cx.journal.history_height() > self.marked;
+        self.is_unmarked = self.is_up() && height(cx, parts) > self.marked;
         if self.next_unpark_at().is_some_and(|at| at <= cx.now.time) {
             self.next_unpark = cx.now.time + UNPARK_EVERY;
             for account in self.accounts.values_mut() {
@@ -577,7 +577,7 @@ impl HubClient {
             let line = self.fork.map_or(self.progress.line, |fork| fork.asked);
             connection.ask(cx, Channel::Orders, Request::Subscribe { peers, line });
         } else if !self.planned.is_empty() || mark_is_due {
-            (self.marked, self.is_unmarked) = (cx.journal.history_height(), false);
+            (self.marked, self.is_unmarked) = (height(cx, parts), false);
             self.next_mark = cx.now.time + MARK_PACE;
             self.progress.is_guest = self.planned.is_empty() && !self.progress.has_dealt();
             let orders = self.planned.drain(..self.planned.len().min(LARGEST_BATCH)).collect();
@@ -620,4 +620,10 @@ impl HubClient {
         self.due = earliest(self.accounts.values().map(HubAccount::due));
         (self.last_batch, self.next_batch) = (cx.now.time, cx.now.time + PACE);
     }
+}
+
+/// It grows with all that a customer would miss if the books went back. A client's packets, and a payment that is
+/// still under way, move balances long before they write history.
+fn height(cx: &Context<'_>, parts: &Parts<'_>) -> u64 {
+    cx.journal.history_height() + parts.accounts.moves()
 }

@@ -83,12 +83,12 @@ fn add_a_row(world: &mut World) {
     world.run(0.1);
 }
 
-/// The node is put back to before a row of history that needed no order.
-fn put_back_after_a_row() -> World {
+/// The node is put back to before a change that needed no order.
+fn put_back_after(change: fn(&mut World)) -> World {
     let mut world = World::new(1, "1000");
     world.run(3.0);
     let old_disk = world.node.journal.clone();
-    add_a_row(&mut world);
+    change(&mut world);
     world.disconnect();
     world.node.journal = old_disk;
     world.crash_node();
@@ -97,7 +97,20 @@ fn put_back_after_a_row() -> World {
 
 #[test]
 fn p7_a_node_that_went_back_halts_though_it_had_given_the_hub_no_order() {
-    assert!(is_halted_on_old_books(&mut put_back_after_a_row()));
+    assert!(is_halted_on_old_books(&mut put_back_after(add_a_row)));
+}
+
+#[test]
+fn p7_so_it_does_if_only_balances_had_moved_as_by_a_clients_packets() {
+    let mut world = put_back_after(|world| {
+        let [payer, shop] = ["payer", "shop"].map(|name| name.parse().unwrap());
+        world.node.call(|node, cx| {
+            node.accounts.debit(cx, payer, method(), usd("1"));
+            node.accounts.credit(cx, shop, method(), usd("1"));
+        });
+        world.run(0.1);
+    });
+    assert!(is_halted_on_old_books(&mut world));
 }
 
 fn is_halted_on_old_books(world: &mut World) -> bool {
@@ -155,7 +168,7 @@ fn p7_history_that_was_made_while_the_hub_was_down_is_witnessed_after_a_restart(
 fn p7_books_that_no_mirror_vouched_for_await_a_hub_through_any_restart() {
     let awaits = |world: &World| !world.node.machine.funding.awaited_hubs().is_empty();
     for (is_old, has_accepted_loss) in [(false, false), (true, false), (true, true)] {
-        let mut world = if is_old { put_back_after_a_row() } else { World::new(1, "1000") };
+        let mut world = if is_old { put_back_after(add_a_row) } else { World::new(1, "1000") };
         world.disconnect();
         for has_restarted_copies in [true, false] {
             world.node.journal.has_restarted_copies = has_restarted_copies;
@@ -173,7 +186,7 @@ fn p7_books_that_no_mirror_vouched_for_await_a_hub_through_any_restart() {
 
 #[test]
 fn a_node_that_accepts_its_loss_goes_on_from_the_hubs_batch_for_good() {
-    let mut world = put_back_after_a_row();
+    let mut world = put_back_after(add_a_row);
     for has_accepted_loss in [true, false] {
         world.node.journal.has_accepted_loss = has_accepted_loss;
         world.connect();
