@@ -121,7 +121,7 @@ fn local_address(listen: SocketAddr) -> SocketAddr {
 fn may_be_repeat(matches: &ArgMatches) -> bool {
     match matches.subcommand() {
         Some(("payment" | "receipt" | "refund" | "reverse" | "review" | "unpaid", inner)) => {
-            !matches!(inner.subcommand_name(), Some("list"))
+            !matches!(inner.subcommand_name(), Some("list" | "show"))
         }
         Some((_, inner)) => may_be_repeat(inner),
         None => ["Key", "file"].into_iter().any(|id| matches.try_contains_id(id).unwrap_or(false)),
