@@ -164,9 +164,9 @@ fn a_reference_stays_text_and_a_customers_token_opens_only_its_own_invoices() {
         assert!(shown.contains("=cmd") && !shown.contains('\x1b') && !shown.contains(",=cmd"), "{shown}");
     }
 
-    for line in ["invoice show $ID", "refund $PAID"] {
-        for account in ["amina", "main"] {
-            world.fail("alice", &format!("tallow {line} --token $TOKEN --account {account}"), 3);
+    for (line, codes) in [("invoice show $ID", [3, 3]), ("refund $PAID", [3, 4])] {
+        for (account, code) in ["amina", "main"].into_iter().zip(codes) {
+            world.fail("alice", &format!("tallow {line} --token $TOKEN --account {account}"), code);
         }
     }
     for line in ["books", "account fee amina --unset", "account unfreeze amina", "withdraw 1 KES@nairobi"] {

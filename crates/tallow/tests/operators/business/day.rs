@@ -95,8 +95,10 @@ fn a_screened_deposit_is_credited_or_goes_back_and_its_owner_decides_nothing() {
     for review in world.json("alice", "tallow review list").as_array().unwrap() {
         let id = review["id"].as_str().unwrap();
         let decision = if review["amount"] == "30.00" { "release" } else { "return" };
-        for line in [format!("{decision} {id} --account amina"), format!("show {id}"), "list".into()] {
-            world.fail("alice", &format!("tallow review {line} --token $TOKEN"), 3);
+        for (line, code) in
+            [(format!("{decision} {id} --account amina"), 4), (format!("show {id}"), 3), ("list".into(), 3)]
+        {
+            world.fail("alice", &format!("tallow review {line} --token $TOKEN"), code);
         }
         for _ in 0..2 {
             world.run("alice", &format!("tallow review {decision} {id} --account amina"));
