@@ -5,6 +5,7 @@ import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as clients from "./support/clients.js";
 import { assertConverted, KES, KES_PER_USD, Mesh, USD, units } from "./support/mesh.js";
 import { eventually, freePorts, HOST, kill } from "./support/processes.js";
@@ -221,3 +222,19 @@ test("by default a pointer cannot lead to the node's own machine", async (t) => 
   }
   assert.equal(connections, 0);
 });
+
+for (const [what, terms, todo] of [
+  ["fee", { share_ppm: 1000, credit_to: "main" }, false],
+  ["freeze", { frozen: true }, "the known issue freeze-stops-stream-receiver"],
+]) {
+  test(`the ilp-protocol-stream server of an account with a ${what} receives a whole stream`, { todo }, async (t) => {
+    const [payer, shop] = [await dollars("50"), await shillings({ largest_packet: "100" })];
+    await east.call("PUT", `/v1/accounts/${shop.name}/${what}`, terms);
+    // The server's own probes race with the sender's money, and one that is a little slow always loses.
+    const plugin = await overBtp(t, shop.btp);
+    const sendData = plugin.sendData.bind(plugin);
+    plugin.sendData = (packet) => sleep(300).then(() => sendData(packet));
+    const server = await streamServer(plugin);
+    await clients.stream(await overBtp(t, payer.btp), server.credentials(), units("50"));
+  });
+}

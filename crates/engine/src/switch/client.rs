@@ -49,13 +49,14 @@ impl Switch {
         if parts.accounts.policies.is_frozen(name) {
             return Err(Rejection::new(Code::F00_BAD_REQUEST, "the account is frozen"));
         }
-        if parts.accounts.policies.fee(name).is_some() {
-            return Err(Rejection::new(
-                Code::F00_BAD_REQUEST,
-                "an account with a fee sends payments, and no packets",
-            ));
-        }
-        let available = parts.accounts.available_with(name, method, account.overdraft);
+        // Its packets would avoid the fee. But a STREAM receiver probes back, and a final code would end its connection.
+        let (available, lack) = match parts.accounts.policies.fee(name) {
+            Some(_) => (Total::ZERO, "an account with a fee sends money in payments, and not in packets"),
+            None => (
+                parts.accounts.available_with(name, method, account.overdraft),
+                "the account's balance is too low",
+            ),
+        };
         let flying_in = parts.accounts.under_way(name, method).flying_in;
         // Senders probe with packets side by side, so those in flight do not lower the limit that they learn.
         let spendable = available + flying_in.value;
@@ -64,7 +65,7 @@ impl Switch {
             return Err(Reject::too_large("", amount.0, limit.0).into());
         }
         if amount.total() > available {
-            return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account's balance is too low"));
+            return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, lack));
         }
         if flying_in.count >= account.count {
             return Err(Full::Count.into());

@@ -18,6 +18,7 @@ use crate::payments::exact::Exact;
 use crate::payments::host::Host;
 use crate::payments::plan::{Plan, Shipment};
 use crate::payments::progress::Attempt;
+use crate::payments::sending::Sending;
 use crate::payments::totals::less_slippage;
 
 /// Packets that differ by less than one such part get the same rate.
@@ -81,7 +82,7 @@ impl Progress {
     }
 
     /// Estimates the cost again, from what the attempt brought or would have brought.
-    pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
+    fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
         let principal = self.principal();
         let (Some(wanted), Some(outside)) = (self.goal(), &mut self.outside) else { return };
         let due = outside.in_own_units(wanted.saturating_sub(self.payment.delivered)).total();
@@ -116,6 +117,21 @@ impl Progress {
     /// All has arrived that was wanted, so the payment is not short.
     pub(super) fn lower_minimum(&mut self) {
         self.payment.minimum = self.payment.minimum.min(Some(self.payment.delivered));
+    }
+}
+
+impl Sending {
+    /// A receiver that counts in cents shows its rate rounded down. A last packet that was larger than this one would
+    /// multiply that error and bring too much, so most of such a rest goes first.
+    pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
+        self.progress.learn_rate(attempt, reply);
+        let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
+        let outside = self.outside();
+        let came_whole = is_quoted && outside.in_billionths(reply.amount) == outside.expected.total();
+        let is_rounded = outside.scale.is_some_and(|scale| scale < SCALE) && !came_whole;
+        if is_rounded && self.progress.goal().is_some() && rest > attempt.value.total() {
+            self.room = self.room.min(Total(rest.0 - rest.0 / 3).saturating_amount());
+        }
     }
 }
 

@@ -188,7 +188,7 @@ impl Sending {
             && !self.is_ended_by(now, reply)
         {
             self.fit_window(attempt, reply);
-            self.progress.learn_rate(attempt, reply);
+            self.learn_rate(attempt, reply);
             self.progress.waive_rest(attempt, reply, packets::room(reply));
         }
     }
@@ -231,12 +231,15 @@ impl Sending {
         let keeps_rate =
             self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
         if keeps_rate {
-            self.progress.learn_rate(attempt, reply);
+            self.learn_rate(attempt, reply);
         }
         if arrived < least {
             let (code, cause) = (Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, SHORT);
+            // A packet that was narrowed for lack of room loses more to rounding, and room comes back.
+            let window = std::mem::replace(&mut self.window, Amount::MAX);
+            let was_narrow = window < self.packet && window.total() < self.progress.unsent();
             // Within the order's limit only the estimate was short, and the next packet has a better one.
-            return match (keeps_rate, is_probe) {
+            return match (keeps_rate || was_narrow, is_probe) {
                 (true, true) => (),
                 (true, false) => self.set_back(now, None, &Rejection::new(code, cause)),
                 (false, _) => self.fail(now, plan, code, cause),

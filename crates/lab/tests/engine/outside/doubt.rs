@@ -1,5 +1,6 @@
 //! Payments through a connector that loses, repeats and misreports answers.
 
+mod cents;
 mod clocks;
 mod offers;
 
