@@ -19,6 +19,9 @@ use crate::upstream::Upstream;
 /// would stop even a payment that the account can afford.
 pub(super) const RATE_PROBE: Amount = Amount::whole(1_000);
 
+/// Requests to one account's URL at once, of Prepares and again of callbacks. Each takes a connection.
+pub const MAX_POSTS: u32 = 512;
+
 impl Switch {
     pub(crate) fn on_client_prepare<'b>(
         &mut self,
@@ -292,6 +295,13 @@ impl Switch {
         }
         check_is_packet(bundle)?;
         self.check_client_room(parts, account, passage.load_out())?;
+        let terms = &parts.settings.accounts[&account];
+        let places = if terms.interledger.url.is_some() { terms.count.min(MAX_POSTS) } else { terms.count };
+        let flying = parts.accounts.under_way(account, terms.method).flying_out.count;
+        if !self.shares.allows_at_client((upstream.party(), account), flying, places) {
+            let cause = "the sender has used its share of the packets that the receiver takes at once";
+            return Err(Rejection::new(Code::T05_RATE_LIMITED, cause));
+        }
         if given == Amount::ZERO {
             return Ok(None);
         }

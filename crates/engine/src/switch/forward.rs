@@ -290,9 +290,14 @@ impl Switch {
             flying.add(passage.load_in());
         }
         Self::flying_out(parts, *downstream).add(passage.load_out());
-        if let Downstream::Peer { link, lane } = *downstream {
-            self.shares.take(flight.since, (passage.upstream.party(), lane), passage.load_out());
-            parts.links.expect_answer(link, flight.since);
+        match *downstream {
+            Downstream::Peer { link, lane } => {
+                self.shares.take(flight.since, (passage.upstream.party(), lane), passage.load_out());
+                parts.links.expect_answer(link, flight.since);
+            }
+            Downstream::Client { account, .. } => {
+                self.shares.take_at_client((passage.upstream.party(), account))
+            }
         }
         self.flights.insert(id, flight);
     }
@@ -306,10 +311,15 @@ impl Switch {
         Self::flying_out(parts, *downstream).remove(passage.load_out());
         flight.end_hold(parts);
         flight.delivery.inspect(|delivery| _ = self.deliveries.remove(delivery));
-        if let Downstream::Peer { link, lane } = *downstream {
-            let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
-            self.shares.give_back(now, key, limits, passage.load_out(), flight.since);
-            parts.links.answered(link);
+        match *downstream {
+            Downstream::Peer { link, lane } => {
+                let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
+                self.shares.give_back(now, key, limits, passage.load_out(), flight.since);
+                parts.links.answered(link);
+            }
+            Downstream::Client { account, .. } => {
+                self.shares.give_back_at_client((passage.upstream.party(), account))
+            }
         }
     }
 

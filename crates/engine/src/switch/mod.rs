@@ -36,6 +36,7 @@ use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
 
 use self::admit::Deferred;
 
+pub use self::client::MAX_POSTS;
 use self::conditions::{Conditions, Fingerprint};
 use self::exits::Exits;
 use self::flights::Flights;

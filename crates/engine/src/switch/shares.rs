@@ -1,4 +1,4 @@
-//! Keeps one upstream party from jamming a lane for the others.
+//! Keeps one upstream party from jamming a lane or a client for the others.
 //!
 //! A party may take seven eighths of the room that the others leave. Each bundle that lingers shrinks that
 //! share, down to one eighth, and time restores it.
@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tallow_money::Total;
+use tallow_money::{Name, Total};
 use tallow_wire::Time;
 
 use crate::books::{LaneId, Load};
@@ -36,6 +36,8 @@ pub(super) struct Shares {
     /// When each share that has shrunk will be whole again.
     restored_at: HashMap<Key, Time>,
     tally: Option<Tally>,
+    /// The packets that each party has with each ILP client.
+    at_clients: HashMap<(Party, Name), u32>,
 }
 
 #[derive(Debug, Default)]
@@ -77,6 +79,25 @@ impl Shares {
         let tally = self.tally.get_or_insert_with(|| Tally::of(flights));
         tally.used_at = now;
         fits_beside(tally.flying.get(&key).copied().unwrap_or_default())
+    }
+
+    /// `flying` of the client's `places` are taken, by any party.
+    pub fn allows_at_client(&self, key: (Party, Name), flying: u32, places: u32) -> bool {
+        let own = self.at_clients.get(&key).copied().unwrap_or(0);
+        let left = u128::from(places.saturating_sub(flying.saturating_sub(own)));
+        u128::from(own) < (left * MAX_SHARE).div_ceil(WHOLE)
+    }
+
+    pub fn take_at_client(&mut self, key: (Party, Name)) {
+        *self.at_clients.entry(key).or_default() += 1;
+    }
+
+    pub fn give_back_at_client(&mut self, key: (Party, Name)) {
+        let own = self.at_clients.get_mut(&key).expect("every flight to a client is counted");
+        *own -= 1;
+        if *own == 0 {
+            self.at_clients.remove(&key);
+        }
     }
 
     pub fn take(&mut self, now: Time, key: Key, load: Load) {

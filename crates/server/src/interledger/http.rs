@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use reqwest::header::{ACCEPT, CONTENT_TYPE, HeaderValue};
 use reqwest::{RequestBuilder, StatusCode, Url};
 use tallow_engine::frame::BundleId;
-use tallow_engine::{Account, Request};
+use tallow_engine::{Account, MAX_POSTS, Request};
 use tallow_ilp::{Answer, Code, MAX_PACKET_BYTES, Prepare, decode_answer, encode_answer};
 use tallow_money::Name;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -28,8 +28,6 @@ use crate::fetch::{client_builder, read_up_to};
 pub const OCTET_STREAM: &str = "application/octet-stream";
 pub const REQUEST_ID: &str = "request-id";
 pub const CALLBACK_URL: &str = "callback-url";
-/// For each account, of Prepares and again of callbacks. Each takes a connection.
-const MAX_POSTS: usize = 512;
 const CALLBACK_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_CALLBACK_RETRY: Duration = Duration::from_millis(50);
 /// No deployed sender waits longer for an answer.
@@ -44,7 +42,7 @@ pub(super) struct Link {
 
 impl Default for Link {
     fn default() -> Self {
-        let slots = || Arc::new(Semaphore::new(MAX_POSTS));
+        let slots = || Arc::new(Semaphore::new(MAX_POSTS as usize));
         Self { prepares: slots(), callbacks: slots(), open: OpenRequests::default() }
     }
 }
