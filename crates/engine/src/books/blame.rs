@@ -19,7 +19,7 @@ use super::{Books, Lane, LaneId};
 use crate::store::{Pair, PairCounters, Stake, StakeRecord};
 
 /// Over twice as long as a node waits before it captures.
-const TIME_TO_CAPTURE: Duration = Duration::from_secs(5);
+pub(super) const TIME_TO_CAPTURE: Duration = Duration::from_secs(5);
 
 /// What bundles from one lane have cost on another, or may have. Both count against the first lane's bound.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -99,6 +99,9 @@ impl Books {
                 self.note_loss(cx, id);
             }
         }
+        if self.stakes.overdue_at.take_if(|at| *at <= now).is_some() {
+            self.mark_overdue(now, &hears_hub);
+        }
         let not_before = self.stakes.resumed_at.unwrap_or(now);
         if self.stakes.lower_at.is_some_and(|at| at <= now) {
             self.lower_ceilings(cx, false);
@@ -122,10 +125,24 @@ impl Books {
         }
     }
 
+    /// Ceilings that are still in doubt become a charge like any other. No hold can give way without its hub.
+    fn mark_overdue(&mut self, now: Time, hears_hub: impl Fn(Method) -> bool) {
+        let doubted = self.iter().filter(|(_, lane)| lane.relayed.forgotten > Total::ZERO);
+        for id in Vec::from_iter(doubted.map(|(id, _)| id)) {
+            if hears_hub(self[id].method) {
+                self[id].relayed.is_overdue = true;
+                self.touch(id);
+            } else {
+                self.stakes.overdue_at = Some(now + TIME_TO_CAPTURE);
+            }
+        }
+    }
+
     pub(crate) fn deadline(&self) -> Option<Time> {
         earliest([
             self.stakes.resumed_at,
             self.stakes.lower_at,
+            self.stakes.overdue_at,
             self.stakes.trials.values().flatten().map(|trial| trial.at).min(),
         ])
     }

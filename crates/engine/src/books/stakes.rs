@@ -18,7 +18,7 @@ use tallow_journal::{Context, Position, Urgency};
 use tallow_money::Total;
 use tallow_wire::{Time, WallTime};
 
-use super::blame::Trial;
+use super::blame::{TIME_TO_CAPTURE, Trial};
 use super::{Books, Lane, LaneId};
 use crate::frame::{Bundle, BundleId};
 use crate::store::{Listed, Pair, PairCounters, Record, Stake, StakeRecord};
@@ -37,6 +37,8 @@ pub(super) struct Stakes {
     landing: VecDeque<(Position, Pair, Stake, bool)>,
     /// When the last run's bundles will have expired, until that has come.
     pub resumed_at: Option<Time>,
+    /// When the last run's ceilings should have been judged, until every lane has been told.
+    pub overdue_at: Option<Time>,
     pub lower_at: Option<Time>,
     /// The lanes on which bundles in doubt have left. Each has a trial for as long as its peer can capture.
     pub trials: BTreeMap<LaneId, Option<Trial>>,
@@ -51,6 +53,15 @@ pub(super) struct Relayed {
     charged: Total,
     /// The most that earlier runs had unlisted and is not yet judged. The pairs' ceilings can add up to more.
     pub forgotten: Total,
+    /// A next hop is holding up the trial of that.
+    pub is_overdue: bool,
+}
+
+impl Relayed {
+    /// What is nearly always cleared within seconds, so that nothing gives way for it.
+    fn fleeting(&self) -> Total {
+        if self.is_overdue { Total::ZERO } else { self.forgotten }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -145,8 +156,7 @@ impl Lane {
             return limits.hold;
         }
         let left = limits.bound().saturating_sub(self.charged());
-        // Nothing gives way for the last run's ceilings, which are nearly always cleared within seconds.
-        let room = limits.cap_in().saturating_sub(self.relayed.forgotten);
+        let room = limits.cap_in().saturating_sub(self.relayed.fleeting());
         limits.hold.min(left - room.min(Total(left.0 / 2)))
     }
 
@@ -158,8 +168,8 @@ impl Lane {
     /// but cannot know that charges have left less than the cap.
     fn spared_of(&self, room: Total, largest_packet: Total) -> Total {
         let beyond_a_packet = room.saturating_sub(largest_packet).max(Total(room.0 / 8));
-        let lacking = self.cap_in().saturating_sub(room + self.relayed.forgotten);
-        beyond_a_packet.min(largest_packet).min(lacking).min(self.relayed.charged)
+        let lacking = self.cap_in().saturating_sub(room + self.relayed.fleeting());
+        beyond_a_packet.min(largest_packet).min(lacking).min(self.charged() - self.relayed.fleeting())
     }
 
     fn most_unlisted(&self) -> Total {
@@ -350,6 +360,7 @@ impl Books {
     /// Whatever the last run may have had in flight is now in doubt.
     pub(crate) fn doubt_last_run(&mut self, now: Time) {
         self.stakes.resumed_at = Some(now + LONGEST_EXPIRY);
+        self.stakes.overdue_at = Some(now + LONGEST_EXPIRY + TIME_TO_CAPTURE * 3);
         for lane in self.lanes.values_mut() {
             lane.sure_loss = Some(lane.loss());
             lane.note_capture();

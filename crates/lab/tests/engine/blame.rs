@@ -429,3 +429,15 @@ fn a_restart_blames_nobody_for_an_older_loss_of_the_relays_own() {
     rig.run(SECOND * 40);
     assert_eq!(rig.lane(1, 0).charges, []);
 }
+
+#[test]
+fn a_ceiling_that_a_next_hop_keeps_from_being_judged_leaves_the_whole_cap_for_other_routes() {
+    let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).start(21);
+    fill(&mut rig, units(50), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+    rig.run(SECOND);
+    rig.kill(Process::Node(2), Disk::Kept);
+    restart_relay(&mut rig);
+    rig.run(SECOND * 40);
+    assert!(rig.lane(1, 0).charges[0].in_doubt > Total::whole(249));
+    assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
+}
