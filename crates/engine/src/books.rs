@@ -439,17 +439,33 @@ impl Books {
 
     /// The same for the hold that the peer pays into.
     pub(crate) fn observe_in(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
-        let has_lost = cx.journal.has_accepted_loss();
         self.amend(cx, id, |counters| {
-            counters.hold_in = counters.hold_in.merged(hold);
-            // The books that were lost had earned and given up at least what the hub was asked to move.
-            if has_lost {
-                counters.earned = counters.earned.max(counters.hold_in.captured);
-                counters.released = counters.released.max(counters.hold_in.released);
+            // A lane that is new, or whose loss was accepted, knows of no credit, so no packet counts on any. Books
+            // that were lost had earned and given up what the hub shows, and never more than the hold covers.
+            let knows_no_credit = counters.hold_in.funded <= counters.earned + counters.released;
+            let (earned, released) =
+                (counters.earned.max(hold.captured), counters.released.max(hold.released));
+            if knows_no_credit && earned + released <= hold.funded {
+                (counters.earned, counters.released) = (earned, released);
             }
+            counters.hold_in = counters.hold_in.merged(hold);
         });
         let lane = &mut self[id];
         lane.peak_credit_in = lane.peak_credit_in.max(lane.unused() + lane.flying_in.value);
+    }
+
+    /// Books whose loss is accepted may have used any of the peers' credit, so none counts until a hub shows it again.
+    pub(crate) fn start(&mut self, cx: &mut Context<'_>) {
+        if !cx.journal.has_accepted_loss() {
+            return;
+        }
+        for id in Vec::from_iter(self.iter().map(|(id, _)| id)) {
+            self.amend(cx, id, |counters| {
+                let unused = counters.hold_in.funded.saturating_sub(counters.earned + counters.released);
+                counters.hold_in.funded -= unused;
+                counters.lost_in += unused;
+            });
+        }
     }
 
     /// The hub has lost some of the lane's orders for good. Who owes what stays, so they are found again from that.

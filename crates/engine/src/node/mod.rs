@@ -390,6 +390,7 @@ impl Machine for Node {
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
+        self.books.start(cx);
         self.books.doubt_last_run(cx.now.time);
         self.with_switch(|switch, parts| switch.revive(cx, parts));
         if self.announcer.last.is_some() {

@@ -131,7 +131,7 @@ pub struct Counters {
     /// What the peer was twice asked to release, and has not.
     #[serde(default)]
     pub withheld: Total,
-    /// What `hold_in` was funded with and a hub then lost for good. Its loss is the one time that a hold's counters fall.
+    /// What an accepted loss, the hub's or this node's, has taken off `hold_in`. Nothing else lowers a hold's counters.
     #[serde(skip)]
     pub lost_in: Total,
 }

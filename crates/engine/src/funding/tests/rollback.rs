@@ -196,3 +196,54 @@ fn a_node_that_accepts_its_loss_goes_on_from_the_hubs_batch_for_good() {
         world.crash_node();
     }
 }
+
+#[test]
+fn a_lane_that_only_the_lost_books_had_goes_on_from_what_they_captured() {
+    let mut world = World::new(0, "0");
+    let old_disk = world.node.journal.clone();
+    world.deposit(0, usd("1000"));
+    world.add_lane(0);
+    world.peer_funds(0, "70");
+    world.run(1.0);
+    world.receive(0, "40");
+    world.run(3.0);
+    world.disconnect();
+    world.node.journal = old_disk;
+    for has_accepted_loss in [true, false] {
+        world.node.journal.has_accepted_loss = has_accepted_loss;
+        world.crash_node();
+        world.connect();
+        world.run(1.0);
+    }
+    world.add_lane(0);
+    world.run(1.0);
+    assert_eq!(world.lane(0).unused(), usd("30"));
+    world.receive(0, "20");
+    world.run(3.0);
+    assert_eq!(world.hold(0, NODE).captured, usd("60"));
+}
+
+#[test]
+fn credit_that_the_lost_books_may_have_used_counts_only_once_the_hub_has_shown_it() {
+    let mut world = World::new(1, "1000");
+    world.peer_funds(0, "100");
+    world.run(1.0);
+    world.node.journal.commit();
+    let old_disk = world.node.journal.clone();
+    world.receive(0, "40");
+    world.run(3.0);
+    world.disconnect();
+    world.node.journal = old_disk;
+    for has_accepted_loss in [true, false, true] {
+        world.node.journal.has_accepted_loss = has_accepted_loss;
+        world.crash_node();
+        world.node.journal.commit();
+        assert_eq!(world.lane(0).unused(), Total::ZERO);
+    }
+    world.connect();
+    world.run(1.0);
+    assert_eq!(world.lane(0).unused(), usd("60"));
+    world.receive(0, "20");
+    world.run(3.0);
+    assert_eq!(world.hold(0, NODE).captured, usd("60"));
+}

@@ -118,6 +118,7 @@ impl Machine for Node {
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
+        self.books.start(cx);
         self.funding.start(cx, key(NODE));
         self.funding.set_hub(cx, method().hub(), Some(&Endpoint { key: key(HUB), address: "hub:1".into() }));
     }
