@@ -55,13 +55,17 @@ impl Announcer {
     }
 
     /// What to journal, and to announce once that is durable. A restart gives the same profile under the same
-    /// sequence, which causes no gossip.
-    pub fn poll(&mut self, now: Now, profile: impl FnOnce() -> Profile) -> Option<(u64, Profile)> {
+    /// sequence, which causes no gossip. One that has accepted a loss must outbid what the lost books announced.
+    pub fn poll(
+        &mut self,
+        now: Now,
+        has_accepted_loss: bool,
+        profile: impl FnOnce() -> Profile,
+    ) -> Option<(u64, Profile)> {
         self.due.take_if(|due| *due <= now.time)?;
         let (profile, is_first) = (profile(), !std::mem::replace(&mut self.has_announced, true));
-        if !std::mem::take(&mut self.predates_records)
-            && self.last.as_ref().is_some_and(|(_, last)| *last == profile)
-        {
+        let is_outdated = std::mem::take(&mut self.predates_records) || (is_first && has_accepted_loss);
+        if !is_outdated && self.last.as_ref().is_some_and(|(_, last)| *last == profile) {
             return self.last.clone().filter(|_| is_first);
         }
         // The clock keeps the sequence rising even for a node that has lost every copy of its journal.

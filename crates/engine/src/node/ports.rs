@@ -98,8 +98,9 @@ impl Node {
     }
 
     pub(super) fn poll_routes(&mut self, cx: &mut Context<'_>) {
-        if let Some((sequence, profile)) =
-            self.announcer.poll(cx.now, || profile(&self.books, &self.settings))
+        if let Some((sequence, profile)) = self
+            .announcer
+            .poll(cx.now, cx.journal.has_accepted_loss(), || profile(&self.books, &self.settings))
         {
             let durable_at =
                 Record::Announced(sequence, Cow::Borrowed(&profile), true).append(cx, Urgency::Now);
