@@ -6,8 +6,9 @@ use tallow_money::Amount;
 use super::Node;
 use crate::books::UnpaidPacket;
 use crate::business::Id;
+use crate::history::Activity;
 use crate::request::Refusal;
-use crate::store::Unpaid;
+use crate::store::{Unpaid, entry_key};
 
 /// A page looks past no more packets that were settled since its cursor was given.
 const MAX_SKIPPED: usize = 10_000;
@@ -40,11 +41,15 @@ impl Node {
 
     /// It is paid from the operator's own money, as any credit is. A later reimbursement then stays with the node.
     pub(super) fn settle_packet(&mut self, cx: &mut Context<'_>, id: Id, pays: bool) -> Result<(), Refusal> {
-        let mut row = Unpaid::find(cx, id).filter(|row| row.due > Amount::ZERO).ok_or_else(|| {
-            Refusal::NotFound(format!("no packet with the id {id} is unpaid: it may have been settled"))
-        })?;
+        let unknown =
+            || Refusal::NotFound(format!("no packet with the id {id} is unpaid: it may have been settled"));
+        let (mut row, key) = (Unpaid::find(cx, id).ok_or_else(unknown)?, format!("packet-{id}"));
+        if row.due == Amount::ZERO {
+            let is_repeat = pays && Activity::find(cx, &entry_key("credit", row.account, &key)).is_some();
+            return is_repeat.then_some(()).ok_or_else(unknown);
+        }
         if pays {
-            self.credit(cx, row.account, format!("packet-{id}"), row.method, row.due.total())?;
+            self.credit(cx, row.account, key, row.method, row.due.total())?;
             row.advanced = row.due;
         }
         self.switch.handed.put_unpaid(cx, Unpaid { due: Amount::ZERO, ..row });
