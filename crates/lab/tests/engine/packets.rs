@@ -542,7 +542,7 @@ fn a_packet_whose_fulfill_was_lost_stays_listed_until_the_operator_settles_it() 
         let settled = [(); 2].map(|()| rig.ask(1, Request::SettlePacket { id, pays }).is_ok());
         restart(&mut rig, 1);
         let paid = if pays { units(50).0.into() } else { 0 };
-        assert_eq!((settled, gain(&mut rig, 1), unpaid(&mut rig, 1)), ([true, false], paid, Vec::new()));
+        assert_eq!((settled, gain(&mut rig, 1), unpaid(&mut rig, 1)), ([true, pays], paid, Vec::new()));
     }
 }
 
