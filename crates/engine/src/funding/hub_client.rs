@@ -608,6 +608,7 @@ impl HubClient {
         for account in self.accounts.values_mut() {
             if account.due().is_some_and(|due| due <= cx.now.time + PACE) {
                 if is_current {
+                    account.outbox.return_fractions(cx, parts, account.decimals);
                     account.return_withdrawals(cx, parts);
                 }
                 account.outbox.drop_lost_refunds(cx, parts, &self.trail);

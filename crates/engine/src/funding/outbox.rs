@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_ledger::{Movement, MovementKey, Order, Outcome};
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{PublicKey, Time};
 
 use super::refunds::{self, Refunds};
@@ -253,13 +253,25 @@ impl Outbox {
     }
 
     /// Ends the withdrawals that `equity` no longer covers. The caller knows that the hub has paid none of them.
+    /// One that is sent again was confirmed as paid, so it waits for the equity.
     pub fn return_withdrawals(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, mut equity: Total) {
-        let mut is_uncovered = |payout: &&Payout| {
-            payout.is_capital() && equity.checked_sub(payout.amount).map(|left| equity = left).is_none()
-        };
-        for payout in Vec::from_iter(self.iter().filter(&mut is_uncovered).cloned()) {
-            let state = PayoutState::Returned("the node no longer has that much equity".into());
-            self.end(cx, parts, Payout { state, ..payout });
+        for payout in Vec::from_iter(self.iter().filter(|payout| payout.is_capital()).cloned()) {
+            if payout.amount <= equity || is_sent_again(cx, &payout) {
+                equity = equity.saturating_sub(payout.amount);
+            } else {
+                let state = PayoutState::Returned("the node no longer has that much equity".into());
+                self.end(cx, parts, Payout { state, ..payout });
+            }
+        }
+    }
+
+    /// Ends those that were accepted before the hub had said its decimals, and that it cannot pay. It would refuse them
+    /// itself, but the node may never have the part of a unit that it takes to ask.
+    pub fn return_fractions(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, decimals: u8) {
+        let is_fraction = |payout: &&Payout| payout.amount.round_to(decimals, Round::Down) != payout.amount;
+        for payout in Vec::from_iter(self.undecided().filter(is_fraction).cloned()) {
+            let cause = format!("the hub keeps {decimals} decimals, and amounts are never rounded");
+            self.end(cx, parts, Payout { state: PayoutState::Returned(cause), ..payout });
         }
     }
 

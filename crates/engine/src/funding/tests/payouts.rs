@@ -256,3 +256,16 @@ fn one_customers_pending_payouts_leave_room_for_the_others() {
     assert!((0..20_000).any(|number| matches!(cent(number), Err(Refusal::Busy(_)))));
     assert!(world.payout_by(other, "small", "1", None).is_ok());
 }
+
+#[test]
+fn a_payout_that_is_finer_than_the_hubs_unit_comes_back_though_the_node_lacks_its_last_part() {
+    let mut world = World::new(0, "10");
+    world.credit_customer("10.005");
+    world.node.journal.commit();
+    world.crash_node();
+    assert_eq!(world.payout("all", "10.005", Some(WALLET)), Ok(PayoutState::Pending));
+    world.connect();
+    world.run(6.0);
+    assert!(matches!(world.payout("all", "10.005", Some(WALLET)), Ok(PayoutState::Returned(_))));
+    assert_eq!(world.customer_balance(), usd("10.005"));
+}
