@@ -20,7 +20,6 @@ layout!(
     struct Loss {
         missing: i128,
         is_counting: bool,
-        meanwhile: i128,
         is_unknown: bool,
     }
 );
