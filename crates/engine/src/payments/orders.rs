@@ -26,7 +26,7 @@ const MAX_PENDING_PER_ACCOUNT: usize = 65_536;
 const MAX_WAITERS: usize = 16;
 /// How long the operator's charge waits for the connector to be paid, before it shows the payment as it stands.
 const CHARGE_WAIT: Duration = Duration::from_secs(5);
-const KIND: &str = "sent";
+pub(super) const KIND: &str = "sent";
 
 impl Payments {
     pub(crate) fn pay(

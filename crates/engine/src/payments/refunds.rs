@@ -7,10 +7,11 @@ use tallow_money::{Method, Name, Total};
 
 use super::Payments;
 use super::host::Host;
+use super::orders::KIND;
 use super::prepared::PreparedOrder;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, WayBack};
-use crate::history::{OWN_ACCOUNT, Payment, Receipt, has_just_begun, own_account};
+use crate::history::{Activity, OWN_ACCOUNT, Payment, Receipt, has_just_begun, own_account};
 use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
@@ -72,11 +73,10 @@ impl Payments {
         WayBack { to, minimum }: WayBack,
         memo: String,
     ) -> Result<Order, Refusal> {
-        // The number of a try, and what those before it sent. It spares each request a walk through them all.
-        let shortcut = Memo::<(u64, Total)>::new(entry_key("tries", account, &key));
+        let shortcut = shortcut(account, &key);
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
         let (first, mut latest, mut written_off) = (number, None, Vec::new());
-        let mut usual = return_address.map(|it| *it);
+        let (mut usual, mut completed) = (return_address.map(|it| *it), None);
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
                 return Ok(it.order);
@@ -88,13 +88,14 @@ impl Payments {
             // Whoever turned the money away from the payer's address had a reason.
             usual = it.order.to.address().copied();
             (number, sent) = (number + 1, sent + it.sent);
+            completed = (it.sent == it.order.amount).then(|| it.order.clone());
             written_off.extend((it.written_off > Total::ZERO).then_some(it));
         }
         // What was written off may have arrived, so it goes again only to an address that is named and new.
         written_off.retain(|it| to.is_none_or(|to| Some(&to) == it.order.to.address()));
         let left = (amount - sent).saturating_sub(written_off.iter().map(|it| it.written_off).sum());
         if let Some(doubtful) = written_off.pop().filter(|_| left == Total::ZERO) {
-            return Ok(doubtful.order);
+            return Ok(completed.unwrap_or(doubtful.order));
         }
         let no_address = "the payer gave no return address: say where the money is to go";
         let to = to.or(usual).ok_or_else(|| Refusal::Invalid(no_address.into()))?;
@@ -108,6 +109,23 @@ impl Payments {
         }
         Ok(order)
     }
+}
+
+/// The number of a try, and what those before it sent. It spares each request a walk through them all.
+fn shortcut(account: Name, key: &str) -> Memo<(u64, Total)> {
+    Memo::new(entry_key("tries", account, key))
+}
+
+/// What the tries before this one have sent.
+fn sent_before(cx: &mut Context<'_>, order: &Order) -> Option<Total> {
+    let (key, own) = order.key.rsplit_once(':')?;
+    let (first, sent) = shortcut(order.account, key).find(cx).unwrap_or((1, Total::ZERO));
+    (first..own.parse().ok()?).try_fold(sent, |sent, number| {
+        match Activity::find(cx, &entry_key(KIND, order.account, &format!("{key}:{number}"))) {
+            Some(Activity::Sent(it)) => Some(sent + it.sent),
+            _ => None,
+        }
+    })
 }
 
 impl Order {
@@ -128,7 +146,7 @@ struct Series {
 }
 
 impl Host<'_> {
-    /// Closes the review, if this payment has ended with nothing left to return.
+    /// Closes the review, if this payment has ended with nothing left to return. What was written off is left.
     pub(super) fn note_return(&mut self, cx: &mut Context<'_>, Payment { order, sent, .. }: &Payment) {
         if order.account.as_str() != OWN_ACCOUNT || *sent < order.amount {
             return;
@@ -139,6 +157,9 @@ impl Host<'_> {
             .and_then(|account| account.parse().ok())
             .zip(parts.next().and_then(|id| id.parse().ok()));
         let Some(review) = named.and_then(|(account, id)| Review::find(cx, account, id).ok()) else { return };
+        if sent_before(cx, order).is_none_or(|before| before + *sent < review.amount) {
+            return;
+        }
         let return_address = order.to.address().copied().map(Box::new);
         self.parts
             .accounts

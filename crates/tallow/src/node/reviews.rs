@@ -1,7 +1,7 @@
 //! What screened accounts have received, and the operator's decision on each.
 
 use clap::Subcommand;
-use tallow_engine::business::{Id, Review};
+use tallow_engine::business::{Id, Review, ReviewState};
 use tallow_money::Total;
 use tallow_server::api::{Return, ReviewPage};
 
@@ -60,7 +60,10 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
     drop(waiting);
     node.format.show(&answer, |answer| describe(&answer.review))?;
     match answer.payment.and_then(|payment| Some((sent::exit_for(payment.state)?, payment.failure))) {
-        None if !answer.review.is_on_its_way_through_hub() => Ok(()),
+        None if answer.review.state != ReviewState::Returning => Ok(()),
+        None if !answer.review.is_on_its_way_through_hub() => Err(Exit::Partial.because(
+            "the rest was written off and may have arrived: it goes again only with --to another address",
+        )),
         None | Some((Exit::Unknown, _)) => {
             Err(Exit::Unknown.because("it is still on its way: run this again"))
         }
