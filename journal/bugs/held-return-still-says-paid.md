@@ -5,4 +5,4 @@
 - **Cause:** Only the review was written.
 - **Fix:** The payout is `returned` at once. The statement gets the money at the release.
 - **Test:** `tests/bugs/settlement/held-return-still-says-paid.py`
-- **Cost:** The event comes twice for such a payout: when it is held, and when it is released.
+- **Cost:** None.

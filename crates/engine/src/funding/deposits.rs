@@ -166,13 +166,13 @@ impl Deposits {
                 amount + crumbs.due_to(name, method) <= parts.accounts.room(name, account, method)
             }) && parts.accounts.has_room_for_review(name, method)
         };
-        // Only the refund of a whole line can be matched with its review, should the lost books have made one.
+        // Only the refund of a whole line can be matched with it, should the lost books have made one.
         let goes_back_alone = from == self.operator || line.trace == Some(Trace::Wanted);
+        let may_be_decided = line.memo.is_some()
+            && goes_back_alone
+            && super::accepted_loss().find(cx).is_some_and(|accepted| line.at < accepted);
         let may_be_spent = line.memo.is_some_and(|account| {
-            !has_room(account)
-                && goes_back_alone
-                && parts.accounts.reviews.has_room(account, method)
-                && super::accepted_loss().find(cx).is_some_and(|accepted| line.at < accepted)
+            may_be_decided && !has_room(account) && parts.accounts.reviews.has_room(account, method)
         });
         let doubt = may_repeat.then_some(MAY_REPEAT).or(may_be_spent.then_some(MAY_BE_SPENT));
         match (line.memo, line.trace) {
@@ -209,6 +209,10 @@ impl Deposits {
             }
             parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });
             return Ok(Owner::Customer);
+        }
+        if let Some(account) = line.memo.filter(|_| may_be_decided) {
+            let refund = Payout::refund_key(method.hub(), trail.rewinds(), line.number);
+            Accounts::expect_lost_return(cx, refund, account, &key);
         }
         let is_dust = from != self.operator && amount < (parts.dust_of)(method.asset());
         if !(is_dust && crumbs.add(cx.now.time, (line.memo, method), &key, amount)) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use data_encoding::HEXLOWER;
 use serde::Serialize;
 use tallow_engine::business::{Action, Invoice, InvoiceState, Review};
-use tallow_engine::{Activity, Credit, Payment, Payout, Receipt};
+use tallow_engine::{Activity, Credit, HistoryRow, Payment, Payout, PayoutState, Receipt};
 use tallow_journal::Entry;
 use tallow_money::{Name, Total};
 use tallow_wire::{SecretKey, WallTime};
@@ -124,7 +124,11 @@ impl Events {
         for (entry, place) in
             stretch.entries.iter().filter(|(entry, _)| !["", Action::OWNER].contains(&entry.owner.as_str()))
         {
-            events.extend(Event::of_entry(entry, Cursor { place: self.veil.hide(*place), ..cursor })?);
+            events.extend(Event::of_entry(
+                &self.history,
+                entry,
+                Cursor { place: self.veil.hide(*place), ..cursor },
+            )?);
         }
         Ok((events, Cursor { place: self.veil.hide(stretch.next), ..cursor }))
     }
@@ -179,10 +183,10 @@ impl Event {
         Self { id: format!("n{number}"), at, subject: None, body: Body::Notice(event), cursor }
     }
 
-    fn of_entry(entry: &Entry, cursor: Cursor) -> io::Result<Option<Self>> {
-        let activity = Activity::read(&entry.value).map_err(io::Error::other)?;
+    fn of_entry(history: &HistoryReader, entry: &Entry, cursor: Cursor) -> io::Result<Option<Self>> {
+        let HistoryRow { activity, booking } = HistoryRow::read(&entry.value).map_err(io::Error::other)?;
         let at = activity.at().unwrap_or(entry.at);
-        let body = match activity {
+        let body = match activity.into_owned() {
             Activity::Sent(payment) => Body::PaymentFinished(payment),
             // It added only to what screening holds, and the review has an event of its own.
             Activity::Received(receipt) if receipt.withheld > Total::ZERO && !receipt.closed => {
@@ -205,6 +209,12 @@ impl Event {
             // All that it had received has been returned.
             Activity::Invoice(_) => return Ok(None),
             Activity::Review(review) => Body::Review(review),
+            // It came back to a closed or full account, and was told then. This row only books its release.
+            Activity::Payout(Payout { account, state: PayoutState::Returned(_), .. })
+                if booking.is_some() && history.find(&Review::entry_key(account, entry.key))?.is_some() =>
+            {
+                return Ok(None);
+            }
             Activity::Payout(payout) => Body::Payout(payout),
         };
         let subject = Some(HEXLOWER.encode(&entry.key));

@@ -1,0 +1,9 @@
+# After `accept_loss`, a deposit that had gone back was credited too
+
+- **Found by:** Independent testing of recent fixes.
+- **Showed as:** An account was closed after the snapshot, and its deposit of 600 was returned. The old books credited the 600, with nothing behind it.
+- **Cause:** The statement's line for the refund was matched only with a held review, and otherwise taken for the node's own money.
+- **Fix:** A deposit from before the accepted start is noted under the key that its refund would have. That line then reverses the credit.
+- **Test:** `settlement/accept-loss-credits-returned-deposit`.
+- **Cost:** One more row for each deposit that is read again.
+- **Left:** If the customer spends the credit in the moment before the refund's line is read, it stays, and shows as `unbacked`.
