@@ -53,7 +53,7 @@ impl Payments {
             && attempt.value > Amount::ZERO
             && sending.is_let_down(cx.now.time)
         {
-            host.parts.routes.misquotes.add(cx.now.time, &sending.want(), &plan.path);
+            host.parts.routes.misquotes.add(cx.now.time, &sending.want(), &plan.path, attempt.value);
         }
         if sending.progress.outside.is_some() {
             return self.absorb_outside(cx, host, sending, (since, &keys.1, plan), &attempt, &outcome);
@@ -127,7 +127,8 @@ impl Payments {
         if sending.closed && !moved {
             self.note_delivery(sending);
         }
-        if let Some(plan) = plan.as_ref().filter(|_| reply.is_some()) {
+        // A refusal waits for no commit on its way back, so beside it every delivery would look late.
+        if let (Some(plan), Outcome::Fulfilled(_)) = (&plan, &outcome) {
             let corridor = self.corridors.entry(sending.progress.corridor()).or_default();
             corridor.timed(now, &plan.path, now.since(since));
         }

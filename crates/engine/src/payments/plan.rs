@@ -2,6 +2,8 @@
 
 mod rivals;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tallow_ilp::Code;
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
@@ -14,7 +16,7 @@ use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MAX_PARTS, Rejection};
 use crate::link::Links;
 use crate::prices::{self, Prices, QuoteError, Quoted};
-use crate::routes::{Demand, NoRoute, Outcome, Path, Refusal, Routes, Step, Want};
+use crate::routes::{Demand, NoRoute, Outcome, Path, Reach, Refusal, Routes, Step, Want};
 use crate::settings::{Limits, Settings};
 use crate::store::Party;
 use crate::switch::{Parts, Switch, largest_bundle, lesson};
@@ -131,6 +133,8 @@ struct Surveyor<'a, 'b> {
     links: &'a Links,
     books: &'a mut Books,
     switch: &'a mut Switch,
+    reach: Reach,
+    usable_makers: BTreeMap<(Method, Method), BTreeSet<NodeId>>,
     /// The paths whose quotes were outvoted, each with its maker's place.
     off_market: Vec<(Path, usize)>,
     /// It asks for the prices that a path lacks.
@@ -159,9 +163,8 @@ impl Host<'_> {
         shipment: &Shipment<'_>,
         plan: Plan,
     ) -> Result<Plan, Stuck> {
-        let misquotes = self.parts.routes.misquotes.of(cx.now.time, &shipment.want);
-        let Some(slippage) = shipment.slippage.filter(|_| !misquotes.is_empty() && plan.value > Amount::ZERO)
-        else {
+        let misquotes = self.parts.routes.misquotes.of(cx.now.time, &shipment.want, plan.value);
+        let Some(slippage) = shipment.slippage.filter(|_| !misquotes.is_empty()) else {
             return Ok(plan);
         };
         let covered = combined([fee_of(&plan.path), slippage]);
@@ -171,7 +174,7 @@ impl Host<'_> {
         if !allows_dearer {
             return Ok(plan);
         }
-        let avoid = &[shipment.want.avoid, misquotes].concat();
+        let avoid = &[shipment.want.avoid, &misquotes].concat();
         match self
             .plan_route(cx, &Shipment { want: Want { avoid, ..shipment.want }, is_wide: true, ..*shipment })
         {
@@ -188,6 +191,8 @@ impl Host<'_> {
         }
         let (version, boards) = surveyor.prices.recent_boards(cx.now);
         routes.rank_makers(cx.now, version, boards);
+        // That may have rebuilt the graph.
+        (surveyor.reach, surveyor.usable_makers) = (routes.reach(), BTreeMap::new());
         let demand = shipment.demand();
         let (mut best, mut best_path): (Option<Result<Plan, Stuck>>, _) = (None, Path::default());
         let found = routes.find_for(cx.now, &shipment.want, demand, &mut |path| {
@@ -253,6 +258,8 @@ impl Host<'_> {
                 links,
                 books,
                 switch,
+                reach: routes.reach(),
+                usable_makers: BTreeMap::new(),
                 off_market: Vec::new(),
                 may_fetch: true,
             },
@@ -439,7 +446,7 @@ impl Surveyor<'_, '_> {
                     shipment.unbegun.filter(|total| *total > value.total() && taken > Amount::ZERO)
                 {
                     let total = total.scale(taken.total(), value.total(), Round::Down).unwrap_or(Total::MAX);
-                    if !self.prices.has_room(now, from, to, total) {
+                    if !self.has_room(&shipment.want, maker, (from, to), total) {
                         return Err(Unfit::NoRoom);
                     }
                 }
@@ -455,6 +462,17 @@ impl Surveyor<'_, '_> {
         }
         amounts.pop();
         Ok((amounts, amount, credible))
+    }
+
+    /// Whether the path's `maker` could convert all of `total`, with those that could take its place.
+    fn has_room(&mut self, want: &Want<'_>, maker: NodeId, pair: (Method, Method), total: Total) -> bool {
+        let among = |counts: &dyn Fn(NodeId) -> bool| self.prices.has_room(self.cx.now, pair, total, counts);
+        // The walk through the lanes comes last, as it costs most.
+        among(&|it| it == maker)
+            || among(&|_| true) && {
+                let usable = self.usable_makers.entry(pair).or_insert_with(|| self.reach.makers(want, pair));
+                among(&|it| it == maker || usable.contains(&it))
+            }
     }
 
     /// Holds each conversion against other makers' prices, and each run of them too: between two of its own keys, a

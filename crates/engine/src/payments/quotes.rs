@@ -165,7 +165,7 @@ impl Payments {
         let refusal = match planned {
             Ok(plan) => {
                 // Or each quote would hold the next to a fee that nobody honours.
-                if host.parts.routes.misquotes.of(cx.now.time, &want).is_empty() {
+                if host.parts.routes.misquotes.of(cx.now.time, &want, plan.value).is_empty() {
                     self.fees.note(cx.now.time, &want, &plan);
                     self.fees.record(cx, &want);
                 }

@@ -247,10 +247,17 @@ impl Prices {
         (cache.version + self.exchange.counters.published, boards)
     }
 
-    /// Whether the makers in [`Prices::recent_boards`] could convert all of `total` between them, however slowly it came.
-    pub fn has_room(&self, now: Now, from: Method, to: Method, total: Total) -> bool {
+    /// Whether the makers in [`Prices::recent_boards`] that count could convert all of `total` between them, however
+    /// slowly it came.
+    pub fn has_room(
+        &self,
+        now: Now,
+        (from, to): (Method, Method),
+        total: Total,
+        counts: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let mut left = total;
-        self.recent_boards(now).1.any(|(maker, board)| {
+        self.recent_boards(now).1.filter(|(maker, _)| counts(*maker)).any(|(maker, board)| {
             let used = self.exchange.cache.makers.get(&maker).into_iter().flat_map(|known| known.used());
             left = left.saturating_sub(board.room(from, to, used).unwrap_or_default());
             left == Total::ZERO

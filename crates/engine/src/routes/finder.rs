@@ -17,7 +17,7 @@ use super::survey::Survey;
 use super::table::Table;
 use super::tree::{Cost, HOP_PRICE, add};
 use super::view::View;
-use super::{NoRoute, Outcome, Path, Refusal, Want, errand, makers};
+use super::{NoRoute, Outcome, Path, Reach, Refusal, Want, errand, makers};
 use crate::prices::Board;
 
 /// The most paths that one call offers to its caller.
@@ -275,6 +275,10 @@ impl Finder {
         effort.spend(need, edges);
         let hops = hops.filter(|hops| !hops.iter().any(|hop| view.is_closed(home, *hop)))?;
         view.verify(&hops).then(|| view.graph.path(&hops))
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach { graph: self.view.graph.clone(), home: self.home }
     }
 
     pub fn is_rebuilding(&self) -> bool {

@@ -1,12 +1,13 @@
 //! Paths that were announced as cheap, and then carried nothing.
 //!
 //! The cheapest path sets a payment's minimum, and a liar looks like a relay that is full. Either could fail every
-//! payment by slippage while a dearer path stood idle. So for a while such a path counts as down, for quotes.
+//! payment by slippage while a dearer path stood idle. So for a while such a path counts as down, for quotes
+//! of as much as it refused. It may well carry less.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tallow_money::Method;
+use tallow_money::{Amount, Method};
 use tallow_wire::{NodeId, Time};
 
 use super::{Path, Want};
@@ -24,14 +25,15 @@ pub struct Misquotes {
 }
 
 struct Misquote {
-    paths: Vec<Path>,
+    /// Each with the least that it has refused.
+    paths: Vec<(Path, Amount)>,
     until: Time,
     span: Duration,
 }
 
 impl Misquotes {
     /// The path has refused a payment that has long found no other.
-    pub fn add(&mut self, now: Time, want: &Want<'_>, path: &Path) {
+    pub fn add(&mut self, now: Time, want: &Want<'_>, path: &Path, value: Amount) {
         if now >= self.swept_at + SPANS.0 {
             self.by_destination.retain(|_, known| now < known.until + SPANS.1);
             self.swept_at = now;
@@ -43,23 +45,26 @@ impl Misquotes {
             known.span = SPANS.1.min(known.span * 2);
         }
         known.until = now + known.span;
-        known.paths.retain(|old| old != path);
+        let least =
+            known.paths.extract_if(.., |(old, _)| old == path).fold(value, |least, (_, old)| least.min(old));
         known.paths.drain(..(known.paths.len() + 1).saturating_sub(MAX_PATHS));
-        known.paths.push(path.clone());
+        known.paths.push((path.clone(), least));
     }
 
     /// The path has delivered money.
     pub fn clear(&mut self, want: &Want<'_>, path: &Path) {
         let Some(known) = self.by_destination.get_mut(&destination(want)) else { return };
-        known.paths.retain(|old| old != path);
+        known.paths.retain(|(old, _)| old != path);
         if known.paths.is_empty() {
             self.by_destination.remove(&destination(want));
         }
     }
 
-    pub fn of(&self, now: Time, want: &Want<'_>) -> &[Path] {
+    /// Those that count as down for a bundle of `value`.
+    pub fn of(&self, now: Time, want: &Want<'_>, value: Amount) -> Vec<Path> {
         let known = self.by_destination.get(&destination(want)).filter(|known| now < known.until);
-        known.map_or(&[], |known| &known.paths)
+        let paths = known.into_iter().flat_map(|known| &known.paths);
+        paths.filter(|(_, least)| *least <= value).map(|(path, _)| path.clone()).collect()
     }
 }
 

@@ -21,6 +21,7 @@ mod path;
 mod planner;
 mod profile;
 mod pull;
+mod reach;
 mod reputation;
 mod room;
 mod search;
@@ -49,6 +50,7 @@ use misquotes::Misquotes;
 pub use path::{MAX_PATH_STEPS, NoRoute, Outcome, Path, Refusal, Step, Want};
 pub use planner::{Choices, Planner};
 pub use profile::{Conversions, NodeInfo, Offer, Profile};
+pub use reach::Reach;
 pub use room::Demand;
 pub use table::TABLE_BYTES;
 use table::Table;
@@ -186,6 +188,10 @@ impl Routes {
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> bool {
         !self.settled(now) || self.finder.may_find_later(now.time, want, demand, usable)
+    }
+
+    pub fn reach(&self) -> Reach {
+        self.finder.reach()
     }
 
     /// A path for a bundle of nothing, over lanes of any methods.

@@ -22,7 +22,7 @@ const CLOSED: Cost = 1 << 26;
 pub(super) struct View {
     /// The head of the table that the graph was built from.
     pub head: Position,
-    pub graph: Graph,
+    pub graph: Arc<Graph>,
     pub reputation: Reputation,
     pub market: Market,
     pub in_flight: InFlight,
@@ -42,7 +42,7 @@ impl View {
             reputation: self.reputation.carry_over(&self.graph, &graph),
             market: Market::new(&graph),
             in_flight: self.in_flight.carry_over(&self.graph, &graph),
-            graph,
+            graph: graph.into(),
             is_hopeful: false,
             announcements: survey.sources,
         }

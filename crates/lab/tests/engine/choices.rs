@@ -114,6 +114,22 @@ fn a_payment_in_pieces_begins_only_if_the_makers_have_room_for_all_of_it() {
 }
 
 #[test]
+fn the_room_of_a_maker_with_no_way_to_the_receiver_does_not_count() {
+    let mut layout =
+        two_makers(|_, terms| _ = terms.position_limits.insert(Rig::method().asset(), Total::whole(600)));
+    for (node, peer) in [(2, 3), (3, 2)] {
+        layout.settings[node].peers.remove(&Process::Node(peer).name());
+    }
+    let mut rig = layout.start(1);
+    let sent = [1_100, 550].map(|dollars| {
+        feed(&mut rig, ["1.25"; 2]);
+        let order = Order { mode: Mode::Auto, ..in_euros(&mut rig, 3, units(dollars)) };
+        pay(&mut rig, 0, order).sent
+    });
+    assert_eq!(sent, [0, 550].map(Total::whole));
+}
+
+#[test]
 fn a_large_payment_takes_the_dearer_route_that_has_room_for_it() {
     let mut layout = Rig::diamond();
     layout.settings[2].fee_ppm = Ppm(2_000);
