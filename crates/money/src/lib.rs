@@ -15,3 +15,4 @@ pub use name::{Method, Name, NameError};
 pub use ppm::Ppm;
 pub use rate::{Rate, Round};
 pub use signed::Signed;
+pub use text::MAX_LENGTH;

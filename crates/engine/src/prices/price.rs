@@ -34,6 +34,7 @@ impl Price {
     /// How many steps make a price of 1.
     pub const STEPS: u128 = 10u128.pow(DECIMALS as u32);
     pub const ONE: Self = Self(NonZeroU64::new(Self::STEPS as u64).unwrap());
+    pub(super) const MAX: Self = Self(NonZeroU64::MAX);
 
     pub fn from_steps(steps: u128) -> Option<Self> {
         NonZeroU64::new(steps.try_into().ok()?).map(Self)

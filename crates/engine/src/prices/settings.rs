@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_money::{Amount, MAX_LENGTH, Method, Name, Ppm, Total};
 use tallow_wire::NodeId;
 use utoipa::ToSchema;
 
-use super::board::{MAX_PRICES, RUNGS, Shape};
-use super::snapshot::MAX_VALIDITY;
+use super::Price;
+use super::board::{Board, Ladder, MAX_PRICES, RUNGS, Shape, Sides};
+use super::snapshot::{MAX_SNAPSHOT_BYTES, MAX_VALIDITY, Snapshot};
 
 const MAX_FOLLOWED: usize = 15;
 pub const MIN_REPRICE_MS: u32 = 20;
@@ -109,6 +110,12 @@ impl MakerSettings {
             (2..=MAX_PRICES).contains(&self.methods.len()),
             format!("a maker needs 2 to {MAX_PRICES} methods"),
         )?;
+        require(
+            self.longest_snapshot() <= MAX_SNAPSHOT_BYTES,
+            format!(
+                "its prices could take over {MAX_SNAPSHOT_BYTES} bytes: list fewer methods, or shorter names"
+            ),
+        )?;
         for asset in self.methods.iter().map(Method::asset) {
             require(self.position_limits.contains_key(&asset), format!("add {asset} to position_limits"))?;
         }
@@ -124,6 +131,16 @@ impl MakerSettings {
             format!("valid_ms must be more than reprice_ms and at most {longest_ms}"),
         )?;
         require(self.follow.len() <= MAX_FOLLOWED, format!("follow at most {MAX_FOLLOWED} makers"))
+    }
+
+    /// With every number at its largest. Prices for followers fill the places that the ladders leave.
+    fn longest_snapshot(&self) -> usize {
+        let (mid, room) = (Price::MAX, Sides { bid: Amount::MAX, ask: Amount::MAX });
+        let ladder = |&method| Ladder { method, mid: Some(mid), room, limited_by: Default::default() };
+        let ladders = self.methods.iter().map(ladder).collect();
+        let longest_name = "X".repeat(MAX_LENGTH).parse().expect("it is a name");
+        let others = vec![(longest_name, mid); MAX_PRICES - self.methods.len()];
+        Snapshot::longest_with(Board { unit: self.unit, shape: self.shape(), ladders, others })
     }
 
     pub(super) fn shape(&self) -> Shape {

@@ -101,6 +101,14 @@ impl Snapshot {
         self.seal_extended(key, &[])
     }
 
+    /// The most bytes that a sealed snapshot of this board takes.
+    pub(super) fn longest_with(board: Board) -> usize {
+        let (key, last) = (SecretKey::from_seed([0; 32]), WallTime(u64::MAX));
+        let head =
+            Head { maker: key.public(), sequence: u64::MAX, issued: last, read_at: last, expires: last };
+        Self { head, board }.seal(&key).len()
+    }
+
     /// `extension` is signed and relayed with the rest. This version gives it no meaning.
     pub fn seal_extended(&self, key: &SecretKey, extension: &[u8]) -> Vec<u8> {
         let mut bytes = encode(&(self.head, Bytes::new(&encode(&self.board)), Bytes::new(extension)));

@@ -16,6 +16,17 @@ fn amount(text: &str) -> Amount {
     text.parse().unwrap()
 }
 
+#[test]
+fn terms_are_refused_if_a_snapshot_of_them_could_be_too_long_for_its_readers() {
+    let with_names_of = |count: usize, length: usize| {
+        let methods = (0..count).map(|hub| format!("USD@{hub:0width$}", width = length - 4).parse().unwrap());
+        MakerSettings { methods: methods.collect(), unit: "U".repeat(32).parse().unwrap(), ..settings() }
+            .check()
+    };
+    assert_eq!([with_names_of(64, 26), with_names_of(50, 32)], [Ok(()), Ok(())]);
+    assert!(with_names_of(64, 32).unwrap_err().contains("4096 bytes"));
+}
+
 pub fn limited(position: u64, loss: u64) -> MakerSettings {
     let mut settings = MakerSettings { loss_budget: Total::whole(loss), ..settings() };
     settings.position_limits.values_mut().for_each(|limit| *limit = Total::whole(position));
