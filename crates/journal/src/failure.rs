@@ -70,8 +70,9 @@ pub enum Failure {
     )]
     HistoryAhead,
     #[error(
-        "{0} holds confirmed records that the other copies lack, since they were started from older books; bring back \
-         the others too, or empty the copies whose books are to be given up, and set accept_loss if only one is left"
+        "{0} holds confirmed records that the other copies lack, or a last write that looks like them; if the others \
+         have the books to keep, empty it; otherwise bring them back too, or empty them and set accept_loss if only \
+         one copy is left"
     )]
     Forked(String),
     #[error("cannot use the history: {0}")]
