@@ -1,7 +1,7 @@
 # Journal
 
 Why Tallow is built as it is: each entry gives a problem, the options, what was measured and what failed. Figures are
-those of the commit that recorded them. The current ones are in [Performance](../docs/performance.md). [Bugs](bugs) has a file for each bug that was fixed.
+those of the commit that recorded them. The current ones are in [Performance](../docs/performance.md). [Bugs](bugs) has a file for each bug, fixed or open.
 
 | Entry | What it records |
 |---|---|
@@ -17,9 +17,13 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Mirrors' limits](mirror-limits.md) | Full mirrors, far mirrors, large logs, and reading the log before claiming it |
 | [Standbys](standbys.md) | Taking over by epochs, replacing a lost mirror, and the model that checks both |
 | [One bad copy](copies.md) | The rules by which a takeover trusts a mirror, and what each costs |
+| [A hub that went back](hub-restores.md) | Judging a node's mark against the ledger's own history, and the money on lost lines |
+| [Blame](blame.md) | Charging a loss to the lane that the packets came from |
+| [Clocks](clocks.md) | What a clock may decide, and what a wrong one can still do |
 | [Records of deliveries](delivery-records.md) | Journalling each packet that a client is given, and paying only against that |
 | [Cost of the fixes](cost-of-fixes.md) | Speed and memory against the second release |
 | [Changed checks](changed-checks.md), [later ones](changed-checks-2.md), and [the latest](changed-checks-3.md) | Each check that a fix changed, and a second reader's verdict on it |
+| [Strict checks](strict-checks.md) | Restoring the checks that were eased, and the allowances that stay |
 | [Formats](formats.md) | Changing what is stored and sent, while old folders still open |
 | [The config's baseline](config-baseline.md) | Telling an edit from a fresh or restored config |
 | [Restarts](restarts.md) | Starting quickly under load, a stall between rounds, and what resident memory is made of |

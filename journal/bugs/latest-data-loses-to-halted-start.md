@@ -6,4 +6,4 @@
 - **Fix:** No log replaces a copy whose last batch shows that it committed more than the two share. The start stops, even with `accept_loss`, and the operator empties the copies to be given up.
 - **Test:** `crates/journal/tests/recovery/forks.rs`, and the script in its three forms.
 - **Cost:** One read from a mirror that has batches which the log lacks. No format changes.
-- **What is left:** A batch names only what every copy had synced, which took [a second fix](halted-start-overwrites-unsynced-books.md). No books are recognised once the wrong run has taken a checkpoint beyond their last batch number.
+- **Fixed later:** A batch named only what every copy had synced, which took [a second fix](halted-start-overwrites-unsynced-books.md). No books were recognised once the wrong run had taken a checkpoint beyond their last batch number, which took [a third](unhalted-start-overwrites-unsynced-books.md).

@@ -5,4 +5,4 @@
 - **Cause:** A refusal was remembered as a fee of 1%, and a remembered fee stood in for a route's lower one. The route could keep the difference.
 - **Fix:** Refusals are not remembered, and a remembered fee can only raise a minimum.
 - **Test:** `payments/refusal-widens-next-slippage` and `payments/dear-delivery-widens-next-slippage`.
-- **Cost:** `unhonoured-fee-fails-payments` is open again. A payment that fails with nothing sent is the lesser harm.
+- **Cost:** It brought back [a lesser bug](unhonoured-fee-fails-payments.md), which has since been fixed another way. A payment that fails with nothing sent is the lesser harm.
