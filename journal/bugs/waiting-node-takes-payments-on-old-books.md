@@ -5,6 +5,6 @@
   It also went on with the old books' pending payments, which the latest may have cancelled or finished.
 - **Cause:** Only the API waited for a hub.
 - **Fix:** Until a hub has answered, what ends at the node gets T00, closings too. Its own payments repeat what was in flight, and send nothing new.
-- **Test:** the script of this name, and `a_node_whose_books_may_be_old_only_relays_until_a_hub_has_answered`.
+- **Test:** the script of this name, `journal/old-books-take-payments`, and `a_node_whose_books_may_be_old_only_relays_until_a_hub_has_answered`.
 - **Cost:** A node that reboots with its mirrors while all of its hubs are down receives nothing either. With a hub up, its pending payments go on up to a second later.
 - **Left as it is:** It still relays. That tells no customer anything of its books, and what it then forgets is drift on its lanes. To stop would cut off its neighbours for the whole outage.
