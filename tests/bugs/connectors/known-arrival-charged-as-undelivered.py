@@ -4,24 +4,16 @@ a - b, both made by 4724764 (TALLOW_OLD_BIN), and a is upgraded. b's connector d
 total shows the 50. The payment waits for a charge, which pays the connector. With --control b is upgraded too.
 """
 
-import os
 import time
 from decimal import Decimal
-from pathlib import Path
 
-from operators import SetupError, need
-from wire import CONTROL, Client, Receiver, pay, route, run, told
+from lost_answer import half_upgraded_pair
+from operators import need
+from wire import Client, Receiver, pay, route, run, told
 
 
 def case(net):
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
-    a, b = net.line(2)
-    net.binary = new
-    for node in (a, b) if CONTROL else (a,):
-        node.restart()
-    need("a payment", lambda: a.pay(b.address, "1").complete)
+    a, b = half_upgraded_pair(net)
     receiver = Receiver()
     connector = Client(b, "acme", lambda prepare: (receiver.answer(prepare), 502)[prepare.amount > 0])
     route("g.acme", connector, a)

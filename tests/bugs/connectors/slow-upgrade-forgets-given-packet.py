@@ -4,23 +4,15 @@ b runs 4724764 (TALLOW_OLD_BIN). Its connector delivers 50 and answers 202. b is
 17 s later. With --control b runs the new binary from the start.
 """
 
-import os
 import time
-from pathlib import Path
 
-from operators import SetupError, need
-from wire import CONTROL, Client, Receiver, pay, route, run, told
+from lost_answer import half_upgraded_pair
+from operators import need
+from wire import Client, Receiver, pay, route, run, told
 
 
 def case(net):
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
-    a, b = net.line(2)
-    net.binary = new
-    for node in (a, b) if CONTROL else (a,):
-        node.restart()
-    need("a payment", lambda: a.pay(b.address, "1").complete)
+    a, b = half_upgraded_pair(net)
     receiver, held = Receiver(), []
 
     def carry(prepare):
