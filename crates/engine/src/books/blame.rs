@@ -70,6 +70,13 @@ impl Lane {
         }
     }
 
+    /// What the peer has said that it will take beyond its due, and the hub has yet to show.
+    pub(crate) fn foretold_loss(&self) -> Total {
+        let Capture { total, carried, .. } = self.last_capture;
+        let is_awaited = total > self.counters.hold_out.captured;
+        if is_awaited { total.saturating_sub(carried + self.shown_loss()) } else { Total::ZERO }
+    }
+
     /// All that the hub shows this lane to have ever lost.
     fn shown_loss(&self) -> Total {
         self.loss() + self.counters.written_off

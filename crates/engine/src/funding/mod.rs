@@ -222,6 +222,10 @@ impl Funding {
         (movable(lane.exposure() - lane.loss()), movable(hold_in.credit().saturating_sub(earned)))
     }
 
+    pub fn foretell_capture(&self, books: &mut Books, id: LaneId) {
+        self.account(books[id].method).inspect(|account| account.foretell_capture(books, id));
+    }
+
     pub fn hears_hub(&self, method: Method) -> bool {
         self.hubs.get(&method.hub()).is_some_and(HubClient::is_up)
     }

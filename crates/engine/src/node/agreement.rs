@@ -18,8 +18,12 @@ use crate::settings::Change;
 const MAX_HEARD: usize = 256;
 
 impl Node {
-    /// The peer funds on this word, so it waits for the disk.
+    /// The peer funds on this word, so it waits for the disk. It also counts its holds as its own money again, so it
+    /// first hears what will be captured of them.
     pub(super) fn state_lanes(&mut self, cx: &mut Context<'_>, link: LinkId) {
+        for (_, id) in self.links[link].lanes.clone() {
+            self.with_funding(cx, |funding, _, parts| funding.foretell_capture(parts.books, id));
+        }
         let open = self.links[link].lanes.iter().filter(|(_, id)| self.books[*id].limits.is_some());
         let lanes = open.filter_map(|(method, _)| Some((*method, self.hub_key(*method)?))).collect();
         self.gate.hold(cx.journal.flush(), Held::Frame(link, encode(&Frame::Lanes(lanes)).into()));

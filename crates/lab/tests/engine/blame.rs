@@ -157,16 +157,6 @@ fn a_bundle_that_gives_nothing_does_not_make_its_pairs_ceiling_worthless() {
     assert!(lost > Total::whole(4) && shown + Total::unit(2) >= lost, "{shown} of {lost}");
 }
 
-/// The hub hears nothing from the node once the rig has started.
-struct CutFromHub;
-
-impl Layer for CutFromHub {
-    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, _: &[u8]) -> Verdict {
-        let is_to_hub = wire.conns().get(&conn) == Some(&Rig::endpoint(Process::Hub(0)).key);
-        if is_to_hub && wire.now.time > Time(0) + SECOND * 10 { Verdict::Drop } else { Verdict::Pass }
-    }
-}
-
 #[test]
 fn a_next_hop_that_cannot_reach_the_hub_hides_no_loss() {
     for is_relay_back in [true, false] {

@@ -2,12 +2,13 @@
 
 use tallow_engine::business::{self, Earnings, IncomeStatement};
 use tallow_engine::frame::Frame;
-use tallow_engine::{Minimum, Order, PaymentState, Reply, Request};
+use tallow_engine::{Minimum, Order, PaymentState, PayoutState, Reply, Request};
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::{Method, Signed, Total};
-use tallow_wire::WallTime;
+use tallow_wire::{Conn, WallTime};
 
 use crate::selling::{ask, charge, crash, total};
 use crate::support::*;
@@ -144,5 +145,41 @@ fn a_loss_counts_once_whether_or_not_it_is_written_off() {
         let (peer, method) = (Process::Node(1).name(), Rig::method());
         rig.ask(0, Request::WriteOff { key: None, peer, method, amount: Total::whole(10) }).unwrap();
         crash(&mut rig, 0, 1);
+    }
+}
+
+/// Its Fulfills are lost, and it cannot capture.
+struct MuteAndCut;
+
+impl Layer for MuteAndCut {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        match CutFromHub.outbound(wire, conn, bytes) {
+            Verdict::Pass => Tamper(|frame| !matches!(frame, Frame::Fulfill(..))).outbound(wire, conn, bytes),
+            cut => cut,
+        }
+    }
+}
+
+#[test]
+fn a_recovered_charge_that_the_peer_has_yet_to_capture_cannot_be_withdrawn() {
+    for restarted in [None, Some(0), Some(1)] {
+        let mut rig = Rig::line(2).layer(1, || MuteAndCut).start(1);
+        rig.run(SECOND * 20);
+        let Ok(Reply::Books(sheets)) = ask(&mut rig, 0, business::Request::Books) else { panic!("no books") };
+        let (equity, method) = (sheets[0].equity.unwrap(), Rig::method());
+        assert_eq!(rig.pay(0, 1, units(20)).state, PaymentState::Complete);
+        assert_eq!(income(&mut rig, 0, EVER, method).recovered, Total::whole(20).into());
+        restarted.inspect(|node| rig.kill(Process::Node(*node), Disk::Kept));
+        rig.run(SECOND);
+        restarted.inspect(|node| rig.heal(Process::Node(*node)));
+
+        let mut withdraw = |key: &str, amount| {
+            let key = key.into();
+            let request = business::Request::WithdrawCapital { key, method, amount, to: None, memo: None };
+            let reply = ask(&mut rig, 0, request);
+            rig.run(SECOND / 50);
+            matches!(reply, Ok(Reply::Payout(it)) if it.payout.state == PayoutState::Paid)
+        };
+        assert!(!(0..500).any(|_| withdraw("more", equity + Total::whole(1))), "{restarted:?}");
     }
 }

@@ -8,7 +8,7 @@ use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
-use tallow_wire::{Conn, decode, encode};
+use tallow_wire::{Conn, Time, decode, encode};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 
@@ -68,5 +68,15 @@ impl Layer for Tamper {
             wire.net.send(conn, &encode(&frame));
         }
         Verdict::Drop
+    }
+}
+
+/// The hub hears nothing from the node once the rig has started.
+pub struct CutFromHub;
+
+impl Layer for CutFromHub {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, _: &[u8]) -> Verdict {
+        let is_to_hub = wire.conns().get(&conn) == Some(&Rig::endpoint(Process::Hub(0)).key);
+        if is_to_hub && wire.now.time > Time(0) + SECOND * 10 { Verdict::Drop } else { Verdict::Pass }
     }
 }

@@ -327,11 +327,13 @@ impl HubAccount {
     /// Tells each payer what is about to be captured, or would be if the hub could be reached.
     pub fn foretell_captures(&mut self, books: &mut Books) {
         self.has_untold = false;
-        for id in self.lanes() {
-            let total = books[id].capturable().round_to(self.decimals, Round::Down);
-            if total > books[id].counters().hold_in.captured {
-                books.capturing.push((id, total));
-            }
+        self.lanes().for_each(|id| self.foretell_capture(books, id));
+    }
+
+    pub fn foretell_capture(&self, books: &mut Books, id: LaneId) {
+        let total = books[id].capturable().round_to(self.decimals, Round::Down);
+        if total > books[id].counters().hold_in.captured {
+            books.capturing.push((id, total));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Where the node's money in one method is, and how much of it is the node's own.
 //!
-//! All of it follows from what is journalled and from which peers are connected, so a restart changes no answer.
+//! All of it follows from what is journalled and from what connected peers have said, so a restart changes no answer.
 
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Round, Total};
@@ -39,7 +39,8 @@ impl HubAccount {
             holds.prepaid += prepaid;
             holds.stranded += lane.exposure() - prepaid;
             holds.debts += lane.debt();
-            *(if lane.agreed { &mut holds.releasable } else { &mut holds.absent }) += movable(prepaid);
+            let unclaimed = movable(prepaid.saturating_sub(lane.foretold_loss()));
+            *(if lane.agreed { &mut holds.releasable } else { &mut holds.absent }) += unclaimed;
             holds.capturable += capturable;
             let unspent = lane.exposure() - lane.loss();
             if lane.limits.is_some() {
