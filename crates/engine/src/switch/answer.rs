@@ -41,7 +41,7 @@ impl Switch {
             parts.links[link].hear_reject(id);
         }
         if let Some(mut flight) = self.flights.remove_if(id, awaited) {
-            flight.prolong(cx.now.time, parts.books);
+            flight.prolong(cx.now.time, self.looked_at, parts.books);
             // The peer may have sent its Fulfill unasked, and will send it again for the repeat.
             if flight.is_repeat && answer.is_ok() {
                 parts.links[link].bar(cx, id);
@@ -159,7 +159,7 @@ impl Switch {
         self.handed.sweep(cx);
         self.exits.sweep(cx.now.time);
         while let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) {
-            if flight.prolong(cx.now.time, parts.books) {
+            if flight.prolong(cx.now.time, self.looked_at, parts.books) {
                 self.flights.insert(id, flight);
                 continue;
             }
@@ -173,6 +173,7 @@ impl Switch {
             let rejection = self.counted(expired());
             self.abort(cx, parts, id, flight, rejection);
         }
+        self.looked_at = parts.books.has_client_packets().then_some(cx.now.time);
         for link in Vec::from_iter(self.backlogs.keys().copied()) {
             self.send_backlog(cx, parts, link);
         }

@@ -33,15 +33,17 @@ pub(super) fn record_client_packet(
 }
 
 impl Flight {
-    /// Gives a question more time while its lane is open, and returns whether it did.
-    pub(super) fn prolong(&mut self, now: Time, books: &Books) -> bool {
+    /// Gives a question more time while its lane is open, and returns whether it did. See [`Switch::look_at`].
+    pub(super) fn prolong(&mut self, now: Time, looked_at: Option<Time>, books: &Books) -> bool {
         let (Upstream::Client { .. }, Downstream::Peer { lane, .. }) =
             (self.passage.upstream, self.downstream)
         else {
             return false;
         };
-        // A node that runs ends a flight on time, so no next hop can bring this about.
-        let stood_still = now > self.deadline + MARGIN;
+        // A node that runs looks at a flight shortly before it is due, and ends it on time. So no next hop can bring
+        // this about.
+        let missed_look = now >= self.deadline && looked_at.is_some_and(|at| at + MARGIN < self.deadline);
+        let stood_still = missed_look || now > self.deadline + MARGIN;
         if stood_still && !self.is_question && !self.held && self.passage.taken > Amount::ZERO {
             self.is_question = true;
             self.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..self.bundle() }));
@@ -55,6 +57,13 @@ impl Flight {
 }
 
 impl Switch {
+    /// While clients have packets out, the node wakes a margin before any flight is due. A pause shows by that,
+    /// however soon after the deadline it ends.
+    pub(super) fn look_at(&self) -> Option<Time> {
+        let (looked_at, due) = self.looked_at.zip(self.flights.deadline())?;
+        (looked_at + MARGIN < due).then(|| due - MARGIN)
+    }
+
     /// Nothing is in flight but questions, which the next run would ask again.
     pub(crate) fn is_drained(&self) -> bool {
         self.flights.iter().all(|(_, flight)| flight.is_question)

@@ -137,6 +137,8 @@ struct Flight {
 #[derive(Debug)]
 pub(crate) struct Switch {
     flights: Flights,
+    /// When flights were last checked for expiry, if clients had packets out on lanes then.
+    looked_at: Option<Time>,
     /// The flight of each packet that a client has. A peer can use an id again, so each delivery has a fresh one.
     deliveries: FxHashMap<BundleId, BundleId>,
     conditions: Conditions,
@@ -161,6 +163,7 @@ impl Switch {
     pub fn new(key: &SecretKey) -> Self {
         Self {
             flights: Flights::default(),
+            looked_at: None,
             deliveries: FxHashMap::default(),
             conditions: Conditions::new(key),
             shares: Shares::default(),
@@ -229,7 +232,12 @@ impl Switch {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.outcomes.front().map(|_| Time(0)), self.flights.deadline(), self.deferred.retry_at()])
+        earliest([
+            self.outcomes.front().map(|_| Time(0)),
+            self.flights.deadline(),
+            self.look_at(),
+            self.deferred.retry_at(),
+        ])
     }
 }
 

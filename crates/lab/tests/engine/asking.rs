@@ -98,3 +98,17 @@ fn a_next_hop_cannot_have_a_client_charged_by_answering_late() {
     rig.run(SECOND * 30);
     assert_eq!(gain(&mut rig, 0), 0);
 }
+
+#[test]
+fn a_client_is_charged_at_whatever_moment_a_pause_ends() {
+    for paused_ms in (14_000..15_700).step_by(100) {
+        let mut rig = Rig::line(3).start(30);
+        let (ticket, id) = (send(&mut rig, 0, 2, units(10)), delivery(&mut rig).0);
+        pause(&mut rig, 0);
+        fulfill(&mut rig, 2, id, PREIMAGE);
+        rig.run(SECOND * paused_ms / 1_000);
+        rig.heal(NODE);
+        assert!(answer(&mut rig, ticket).is_ok(), "after {paused_ms} ms");
+        assert_charged_for_the_fulfilled_one(&mut rig);
+    }
+}
