@@ -286,6 +286,10 @@ pub enum Refusal {
     Busy(&'static str),
 }
 
+impl Refusal {
+    pub const AWAITS_HUB: Self = Self::Busy("the hub has yet to say whether it keeps that asset");
+}
+
 /// Nothing comes out before the records that it depends on are durable.
 #[derive(Clone, Debug)]
 pub enum Output {

@@ -59,7 +59,7 @@ impl Node {
         }
         let is_dealt_in = self.books.in_method(method).next().is_some()
             || self.funding.view(&self.books).iter().any(|at_hub| at_hub.method == method);
-        is_dealt_in.then_some(()).ok_or(Refusal::Busy("the hub has yet to say whether it keeps that asset"))
+        is_dealt_in.then_some(()).ok_or(Refusal::AWAITS_HUB)
     }
 
     pub(super) fn payout(

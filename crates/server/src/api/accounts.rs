@@ -216,7 +216,7 @@ async fn credit(
 ) -> Result<Json<CreditView>, ApiError> {
     let (account, key, amount) = (sender.name, key.or_field(new.key)?, new.amount);
     let request = sender.request(new.method, |method| Request::Credit { account, key, method, amount });
-    Ok(Json(ask!(api, request => Credit)))
+    Ok(Json(ask!(api.ask_with_hub(request) => Credit)))
 }
 
 /// Move a balance to a hub account, once for each key

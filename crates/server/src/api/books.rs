@@ -107,7 +107,8 @@ async fn set_account_fee(
     Path(account): Path<Name>,
     Json(fee): Json<FeeSchedule>,
 ) -> Result<StatusCode, ApiError> {
-    api.order(Request::SetFee { account, fee: Some(fee) }.into()).await
+    api.ask_with_hub(Request::SetFee { account, fee: Some(fee) }.into()).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Stop charging an account

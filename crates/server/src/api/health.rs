@@ -18,6 +18,8 @@ use crate::handle::{FromParty, Party, Unavailable};
 const STALL: Duration = Duration::from_secs(2);
 /// A request that changes something rides out a shorter stall, since giving up leaves its outcome unknown.
 pub(super) const LONG_STALL: Duration = Duration::from_secs(30);
+/// They add up to the 5 s that a command gives a starting node.
+const HUB_PAUSES_MS: [u64; 8] = [20, 80, 150, 250, 500, 1_000, 1_000, 2_000];
 const MAY_BE_REPLACED: &str = "this instance cannot commit, so another may have taken over";
 
 /// What `/v1/status` answers.
@@ -36,8 +38,23 @@ impl Api {
         self.ask_for(request.party(), request).await
     }
 
-    /// A reply waits until all that it shows is durable, so none comes while the journal cannot commit.
     pub(super) async fn ask_for(&self, party: Party, request: Request) -> Result<Reply, ApiError> {
+        self.answer(party, request).await?.map_err(|refusal| self.explain(refusal))
+    }
+
+    /// For a request whose method a hub must confirm. It may follow the node's start, or the joining of that hub, at once.
+    pub(super) async fn ask_with_hub(&self, request: Request) -> Result<Reply, ApiError> {
+        for pause in HUB_PAUSES_MS.map(Duration::from_millis) {
+            match self.answer(request.party(), request.clone()).await? {
+                Err(Refusal::AWAITS_HUB) if !self.is_handing_over.load(Relaxed) => sleep(pause).await,
+                answer => return answer.map_err(|refusal| self.explain(refusal)),
+            }
+        }
+        self.ask(request).await
+    }
+
+    /// A reply waits until all that it shows is durable, so none comes while the journal cannot commit.
+    async fn answer(&self, party: Party, request: Request) -> Result<Result<Reply, Refusal>, ApiError> {
         let only_reads = only_reads(&request);
         // Or each poll of a long outage would leave its reply waiting in the node's memory.
         if only_reads && self.was_stalled.load(Relaxed) {
@@ -46,7 +63,7 @@ impl Api {
         let patience = if only_reads { STALL } else { LONG_STALL };
         tokio::select! {
             biased;
-            reply = self.node.ask_for(party, request) => reply?.map_err(|refusal| self.explain(refusal)),
+            reply = self.node.ask_for(party, request) => Ok(reply?),
             stalled = self.stall(patience) => Err(stalled),
         }
     }

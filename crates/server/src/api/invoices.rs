@@ -81,7 +81,7 @@ async fn open_invoice(
     let request = sender.request(new.method, |method| {
         Request::OpenInvoice { account, key, method, amount, reference, expires_in_s }.into()
     });
-    Ok(view(&api, &headers, *ask!(api, request => Invoice)))
+    Ok(view(&api, &headers, *ask!(api.ask_with_hub(request) => Invoice)))
 }
 
 /// One invoice

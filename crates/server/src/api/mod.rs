@@ -114,7 +114,10 @@ pub(crate) type Routes = OpenApiRouter<Arc<Api>>;
 /// Puts a request to the engine, and gives what the named kind of `Reply` holds.
 macro_rules! ask {
     ($api:expr, $request:expr => $kind:ident) => {
-        match $api.ask($request).await? {
+        ask!($api.ask($request) => $kind)
+    };
+    ($asking:expr => $kind:ident) => {
+        match $asking.await? {
             tallow_engine::Reply::$kind(value) => value,
             other => unreachable!("expected Reply::{}, got {other:?}", stringify!($kind)),
         }
