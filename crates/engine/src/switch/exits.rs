@@ -39,22 +39,34 @@ pub(super) struct Exits {
 /// The packets that this node's accounts have left unpaid at one last node.
 #[derive(Debug, Default)]
 struct Unclear {
-    by_account: BTreeMap<Name, u32>,
+    by_account: BTreeMap<Name, Count>,
     total: u32,
     last_forgiven: Option<Name>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Count {
+    packets: u32,
+    /// The places of those that were forgiven, up to [`ALWAYS_UNCLEAR`]. What others leave later cannot take them.
+    freed: u32,
 }
 
 impl Unclear {
     /// An account may have half of what the others have left.
     fn room(&self, account: Name) -> u32 {
-        let own = self.by_account.get(&account).copied().unwrap_or(0);
-        (MOST_UNCLEAR.saturating_sub(self.total - own) / 2).max(ALWAYS_UNCLEAR).saturating_sub(own)
+        let Count { packets: own, freed } = self.by_account.get(&account).copied().unwrap_or_default();
+        (MOST_UNCLEAR.saturating_sub(self.total - own) / 2).max(ALWAYS_UNCLEAR).saturating_sub(own).max(freed)
+    }
+
+    fn add(&mut self, account: Name) {
+        let Count { packets, freed } = self.by_account.entry(account).or_default();
+        (*packets, *freed, self.total) = (*packets + 1, freed.saturating_sub(1), self.total + 1);
     }
 
     fn forgive(&mut self, account: Name) {
-        if let Some(count) = self.by_account.get_mut(&account) {
-            (*count, self.total) = (*count - 1, self.total - 1);
-            if *count == 0 {
+        if let Some(Count { packets, freed }) = self.by_account.get_mut(&account) {
+            (*packets, *freed, self.total) = (*packets - 1, ALWAYS_UNCLEAR.min(*freed + 1), self.total - 1);
+            if *packets == 0 {
                 self.by_account.remove(&account);
             }
         }
@@ -144,9 +156,7 @@ impl Exits {
             && usize::from(rejection.distance) >= hops
         {
             self.sweep(now);
-            let unclear = self.unclear.entry(exit).or_default();
-            *unclear.by_account.entry(account).or_default() += 1;
-            unclear.total += 1;
+            self.unclear.entry(exit).or_default().add(account);
         }
     }
 

@@ -84,6 +84,19 @@ fn many_customers_together_cannot_use_up_what_a_connector_lists_for_a_whole_lane
     assert!(tickets.into_iter().all(|ticket| answer(&mut rig, ticket).is_ok()));
 }
 
+#[test]
+fn what_others_leave_later_does_not_shut_an_account_out_once_the_connector_is_back() {
+    let other: Name = "other".parse().unwrap();
+    let mut rig = with_senders(&[other]).start(2);
+    break_answers_to(&mut rig, tallow_lab::plan::customer(), 5_200, Amount(1));
+    break_answers_to(&mut rig, other, 2_000, Amount(1));
+    rig.run(SECOND * 5);
+    for at_once in [1, 2, 4, 8, 16] {
+        (0..at_once).for_each(|_| _ = send(&mut rig, 0, 1, units(1)));
+        assert_eq!(fulfill_all(&mut rig), at_once);
+    }
+}
+
 /// Node 1 is away until all that its client has been given has expired. Returns how much that was.
 fn lose_a_cap(rig: &mut Rig, crashes: bool) -> u64 {
     (0..10).for_each(|_| _ = send(rig, 0, 1, units(30)));
