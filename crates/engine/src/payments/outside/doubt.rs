@@ -227,8 +227,7 @@ impl Payments {
             }
             // Such a last node would pay a second one too.
             Stage::Reimbursing(_) if *is_offer_open => {
-                let cause =
-                    "a packet has arrived, and its connector's node has not said whether it was reimbursed";
+                let cause = "a packet has arrived, and its connector's node has not said whether it was reimbursed: a charge sends nothing more";
                 self.report_doubt(cx, host, key, sending, cause);
                 self.give_up_place(sending);
                 return false;
@@ -241,7 +240,9 @@ impl Payments {
                 return self.review_outside(cx, host, key, sending);
             }
             Stage::Reimbursing(_) if is_stuck => {
-                let cause = if host.has_old_exit(&sending.progress) {
+                let failure = sending.progress.payment.failure.as_ref();
+                let is_unopened = failure.is_some_and(|it| it.code == Code::F05_WRONG_CONDITION.to_string());
+                let cause = if is_unopened && host.has_old_exit(&sending.progress) {
                     "a packet has arrived, and its connector's node must upgrade to be paid safely: a charge pays it anyway"
                 } else {
                     "a packet has arrived, and the connector that carried it cannot be paid yet: a charge lets it be paid less"
