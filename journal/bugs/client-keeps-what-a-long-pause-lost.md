@@ -7,4 +7,4 @@
 - **Turned down:** The same for every packet that expires. A next hop could then fulfil as late as it liked, and a connector, whose own sender has gone by then, would pay without limit.
 - **Test:** The script, and `asking::a_client_is_charged_however_long_its_node_was_paused`.
 - **Cost:** A client can be charged after its packet's expiry for a pause, as it can for a restart. A swap keeps its price meanwhile.
-- **Not covered:** A packet that expires in the last half second of a pause, before the link is back, or during a cut, gets R00. A late Fulfill for it is drift within the lane's bound.
+- **Not covered:** [A cut](client-keeps-what-a-cut-lost.md).

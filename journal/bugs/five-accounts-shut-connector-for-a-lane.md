@@ -6,4 +6,4 @@
 - **Fix:** The accounts share half of it: each may have half of what the others have left, and always 16. They are forgiven in turn, together more slowly than the last node refills.
 - **Test:** The script, and `exits::many_customers_together_cannot_use_up_what_a_connector_lists_for_a_whole_lane`, which has 40.
 - **Cost:** While others have used up the shared half, a client that sends to that node may have only 16 packets in flight.
-- **Not covered:** Over 600 accounts, a dishonest node further up, or several nodes' customers behind one relay can still use up a lane's allowance. A restart forgets the counts.
+- **Not covered:** Over 600 accounts, [a dishonest node further up](senders-behind-a-lane-shut-connector.md), or several nodes' customers behind one relay can still use up a lane's allowance. A restart forgets the counts.

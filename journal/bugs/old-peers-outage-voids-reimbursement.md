@@ -1,0 +1,9 @@
+# An old direct peer's outage voids a reimbursement
+
+**Still open.**
+
+- **Found by:** Independent testing of the fix of [old-peers-connector-waits-for-operator](old-peers-connector-waits-for-operator.md).
+- **Shows as:** The peer, of the second release, is away for over 15 s just as the offer leaves. The payment stays `abandoned`, and a charge ends it with the connector unpaid. The payer's node keeps the money, as `recovered`.
+- **Cause:** That release would pay a second offer too, and leaves no record by which its successor could refuse one. So only one is sent.
+- **Why it stays:** Asking again by the bundle's id proves nothing, since that release forgets a Fulfill after 20 s. Waiting for a charge would hold up every such reimbursement, and the charge's one offer can be lost in the same way.
+- **Test:** `connectors/old-peers-outage-voids-reimbursement`, which is expected to fail.

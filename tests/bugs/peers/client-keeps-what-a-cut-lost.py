@@ -1,0 +1,38 @@
+"""An ILP client is not charged for a packet that it fulfils at another node while the line between them is cut.
+
+The cut outlasts the packet. With --control it lasts half a second.
+"""
+
+import time
+
+from journal_rig import Proxy
+from neighbour import limits
+from operators import HOST, Network, carries, need
+from wire import CONTROL, Btp, Client, Prepare, fulfill, plain, run
+
+
+def case(net: Network) -> tuple[bool, str, str]:
+    hub, lines = net.hub("york", "USD:2"), []
+    node, other = (net.node(name, hub, "1000 USD") for name in "ab")
+    for one, peer in ((node, other), (other, node)):
+        lines.append(Proxy(net, peer.port))
+        one.put(
+            f"/v1/peers/{peer.name}", {"key": peer.key, "address": f"{HOST}:{lines[-1].port}", "lanes": limits(500)}
+        )
+    need("the route", lambda: carries(node, other) and node.pay(other.address, "1").complete)
+    here, there = Client(node, "odd", balance="100"), Client(other, "odd")
+    inward, outward = Btp(there), Btp(here)
+    outward.ask(1, plain(there.address, "100", 6))
+    _, number, packet = inward.read(5)
+    for line in lines:
+        line.is_cut = True
+    inward.respond(number, fulfill(Prepare.decode(packet).data))
+    time.sleep(0.5 if CONTROL else 7)
+    for line in lines:
+        line.is_cut = False
+    time.sleep(5)
+    total = here.balance() + there.balance()
+    return total <= 100, "a client that paid in 100 has no more than 100", f"it has {total}"
+
+
+run(case)
