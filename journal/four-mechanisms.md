@@ -97,4 +97,4 @@ two killed nodes were the makers that carried nine tenths of the payments to one
 two thirds of the refusals say that a ladder is not deep enough. The own seed was not traced then.
 
 On its own seed no payment ends in part any more. It still misses its targets, with 98.86% delivered and a p99 of 1.2 s at 55 s. Of the packets that are not delivered, 99.9% are refused with T03.
-Why the mesh stays that busy after the kill is not traced.
+All of those are [to one receiver](bugs/thin-capital-stays-busy.md), whose remaining routes lack credit and depth.
