@@ -35,7 +35,7 @@ pub(super) struct Stakes {
     pub listed: FxHashMap<BundleId, (Listed, Stage)>,
     /// Bundles that stay at stake until a record is durable, and whether each was listed.
     landing: VecDeque<(Position, Pair, Stake, bool)>,
-    /// When the last run's bundles will have expired, until that has come.
+    /// When the last run's bundles, and the questions about them, can no longer be counted, until that has come.
     pub resumed_at: Option<Time>,
     /// When the last run's ceilings should have been judged, until every lane has been told.
     pub overdue_at: Option<Time>,
@@ -160,6 +160,11 @@ impl Lane {
         limits.hold.min(left - room.min(Total(left.0 / 2)))
     }
 
+    /// A hold that is empty now may be filled while a bundle is at stake.
+    fn held(&self) -> Total {
+        self.limits.map_or(Total::ZERO, |limits| self.committed().min(limits.hold)).max(self.allowed_hold())
+    }
+
     fn charged(&self) -> Total {
         self.relayed.charged + self.relayed.forgotten
     }
@@ -189,33 +194,54 @@ impl Books {
         self.finish_landings(cx);
         let lane = &self[pair.from];
         let Some(limits) = &lane.limits else { return Default::default() };
-        let tally = self.stakes.pairs.get(&pair).copied().unwrap_or_default();
         if self.is_repeat(cx, bundle, pair, stake) {
             return (stake.taken, stake.taken);
         }
-        // Or a next hop with a small bound could tie up much of a large one, by never answering.
-        if self[pair.to].limits.is_some_and(|limits| tally.doubted_bundles().given > limits.bound()) {
-            return Default::default();
-        }
-        let bound = limits.bound();
-        // What no one next hop can use up, so that the peer's other routes stay open.
-        let spared = Total((limits.hold.0 / 2).max(bound.0 / 8));
-        let (mut at_stake, mut charged, mut forgotten) = (Total::ZERO, Total::ZERO, Total::ZERO);
-        for tally in self.to_same_peer(pair) {
-            at_stake += tally.at_stake;
-            charged += tally.charged();
-            forgotten += tally.counters.forgotten.taken;
-        }
-        let of_hop = (bound - spared).saturating_sub(charged + forgotten.min(lane.relayed.forgotten));
-        let of_lane = bound.saturating_sub(lane.charged());
-        // A hold that is empty now may be filled while the bundle is at stake.
-        let held = lane.committed().min(limits.hold).max(lane.allowed_hold());
-        let (room, lasting) = (of_lane.saturating_sub(held), of_lane.saturating_sub(lane.allowed_hold()));
+        let Some((of_hop, hop)) = self.share_of_hop(pair) else { return Default::default() };
+        let of_hop = of_hop.saturating_sub(hop.charged + hop.forgotten);
+        let of_lane = limits.bound().saturating_sub(lane.charged());
+        let (room, lasting) =
+            (of_lane.saturating_sub(lane.held()), of_lane.saturating_sub(lane.allowed_hold()));
         let for_hop = |room| of_hop.min(room - lane.spared_of(room, limits.largest_packet.total()));
         (
-            for_hop(room).saturating_sub(at_stake).min(room.saturating_sub(lane.relayed.at_stake)),
+            for_hop(room).saturating_sub(hop.at_stake).min(room.saturating_sub(lane.relayed.at_stake)),
             for_hop(lasting),
         )
+    }
+
+    /// Whether a repeat that has no room may still ask for its first copy's answer. Anyone can call a bundle a repeat, so
+    /// the last run must have had room for that copy: rule 6 must hold without the charges that stand for it.
+    pub(crate) fn may_ask(&self, id: BundleId, pair: Pair, stake: Stake) -> bool {
+        let lane = &self[pair.from];
+        let (Some(limits), Some((of_hop, hop))) = (&lane.limits, self.share_of_hop(pair)) else {
+            return false;
+        };
+        let more = match self.first_copy(id, pair, stake) {
+            Some(listed) if listed.repeats_until > WallTime(0) => Total::ZERO,
+            _ if stake.taken <= hop.forgotten => stake.taken,
+            _ => return false,
+        };
+        let fits = |it: &Relayed, room| it.charged + it.at_stake + more <= room;
+        fits(&hop, of_hop) && fits(&lane.relayed, limits.bound().saturating_sub(lane.held()))
+    }
+
+    /// How much of the bound the pair's next hop may use, and the sums over all its lanes.
+    fn share_of_hop(&self, pair: Pair) -> Option<(Total, Relayed)> {
+        let (lane, mut hop) = (&self[pair.from], Relayed::default());
+        let limits = lane.limits?;
+        let doubted = self.stakes.pairs.get(&pair).map(Tally::doubted_bundles).unwrap_or_default();
+        // Or a next hop with a small bound could tie up much of a large one, by never answering.
+        if self[pair.to].limits.is_some_and(|limits| doubted.given > limits.bound()) {
+            return None;
+        }
+        for tally in self.to_same_peer(pair) {
+            hop.at_stake += tally.at_stake;
+            hop.charged += tally.charged();
+            hop.forgotten = (hop.forgotten + tally.counters.forgotten.taken).min(lane.relayed.forgotten);
+        }
+        // What no one next hop can use up, so that the peer's other routes stay open.
+        let spared = Total((limits.hold.0 / 2).max(limits.bound().0 / 8));
+        Some((limits.bound() - spared, hop))
     }
 
     /// The pairs from the same lane to each of the next hop's lanes.
@@ -231,9 +257,12 @@ impl Books {
     /// copy that is not marked `resent`, even if it has fulfilled the first.
     fn is_repeat(&self, cx: &Context<'_>, bundle: &Bundle<'_>, pair: Pair, stake: Stake) -> bool {
         bundle.resent
-            && self.stakes.listed.get(&bundle.id).is_some_and(|(old, _)| {
-                (old.pair, old.stake.taken) == (pair, stake.taken) && cx.now.wall < old.repeats_until
-            })
+            && self.first_copy(bundle.id, pair, stake).is_some_and(|it| cx.now.wall < it.repeats_until)
+    }
+
+    fn first_copy(&self, id: BundleId, pair: Pair, stake: Stake) -> Option<&Listed> {
+        let (listed, _) = self.stakes.listed.get(&id)?;
+        ((listed.pair, listed.stake.taken) == (pair, stake.taken)).then_some(listed)
     }
 
     /// Returns the position that must be durable before the bundle leaves, if it has to wait.
@@ -306,6 +335,11 @@ impl Books {
             self.stakes.trials.insert(pair.to, None);
         }
         self.stakes.landing.push_back((durable_at, pair, stake, was_listed));
+    }
+
+    /// A question has expired. A next hop that has restarted too may keep it for as long as it resumes, and count it then.
+    pub(crate) fn await_question(&mut self, now: Time) {
+        self.stakes.resumed_at = self.stakes.resumed_at.max(Some(now + LONGEST_EXPIRY));
     }
 
     /// The peer with these lanes has answered a bundle that is not in flight.

@@ -9,6 +9,7 @@ use tallow_journal::Position;
 use tallow_wire::Time;
 
 use crate::frame::BundleId;
+use crate::gate::Gate;
 use crate::store::KeptFulfill;
 
 /// A peer that does not say `Forget` has its answers kept until it has been heard for this long.
@@ -70,10 +71,11 @@ impl ReplyCache {
         self.fulfills.get(&id).map(|entry| (entry.frame.clone(), entry.durable_at))
     }
 
-    /// One from before a restart stays until it is swept. The next hop may not have been told to forget its own, and
-    /// would answer a replay as if it were a repeat.
-    pub fn forget(&mut self, id: BundleId) {
-        if self.fulfills.get(&id).is_some_and(|entry| entry.charge > 0) && self.remove(id) {
+    /// One that the gate still holds stays, and so does one from before a restart, until it is swept. The next hop may
+    /// not have been told to forget its own, so a replay must not reach it.
+    pub fn forget(&mut self, id: BundleId, gate: &Gate) {
+        let may_go = |entry: &Entry| entry.charge > 0 && gate.has_passed(entry.durable_at);
+        if self.fulfills.get(&id).is_some_and(may_go) && self.remove(id) {
             self.dropped.push(id);
         }
     }

@@ -186,7 +186,9 @@ impl Node {
             Frame::Reject(id, rejection) => {
                 self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Err(rejection)))
             }
-            Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].replies.forget(id)),
+            Frame::Forget(ids) => {
+                ids.into_iter().for_each(|id| self.links[link].replies.forget(id, &self.gate))
+            }
             Frame::Release(method, total) => self.links[link]
                 .lane(method)
                 .into_iter()

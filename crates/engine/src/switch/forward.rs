@@ -196,8 +196,7 @@ impl Switch {
                 let mut durable_at = record_client_packet(cx, parts.books, &passage, lane, &bundle);
                 if let Some((pair, stake)) = passage.stake(downstream) {
                     match check_stake(cx, parts.books, &bundle, (pair, stake)) {
-                        // To ask for the first copy's answer begins nothing, so it needs no room.
-                        Err(_) if bundle.resent => only_asks = true,
+                        Err(_) if bundle.resent && parts.books.may_ask(id, pair, stake) => only_asks = true,
                         checked => checked?,
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);

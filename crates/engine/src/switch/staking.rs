@@ -2,7 +2,7 @@
 
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
-use tallow_money::{Amount, Round};
+use tallow_money::{Amount, Round, Total};
 
 use super::{Downstream, Flight, Parts, Passage};
 use crate::books::{Books, Ending};
@@ -35,9 +35,12 @@ impl Flight {
         id: BundleId,
         ending: Ending,
     ) {
-        if let Some(stake) = self.passage.stake(self.downstream) {
-            parts.books.end_stake(cx, id, stake, ending);
+        let Some((pair, stake)) = self.passage.stake(self.downstream) else { return };
+        if ending == Ending::Unknown && stake.taken > Total::ZERO && self.bundle().is_question_for_next_hop()
+        {
+            parts.books.await_question(cx.now.time);
         }
+        parts.books.end_stake(cx, id, (pair, stake), ending);
     }
 
     /// Gives back the room that a held flight has in its link's window.

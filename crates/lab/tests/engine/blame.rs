@@ -9,7 +9,7 @@ use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Total};
-use tallow_wire::{Conn, NetEvent, Time, decode};
+use tallow_wire::{Conn, NetEvent, Time, decode, encode};
 
 use crate::packets::{PREIMAGE, answer, delivery, fulfill, send};
 use crate::support::*;
@@ -430,4 +430,93 @@ fn a_ceiling_that_a_next_hop_keeps_from_being_judged_leaves_the_whole_cap_for_ot
     rig.run(SECOND * 40);
     assert!(rig.lane(1, 0).charges[0].in_doubt > Total::whole(249));
     assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
+}
+
+fn only_asks(frame: &mut Frame<'_>) -> bool {
+    if let Frame::Prepare(bundle) = frame {
+        (bundle.resent, bundle.deadline) = (true, Time(0));
+    }
+    true
+}
+
+#[test]
+fn questions_about_new_bundles_do_not_add_up_past_the_bound() {
+    let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
+    let mut layout = Rig::line(3).layer(0, || Tamper(only_asks)).layer(2, never_answers);
+    *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+    let mut rig = layout.start(22);
+    restart_relay(&mut rig);
+    for _ in 0..5 {
+        fill(&mut rig, units(5), 8);
+        rig.run(SECOND * 2);
+    }
+    let (lane, share_of_one_hop) = (rig.lane(1, 0), CAP + CAP);
+    assert!(lane.charges[0].in_doubt >= CAP && lane.charges[0].in_doubt <= share_of_one_hop, "{lane:?}");
+}
+
+#[test]
+fn a_question_is_not_cleared_while_the_next_hop_may_yet_pass_it_on() {
+    // To node 2 it is as if node 3 fulfilled a question about a bundle that it never had.
+    let gives_time = || {
+        Tamper(|frame| {
+            if let Frame::Prepare(bundle) = frame {
+                (bundle.resent, bundle.deadline) = (false, Time(0) + SECOND * 1_000);
+            }
+            true
+        })
+    };
+    let mut rig = Rig::line(4).layer(0, || Tamper(only_asks)).layer(2, gives_time).start(23);
+    restart_relay(&mut rig);
+    rig.run(SECOND * 8);
+    rig.kill(Process::Node(2), Disk::Kept);
+    rig.heal(Process::Node(2));
+    rig.run(SECOND * 2);
+    rig.kill(Process::Node(3), Disk::Kept);
+    send(&mut rig, 0, 3, units(50));
+    rig.run(SECOND * 10);
+    rig.heal(Process::Node(3));
+    let (id, _) = delivery(&mut rig);
+    fulfill(&mut rig, 3, id, PREIMAGE);
+    rig.run(SECOND * 40);
+    let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
+    assert!(lost > Total::whole(49) && shown >= lost, "{shown} of {lost}");
+}
+
+/// Sends with each Prepare a `Forget` and a copy of the one before.
+struct ForgetsEarly(Option<(BundleId, Vec<u8>)>);
+
+impl Layer for ForgetsEarly {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        if wire.conns().get(&conn) == Some(&Rig::endpoint(RELAY).key)
+            && let Ok(Frame::Prepare(bundle)) = decode(bytes)
+            && let Some((id, prepare)) = self.0.replace((bundle.id, bytes.into()))
+        {
+            wire.net.send(conn, &encode(&Frame::Forget(vec![id])));
+            wire.net.send(conn, &prepare);
+        }
+        Verdict::Pass
+    }
+}
+
+#[test]
+fn a_replay_while_its_fulfill_commits_puts_nothing_in_doubt() {
+    let mut layout = Rig::line(3).layer(0, || ForgetsEarly(None));
+    layout.apart = Some(1);
+    let mut rig = layout.start(24);
+    rig.run(SECOND * 20);
+    // The others leave a ceiling under which the copy need not wait.
+    let mut held = fill(&mut rig, units(5), 4);
+    let last = held.pop().unwrap();
+    held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+    rig.run(MOMENT);
+    for disk in [RELAY, Process::Mirror(2), Process::Mirror(3)] {
+        rig.mesh.set_condition(disk, Condition { sync_delay: MOMENT, ..Condition::default() });
+    }
+    fulfill(&mut rig, 2, last, PREIMAGE);
+    rig.run(MOMENT / 2);
+    fill(&mut rig, units(1), 1).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+    for _ in 0..16 {
+        rig.run(SECOND);
+        assert_eq!(rig.lane(1, 0).charges, []);
+    }
 }
