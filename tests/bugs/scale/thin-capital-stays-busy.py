@@ -10,7 +10,7 @@ from simulated import report_of
 SCENARIO = """
 network = { nodes = 60, hubs = 8, methods = 30, countries = 12 }
 limits = { sizing = "operator", hold_s = 4, hold_floor_usd = 200 }
-traffic = { seconds = 15, packets_per_s = 12000 }
+traffic = { seconds = 30, packets_per_s = 12000 }
 """
 KILL = 'event = [{ at_s = 5, kind = "kill", pick = "busiest", count = 2 }]'
 
