@@ -5,4 +5,4 @@
 - **Cause:** The deposit that makes good counts as the maker's own. The sum that the rewind took from its equity is not added to `unbanked`. By the code a lost deposit of its own works a position off twice.
 - **Fix:** The node keeps the sum that is missing. What goes to that is not its own money.
 - **Test:** `settlement/made-good-deposit-reopens-position-limit`, and `funding/tests/lost_lines.rs`.
-- **Cost:** The hub's operator [marks what makes it good](new-deposit-hides-hubs-loss.md).
+- **Cost:** After a loss, the maker's own deposits work nothing off until the sum is made good.

@@ -34,10 +34,6 @@ def case(net, control):
     restore(hub, "old")
     start_accepting_loss(hub)
     need("the loss to be listed", lambda: listed() == 400)
-    # Making good is never for a customer, who would be credited twice.
-    named = hub.run("ledger", "deposit", a.invite, "400", "USD", "--customer", "main", "--key", "make-good:1")
-    if named.code == 0:
-        return False, "expected a make-good key to be refused with --customer; saw it booked"
     sums = [str(deposit(*words)) for words in ([lost, new] if control else [new, lost])]
     make_good(hub, a)
     time.sleep(1)

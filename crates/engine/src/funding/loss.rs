@@ -18,12 +18,15 @@ impl Loss {
         self.record(cx, method);
     }
 
-    pub fn end_count(&mut self, cx: &mut Context<'_>, method: Method, lost: i128) {
+    /// Returns the node's own money among what came or went meanwhile.
+    pub fn end_count(&mut self, cx: &mut Context<'_>, method: Method, lost: i128) -> i128 {
         if self.is_unknown {
             tracing::error!(%method, "the node cannot tell what the lost lines add up to: see `tallow books`");
         }
+        let meanwhile = std::mem::take(&mut self.meanwhile);
         (self.is_counting, self.missing) = (false, self.missing + lost);
         self.record(cx, method);
+        self.make_good(cx, method, meanwhile)
     }
 
     pub fn add(&mut self, cx: &mut Context<'_>, method: Method, change: i128) {
@@ -31,6 +34,18 @@ impl Loss {
             self.missing += change;
             self.record(cx, method);
         }
+    }
+
+    /// For what the hub's operator deposits or withdraws in no customer's name. Returns the part that is not for the loss.
+    pub fn make_good(&mut self, cx: &mut Context<'_>, method: Method, change: i128) -> i128 {
+        if self.is_counting {
+            self.meanwhile += change;
+            self.record(cx, method);
+            return 0;
+        }
+        let part = change.clamp(self.missing.min(0), self.missing.max(0));
+        self.add(cx, method, -part);
+        change - part
     }
 
     fn record(&self, cx: &mut Context<'_>, method: Method) {
@@ -43,6 +58,6 @@ pub fn describe_loss(method: Method, missing: i128) -> String {
     let (amount, less) = (Total(missing.unsigned_abs()), if missing > 0 { "less" } else { "more" });
     format!(
         "by the lines that its hub lost, the node has {amount} {method} {less} there than its books, until they are \
-         made again or the hub's operator makes that good, under a --key that begins with make-good:"
+         made again or the hub's operator makes that good"
     )
 }

@@ -236,6 +236,8 @@ pub(crate) struct Loss {
     pub missing: i128,
     /// The statement has yet to be read to its end since the last loss.
     pub is_counting: bool,
+    /// What the hub's operator has deposited and withdrawn on that part of it.
+    pub meanwhile: i128,
     /// The last loss came before this release had caught up with the hub.
     pub is_unknown: bool,
 }

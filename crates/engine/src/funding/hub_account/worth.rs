@@ -77,14 +77,13 @@ impl HubAccount {
         }
     }
 
-    /// Only while the books have every line and every hold that the hub's balance reflects.
-    pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books) {
+    /// Only while the books have every line and every hold that the hub's balance reflects. Returns the node's own
+    /// money among what came or went while a loss was being counted.
+    pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books) -> i128 {
         let sum = signed(self.balance.available) + self.put_into_holds(books);
         let lost = self.posted.map_or(0, |posted| posted - sum);
         self.set_posted(cx, sum);
-        if self.outbox.loss.is_counting {
-            self.outbox.loss.end_count(cx, self.method, lost);
-        }
+        if self.outbox.loss.is_counting { self.outbox.loss.end_count(cx, self.method, lost) } else { 0 }
     }
 
     /// The hub has lost something for good. Nothing counts as the node's own until it has reconciled.

@@ -85,16 +85,20 @@ impl HubClient {
         // A withdrawal is not ordered again, since the hub's operator may have handed the money out.
         let sent = payout.as_ref().and_then(|payout| payout.to).map(|_| line.key);
         let is_named = sent.is_some() || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node));
-        if payout.is_none() && (owner == Owner::Repeat || line.makes_good()) {
-            if let Some(account) = self.accounts.get_mut(&method.asset()) {
+        let mut own_money = if owner == Owner::Node { change } else { 0 };
+        if let Some(account) = self.accounts.get_mut(&method.asset()).filter(|_| payout.is_none()) {
+            if owner == Owner::Repeat {
                 account.outbox.loss.add(cx, method, -change);
+            } else if line.posting.from.is_none() || to.is_none() {
+                own_money = account.outbox.loss.make_good(cx, method, change);
             }
-        } else if owner == Owner::Node && change != 0 {
+        }
+        if own_money != 0 {
             let payout = match line.trace {
                 Some(Trace::Returns(key)) if change > 0 => Some(key),
                 _ => sent,
             };
-            self.own_money.push(OwnLine { method, change, at: line.at, payout });
+            self.own_money.push(OwnLine { method, change: own_money, at: line.at, payout });
         }
         if self.accounts.contains_key(&method.asset()) {
             self.with_account(method, |account| {
@@ -128,7 +132,9 @@ impl HubClient {
         }
         for (_, account) in self.accounts.iter_mut().filter(|(asset, _)| is_counting || has_news(**asset)) {
             account.outbox.drop_lost_refunds(cx, parts, &self.trail);
-            account.reconcile(cx, parts.books);
+            let own_money = account.reconcile(cx, parts.books);
+            let line = OwnLine { method: account.method, change: own_money, at: cx.now.wall, payout: None };
+            self.own_money.extend((own_money != 0).then_some(line));
             if is_counting {
                 account.reconsider(cx.now.time);
                 self.due = earliest([self.due, account.due()]);

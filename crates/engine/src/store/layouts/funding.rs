@@ -20,6 +20,7 @@ layout!(
     struct Loss {
         missing: i128,
         is_counting: bool,
+        meanwhile: i128,
         is_unknown: bool,
     }
 );

@@ -1,0 +1,54 @@
+"""A node reads a deposit of its own capital under the last release, and is upgraded. The hub loses that deposit.
+
+It is repeated under its key, as recovery.md says, and the node goes on listing it. The hub's operator, as the guide
+says next, makes good what is left, and has paid the 500 twice. With --control the node runs this release from the start.
+"""
+
+import os
+import signal
+import time
+from decimal import Decimal
+from pathlib import Path
+
+from frame import run
+from operators import need
+from restores import has_hub, make_good, restore, save, start_accepting_loss
+
+
+def case(net, control):
+    hub = net.hub("york", "USD:2")
+    newest = net.binary
+    if not control:
+        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    a = net.node("a", hub, "100 USD")
+    net.binary = newest
+
+    def listed():
+        return Decimal(a.get("/v1/status")["hub_accounts"][0]["to_make_good"])
+
+    save(hub, "old")
+    hub.start()
+    need("the hub", lambda: has_hub(a))
+    order = ["ledger", "deposit", a.invite, "500", "USD", "--key", "wire-1"]
+    hub.must(*order)
+    time.sleep(3)
+    a.stop(signal.SIGTERM)
+    a.start()
+    need("the hub", lambda: has_hub(a))
+    time.sleep(2)
+    restore(hub, "old")
+    start_accepting_loss(hub)
+    need("the loss to be listed", lambda: listed() == 500)
+    hub.must(*order)
+    time.sleep(2)
+    left = listed()
+    make_good(hub, a)
+    time.sleep(2)
+    books = a.get("/v1/books")[0]
+    return Decimal(books["equity"]) == 500, (
+        f"expected nothing listed after the repeat, and an equity of 500; saw {left} listed, and after making that "
+        f"good an equity of {books['equity']}, {books['at_hub']} at the hub and {listed()} listed"
+    )
+
+
+run(case)
