@@ -440,12 +440,10 @@ impl Books {
     /// The same for the hold that the peer pays into.
     pub(crate) fn observe_in(&mut self, cx: &mut Context<'_>, id: LaneId, hold: Hold) {
         self.amend(cx, id, |counters| {
-            // A lane that is new, or whose loss was accepted, knows of no credit, so no packet counts on any. Books
-            // that were lost had earned and given up what the hub shows, and never more than the hold covers.
-            let knows_no_credit = counters.hold_in.funded <= counters.earned + counters.released;
+            // Books that were lost had earned and given up what the hub shows, and never more than the hold covers.
             let (earned, released) =
                 (counters.earned.max(hold.captured), counters.released.max(hold.released));
-            if knows_no_credit && earned + released <= hold.funded {
+            if knows_no_credit(counters) && earned + released <= hold.funded {
                 (counters.earned, counters.released) = (earned, released);
             }
             counters.hold_in = counters.hold_in.merged(hold);
@@ -471,6 +469,10 @@ impl Books {
     /// The hub has lost some of the lane's orders for good. Who owes what stays, so they are found again from that.
     pub(crate) fn rewind(&mut self, cx: &mut Context<'_>, id: LaneId, hold_out: Hold, hold_in: Hold) {
         self.amend(cx, id, |counters| {
+            // The node may have lost books too, and this is then the hub's first report.
+            if knows_no_credit(counters) {
+                counters.earned = counters.earned.max(hold_in.captured);
+            }
             counters.lost_in += counters.hold_in.funded.saturating_sub(hold_in.funded);
             (counters.hold_out, counters.ordered, counters.withheld) =
                 (hold_out, hold_out.funded, Total::ZERO);
@@ -513,6 +515,11 @@ impl Books {
     pub(crate) fn replay(&mut self, id: LaneId, counters: Counters) {
         self[id].counters = counters;
     }
+}
+
+/// True of a lane that is new, or whose loss was accepted. No packet in flight then counts on the peer's hold.
+fn knows_no_credit(counters: &Counters) -> bool {
+    counters.hold_in.funded <= counters.earned + counters.released
 }
 
 impl Index<LaneId> for Books {

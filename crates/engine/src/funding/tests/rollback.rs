@@ -1,9 +1,10 @@
 //! A hub whose every copy goes back to a snapshot.
 
-use tallow_ledger::Movement;
+use tallow_ledger::{Movement, Order};
 use tallow_money::Total;
 use tallow_wire::Endpoint;
 
+use super::restores::{join, restore};
 use super::world::*;
 use crate::event::Event;
 
@@ -242,6 +243,32 @@ fn credit_that_the_lost_books_may_have_used_counts_only_once_the_hub_has_shown_i
     }
     world.connect();
     world.run(1.0);
+    assert_eq!(world.lane(0).unused(), usd("60"));
+    world.receive(0, "20");
+    world.run(3.0);
+    assert_eq!(world.hold(0, NODE).captured, usd("60"));
+}
+
+#[test]
+fn old_books_that_are_also_ahead_of_their_hub_go_on_from_what_the_lost_books_captured() {
+    let mut world = World::new(1, "1000");
+    world.peer_funds(0, "100");
+    world.run(1.0);
+    let snapshot = world.hub.journal.clone();
+    world.order(0, Order::Release { payer: key(NODE), asset: method().asset(), total: usd("50") }).unwrap();
+    world.run(3.0);
+    assert_eq!(world.lane(0).counters().hold_out.released, usd("50"));
+    world.node.journal.commit();
+    let old_disk = world.node.journal.clone();
+    restore(&mut world, &snapshot, true);
+    assert!(join(&mut world));
+    world.receive(0, "40");
+    world.run(3.0);
+    world.disconnect();
+    world.node.journal = old_disk;
+    world.node.journal.has_accepted_loss = true;
+    world.crash_node();
+    assert!(join(&mut world));
     assert_eq!(world.lane(0).unused(), usd("60"));
     world.receive(0, "20");
     world.run(3.0);
