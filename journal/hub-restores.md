@@ -35,7 +35,7 @@ The trail costs about 30 bytes a line, 46 for a payout, in one row for each 1,02
 
 ## What it cannot do
 
-- Lines that an earlier release read have no trail, and their keys were never stored. A deposit that may repeat one is held for review. A payout of that time is not sent again, and is only in its payer's sum.
+- Lines that an earlier release read have no trail, and their keys were never stored. A deposit that may repeat one is held for review, and a transfer with no memo comes off the sum. A payout of that time is not sent again, and is only in its payer's sum.
   A node that is upgraded only after the loss has no sum either, and says so.
 - A deposit of the node's own capital looks like one that makes a loss good. The log says when nothing is left.
 - If every node that could prove a loss is down, the hub confirms orders on the old data. If the latest data comes back, they are a loss to accept like any other.

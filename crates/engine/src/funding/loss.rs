@@ -36,7 +36,8 @@ impl Loss {
         }
     }
 
-    /// For what the hub's operator deposits or withdraws in no customer's name. Returns the part that is not for the loss.
+    /// For what the hub's operator deposits or withdraws in no customer's name, or a transfer that may repeat a lost
+    /// one with no trail. Returns the part that is not for the loss.
     pub fn make_good(&mut self, cx: &mut Context<'_>, method: Method, change: i128) -> i128 {
         if self.is_counting {
             self.meanwhile += change;

@@ -96,10 +96,9 @@ impl Funding {
         amount: Total,
     ) -> bool {
         let (client, sum) = (self.client(method.hub()), (method, amount));
-        let Some(lost) = client.trail.untraced(cx, client.progress.untraced_lines, account, sum) else {
+        if !client.trail.take_untraced(cx, client.progress.untraced_lines, account, sum) {
             return false;
-        };
-        lost.add(cx, sum, -1);
+        }
         client.with_account(method, |account| account.outbox.loss.add(cx, method, -amount.0.cast_signed()));
         self.note_decision(method);
         true

@@ -164,6 +164,17 @@ impl Trail {
         }
         (lost.count(cx, sum) > 0).then_some(lost)
     }
+
+    /// Counts one of those as made again. Returns false if none is left.
+    pub fn take_untraced(
+        &self,
+        cx: &mut Context<'_>,
+        untraced: u64,
+        account: Name,
+        sum: (Method, Total),
+    ) -> bool {
+        self.untraced(cx, untraced, account, sum).inspect(|lost| lost.add(cx, sum, -1)).is_some()
+    }
 }
 
 /// What the account has, or has held for it, of the deposit with this name.

@@ -10,7 +10,7 @@ use crate::funding::deposits::Owner;
 use crate::funding::outbox::NoRoom;
 use crate::funding::trail::Kept;
 use crate::funding::{OwnLine, Parts, Record};
-use crate::history::Payout;
+use crate::history::{Payout, own_account};
 
 impl HubClient {
     pub(super) fn on_statement(
@@ -86,10 +86,13 @@ impl HubClient {
         let sent = payout.as_ref().and_then(|payout| payout.to).map(|_| line.key);
         let is_named = sent.is_some() || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node));
         let mut own_money = if owner == Owner::Node { change } else { 0 };
+        let may_repeat = is_receipt
+            && owner == Owner::Node
+            && self.trail.take_untraced(cx, self.progress.untraced_lines, own_account(), (method, amount));
         if let Some(account) = self.accounts.get_mut(&method.asset()).filter(|_| payout.is_none()) {
             if owner == Owner::Repeat {
                 account.outbox.loss.add(cx, method, -change);
-            } else if line.posting.from.is_none() || to.is_none() {
+            } else if line.posting.from.is_none() || to.is_none() || may_repeat {
                 own_money = account.outbox.loss.make_good(cx, method, change);
             }
         }

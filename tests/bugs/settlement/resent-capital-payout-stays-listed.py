@@ -1,0 +1,46 @@
+"""A payee reads a payout with no memo under the last release, and is upgraded. The hub loses it, and the payer sends it again.
+
+The payee goes on listing it, and the hub's operator, as recovery.md says, makes it good: it is paid twice.
+With --control the payee runs this release from the start.
+"""
+
+import os
+import signal
+import time
+from decimal import Decimal
+from pathlib import Path
+
+from frame import run
+from operators import need
+from restores import has_hub, make_good, restore, save, start_accepting_loss
+
+
+def case(net, control):
+    hub = net.hub("york", "USD:2")
+    a, newest = net.node("a", hub, "1000 USD"), net.binary
+    if not control:
+        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    b = net.node("b", hub, "100 USD")
+    net.binary = newest
+    save(hub, "old")
+    hub.start()
+    need("the hub", lambda: has_hub(a, b))
+    order = {"key": "bill", "amount": "400", "to": b.key}
+    need("the payout", lambda: a.api("POST", "/v1/accounts/main/payouts", order)[1].get("state") == "paid")
+    time.sleep(3)
+    b.stop(signal.SIGTERM)
+    b.start()
+    need("the hub", lambda: has_hub(b))
+    time.sleep(2)
+    restore(hub, "old")
+    start_accepting_loss(hub)
+    need("the payout to come again", lambda: has_hub(a, b) and Decimal(b.get("/v1/books")[0]["at_hub"]) == 500)
+    time.sleep(3)
+    left = b.get("/v1/status")["hub_accounts"][0]["to_make_good"]
+    make_good(hub, a, b)
+    time.sleep(2)
+    at_hub = [Decimal(node.get("/v1/books")[0]["at_hub"]) for node in (a, b)]
+    return sum(at_hub) == 1100, f"expected nothing listed, and 1100 at the hub; saw {left} listed, and then {sum(at_hub)}"
+
+
+run(case)
