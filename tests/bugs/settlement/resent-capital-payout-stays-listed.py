@@ -39,8 +39,8 @@ def case(net, control):
     left = b.get("/v1/status")["hub_accounts"][0]["to_make_good"]
     make_good(hub, a, b)
     time.sleep(2)
-    at_hub = [Decimal(node.get("/v1/books")[0]["at_hub"]) for node in (a, b)]
-    return sum(at_hub) == 1100, f"expected nothing listed, and 1100 at the hub; saw {left} listed, and then {sum(at_hub)}"
+    at_hub = sum(Decimal(node.get("/v1/books")[0]["at_hub"]) for node in (a, b))
+    return at_hub == 1100, f"expected nothing listed, and 1100 at the hub; saw {left} listed, and then {at_hub}"
 
 
 run(case)
