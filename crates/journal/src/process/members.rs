@@ -106,9 +106,13 @@ impl Link {
     fn note_health(&mut self, now: Time) {
         let archived = self.granted().map_or(self.archived, |copy| copy.archived);
         let has_grown = archived > std::mem::replace(&mut self.archived, archived);
-        // A long log is not durable until all of it has been sent.
-        let gets_on = |to: &Connection| to.backlog.is_short(now) || has_grown || to.channel.is_blocked();
+        self.has_refused |= self.connection.as_ref().is_some_and(|to| to.refusal.is_some());
+        // A long log is not durable until all of it has been sent. It is sent again after each refusal, so then that
+        // shows nothing.
+        let is_filling = |to: &Connection| to.channel.is_blocked() && !self.has_refused;
+        let gets_on = |to: &Connection| to.backlog.is_short(now) || has_grown || is_filling(to);
         let works = self.connection.as_ref().is_some_and(|to| to.takes_writes() && gets_on(to));
+        self.has_refused &= !works;
         self.failing_since = (!works && self.seat != Seat::Spare).then(|| self.failing_since.unwrap_or(now));
     }
 

@@ -89,6 +89,8 @@ pub struct Link {
     pub has_just_joined: bool,
     /// It has granted this run's epoch, on any connection.
     has_granted: bool,
+    /// It has made no progress since it refused a write, on any connection.
+    pub has_refused: bool,
     /// Like the next, it outlasts a connection.
     pub failing_since: Option<Time>,
     /// The length of its archive, at the last look.
@@ -105,6 +107,7 @@ impl Link {
             listing,
             has_just_joined: false,
             has_granted: false,
+            has_refused: false,
             failing_since: None,
             archived: 0,
             write_off: WriteOff::default(),
