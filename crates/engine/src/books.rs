@@ -230,6 +230,11 @@ impl Lane {
         hold_out.captured.saturating_sub(owed + self.flying_out.value).max(seen)
     }
 
+    /// What a top-up that the hub has yet to report must cover of the loss. The peer may be spending it already.
+    pub fn loss_beyond_exposure(&self) -> Total {
+        self.counters.drift.max(self.seeming_loss).min(self.committed()).saturating_sub(self.loss())
+    }
+
     fn known_loss(&self) -> Total {
         self.loss().min(self.sure_loss.unwrap_or(Total::MAX))
     }
@@ -407,7 +412,7 @@ impl Books {
 
     /// Keeps the lane's loss from being hidden. Returns whether packets in flight may still add to it.
     pub(crate) fn note_loss(&mut self, cx: &mut Context<'_>, id: LaneId) -> bool {
-        let loss = self[id].loss();
+        let loss = self[id].loss() + self[id].loss_beyond_exposure();
         if self[id].sure_loss.is_some() {
             self[id].seeming_loss = loss;
         } else {

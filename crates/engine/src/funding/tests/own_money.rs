@@ -129,3 +129,20 @@ fn parts_of_a_cent_that_no_hub_can_move_are_not_offered() {
     world.credit_customer("300.024");
     assert_eq!(world.sheet().unbacked, Some(Total::ZERO));
 }
+
+#[test]
+fn a_loss_stays_while_the_node_has_yet_to_hear_of_a_top_up_that_the_peer_is_using() {
+    let mut world = World::new(1, "1000");
+    world.order(0, Order::Capture { payer: key(NODE), asset: method().asset(), total: usd("40") }).unwrap();
+    world.run(6.0);
+    world.node_is_deaf = true;
+    assert!(world.send(0, "30") && world.send(0, "25"));
+    world.run(1.0);
+    assert!(world.hold(NODE, 0).funded > usd("125") && world.send(0, "30"));
+    assert_eq!(world.own_money(), usd("875"));
+    world.node_is_deaf = false;
+    world.disconnect();
+    world.connect();
+    world.run(1.0);
+    assert_eq!((world.lane(0).loss(), world.own_money()), (usd("40"), usd("875")));
+}
