@@ -1,8 +1,9 @@
-# With operators' own sizing, the lab called a fair split unfair
+# With operators' own sizing, the lab calls the split of a short account unfair
+
+**Still open.**
 
 - **Found by:** Independent testing at scale.
-- **Showed as:** A Jain's index of 0.62 in `short-account.toml` with `sizing = "operator"`.
-- **Cause:** The measure. It took a lane to want money once a quarter of its hold limit was empty. With that sizing the limits add up to many times the capital, so a lane that had its whole share of the capital always seemed to want more, and to be passed over. No money would have been given to it in an ample account either.
-- **Fix:** With that sizing a lane's demand ends at its share of the capital, and begins when half of that is used, which is when an ample account tops it up at once. The index is then 0.998, and 0.82 with the first half of that rule alone. The measure for planned limits, and the longest wait, are as before.
-- **Test:** `scale/shared-capital-looks-unfair`.
-- **Cost:** The measure takes each lane's share of the capital from the node, so it does not judge that division. The tests of `funding/targets.rs` do.
+- **Shows as:** A Jain's index of 0.62 in `short-account.toml` with `sizing = "operator"`.
+- **Cause:** Perhaps the measure. It takes a lane to want money once a quarter of its hold limit is empty. With that sizing the limits add up to many times the capital, so a lane that has its whole share of the capital still seems to be passed over.
+- **Tried:** A measure in which demand ends at the lane's share of the capital gave 0.82, and 0.998 if it also began only at half used. A [second reader](../changed-checks-4.md) judged it eased, since both the share and the trigger were the node's own, and it was undone. A strict form takes the share from the plan.
+- **Test:** `scale/shared-capital-looks-unfair`, which is expected to fail.

@@ -405,11 +405,6 @@ impl Funding {
         self.account(lane.method).and_then(|account| account.usage(id)).map_or(0, |usage| usage.weight(lane))
     }
 
-    pub fn target(&self, id: LaneId, lane: &Lane) -> Total {
-        let usage = self.account(lane.method).and_then(|account| account.usage(id));
-        usage.map_or(Total::MAX, |usage| usage.target)
-    }
-
     fn client(&mut self, hub: Name) -> &mut HubClient {
         self.hubs.entry(hub).or_insert_with(|| HubClient::new(hub))
     }

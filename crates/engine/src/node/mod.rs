@@ -148,11 +148,6 @@ impl Node {
         self.funding.weight(lane, &self.books[lane])
     }
 
-    /// A lane's share of the capital, beyond which no money would be given to it.
-    pub fn funding_target(&self, lane: crate::books::LaneId) -> tallow_money::Total {
-        self.funding.target(lane, &self.books[lane])
-    }
-
     pub fn prices(&self) -> &Prices {
         &self.prices
     }

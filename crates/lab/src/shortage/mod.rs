@@ -21,7 +21,7 @@ use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, encode, sha256};
 use crate::hostile::inside;
 use crate::layer::{Layer, Verdict, Wire};
 use crate::plan::{Plan, Process, Target};
-use crate::scenario::{Fault, Sizing};
+use crate::scenario::Fault;
 
 /// How often the node is given more, and its books are looked at.
 const TICK: Duration = Duration::from_millis(50);
@@ -38,8 +38,6 @@ pub struct Terms {
     key: PublicKey,
     /// All the node's shortages together.
     lasts: Duration,
-    /// Its hold limits add up to more than its capital.
-    shares_capital: bool,
     methods: BTreeMap<Method, MethodTerms>,
 }
 
@@ -78,7 +76,6 @@ impl Terms {
         Some(Self {
             key: plan.nodes[node].key,
             lasts,
-            shares_capital: matches!(plan.scenario.limits.sizing, Sizing::Operator),
             methods: plan.methods_of(node).into_iter().map(terms).collect(),
         })
     }
@@ -98,10 +95,7 @@ pub fn wrap(
         stage,
         hubs: settings.hubs.iter().map(|(name, hub)| (hub.key, *name)).collect(),
         accounts: terms.methods.iter().map(account).collect(),
-        meter: Meter::new(
-            terms.methods.iter().map(|(method, terms)| (*method, terms.packets)).collect(),
-            terms.shares_capital,
-        ),
+        meter: Meter::new(terms.methods.iter().map(|(method, terms)| (*method, terms.packets)).collect()),
         funding: None,
         ticked: Time(0),
         has_looked: false,

@@ -2,7 +2,6 @@
 //!
 //! A lane's demand is what it was granted, plus what it still asks for: the room in its hold, if that is at
 //! least a quarter of the limit and the lane is in use. Money that it released and was given again is neither.
-//! Where hold limits add up to more than the capital, the lane's share of that is its limit, and it asks once half is used.
 //!
 //! Its fair share is what it would have had if each grant in its method had been split, as it was made, by
 //! weighted max-min among the lanes whose demand was then above their share.
@@ -84,7 +83,6 @@ pub struct Packets {
 
 pub struct Meter {
     packets: BTreeMap<Method, Packets>,
-    shares_capital: bool,
     lanes: BTreeMap<Method, BTreeMap<LaneId, Samples>>,
     /// Earlier shortages.
     finished: Split,
@@ -123,16 +121,15 @@ impl Wait {
 }
 
 impl Meter {
-    pub fn new(packets: BTreeMap<Method, Packets>, shares_capital: bool) -> Self {
-        Self { packets, shares_capital, lanes: BTreeMap::new(), finished: Split::default() }
+    pub fn new(packets: BTreeMap<Method, Packets>) -> Self {
+        Self { packets, lanes: BTreeMap::new(), finished: Split::default() }
     }
 
     pub fn look(&mut self, now: Time, node: &Node) {
         for (id, lane) in node.books().iter() {
             let seen =
                 self.lanes.entry(lane.method).or_default().entry(id).or_insert_with(|| Samples::new(lane));
-            let target = self.shares_capital.then(|| node.funding_target(id));
-            seen.look(now, lane, self.packets[&lane.method], node.funding_weight(id) as f64, target);
+            seen.look(now, lane, self.packets[&lane.method], node.funding_weight(id) as f64);
         }
         self.lanes.values_mut().for_each(share_new_grants);
     }
@@ -161,7 +158,7 @@ impl Samples {
         Self { funded: hold.funded, released: hold.released, owed, ..Self::default() }
     }
 
-    fn look(&mut self, now: Time, lane: &Lane, packets: Packets, weight: f64, target: Option<Total>) {
+    fn look(&mut self, now: Time, lane: &Lane, packets: Packets, weight: f64) {
         let Some(limits) = lane.open_limits() else { return };
         let (hold, owed, credit) = (lane.counters().hold_out, lane.counters().owed, lane.exposure());
         let grant = hold.funded - self.funded;
@@ -176,9 +173,8 @@ impl Samples {
 
         self.used_at = if owed > self.owed { Some(now) } else { self.used_at };
         let in_use = self.used_at.is_some_and(|at| now.since(at) < IN_USE) || self.starved.since.is_some();
-        let (full, parts) = target.map_or((limits.hold, 4), |target| (target.min(limits.hold), 2));
-        let room = full.saturating_sub(credit + self.lent);
-        self.unmet = if in_use && room.0 >= full.0 / parts { room } else { Total::ZERO };
+        let room = limits.hold.saturating_sub(credit + self.lent);
+        self.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
         self.weight = weight;
         (self.funded, self.released, self.owed, self.credit) = (hold.funded, hold.released, owed, credit);
     }
