@@ -7,7 +7,7 @@ Read up to 5b2701e by a second reader, who wrote none of them. From diffs and co
 
 | Commit | Check | Verdict | Reason | Strict form |
 |---|---|---|---|---|
-| 158db9f | The lab's measure of a fair split, with operators' sizing | eased | Demand up to the hold limit was too much. But the limit now comes from the node under test, and a lane asks when half empty, not a quarter, which is the allocator's own trigger. Without that second change the index is 0.82, against 0.95. The product is unchanged, and the known issue was dropped. Could hide: a lane that is given too small a share of the capital, or is passed over while under half empty. | Work out each share from the plan, and keep the quarter. Meet 0.95, or list it as open. |
+| 158db9f | The lab's measure of a fair split, with operators' sizing | eased | Demand up to the hold limit was too much. But the limit now comes from the node under test, and a lane asks when half empty, not a quarter, which is the allocator's own trigger. Without that second change the index is 0.82, against 0.95. The product is unchanged, and the known issue was dropped. Could hide: a lane that is given too small a share of the capital, or is passed over while under half empty. | Work out each share from the plan, and keep the quarter. Meet 0.95, or list it as open. **Done** in 766554f: the old measure is back, and its miss is open as `shared-capital-looks-unfair`. |
 | d0c9b85* | `old-books-take-payments.py`, replaced | eased | The new script follows the money further, but its control no longer demands a payment. Could hide: a node that takes none while its hub is down, though only its process restarted. | Keep both scripts. **Done:** the old one is back unchanged, and it and its control hold. |
 
 ## Doubtful
@@ -46,3 +46,16 @@ Read up to 5b2701e by a second reader, who wrote none of them. From diffs and co
 
 - Every line that `open.toml` gained is for a new test. `freeze-stops-stream-receiver` has no script: its test is a `todo`, which can fail no run and will not say when the bug is gone.
 - The checker, the existing scenarios and the verdicts of the existing broken rules are unchanged. New tests and scripts were not judged.
+
+## After 5b2701e
+
+Read up to ebb31ea, in the same way. None is eased or doubtful.
+
+| Commit | Check | Verdict | Reason | Could hide |
+|---|---|---|---|---|
+| 766554f | The lab's measure of a fair split | confirmed | It is again what it was before 158db9f. | Its script is open, so it can fail no run if the split gets worse. |
+| e105a57 | Tests that make a hub's loss good | confirmed | It undoes 7136cd9 and 2bbb70d with the fix that they tested, so the earlier demands are back. `new-deposit-hides-hubs-loss` keeps its script and is listed as open. | Nothing but that bug. The deleted engine test also had a sum that is made good too late. |
+| e35e254 | `thin-capital-stays-busy.py` | confirmed | The new script of an open bug runs for 30 s, not 15, so that it shows the bug. The seed and limit are the same. | Nothing new. |
+| c211a73, af15d45*, 7bbca8d | Shared set-ups, and a shorter line | confirmed | Moved, with the same cases and demands. | Nothing new. |
+
+Seven more bugs are in `open.toml` with no script, so no run will say when they are gone.
