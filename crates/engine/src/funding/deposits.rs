@@ -128,18 +128,18 @@ impl Deposits {
         let names = senders.map(|sender| Step::name_of(hub, line, sender));
         let lost = trail.lost(cx, std::iter::once_with(|| self.name_of(hub, line)).chain(names));
         let Some(LostLine { rewinds, line: number }) = lost else { return false };
-        let review = line.memo.and_then(|account| {
-            let bytes = entry_key("deposit", account, &key_of_line(hub, rewinds, number));
-            Review::find(cx, account, Id { bytes }).ok()
-        });
-        match review {
+        let (Some(account), key) = (line.memo, key_of_line(hub, rewinds, number)) else { return true };
+        match Review::find(cx, account, Id { bytes: entry_key("deposit", account, &key) }).ok() {
             Some(review) if review.state == ReviewState::Held => {
                 let deposit = Some(HubDeposit { line: line.number, from, rewinds: trail.rewinds() });
                 parts.accounts.reviews.write(cx, &Review { deposit, ..review });
                 true
             }
             // One that went back has left nothing in the books.
-            review => review.is_none_or(|review| review.state == ReviewState::Released),
+            review => {
+                review.is_none_or(|review| review.state == ReviewState::Released)
+                    && Activity::find(cx, &entry_key("returned deposit", account, &key)).is_none()
+            }
         }
     }
 
