@@ -91,8 +91,6 @@ pub(super) struct Sending {
     pub packet: Amount,
     /// The most that an outside receiver has room for, by its last reply.
     pub room: Amount,
-    /// A packet that takes `sent` no further than this cannot bring such a receiver more than is due.
-    pub safe_until: Total,
     /// After this, the last packet with money can no longer reach an outside receiver.
     pub packet_expires: Time,
     narrowest: Amount,
@@ -167,7 +165,6 @@ impl Sending {
             proven: None,
             window: Amount::MAX,
             room: Amount::MAX,
-            safe_until: Total::ZERO,
             packet_expires: Time(0),
             narrowest: Amount::ZERO,
             smallest_packet: Amount::ZERO,

@@ -212,7 +212,6 @@ impl Payments {
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         progress.address_offer(&attempt, progress.is_offering() && host.has_old_exit(progress));
-        sending.probe_if_unsure(&attempt);
         self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
             sending.progress.address_offer(&attempt, false);
             Stuck::AtFirstLane(attempt.value, None, rejection)

@@ -121,26 +121,16 @@ impl Progress {
 }
 
 impl Sending {
-    /// A receiver that counts in cents shows its rate rounded down, and a larger packet would multiply that error.
+    /// A receiver that counts in cents shows its rate rounded down. A last packet that was larger than this one would
+    /// multiply that error and bring too much, so most of such a rest goes first.
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
         self.progress.learn_rate(attempt, reply);
-        let Some(goal) = self.progress.goal() else { return };
-        let (sent, lacking) =
-            (self.progress.payment.sent, goal.saturating_sub(self.progress.payment.delivered));
-        let (is_quoted, outside) = (self.progress.is_quoted(), self.outside());
+        let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
+        let outside = self.outside();
         let came_whole = is_quoted && outside.in_billionths(reply.amount) == outside.expected.total();
-        let (due, arrived) = (outside.in_own_units(lacking).total(), Amount(reply.amount).total());
-        let most = attempt.value.total().scale(due + Total(1), arrived + Total(1), Round::Down);
-        let most = most.filter(|_| !came_whole && due > arrived);
-        self.safe_until = most.map_or(Total::MAX, |most| sent + most.min(Total::MAX));
-    }
-
-    /// An attempt that might bring more than is due goes as a probe first.
-    pub(in crate::payments) fn probe_if_unsure(&mut self, attempt: &Attempt) {
-        let pays_goal = self.progress.goal().is_some() && self.progress.doubt() == Total::ZERO;
-        let is_unsure = pays_goal && attempt.value > Amount::ZERO && attempt.end() > self.safe_until;
-        if let Some(outside) = self.progress.outside.as_mut().filter(|_| is_unsure) {
-            outside.needs_probe |= outside.scale.is_some_and(|scale| scale < SCALE);
+        let is_rounded = outside.scale.is_some_and(|scale| scale < SCALE) && !came_whole;
+        if is_rounded && self.progress.goal().is_some() && rest > attempt.value.total() {
+            self.room = self.room.min(Total(rest.0 - rest.0 / 3).saturating_amount());
         }
     }
 }

@@ -228,24 +228,18 @@ impl Sending {
         self.fit_window(attempt, reply);
         let arrived = self.outside().in_billionths(reply.amount);
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
-        let lacks = self
-            .progress
-            .least(attempt.end(), Round::Up)
-            .saturating_sub(self.progress.payment.delivered + arrived);
-        let keeps_rate = lacks == Total::ZERO;
-        if keeps_rate || arrived >= least {
+        let keeps_rate =
+            self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
+        if keeps_rate {
             self.learn_rate(attempt, reply);
         }
         if arrived < least {
             let (code, cause) = (Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, SHORT);
             // A packet that was narrowed for lack of room loses more to rounding, and room comes back.
-            let was_narrow = self.window < self.packet && self.window.total() < self.progress.unsent();
-            let needs_width = !keeps_rate && was_narrow && lacks < self.outside().in_billionths(1);
-            if needs_width {
-                self.window = Amount::MAX;
-            }
+            let window = std::mem::replace(&mut self.window, Amount::MAX);
+            let was_narrow = window < self.packet && window.total() < self.progress.unsent();
             // Within the order's limit only the estimate was short, and the next packet has a better one.
-            return match (keeps_rate || needs_width, is_probe) {
+            return match (keeps_rate || was_narrow, is_probe) {
                 (true, true) => (),
                 (true, false) => self.set_back(now, None, &Rejection::new(code, cause)),
                 (false, _) => self.fail(now, plan, code, cause),
