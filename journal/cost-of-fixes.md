@@ -2,12 +2,12 @@
 
 `tallow drill scenarios/one-machine.toml`, with release builds on 32 quiet cores. Three runs of each commit alternated. All delivered every packet, with a clean audit. Nothing was tuned.
 
-| | 4724764 | 89be70d |
+| | 4724764 | 36779d2 |
 |---|---|---|
-| p50, ms | 32.5, 29.7, 28.2 | 33.8, 31.7, 34.3 |
-| p99, ms | 89.1, 58.4, 57.9 | 69.6, 79.9, 68.6 |
-| CPU for each hop, µs | 44.4 to 45.2 | 46.1 to 46.4 |
-| The median node's memory, MiB | 28.7 to 29.0 | 34.0 |
+| p50, ms | 30.2, 28.7, 28.4 | 33.3, 31.7, 30.5 |
+| p99, ms | 67.6, 57.3, 76.8 | 72.7, 92.2, 65.0 |
+| CPU for each hop, µs | 44.4 to 44.9 | 45.7 to 46.2 |
+| The median node's memory, MiB | 28.7 | 34.0 |
 
 That scenario has no ILP clients, whose packets now wait for one more commit.
 
