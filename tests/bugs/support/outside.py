@@ -170,7 +170,7 @@ class Sender:
     def __init__(self, node, name, url, largest):
         self.token, self.url = f"token-of-{name}-0123456789abcdef", f"{api_url(node)}/v1/accounts/{name}/ilp"
         node.put(f"/v1/accounts/{name}", {"method": "USD@york", "token": self.token})
-        node.api("POST", f"/v1/accounts/{name}/credits", {"key": "start", "amount": "500"})
+        node.insist("POST", f"/v1/accounts/{name}/credits", {"key": "start", "amount": "500"})
         status, found = node.api("POST", f"/v1/accounts/{name}/pointers", {"pointer": url})
         if status != 200:
             raise SetupError(f"the invoice's URL: {found}")
