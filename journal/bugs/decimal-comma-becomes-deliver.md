@@ -1,9 +1,9 @@
-# A typed `120,50` before a `deliver` column delivers 50
+# A typed `120,50` before a `deliver` column delivered 50
 
-**Still open.**
-
-- **Found by:** independent testing of the clients
-- **Shows as:** Under `key,to,asset,amount,deliver`, the row `wage-ann,ADDRESS,USD,120,50` delivers 50, and the command exits with 0.
-- **Cause:** The row has as many cells as the header, and is byte for byte what a spreadsheet saves for "at most 120, deliver 50".
-- **Not fixed, because:** No rule can tell the two apart. To refuse both would refuse every saved file with small whole amounts, since a spreadsheet drops the `.00` that would mend it.
-- **Test:** `tests/bugs/business/decimal-comma-becomes-deliver.py`
+- **Found by:** Independent testing of the clients.
+- **Showed as:** Under `key,to,asset,amount,deliver`, the row `wage-ann,ADDRESS,USD,120,50` delivered 50, and the command exited with 0. Before a `minimum` it paid 120.
+- **Cause:** The row has as many cells as the header, and is byte for byte what a spreadsheet saves for "at most 120, deliver 50". The reader guessed that.
+- **Fix:** The guess is gone. Such a row is refused with its line, unless `--decimal point` says that a comma is no decimal mark.
+- **Test:** `business/decimal-comma-becomes-deliver`, and `an_amount_in_doubt_is_refused` in `sheet.rs`.
+- **Cost:** A file with a whole amount directly before a cell of one or two digits now needs that option. The changelog has the step.
+- **Wrong guess:** That refusing would leave no cure, since a spreadsheet drops a typed `.00`. The option was already there.

@@ -144,15 +144,14 @@ impl RowReader<'_> {
             let Some(digits) = record.digits_after_comma(index).filter(|_| could_be_shifted(index)) else {
                 continue;
             };
-            // In a row as wide as the header, `100,95` before a minimum and `100,7` before a note are two cells.
-            let is_likely_a_cell = !digits.starts_with('0')
-                && (digits.len() == 1
-                    || (digits.len() == 2
-                        && ["minimum", "deliver"].map(|name| self.column(name)).contains(&Some(index + 1))));
+            // A typed `120,50` that leaves out the last cell is just what a spreadsheet saves for 120 and 50.
+            let could_be_cells =
+                digits.len() < 3 && !digits.starts_with('0') && record.width() == self.header.len();
             let (left, right) = (record.cell(index), record.cell(index + 1));
             ensure!(
-                is_likely_a_cell && record.width() == self.header.len(),
-                "\"{left},{right}\" may be one number: write it without a comma, or write {left}.00 if it is two cells"
+                could_be_cells && self.decimal == Some(Decimal::Point),
+                "\"{left},{right}\" may be one number: write it without a comma. If it is two cells, {}",
+                if could_be_cells { "say --decimal point".into() } else { format!("write {left}.00") }
             );
         }
         Ok(())
@@ -265,6 +264,9 @@ mod tests {
             ("memo", "1,234.50,\n", "may be one number"),
             ("memo", "12,50\n", "may be one number"),
             ("memo", "12,5,\n", "may be one number"),
+            ("memo", "12,5\n", "say --decimal point"),
+            ("deliver", "120,50\n", "say --decimal point"),
+            ("minimum", "120,50\n", "say --decimal point"),
             ("#team,memo", "150,000,rent\n", "may be one number"),
             ("minimum,memo", "150,000,,\n", "may be one number"),
             ("minimum,memo", "150.00,149,000,\n", "may be one number"),
@@ -289,12 +291,13 @@ mod tests {
             ("memo", "150,\"a, \"\"b\"\"\nc, d\""),
             ("memo", "150,a 5\" disk\n"),
             ("memo", "150\n"),
-            ("minimum", "150,95\n"),
             ("key", "150,001\n"),
         ] {
             let paid = payments(&format!("to,asset,amount,{header}\nTO,KES,{row}"), None).expect(row);
             assert_eq!(paid[0].1, Total::whole(150), "{row:?}");
         }
+        let saved = payments("to,asset,amount,minimum\nTO,KES,150,95\n", Some(Decimal::Point)).unwrap();
+        assert_eq!(saved[0].1, Total::whole(150));
         let dinars = payments("to,amount\nTO,1.250 KES\n", Some(Decimal::Point)).unwrap();
         assert_eq!(dinars[0].1.to_string(), "1.25");
     }
