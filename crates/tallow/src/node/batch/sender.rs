@@ -24,11 +24,13 @@ pub struct Sender<'a> {
     retries_failed: bool,
     /// A node that is paused, or has no instance left, would otherwise cost a whole wait for every few rows.
     is_silent: Cell<bool>,
+    /// The first `busy` since a row was paid. All rows share one wait, or a node that stays so would cost one each.
+    busy_since: Cell<Option<Instant>>,
 }
 
 impl<'a> Sender<'a> {
     pub fn new(node: &'a Node, terms: &'a Terms, retries_failed: bool) -> Self {
-        Self { node, terms, retries_failed, is_silent: Cell::new(false) }
+        Self { node, terms, retries_failed, is_silent: Cell::new(false), busy_since: Cell::new(None) }
     }
 
     /// Gives one outcome for each row, in their order.
@@ -85,6 +87,26 @@ impl<'a> Sender<'a> {
         self.is_silent.update(|was| was || is_silent);
     }
 
+    /// Whether a row that has found the node busy may wait.
+    fn note_busy(&self) -> bool {
+        self.busy_since.update(|since| since.or(Some(Instant::now())));
+        self.busy_since.get().is_some_and(|since| since.elapsed() < self.terms.timeout())
+    }
+
+    /// A busy node may not have looked at the key, which an earlier run may have paid.
+    async fn outcome_when_busy(&self, row: &Row, busy: Problem) -> Outcome {
+        if !self.is_silent.get() {
+            match self.node.client.payment(self.node.account, &row.payment.key).await {
+                Err(ClientError::Refused(Problem { code: Cause::NotFound, .. })) => {
+                    return Outcome::unanswered(row.line, Exit::Refused, busy);
+                }
+                Err(error) => self.note_silence(&error),
+                Ok(_) => {}
+            }
+        }
+        Outcome::unanswered(row.line, Exit::Unknown, busy)
+    }
+
     /// A row's latest try speaks for it. Another run may have corrected and paid a row that failed, and to call
     /// that failed or refused would invite a second payment.
     async fn outcome_of(
@@ -123,13 +145,21 @@ impl<'a> Sender<'a> {
             let answer = answer?;
             let result = match (answer.payment, answer.error) {
                 (Some(payment), _) => Ok(payment),
-                (None, Some(Problem { code: Cause::Busy | Cause::Unavailable, .. })) if may_retry => continue,
+                (None, Some(Problem { code: Cause::Busy, .. })) if self.note_busy() && may_retry => continue,
+                (None, Some(Problem { code: Cause::Unavailable, .. })) if may_retry => continue,
                 (None, Some(problem)) => Err(ClientError::Refused(problem)),
                 (None, None) => continue,
             };
-            if let Some(row) = rows.get_mut(answer.line as usize).and_then(Option::take) {
-                outcomes.push(Outcome::new(row.line, self.outcome_of(&row.payment, result).await));
+            let Some(row) = rows.get_mut(answer.line as usize).and_then(Option::take) else { continue };
+            if result.as_ref().is_ok_and(|payment| payment.state == PaymentState::Complete) {
+                self.busy_since.set(None);
             }
+            outcomes.push(match result {
+                Err(ClientError::Refused(busy)) if busy.code == Cause::Busy => {
+                    self.outcome_when_busy(&row, busy).await
+                }
+                result => Outcome::new(row.line, self.outcome_of(&row.payment, result).await),
+            });
         }
         Ok(())
     }
