@@ -2,6 +2,7 @@
 
 use clap::Subcommand;
 use tallow_engine::business::{Id, Review, ReviewState};
+use tallow_engine::{Order, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::{Return, ReviewPage};
 
@@ -59,19 +60,28 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
     let answer: Return = node.client.post(path, &()).await.map_err(explain)?;
     drop(waiting);
     node.format.show(&answer, |answer| describe(&answer.review))?;
-    match answer.payment.and_then(|payment| Some((sent::exit_for(payment.state)?, payment.failure))) {
-        None if answer.review.state != ReviewState::Returning => Ok(()),
-        None if !answer.review.is_on_its_way_through_hub() => Err(Exit::Partial.because(
-            "the rest was written off and may have arrived: it goes again only with --to another address",
-        )),
-        None | Some((Exit::Unknown, _)) => {
-            Err(Exit::Unknown.because("it is still on its way: run this again"))
-        }
-        Some((exit, failure)) => {
-            let cause = printable(&failure.map(|it| it.message).unwrap_or_default());
-            Err(exit.because(format!("{cause}: run this again, with --to if it must go elsewhere")))
-        }
+    if answer.review.state != ReviewState::Returning {
+        return Ok(());
     }
+    let on_its_way = Exit::Unknown.because("it is still on its way: run this again");
+    let written_off = Exit::Partial.because(
+        "the rest was written off and may have arrived: it goes again only with --to another address",
+    );
+    let Some(last) = answer.payment else { return Err(on_its_way) };
+    Err(match (last.state, sent::exit_for(last.state)) {
+        (PaymentState::Pending, _) => on_its_way,
+        (PaymentState::Abandoned, _) if last.in_doubt > Total::ZERO => {
+            let Order { key, account, .. } = last.order;
+            let command = format!("tallow payment {key} --account {account} --abandon");
+            Exit::Unknown
+                .because(format!("it is in doubt: settle it with `{command}`, and --charge or --write-off"))
+        }
+        (PaymentState::Abandoned, _) | (_, None) => written_off,
+        (_, Some(exit)) => {
+            let cause = printable(&last.failure.map(|it| it.message).unwrap_or_default());
+            exit.because(format!("{cause}: run this again, with --to if it must go elsewhere"))
+        }
+    })
 }
 
 async fn list(node: &Node) -> anyhow::Result<()> {
