@@ -5,7 +5,7 @@ With --control the return is not abandoned.
 
 import signal
 
-from firm import CONTROL, call, must, open_account, pay, run
+from firm import CONTROL, must, open_account, pay, run
 from operators import need
 
 
@@ -21,7 +21,11 @@ def case(net):
     abandon = f"/v1/accounts/{order['account']}/payments/{order['key']}/abandon"
     if not CONTROL:
         must(a, "POST", abandon)
-        need("the write-off", lambda: call(a, "POST", f"{abandon}?doubt=write_off")[0] == 200, 40)
+        advice = a.run("review", "return", receipt, "--account", "shop").last_line
+        if "`tallow " not in advice:
+            return False, "the command that settles what is in doubt", advice
+        command = advice.split("`")[1].split()[1:]
+        need("the write-off", lambda: "written off" in a.run(*command, "--write-off").out, 40)
     b.process.send_signal(signal.SIGCONT)
     need("a payment", lambda: a.pay(b.address, "1").complete, 40)
     told = a.run("review", "return", receipt, "--account", "shop")
