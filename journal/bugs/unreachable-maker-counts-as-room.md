@@ -6,4 +6,4 @@
 - **Fix:** Beside the route's own maker, one counts only if lanes lead to it in the one method, and on to the receiver in the other.
 - **Test:** The script, and `the_room_of_a_maker_with_no_way_to_the_receiver_does_not_count` in `crates/lab/tests/engine/choices.rs`.
 - **Cost:** Two walks through the graph to plan a payment that needs several makers' room.
-- **Left:** A maker still counts if its lanes are announced but down, or if its ways in and out share a relay.
+- **Left:** A maker still counts if its lanes are announced but down.

@@ -7,17 +7,12 @@ A payment of 300 USD must not begin. With --control the second has no peer.
 import time
 
 from frame import run
-from operators import Feed, need
+from operators import need
+from shillings import small_maker_and_another
 
 
 def case(net, control):
-    prices = '{"KES": "0.00775"}'
-    way = net.corridor("100 USD", "13000 KES", prices, position_limits={"USD": "100", "KES": "130000"})
-    other = net.maker("other", net.hubs[0], "1000 USD", "130000 KES")
-    Feed(other, prices)
-    other.restart()
-    terms = {"unit": "USD", "methods": ["USD@york", "KES@york"], "depth": "1000000", "loss_budget": "100000"}
-    other.put("/v1/maker", terms | {"position_limits": {"USD": "1000", "KES": "130000"}})
+    way, other = small_maker_and_another(net)
     if not control:
         for one, peer in ((way.maker, other), (other, way.maker)):
             one.must("peer", "add", peer.invite, "--hold", "100 USD@york", "--hold", "13000 KES@york")

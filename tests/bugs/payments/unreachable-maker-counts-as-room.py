@@ -5,17 +5,12 @@ With --control the second is no peer of the sender.
 """
 
 from frame import run
-from operators import Feed, link, need
+from operators import link, need
+from shillings import small_maker_and_another
 
 
 def case(net, control):
-    prices = '{"KES": "0.00775"}'
-    way = net.corridor("100 USD", "13000 KES", prices, position_limits={"USD": "100", "KES": "130000"})
-    other = net.maker("other", net.hubs[0], "1000 USD", "130000 KES")
-    Feed(other, prices)
-    other.restart()
-    terms = {"unit": "USD", "methods": ["USD@york", "KES@york"], "depth": "1000000", "loss_budget": "100000"}
-    other.put("/v1/maker", terms | {"position_limits": {"USD": "1000", "KES": "130000"}})
+    way, other = small_maker_and_another(net)
     if not control:
         link(way.sender, other, "100 USD@york")
         need("both makers' prices", lambda: way.quote("1") and len(way.sender.get("/v1/prices")["snapshots"]) == 2)

@@ -1,6 +1,6 @@
 """A sender of dollars, a maker with customers' shillings, and a receiver."""
 
-from operators import Feed, Hub, Network, Node, link, need
+from operators import Corridor, Feed, Hub, Network, Node, link, need
 
 
 def corridor(net: Network, customers: int, own: int) -> tuple[Hub, Node, Node, Node]:
@@ -17,3 +17,15 @@ def corridor(net: Network, customers: int, own: int) -> tuple[Hub, Node, Node, N
     link(maker, receiver, "26000 KES@york")
     need("a first swap", lambda: sender.pay(receiver.address, "1", minimum="1").complete)
     return hub, sender, maker, receiver
+
+
+def small_maker_and_another(net: Network) -> tuple[Corridor, Node]:
+    """A corridor whose maker may take 100 USD in all, and a maker with more room that has no peer yet."""
+    prices = '{"KES": "0.00775"}'
+    way = net.corridor("100 USD", "13000 KES", prices, position_limits={"USD": "100", "KES": "130000"})
+    other = net.maker("other", net.hubs[0], "1000 USD", "130000 KES")
+    Feed(other, prices)
+    other.restart()
+    terms = {"unit": "USD", "methods": ["USD@york", "KES@york"], "depth": "1000000", "loss_budget": "100000"}
+    other.put("/v1/maker", terms | {"position_limits": {"USD": "1000", "KES": "130000"}})
+    return way, other

@@ -470,7 +470,9 @@ impl Surveyor<'_, '_> {
         // The walk through the lanes comes last, as it costs most.
         among(&|it| it == maker)
             || among(&|_| true) && {
-                let usable = self.usable_makers.entry(pair).or_insert_with(|| self.reach.makers(want, pair));
+                let heard = self.prices.recent_boards(self.cx.now).1.map(|(maker, _)| maker);
+                let usable =
+                    self.usable_makers.entry(pair).or_insert_with(|| self.reach.makers(want, pair, heard));
                 among(&|it| it == maker || usable.contains(&it))
             }
     }

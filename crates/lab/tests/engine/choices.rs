@@ -15,7 +15,10 @@ use crate::swaps::*;
 
 /// Both relays are makers, on the usual terms but for `edit`.
 fn two_makers(edit: impl Fn(usize, &mut MakerSettings)) -> Layout {
-    let mut layout = Rig::diamond();
+    with_makers(Rig::diamond(), edit)
+}
+
+fn with_makers(mut layout: Layout, edit: impl Fn(usize, &mut MakerSettings)) -> Layout {
     for peer in layout.settings.iter_mut().flat_map(|settings| settings.peers.values_mut()) {
         peer.lanes.insert(euros(), Limits::for_hold(Rig::HOLD));
     }
@@ -127,6 +130,32 @@ fn the_room_of_a_maker_with_no_way_to_the_receiver_does_not_count() {
         pay(&mut rig, 0, order).sent
     });
     assert_eq!(sent, [0, 550].map(Total::whole));
+}
+
+#[test]
+fn the_room_of_a_maker_counts_only_if_a_path_through_it_passes_no_node_twice() {
+    let behind_the_maker = [(0, 1), (1, 3), (1, 2)].as_slice();
+    let behind_a_relay = &[(0, 4), (4, 1), (1, 3), (4, 3), (4, 2)];
+    let with_a_longer_way_out = &[(0, 4), (4, 1), (1, 3), (4, 3), (4, 2), (2, 5), (5, 6), (6, 3)];
+    let with_a_longer_way_in = &[(0, 4), (4, 1), (1, 3), (4, 3), (4, 2), (2, 5), (5, 6), (6, 0)];
+    for (links, expected) in [
+        (behind_the_maker, 0),
+        (behind_a_relay, 0),
+        (with_a_longer_way_out, 1_100),
+        (with_a_longer_way_in, 1_100),
+    ] {
+        let mut layout = with_makers(Layout::new(links), |_, terms| {
+            terms.position_limits.insert(Rig::method().asset(), Total::whole(600));
+        });
+        layout.settings[0].trusted_makers.extend([1, 2].map(|maker| Rig::address(maker).node));
+        let mut rig = layout.start(1);
+        let sent = [1, 1_100].map(|dollars| {
+            feed(&mut rig, ["1.25"; 2]);
+            let order = Order { mode: Mode::Auto, ..in_euros(&mut rig, 3, units(dollars)) };
+            pay(&mut rig, 0, order).sent
+        });
+        assert_eq!(sent, [1, expected].map(Total::whole), "{links:?}");
+    }
 }
 
 #[test]
