@@ -73,6 +73,8 @@ pub struct Lane {
     /// How much of its loss and write-offs was known when bundles that left on it were last judged.
     judged: Total,
     last_capture: Capture,
+    /// The last that the peer has told of in this run. One of the second release tells of none.
+    announced: Option<Capture>,
     /// Its loss at the start, while more may only be bundles of the last run that will be sent again and counted.
     sure_loss: Option<Total>,
     /// Meanwhile, the most that it has seemed to have lost. Only this is lowered by a repeat, and it is not journalled.
@@ -235,6 +237,12 @@ impl Lane {
         self.counters.drift.max(self.seeming_loss).min(self.committed()).saturating_sub(self.loss())
     }
 
+    /// The same, with what the peer has announced.
+    pub(crate) fn likely_loss_beyond_exposure(&self) -> Total {
+        let announced = (self.loss() + self.foretold_loss()).min(self.committed());
+        self.loss_beyond_exposure().max(announced.saturating_sub(self.exposure()))
+    }
+
     fn known_loss(&self) -> Total {
         self.loss().min(self.sure_loss.unwrap_or(Total::MAX))
     }
@@ -315,6 +323,7 @@ impl Books {
                 relayed: Relayed::default(),
                 judged: Total::ZERO,
                 last_capture: Capture::default(),
+                announced: None,
                 sure_loss: None,
                 seeming_loss: Total::ZERO,
                 counters: Counters::default(),

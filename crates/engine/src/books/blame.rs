@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Urgency};
-use tallow_money::{Method, Round, Total};
+use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{PublicKey, Time, earliest};
 use utoipa::ToSchema;
 
@@ -36,8 +36,6 @@ pub(super) struct Capture {
     total: Total,
     /// What had been counted of the packets that it is for.
     carried: Total,
-    /// The peer has sent a notice in this run, so it is of a release that does.
-    is_announced: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,13 +52,13 @@ impl Lane {
 
     /// The capture up to `total` is for no later Fulfill.
     pub(super) fn place_capture(&mut self, total: Total) {
-        self.last_capture = Capture { total, carried: self.carried(), ..self.last_capture };
+        self.last_capture = Capture { total, carried: self.carried() };
     }
 
     /// The same, on the peer's word.
     pub(crate) fn date_capture(&mut self, total: Total) {
         self.place_capture(total);
-        self.last_capture.is_announced = true;
+        self.announced = Some(self.last_capture);
     }
 
     /// The hub's report dates a capture that the peer has not.
@@ -70,11 +68,16 @@ impl Lane {
         }
     }
 
-    /// What the peer has said that it will take beyond its due, and the hub has yet to show.
+    /// The peer may have fulfilled a bundle that was sent again before it announced its capture.
+    pub(crate) fn backdate(&mut self, amount: Amount) {
+        self.announced.iter_mut().for_each(|capture| capture.carried += amount);
+    }
+
+    /// What the peer has said that it takes beyond its due, and [`Lane::loss`] lacks: the hub has yet to show the
+    /// capture, or later packets hide it.
     pub(crate) fn foretold_loss(&self) -> Total {
-        let Capture { total, carried, .. } = self.last_capture;
-        let is_awaited = total > self.counters.hold_out.captured;
-        if is_awaited { total.saturating_sub(carried + self.shown_loss()) } else { Total::ZERO }
+        let Capture { total, carried } = self.announced.unwrap_or_default();
+        total.saturating_sub(carried + self.shown_loss())
     }
 
     /// All that the hub shows this lane to have ever lost.
@@ -158,7 +161,7 @@ impl Books {
     /// But a peer that does not announce its captures may have hidden it from the last trial.
     pub(super) fn acquit(&mut self, cx: &mut Context<'_>, id: LaneId) {
         let (lane, lost) = (&self[id], self[id].shown_loss());
-        if lost > lane.judged && lane.last_capture.is_announced && !self.stakes.trials.contains_key(&id) {
+        if lost > lane.judged && lane.announced.is_some() && !self.stakes.trials.contains_key(&id) {
             self[id].judged = lost;
             write(cx, Urgency::Soon, StakeRecord::Judged(id, lost));
         }

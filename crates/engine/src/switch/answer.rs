@@ -98,6 +98,9 @@ impl Switch {
                 let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
                 flight.end_stake(cx, parts, id, Ending::Counted(durable_at));
                 if let Downstream::Peer { link, lane } = flight.downstream {
+                    if flight.is_repeat {
+                        parts.books[lane].backdate(passage.given);
+                    }
                     if flight.is_repeat && flight.bundle().resent {
                         parts.books.note_repeat(lane, passage.given);
                     }

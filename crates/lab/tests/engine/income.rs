@@ -2,7 +2,7 @@
 
 use tallow_engine::business::{self, Earnings, IncomeStatement};
 use tallow_engine::frame::Frame;
-use tallow_engine::{Minimum, Order, PaymentState, PayoutState, Reply, Request};
+use tallow_engine::{Minimum, Order, PaymentState, PayoutState, Refusal, Reply, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
@@ -181,5 +181,31 @@ fn a_recovered_charge_that_the_peer_has_yet_to_capture_cannot_be_withdrawn() {
             matches!(reply, Ok(Reply::Payout(it)) if it.payout.state == PayoutState::Paid)
         };
         assert!(!(0..500).any(|_| withdraw("more", equity + Total::whole(1))), "{restarted:?}");
+    }
+}
+
+#[test]
+fn a_fulfill_that_comes_again_after_its_capture_was_announced_costs_none_of_the_nodes_own_money() {
+    for (victim, moment) in [0, 1].into_iter().flat_map(|victim| (0..30).map(move |moment| (victim, moment)))
+    {
+        let mut rig = Rig::line(2).start(moment.into());
+        let before = unexplained(&mut rig, 0, Rig::method());
+        let order = rig.order(1, units(20));
+        rig.begin(0, order.clone());
+        crash(&mut rig, victim, moment);
+        assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Complete);
+        rig.run(SECOND * 20);
+        let (key, method) = ("all".into(), Rig::method());
+        let request = business::Request::WithdrawCapital {
+            key,
+            method,
+            amount: Rig::FUNDS + Rig::FUNDS + Rig::FUNDS,
+            to: None,
+            memo: None,
+        };
+        let Err(Refusal::NoEquity { available, .. }) = ask(&mut rig, 0, request) else {
+            panic!("it has less")
+        };
+        assert_eq!(Signed::from(available), before, "node {victim} at moment {moment}");
     }
 }

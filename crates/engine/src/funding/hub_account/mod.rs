@@ -327,12 +327,20 @@ impl HubAccount {
     /// Tells each payer what is about to be captured, or would be if the hub could be reached.
     pub fn foretell_captures(&mut self, books: &mut Books) {
         self.has_untold = false;
-        self.lanes().for_each(|id| self.foretell_capture(books, id));
+        for id in self.lanes() {
+            self.tell_capture(books, id, books[id].counters().hold_in.captured);
+        }
     }
 
+    /// For a new connection. A payer that has restarted could not tell when even an old capture was made.
     pub fn foretell_capture(&self, books: &mut Books, id: LaneId) {
+        self.tell_capture(books, id, Total::ZERO);
+    }
+
+    /// Tells the payer the total to be captured, if that is more than it is `known` to be.
+    fn tell_capture(&self, books: &mut Books, id: LaneId, known: Total) {
         let total = books[id].capturable().round_to(self.decimals, Round::Down);
-        if total > books[id].counters().hold_in.captured {
+        if total > known {
             books.capturing.push((id, total));
         }
     }

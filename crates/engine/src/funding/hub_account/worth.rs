@@ -63,7 +63,7 @@ impl HubAccount {
         }
         let Holds { releasable, capturable, debts, .. } = self.holds(books);
         let in_payouts = self.outbox.total() - self.outbox.withdrawing();
-        let lost: Total = books.in_method(self.method).map(Lane::loss_beyond_exposure).sum();
+        let lost: Total = books.in_method(self.method).map(Lane::likely_loss_beyond_exposure).sum();
         let owed = accounts.owed_to_customers(self.method) + in_payouts + debts + lost;
         let at_hub = self.posted.map_or(0, |posted| posted - self.put_into_holds(books));
         // A line that is not read yet does not count if it brings money, and does if it takes some.

@@ -146,3 +146,35 @@ fn a_loss_stays_while_the_node_has_yet_to_hear_of_a_top_up_that_the_peer_is_usin
     world.run(1.0);
     assert_eq!((world.lane(0).loss(), world.own_money()), (usd("40"), usd("875")));
 }
+
+#[test]
+fn a_loss_that_the_peer_has_announced_stays_while_later_packets_hide_it() {
+    let mut world = World::new(1, "1000");
+    world.change(0, |books, id| {
+        books[id].date_capture(usd("40"));
+        books[id].flying_out.value = usd("45");
+    });
+    world.order(0, Order::Capture { payer: key(NODE), asset: method().asset(), total: usd("40") }).unwrap();
+    world.run(6.0);
+    assert_eq!(world.own_money(), usd("960"));
+    world.change(0, |books, id| {
+        books[id].flying_out.value = Total::ZERO;
+        books.count_owed(id, "45".parse().unwrap());
+    });
+    world.run(1.0);
+    assert_eq!(world.own_money(), usd("915"));
+    world.order(0, Order::Capture { payer: key(NODE), asset: method().asset(), total: usd("85") }).unwrap();
+    world.run(6.0);
+    assert_eq!((world.lane(0).loss(), world.own_money()), (usd("40"), usd("915")), "it counts once");
+}
+
+#[test]
+fn a_loss_that_the_peer_has_announced_counts_against_a_top_up_that_the_hub_has_yet_to_report() {
+    let mut world = World::new(1, "1000");
+    world.node_is_deaf = true;
+    assert!(world.send(0, "30") && world.send(0, "25"));
+    world.run(1.0);
+    assert_eq!(world.hold(NODE, 0).funded, usd("130"));
+    world.change(0, |books, id| books[id].date_capture(usd("125")));
+    assert_eq!(world.own_money(), usd("875"));
+}
