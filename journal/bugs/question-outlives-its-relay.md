@@ -6,5 +6,5 @@
   That next hop may also keep it for 15 s first, by when the relay had cleared the doubt, so even a loss within the bound went unblamed.
 - **Fix:** `Books::may_ask`: a repeat with no room leaves only if the last run can have had it in flight, and rule 6 holds without the charges that stand for that copy. The trial of a question that expires begins 15 s later.
 - **Test:** The script, and `questions_about_new_bundles_…` and `a_question_is_not_cleared_…` in `blame`.
-- **Cost:** After a question expires, new doubts wait up to 15 s longer. [A smaller excess](question-doubles-a-crashs-ceiling.md) is left, after a crash.
+- **Cost:** After a question expires, new doubts wait up to 15 s longer. It left [a smaller excess](question-doubles-a-crashs-ceiling.md) after a crash.
 - **Turned down:** Not renewing the life of a question that waits. A true one would then be refused whenever a link took 2 s to come back, and its packet lost.

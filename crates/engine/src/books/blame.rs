@@ -140,8 +140,7 @@ impl Books {
         let doubted = self.iter().filter(|(_, lane)| lane.relayed.forgotten > Total::ZERO);
         for id in Vec::from_iter(doubted.map(|(id, _)| id)) {
             if hears_hub(self[id].method) {
-                self[id].relayed.is_overdue = true;
-                self.touch(id);
+                self.charge_ceilings(id);
             } else {
                 self.stakes.overdue_at = Some(now + TIME_TO_CAPTURE);
             }

@@ -53,7 +53,7 @@ pub(super) struct Relayed {
     charged: Total,
     /// The most that earlier runs had unlisted and is not yet judged. The pairs' ceilings can add up to more.
     pub forgotten: Total,
-    /// A next hop is holding up the trial of that.
+    /// A next hop is holding up the trial of that, or a repeat cannot wait for it.
     pub is_overdue: bool,
 }
 
@@ -209,7 +209,7 @@ impl Books {
         )
     }
 
-    /// Whether a repeat that has no room may still ask for its first copy's answer. Anyone can call a bundle a repeat, so
+    /// Whether a repeat that has no room may still ask the next hop for its first copy's answer. Anyone can call a bundle a repeat, so
     /// the last run must have had room for that copy: rule 6 must hold without the charges that stand for it.
     pub(crate) fn may_ask(&self, id: BundleId, pair: Pair, stake: Stake) -> bool {
         let lane = &self[pair.from];
@@ -223,6 +223,12 @@ impl Books {
         };
         let fits = |it: &Relayed, room| it.charged + it.at_stake + more <= room;
         fits(&hop, of_hop) && fits(&lane.relayed, limits.bound().saturating_sub(lane.held()))
+    }
+
+    /// The lane's hold gives way for the last run's ceilings, as for any other charge.
+    pub(crate) fn charge_ceilings(&mut self, id: LaneId) {
+        self[id].relayed.is_overdue = true;
+        self.touch(id);
     }
 
     /// How much of the bound the pair's next hop may use, and the sums over all its lanes.

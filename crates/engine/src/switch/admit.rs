@@ -29,6 +29,8 @@ pub(super) struct Deferred {
     bytes: usize,
     bytes_by_link: BTreeMap<LinkId, usize>,
     retry_at: Option<Time>,
+    /// By outgoing id, those that had no room and so have only asked the next hop. One that is in flight has its frame.
+    asked: BTreeMap<BundleId, Vec<u8>>,
     /// By then, all that was in flight before the restart has expired.
     pub resuming_until: Time,
 }
@@ -40,6 +42,20 @@ impl Deferred {
 
     pub fn retry_at(&self) -> Option<Time> {
         self.retry_at
+    }
+
+    /// Whether this is the bundle's first time.
+    pub fn begin_asking(&mut self, id: BundleId) -> bool {
+        self.asked.insert(id, Vec::new()).is_none()
+    }
+
+    /// The frame of a bundle whose flight has ended, if that only asked.
+    pub fn end_asking(&mut self, id: BundleId) -> Option<Vec<u8>> {
+        self.asked.get_mut(&id).map(std::mem::take).filter(|frame| !frame.is_empty())
+    }
+
+    pub fn forget_asked(&mut self) {
+        self.asked.clear();
     }
 
     /// Any peer can call a bundle re-sent, so a link gets no more room than it leaves free.
@@ -108,8 +124,14 @@ impl Switch {
         let is_in_flight = !bundle.resent && bundle.deadline > now;
         let method = bundle.method;
         let value = bundle.parts.iter().map(|part| part.amount).sum();
+        let had_asked = self.deferred.asked.contains_key(&outgoing);
         match self.admit(cx, parts, link, conn, outgoing, bundle) {
-            Ok(delivery) => return delivery.map(|delivery| Delivery { resent, ..delivery }),
+            Ok(delivery) => {
+                if let Some(kept) = self.deferred.asked.get_mut(&outgoing).filter(|_| !had_asked) {
+                    kept.extend(frame);
+                }
+                return delivery.map(|delivery| Delivery { resent, ..delivery });
+            }
             Err(rejection) => self.refuse_peer(cx, parts, (link, conn, id), rejection, resent),
         }
         if let Some(lane) = parts.links[link].lane(method).filter(|_| is_in_flight) {

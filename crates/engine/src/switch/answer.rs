@@ -41,6 +41,11 @@ impl Switch {
             parts.links[link].hear_reject(id);
         }
         if let Some(mut flight) = self.flights.remove_if(id, awaited) {
+            if let (Some(frame), Err(rejection)) = (self.deferred.end_asking(id), &answer)
+                && (rejection.distance, rejection.reject.code) == (0, Code::R00_TRANSFER_TIMED_OUT)
+            {
+                return self.wait_for_room(cx, parts, id, flight, &frame);
+            }
             flight.prolong(cx.now.time, self.looked_at, parts.books);
             // The peer may have sent its Fulfill unasked, and will send it again for the repeat.
             if flight.is_repeat && answer.is_ok() {

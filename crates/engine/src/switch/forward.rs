@@ -28,6 +28,8 @@ use crate::store::Party;
 
 /// A deadline that has passed on any clock.
 pub(super) const PASSED: Time = Time(0);
+/// So has this, but no relay passes on a question that has it.
+const PASSED_FOR_RELAYS: Time = Time(1);
 
 enum Next {
     Away(Downstream),
@@ -162,7 +164,7 @@ impl Switch {
         passage: Passage,
         downstream: Downstream,
         mut bundle: Bundle<'_>,
-        mut only_asks: bool,
+        only_asks: bool,
     ) -> Result<(), Rejection> {
         let (now, id) = (cx.now.time, bundle.id);
         let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
@@ -194,16 +196,23 @@ impl Switch {
                     parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
                 }
                 let mut durable_at = record_client_packet(cx, parts.books, &passage, lane, &bundle);
+                let mut passed = only_asks.then_some(PASSED);
                 if let Some((pair, stake)) = passage.stake(downstream) {
                     match check_stake(cx, parts.books, &bundle, (pair, stake)) {
-                        Err(_) if bundle.resent && parts.books.may_ask(id, pair, stake) => only_asks = true,
+                        Err(_)
+                            if bundle.resent
+                                && parts.books.may_ask(id, pair, stake)
+                                && self.deferred.begin_asking(id) =>
+                        {
+                            passed = Some(PASSED_FOR_RELAYS)
+                        }
                         checked => checked?,
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
                 }
                 passage.fill.into_iter().for_each(|fill| parts.books.note_swap(cx, lane, fill));
                 let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
-                bundle.deadline = if only_asks { PASSED } else { on_peer_clock };
+                bundle.deadline = passed.unwrap_or(on_peer_clock);
                 let frame = encode(&Frame::Prepare(bundle));
                 parts.links[link].admit(from, frame.len());
                 if let Some(durable_at) = durable_at {
@@ -397,7 +406,7 @@ impl Switch {
                 return parts.links[link].send(cx, &flight.frame);
             }
             let bundle = flight.bundle();
-            let deadline = if bundle.deadline == PASSED { PASSED } else { deadline };
+            let deadline = if bundle.deadline <= PASSED_FOR_RELAYS { bundle.deadline } else { deadline };
             let frame = Frame::Prepare(Bundle { deadline, resent: again || bundle.resent, ..bundle });
             parts.links[link].send(cx, &encode(&frame));
         }

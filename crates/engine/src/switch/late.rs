@@ -88,6 +88,7 @@ impl Switch {
     pub(super) fn forget_late(&mut self, cx: &Context<'_>) {
         if !self.is_resuming(cx.now.time) {
             self.late.0.clear();
+            self.deferred.forget_asked();
         }
     }
 }

@@ -4,7 +4,7 @@ use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
 use tallow_money::{Amount, Round, Total};
 
-use super::{Downstream, Flight, Parts, Passage};
+use super::{Downstream, Flight, Parts, Passage, Switch};
 use crate::books::{Books, Ending};
 use crate::frame::{Bundle, BundleId, Rejection};
 use crate::store::{Pair, Stake};
@@ -54,6 +54,27 @@ impl Flight {
     }
 }
 
+impl Switch {
+    /// The next hop has restarted too, and cannot answer a repeat that had no room. Only with room may that go further.
+    pub(super) fn wait_for_room(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        flight: Flight,
+        frame: &[u8],
+    ) {
+        self.land(parts, cx.now.time, &flight);
+        flight.end_stake(cx, parts, id, Ending::Void);
+        let Passage { upstream, fill, .. } = flight.passage;
+        fill.into_iter().for_each(|fill| parts.prices.cancel(fill));
+        if let Upstream::Peer { lane, .. } = upstream {
+            parts.books.charge_ceilings(lane);
+        }
+        self.refuse(cx, parts, upstream, no_room(), Some(frame));
+    }
+}
+
 /// `bundle` is as it would leave.
 pub(super) fn check_stake(
     cx: &mut Context<'_>,
@@ -72,5 +93,9 @@ pub(super) fn check_stake(
             Reject::too_large("", largest.saturating_amount().0, lasting_room.saturating_amount().0).into()
         );
     }
-    Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the lane's bound leaves no room to relay this"))
+    Err(no_room())
+}
+
+fn no_room() -> Rejection {
+    Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the lane's bound leaves no room to relay this")
 }

@@ -482,6 +482,75 @@ fn a_question_is_not_cleared_while_the_next_hop_may_yet_pass_it_on() {
     assert!(lost > Total::whole(49) && shown >= lost, "{shown} of {lost}");
 }
 
+/// Releases nothing, and tampers with what it sends.
+struct Keeps(Tamper);
+
+impl Layer for Keeps {
+    fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        Cheat.inbound(wire, event)
+    }
+
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        self.0.outbound(wire, conn, bytes)
+    }
+}
+
+fn restart_both_relays(rig: &mut Rig) {
+    [RELAY, Process::Node(2)].into_iter().for_each(|relay| rig.kill(relay, Disk::Kept));
+    rig.run(MOMENT);
+    [Process::Node(2), RELAY].into_iter().for_each(|relay| rig.heal(relay));
+}
+
+#[test]
+fn a_repeat_with_no_room_goes_no_further_than_the_next_hop() {
+    // It gives up what was in flight, and calls each small bundle a repeat.
+    let renames = || {
+        Tamper(|frame| match frame {
+            Frame::Prepare(bundle) if bundle.resent => false,
+            Frame::Prepare(bundle) if bundle.parts[0].amount == units(4) => only_asks(frame),
+            _ => true,
+        })
+    };
+    let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
+    let mut layout = Rig::line(4).layer(0, move || Keeps(renames())).layer(3, never_answers);
+    *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+    let mut rig = layout.start(25);
+    (0..8).for_each(|_| _ = send(&mut rig, 0, 3, units(5)));
+    rig.run(MOMENT);
+    restart_both_relays(&mut rig);
+    rig.run(SECOND * 2);
+    assert!(rig.lane(1, 0).charges[0].in_doubt >= CAP);
+    (0..5).for_each(|_| _ = send(&mut rig, 0, 3, units(4)));
+    for _ in 0..50 {
+        rig.run(MOMENT);
+        assert_eq!(rig.lane(2, 3).flying_out.value, Total::ZERO);
+    }
+}
+
+#[test]
+fn two_relays_that_crash_together_with_a_full_lane_lose_nothing() {
+    for (seed, size, count) in (26..32).flat_map(|seed| [(seed, 5, 87), (seed, 100, 4), (seed, 60, 7)]) {
+        let mut rig = Rig::line(4).start(seed);
+        rig.run(SECOND * 20);
+        (0..count).for_each(|_| _ = send(&mut rig, 0, 3, units(size)));
+        let held = fill(&mut rig, units(1), 0);
+        assert_eq!(held.len(), count);
+        restart_both_relays(&mut rig);
+        // Those that are listed are still out, and keep their room.
+        let (first, rest) = held.split_at(count / 2);
+        first.iter().for_each(|id| fulfill(&mut rig, 3, *id, PREIMAGE));
+        rig.run(SECOND * 5);
+        rest.iter().for_each(|id| fulfill(&mut rig, 3, *id, PREIMAGE));
+        rig.run(SECOND * 40);
+        assert_eq!(
+            [0, 1, 2].map(|payer| drift(&mut rig, payer, payer + 1)),
+            [Total::ZERO; 3],
+            "{seed}, {size}"
+        );
+        assert_eq!([rig.lane(1, 0).charges, rig.lane(2, 1).charges], [[], []]);
+    }
+}
+
 /// Sends with each Prepare a `Forget` and a copy of the one before.
 struct ForgetsEarly(Option<(BundleId, Vec<u8>)>);
 
