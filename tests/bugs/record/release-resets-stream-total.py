@@ -27,12 +27,18 @@ try:
             "minimum": "49",
             "mode": "auto",
         }
-        # Short pauses only place the kill: after the greeting, and with the money on its way from b to c.
+        # Pauses place the kill: after the greeting, and with the money on its way from b to c.
         c.process.send_signal(SIGSTOP)
         a.api("POST", f"{path}?wait_s=0", order)
-        for node, signal in ((a, SIGSTOP), (c, SIGCONT), (c, SIGSTOP), (a, SIGCONT), (b, SIGSTOP), (c, SIGCONT)):
-            time.sleep(0.06)
-            node.process.send_signal(signal)
+        need("the greeting to leave b", lambda: b.lane(c)["flying_out"]["count"])
+        a.process.send_signal(SIGSTOP)
+        c.process.send_signal(SIGCONT)
+        need("its answer to reach b", lambda: not b.lane(c)["flying_out"]["count"])
+        c.process.send_signal(SIGSTOP)
+        a.process.send_signal(SIGCONT)
+        need("the money to leave b", lambda: Decimal(b.lane(c)["flying_out"]["value"]))
+        b.process.send_signal(SIGSTOP)
+        c.process.send_signal(SIGCONT)
         need("the packet to arrive", lambda: c.balance("shop", field="held"), 3)
         b.stop()
         release = f"/v1/accounts/shop/reviews/{c.get('/v1/reviews')['reviews'][0]['id']}/release"
