@@ -7,7 +7,7 @@ import time
 from functools import partial
 
 from btp import Btp, Handler
-from ilp import FULFILLED, Prepare, condition_of, fulfill, outcome, reject
+from ilp import FULFILLED, Prepare, condition_of, fulfill, outcome, reason, reject
 from machine import Machine
 from plan import ANSWERER, ASKER, WALLET, Node, worth
 from wallet import Wallet
@@ -79,7 +79,7 @@ class Connectors:
         if habit == RECONNECT and not (await asyncio.wait([asking], timeout=RECONNECT_S / 5))[0]:
             asker.hang_up()
         result = outcome(answer, prepare) if (answer := await asking) else None
-        record.add("packet answer", id=name, outcome=result)
+        record.add("packet answer", id=name, outcome=result, **reason(answer or b""))
         return result
 
     async def _dawdle(self, handler: Handler, link: Btp, prepare: Prepare) -> bytes:

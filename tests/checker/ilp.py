@@ -71,6 +71,14 @@ def reject(code: str, data: bytes = b"") -> bytes:
     return bytes([REJECT]) + octets(code.encode() + octets(b"") * 2 + octets(data))
 
 
+def reason(answer: bytes) -> dict[str, str]:
+    """Who made a Reject, and its message."""
+    if answer[:1] != bytes([REJECT]):
+        return {}
+    fields = Reader(Reader(answer[1:]).octets()[3:])
+    return {name: fields.octets().decode(errors="replace") for name in ("refused_by", "message")}
+
+
 def outcome(answer: bytes, prepare: Prepare) -> str:
     """`FULFILLED`, a Reject's code, or what is wrong with the answer."""
     fields = Reader(answer[1:]).octets()
