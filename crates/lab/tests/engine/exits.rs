@@ -59,6 +59,46 @@ fn packets_go_round_a_relay_that_only_rejects_them_whatever_it_says() {
 }
 
 #[test]
+fn packets_go_round_a_path_that_stays_full_wherever_it_is_refused_and_however_slowly_they_come() {
+    for (distance, gap) in [(1, SECOND / 4), (2, SECOND / 4), (0, SECOND * 4)] {
+        let mut layout = Rig::diamond().layer(1, move || Liar(Code::T04_INSUFFICIENT_LIQUIDITY, distance));
+        (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(10_000));
+        let mut rig = layout.start(1);
+        let arrived = (0..100).map(|_| {
+            rig.run(gap);
+            send(&mut rig, 0, 3, units(1));
+            fulfill_all(&mut rig)
+        });
+        let arrived: usize = arrived.sum();
+        assert!(arrived >= 80, "{distance}, {gap:?}: {arrived}");
+    }
+}
+
+#[test]
+fn packets_return_to_the_cheapest_path_once_their_receiver_is_back() {
+    let mut layout = Rig::diamond();
+    (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(10_000));
+    let mut rig = layout.start(1);
+    let mut dear = 0;
+    for number in 0..200 {
+        send(&mut rig, 0, 3, units(1));
+        rig.run(SECOND / 8);
+        for (node, output) in std::mem::take(&mut rig.outputs) {
+            let Output::Deliver { id, prepare, .. } = output else { continue };
+            if number < 100 {
+                let answer = Err(tallow_ilp::Reject::new(Code::T01_PEER_UNREACHABLE, "", ""));
+                rig.ask(node, Request::Answer { id, answer }).unwrap();
+            } else {
+                dear += usize::from(Amount(prepare.amount) < units(1));
+                fulfill(&mut rig, node, id, PREIMAGE);
+            }
+        }
+        rig.run(SECOND / 8);
+    }
+    assert!(dear <= 1, "{dear}");
+}
+
+#[test]
 fn one_customer_cannot_use_up_what_a_connector_lists_for_a_whole_lane() {
     let odd: Name = "odd".parse().unwrap();
     let mut rig = with_senders(&[odd]).start(2);
