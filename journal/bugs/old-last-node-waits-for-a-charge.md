@@ -3,8 +3,10 @@
 **Still open.**
 
 - **Found by:** Review of the manual's caveats.
-- **Would show as:** The receiver has the packet, the connector has nothing, and the payment is `abandoned`. At a direct peer it goes by itself, [but only once](old-peers-outage-voids-reimbursement.md).
+- **Shows as:** The receiver has the packet, the connector has nothing, and the payment is `abandoned`. At a direct peer it goes by itself, [but only once](old-peers-outage-voids-reimbursement.md).
 - **Cause:** A node of 4724764 takes only a reimbursement in the clear, which a relay could keep, and it would pay a repeat too.
-- **Why it stays:** Such a node cannot sign its refusal, so [a relay could play one](old-announcement-bares-reimbursement.md).
+- **Tried:** Sending it in the clear by itself, to a node whose announcement is old. [A relay kept 200 of 200](old-announcement-bares-reimbursement.md).
+- **Why no fix exists:** The released node has two ways to credit a connector without giving it a packet. One is the offer in the clear, whose Fulfill any relay can make. The other is an ordinary payment,
+  which is safe, but needs the account's name and the knowledge that it has not been paid. That node tells a sender neither.
 - **Way round:** Upgrade nodes that have connectors first.
-- **Test:** None. It was found by reading, and has not been shown on real processes.
+- **Test:** `connectors/old-last-node-waits-for-a-charge`, which is expected to fail.

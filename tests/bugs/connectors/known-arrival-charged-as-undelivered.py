@@ -7,13 +7,13 @@ total shows the 50. The payment waits for a charge, which pays the connector. Wi
 import time
 from decimal import Decimal
 
-from lost_answer import half_upgraded_pair
+from lost_answer import half_upgraded_line
 from operators import need
 from wire import Client, Receiver, pay, route, run, told
 
 
 def case(net):
-    a, b = half_upgraded_pair(net)
+    a, b = half_upgraded_line(net)
     receiver = Receiver()
     connector = Client(b, "acme", lambda prepare: (receiver.answer(prepare), 502)[prepare.amount > 0])
     route("g.acme", connector, a)

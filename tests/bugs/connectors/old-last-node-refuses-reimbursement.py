@@ -5,23 +5,15 @@ answer is lost. Past a relay, only the operator's charge may send b the money in
 upgraded too.
 """
 
-import os
 import time
-from pathlib import Path
 
-from operators import SetupError, need
+from lost_answer import half_upgraded_line
+from operators import need
 from wire import CONTROL, Client, Receiver, pay, route, run, told
 
 
 def case(net):
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
-    a, _, b = net.line(3)
-    net.binary = new
-    for node in (a, b) if CONTROL else (a,):
-        node.restart()
-    need("a payment", lambda: a.pay(b.address, "1").complete)
+    a, b = half_upgraded_line(net, 3)
     receiver = Receiver()
     connector = Client(b, "acme", lambda prepare: (receiver.answer(prepare), 502)[prepare.amount > 0])
     route("g.acme", connector, a)

@@ -6,12 +6,12 @@ answer is lost. With --control b is upgraded too.
 
 import time
 
-from lost_answer import half_upgraded_pair
+from lost_answer import half_upgraded_line
 from wire import Client, Receiver, pay, route, run, told
 
 
 def case(net):
-    a, b = half_upgraded_pair(net)
+    a, b = half_upgraded_line(net)
     receiver = Receiver()
     connector = Client(b, "acme", lambda prepare: (receiver.answer(prepare), 502)[prepare.amount > 0])
     route("g.acme", connector, a)

@@ -6,13 +6,13 @@ b runs 4724764 (TALLOW_OLD_BIN). Its connector delivers 50 and answers 202. b is
 
 import time
 
-from lost_answer import half_upgraded_pair
+from lost_answer import half_upgraded_line
 from operators import need
 from wire import Client, Receiver, pay, route, run, told
 
 
 def case(net):
-    a, b = half_upgraded_pair(net)
+    a, b = half_upgraded_line(net)
     receiver, held = Receiver(), []
 
     def carry(prepare):

@@ -6,13 +6,13 @@ the connector posts its Fulfill back at once. With --control b runs the new bina
 
 import time
 
-from lost_answer import half_upgraded_pair
+from lost_answer import half_upgraded_line
 from operators import need
 from wire import Client, Receiver, pay, route, run, told
 
 
 def case(net):
-    a, b = half_upgraded_pair(net)
+    a, b = half_upgraded_line(net)
     receiver, held = Receiver(), []
 
     def carry(prepare):

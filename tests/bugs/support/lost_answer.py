@@ -35,12 +35,12 @@ def lose_answer(net: Network, minimum: str) -> tuple[Node, Node, Client, Receive
     return payer, last, connector, receiver, order
 
 
-def half_upgraded_pair(net: Network) -> tuple[Node, Node]:
-    """Two peers made by the last release. The first is upgraded, and with --control the second too."""
+def half_upgraded_line(net: Network, count: int = 2) -> tuple[Node, Node]:
+    """The ends of a line made by the last release. The first is upgraded, and with --control the last too."""
     if "TALLOW_OLD_BIN" not in os.environ:
         raise SetupError("TALLOW_OLD_BIN is not set")
     new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
-    a, b = net.line(2)
+    a, *_, b = net.line(count)
     net.binary = new
     for node in (a, b) if CONTROL else (a,):
         node.restart()
