@@ -5,4 +5,4 @@
 - **Cause:** A T04 had narrowed a packet, whose rounded amount showed too low a rate. The last packet was larger, and multiplied the error.
 - **Fix:** The last packet is no larger than the one that showed the rate. Otherwise two thirds of the rest go first.
 - **Test:** `outside::doubt::cents::an_exact_amount_is_not_passed_on_the_rate_of_a_smaller_packet`.
-- **Cost:** Sometimes one more packet. A restart just before the last packet forgets the limit.
+- **Cost:** Sometimes one more packet.

@@ -5,4 +5,4 @@
 - **Cause:** In the attempt on [exact-amount-passed-after-narrow-decline](exact-amount-passed-after-narrow-decline.md), a packet that brought too little and one that brought too much each led to another probe.
 - **Fix:** That fix is undone, since these are plain use and the bugs that it mended are rare or mild.
 - **Test:** `tests/bugs/connectors/exact-amount-probes-for-ever.py`
-- **Cost:** That bug is open again.
+- **Cost:** None. That bug has since been fixed in another way.

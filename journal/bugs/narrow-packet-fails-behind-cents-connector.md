@@ -5,4 +5,4 @@
 - **Cause:** The attempt on [unmeetable-minimum-ends-t04](unmeetable-minimum-ends-t04.md) excused only a shortfall of under one of the receiver's units.
 - **Fix:** That fix is undone, since these are plain use and the bugs that it mended are rare or mild.
 - **Test:** `tests/bugs/connectors/narrow-packet-fails-behind-cents-connector.py`
-- **Cost:** That bug is open again.
+- **Cost:** None. That bug has since been fixed in another way.

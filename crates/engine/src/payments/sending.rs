@@ -14,6 +14,7 @@ use super::envelope::Envelope;
 use super::fees::combined;
 use super::line::Place;
 use super::lowest_fees::LowestFees;
+use super::outside::Grain;
 use super::plan::{Flight, Shipment};
 use crate::books::{LaneId, Load};
 use crate::frame::Rejection;
@@ -91,6 +92,9 @@ pub(super) struct Sending {
     pub packet: Amount,
     /// The most that an outside receiver has room for, by its last reply.
     pub room: Amount,
+    /// Such a receiver has shown its rate in this run, and `room` still follows from that.
+    pub has_rate: bool,
+    pub grain: Grain,
     /// After this, the last packet with money can no longer reach an outside receiver.
     pub packet_expires: Time,
     narrowest: Amount,
@@ -165,6 +169,8 @@ impl Sending {
             proven: None,
             window: Amount::MAX,
             room: Amount::MAX,
+            has_rate: false,
+            grain: Grain::default(),
             packet_expires: Time(0),
             narrowest: Amount::ZERO,
             smallest_packet: Amount::ZERO,

@@ -217,7 +217,8 @@ impl Payments {
             Stage::Paying if sending.is_closing(now) && sending.progress.owes_close() => {
                 sending.outside().stage = Stage::Closing;
             }
-            Stage::Paying | Stage::Closed => {}
+            Stage::Paying => sending.probe_if_unsure(),
+            Stage::Closed => {}
             Stage::Closing => {
                 sending.outside().stage = Stage::Closed;
                 sending.give_up(now);

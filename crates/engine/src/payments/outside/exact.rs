@@ -130,8 +130,18 @@ impl Sending {
         let came_whole = is_quoted && outside.in_billionths(reply.amount) == outside.expected.total();
         let is_rounded = outside.scale.is_some_and(|scale| scale < SCALE) && !came_whole;
         if is_rounded && self.progress.goal().is_some() && rest > attempt.value.total() {
-            self.room = self.room.min(Total(rest.0 - rest.0 / 3).saturating_amount());
+            let parts = if reply.amount == 1 { 2 } else { 3 };
+            self.room = self.room.min(Total(rest.0 - rest.0 / parts).saturating_amount());
         }
+        self.has_rate = true;
+    }
+
+    /// Without the limit that [`Self::learn_rate`] sets, only a probe can show that a packet will not bring too much.
+    pub(super) fn probe_if_unsure(&mut self) {
+        let is_between_packets = self.progress.attempts.is_empty() && self.progress.doubt() == Total::ZERO;
+        let is_unsure = !self.has_rate && self.progress.goal().is_some() && is_between_packets;
+        let outside = self.outside();
+        outside.needs_probe |= is_unsure && outside.scale.is_some_and(|scale| scale < SCALE);
     }
 }
 

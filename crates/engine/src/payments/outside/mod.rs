@@ -5,6 +5,7 @@
 
 mod doubt;
 mod exact;
+mod grain;
 mod incoming;
 mod misses;
 mod offers;
@@ -13,6 +14,7 @@ mod receiver;
 mod sender;
 
 pub(super) use self::doubt::Connections;
+pub(super) use self::grain::Grain;
 pub(super) use self::misses::Misses;
 pub use self::receiver::Invitations;
 pub use crate::payee::StreamDetails;

@@ -230,16 +230,19 @@ impl Sending {
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
         let keeps_rate =
             self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
-        if keeps_rate {
+        if keeps_rate || arrived >= least {
             self.learn_rate(attempt, reply);
+        } else if self.final_rejects <= 1 {
+            // The next packet may be larger than any that has shown the rate. Later tries go even so, or none might.
+            self.has_rate = false;
         }
         if arrived < least {
             let (code, cause) = (Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, SHORT);
-            // A packet that was narrowed for lack of room loses more to rounding, and room comes back.
-            let window = std::mem::replace(&mut self.window, Amount::MAX);
-            let was_narrow = window < self.packet && window.total() < self.progress.unsent();
             // Within the order's limit only the estimate was short, and the next packet has a better one.
-            return match (keeps_rate || was_narrow, is_probe) {
+            if keeps_rate {
+                self.window = Amount::MAX;
+            }
+            return match (keeps_rate || self.blames_rounding(attempt, arrived), is_probe) {
                 (true, true) => (),
                 (true, false) => self.set_back(now, None, &Rejection::new(code, cause)),
                 (false, _) => self.fail(now, plan, code, cause),

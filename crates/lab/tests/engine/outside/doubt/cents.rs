@@ -4,6 +4,18 @@ use super::*;
 
 /// The connector refuses so many packets with T04, and keeps `fee` of the others.
 fn pay_in_cents(order: impl FnOnce(Order) -> Order, mut refusals: u32, fee: Ppm) -> Payment {
+    pay_through(order, |amount| {
+        let has_room = refusals == 0;
+        refusals = refusals.saturating_sub(1);
+        has_room.then(|| fee.take_from(amount))
+    })
+}
+
+/// `carry` gives what the connector passes on of a packet with money, if it has room for it.
+fn pay_through(
+    order: impl FnOnce(Order) -> Order,
+    mut carry: impl FnMut(Amount) -> Option<Amount>,
+) -> Payment {
     let mut world = World { scale: 2, ..World::new(2, Counting::Remembers) };
     let Request::PayOutside { order: usual, details, wait } = world.request("key", None) else {
         unreachable!()
@@ -12,12 +24,11 @@ fn pay_in_cents(order: impl FnOnce(Order) -> Order, mut refusals: u32, fee: Ppm)
     let ticket = world.rig.send(0, Request::PayOutside { order, details, wait });
     while world.rig.reply(ticket).is_none() {
         if let Some((id, prepare)) = world.take_delivery() {
-            let answer = if prepare.amount > 0 && refusals > 0 {
-                refusals -= 1;
-                Err(Reject::new(Code::T04_INSUFFICIENT_LIQUIDITY, "", ""))
-            } else {
-                world.receive(&Prepare { amount: fee.take_from(Amount(prepare.amount)).0, ..prepare })
-            };
+            let answer =
+                match if prepare.amount > 0 { carry(Amount(prepare.amount)) } else { Some(Amount::ZERO) } {
+                    Some(Amount(amount)) => world.receive(&Prepare { amount, ..prepare }),
+                    None => Err(Reject::new(Code::T04_INSUFFICIENT_LIQUIDITY, "", "")),
+                };
             world.answer(id, answer);
         }
         world.rig.run(SECOND / 200);
@@ -48,4 +59,38 @@ fn an_exact_amount_is_not_passed_on_the_rate_of_a_smaller_packet() {
             );
         }
     }
+}
+
+#[test]
+fn an_exact_amount_is_not_passed_after_a_narrow_packet_has_fallen_short() {
+    for (cents, refusals) in (30..60).flat_map(|cents| [3, 4].map(|refusals| (cents, refusals))) {
+        let exact = Total(Total::unit(2).0 * cents);
+        let amount = Total(exact.0 + exact.0 / 5);
+        let order = |usual| Order { amount, minimum: Minimum::Exact(exact), ..usual };
+        let payment = pay_in_cents(order, refusals, Ppm(87_000));
+        assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, exact), "{refusals}");
+    }
+}
+
+#[test]
+fn a_rate_that_no_rounding_explains_fails_without_waiting_for_room() {
+    let mut packets = 0;
+    let order = |usual| Order { minimum: Minimum::Amount(units(49).total()), ..usual };
+    let payment = pay_through(order, |amount| {
+        packets += 1;
+        (amount <= units(4)).then(|| Ppm(120_000).take_from(amount))
+    });
+    assert_eq!((payment.state, payment.failure.unwrap().code.as_str()), (PaymentState::Failed, "F04"));
+    assert!(packets < 20, "{packets}");
+}
+
+#[test]
+fn room_is_waited_for_while_a_connectors_larger_unit_may_explain_a_shortfall() {
+    let (mut packets, unit) = (0, units(1).0);
+    let order = |usual| Order { minimum: Minimum::Amount(units(49).total()), ..usual };
+    let payment = pay_through(order, |amount| {
+        packets += 1;
+        (packets > 40 || amount <= units(2)).then_some(Amount(amount.0 / unit * unit))
+    });
+    assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, units(50).total()));
 }
