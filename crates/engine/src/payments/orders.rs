@@ -208,6 +208,7 @@ impl Payments {
                 self.charge_for_good(cx, host, &mut sending);
             } else {
                 sending.progress.payment.written_off = sending.progress.doubt();
+                sending.count_confirmed(cx.now.time);
             }
             self.end(cx, host, entry, sending, PaymentState::Abandoned);
         } else {

@@ -321,10 +321,7 @@ impl Payments {
     ) {
         self.charge_doubt(cx, host, sending);
         sending.outside().is_insisted = false;
-        if arrived != UNTOLD {
-            let total = sending.outside().total.map(|known| known + arrived);
-            sending.count_packet(cx.now.time, Some(arrived), total);
-        }
+        sending.count_arrival(cx.now.time, arrived);
         sending.record(cx);
     }
 
@@ -410,6 +407,20 @@ impl Sending {
             self.reimburse(UNTOLD);
         }
         begins
+    }
+
+    /// What the receiver has confirmed is delivered, whoever pays for it.
+    pub(in crate::payments) fn count_confirmed(&mut self, now: Time) {
+        if let Some(Stage::Reimbursing(arrived)) = self.progress.outside.as_ref().map(|it| it.stage) {
+            self.count_arrival(now, arrived);
+        }
+    }
+
+    fn count_arrival(&mut self, now: Time, arrived: u64) {
+        if arrived != UNTOLD {
+            let total = self.outside().total.map(|known| known + arrived);
+            self.count_packet(now, Some(arrived), total);
+        }
     }
 
     /// The operator charges a payment whose carrier is being offered the money already.

@@ -69,6 +69,21 @@ fn a_reimbursement_goes_in_pieces_through_a_lane_with_little_room() {
 }
 
 #[test]
+fn a_packet_that_arrived_counts_as_delivered_though_its_reimbursement_is_written_off() {
+    let mut world = World::on(Rig::line(3).layer(1, || Refuser(no_room_for_20)), 2, Counting::Remembers);
+    world.pay("key");
+    world.lose_answer();
+    world.carry(|world, delivery| (delivery.is_none() && gain(&mut world.rig, 2) > 0).then_some(()));
+    world.rig.ask(1, Request::Change(Change::Lane(Process::Node(2).name(), Rig::method(), None))).unwrap();
+    world.rig.run(SECOND * 100);
+    let write_off = Request::Abandon { account: customer(), key: "key".into(), doubt: Doubt::WriteOff };
+    let Ok(Reply::Payment(payment)) = world.rig.ask(0, write_off) else { panic!("no payment") };
+    assert!(payment.sent > Total::ZERO && payment.written_off > Total::ZERO, "{payment:?}");
+    let all = units(50).total();
+    assert_eq!((payment.sent + payment.written_off, payment.delivered), (all, all));
+}
+
+#[test]
 fn what_earlier_pieces_lacked_is_not_asked_of_the_last() {
     let mut world = World::new(2, Counting::Remembers);
     world.set_fee(1, 40_000);
