@@ -81,6 +81,8 @@ pub enum Request<'a> {
     /// Asks for a write that changes nothing. Once it is durable, the [`Condition`] carries this token.
     TryDisk {
         token: u64,
+        /// Of the log that a start would bring, for [`Condition::lacks_room`].
+        log_bytes: u64,
     },
     /// Gives up what the archive has beyond this length.
     CutArchive {
@@ -205,6 +207,8 @@ pub struct Condition {
     pub tried: u64,
     /// It refuses the primary's writes.
     pub is_full: bool,
+    /// It would refuse the log that the last [`Request::TryDisk`] named.
+    pub lacks_room: bool,
     /// Of the instances other than the one that is told.
     pub bystanders: Bystanders,
     /// A mirror that the primary does without while no standby could speak for itself. It counts as no witness.

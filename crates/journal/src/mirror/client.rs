@@ -47,6 +47,8 @@ pub struct Client {
     features: Features,
     /// The token of a test write, and its block.
     trial: Option<(u64, u64)>,
+    /// Of the log that it would bring if it started.
+    start_bytes: Option<u64>,
     role: Role,
     channel: Channel,
     epoch: Option<Epoch>,
@@ -101,6 +103,7 @@ impl Client {
             bystander: Bystanders::default(),
             features,
             trial,
+            start_bytes: None,
             role,
             channel,
             epoch,
@@ -159,8 +162,11 @@ impl Client {
             Request::Ask { token, features } => {
                 (self.token, self.features, self.report_due) = (token, features, true)
             }
-            Request::TryDisk { token } => self.trial = Some((token, store.try_disk(self.key))),
+            Request::TryDisk { token, log_bytes } => {
+                (self.trial, self.start_bytes) = (Some((token, store.try_disk(self.key))), Some(log_bytes))
+            }
             Request::Claim(epoch) => {
+                self.start_bytes = None;
                 (self.epoch, self.role, self.bystander) = (Some(epoch), Role::Writer, Bystanders::default());
                 if epoch > promised {
                     store.change(self.key).promised = epoch;
@@ -268,8 +274,7 @@ impl Client {
     ) -> Result<Option<Request<'static>>, Malformed> {
         let mut refused = None;
         let request = self.channel.receive(frame, |length| {
-            let held = store.replica(self.key).map_or(0, Replica::log_bytes) as u64;
-            let growth = Growth { log_bytes: (length as u64).saturating_sub(held), archive_bytes: 0 };
+            let growth = Growth::to_log(store, self.key, length as u64);
             if length as u64 > MAX_WINDOW_BYTES {
                 refused = space.reserve(io, store, self.key, growth).err().map(|cause| (growth, cause));
             }
@@ -378,7 +383,7 @@ impl Client {
         store.replica(self.key).map(|replica| replica.promised).unwrap_or_default()
     }
 
-    pub fn answer(&mut self, io: &mut Io<'_>, store: &Store) {
+    pub fn answer(&mut self, io: &mut Io<'_>, store: &Store, space: &mut Space) {
         if let Some(cause) = self.refusal.as_mut().and_then(|refusal| refusal.cause.take()) {
             self.channel.queue(&Reply::Refused { cause });
         }
@@ -397,6 +402,9 @@ impl Client {
                 self.reported = durable;
                 self.condition.is_witness = store.replica(self.key).is_some_and(|it| it.is_witness);
                 self.condition.written_off = store.replica(self.key).and_then(|it| it.written_off);
+                self.condition.lacks_room = self.start_bytes.is_some_and(|bytes| {
+                    space.check(io, store, self.key, Growth::to_log(store, self.key, bytes)).is_err()
+                });
                 self.channel.queue(&match self.features.has_checkups() {
                     true => Reply::Checkup(report, self.condition),
                     false => Reply::Report(report),

@@ -242,7 +242,7 @@ impl Mirror {
                 self.clients.remove(key);
                 return false;
             }
-            client.answer(io, store);
+            client.answer(io, store, &mut self.space);
             client.deadline().is_some()
         });
         Ok(())

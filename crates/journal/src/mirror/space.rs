@@ -43,6 +43,12 @@ pub struct Space {
 }
 
 impl Growth {
+    /// For a log of this length in the place of the journal's present one.
+    pub fn to_log(store: &Store, key: PublicKey, log_bytes: u64) -> Self {
+        let held = store.replica(key).map_or(0, Replica::log_bytes) as u64;
+        Self { log_bytes: log_bytes.saturating_sub(held), archive_bytes: 0 }
+    }
+
     fn disk_bytes(self) -> u64 {
         self.log_bytes.saturating_mul(DISK_BYTES_PER_LOG_BYTE).saturating_add(self.archive_bytes)
     }
@@ -65,6 +71,20 @@ impl Space {
         key: PublicKey,
         growth: Growth,
     ) -> Result<(), Shortage> {
+        self.check(io, store, key, growth)?;
+        self.free_disk -= growth.disk_bytes();
+        self.free_memory -= growth.memory_bytes();
+        self.trusted.1 = self.trusted.1.saturating_sub(growth.disk_bytes());
+        Ok(())
+    }
+
+    pub fn check(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &Store,
+        key: PublicKey,
+        growth: Growth,
+    ) -> Result<(), Shortage> {
         let (disk, memory) = (growth.disk_bytes(), growth.memory_bytes());
         let log_bytes = store.replica(key).map_or(0, Replica::log_bytes) as u64;
         let held = Growth { log_bytes, archive_bytes: store.archive_end(key) };
@@ -75,10 +95,7 @@ impl Space {
         if io.now.time >= self.trusted.0 || disk > self.trusted.1 || shortage(self).is_some() {
             self.measure(io, store);
         }
-        shortage(self).map_or(Ok(()), Err)?;
-        (self.free_disk, self.free_memory) = (self.free_disk - disk, self.free_memory - memory);
-        self.trusted.1 = self.trusted.1.saturating_sub(disk);
-        Ok(())
+        shortage(self).map_or(Ok(()), Err)
     }
 
     fn fits(&self, held: u64, more: u64, free: u64) -> bool {

@@ -26,7 +26,7 @@ fn senseless_frame(random: &mut ChaCha8Rng) -> Vec<u8> {
         },
         5 => Request::CheckArchive(Check { offset: a, length: b, checksum: 0, group: a }),
         6 if a == b => Request::CutArchive { end: a },
-        7 if a == b => Request::TryDisk { token: a },
+        7 if a == b => Request::TryDisk { token: a, log_bytes: b },
         _ => Request::Extend(Tail {
             epoch,
             mirrored: true,
@@ -75,7 +75,7 @@ fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
     mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 0, 7, 0x7f, 1, 2, 3]));
     mirror.end_round(io);
     assert!(net.closed.is_empty());
-    let checkup = vec![2, 0, 6, 7, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+    let checkup = vec![2, 0, 6, 7, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
     assert_eq!(std::mem::take(&mut net.sent), [(conn, checkup)], "an empty report with that token");
 
     // A client with no features gets the report that it knows.

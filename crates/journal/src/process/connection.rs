@@ -99,9 +99,9 @@ impl Connection {
         self.channel.queue(&Request::Ask { token, features: Features::OWN });
     }
 
-    pub fn try_disk(&mut self, token: u64) {
+    pub fn try_disk(&mut self, token: u64, log_bytes: u64) {
         if std::mem::replace(&mut self.trial, token) != token {
-            self.channel.queue(&Request::TryDisk { token });
+            self.channel.queue(&Request::TryDisk { token, log_bytes });
         }
     }
 

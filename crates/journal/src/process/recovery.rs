@@ -35,6 +35,8 @@ pub struct Hearing {
     checked: Option<(Epoch, u64)>,
     /// The last batch that, by the log that was read, every copy has synced.
     pub everywhere: u64,
+    /// Of the log that was read.
+    log_bytes: u64,
     /// Enough mirrors had answered when the download began, so it brings a log that is recent.
     had_quorum: bool,
     /// What keeps it from starting, as last judged.
@@ -74,10 +76,14 @@ impl Hearing {
         if self.attempt.rehearsal.is_none() {
             check_room(copies, io.disk, reading.history)?;
         }
-        let rehearsal =
-            *self.attempt.rehearsal.get_or_insert_with(|| Rehearsal::begin(copies, self.everywhere));
+        let rehearsal = self.attempt.rehearsal.unwrap_or_else(|| self.begin_rehearsal(copies));
+        self.attempt.rehearsal = Some(rehearsal);
         let outcome = rehearsal.outcome(io.disk, copies, reading.settings);
         Ok(outcome.is_some_and(|outcome| self.note(outcome)).then_some(rehearsal.token))
+    }
+
+    pub fn begin_rehearsal(&self, copies: &mut Copies) -> Rehearsal {
+        Rehearsal::begin(copies, self.everywhere, self.log_bytes)
     }
 
     /// Returns whether nothing is lacking.
@@ -181,7 +187,7 @@ impl Hearing {
         let Some(log) = held.filter(|_| end > if has_quorum { self.checked } else { self.read }) else {
             return Ok(has_quorum);
         };
-        self.read = end;
+        (self.read, self.log_bytes) = (end, log.batches.bytes() as u64);
         if has_quorum {
             self.checked = end;
             self.everywhere = self.replayer.check(io.net, &mut copies.mirrors, log, reading)?;

@@ -103,7 +103,7 @@ impl Standby {
             }
         }
         self.catch_up(io, copies, reading.history)?;
-        self.rehearse(io, copies, reading.settings, hearing.everywhere);
+        self.rehearse(io, copies, reading.settings, hearing);
         self.poll(now, copies, reading.history.indexed());
         Ok(false)
     }
@@ -139,14 +139,14 @@ impl Standby {
         io: &mut Io<'_>,
         copies: &mut Copies,
         settings: &JournalSettings,
-        everywhere: u64,
+        hearing: &Hearing,
     ) {
         let now = io.now.time;
         self.rehearsed_at.take_if(|at| now >= *at + REHEARSAL);
         self.rehearsal.take_if(|(_, began)| now >= *began + REHEARSAL);
         let is_due = self.rehearsed_at.is_none() || now >= self.poll_at;
         if self.has_checked && self.rehearsal.is_none() && is_due {
-            self.rehearsal = Some((Rehearsal::begin(copies, everywhere), now));
+            self.rehearsal = Some((hearing.begin_rehearsal(copies), now));
         }
         if self.rehearsal.is_some_and(|(it, _)| it.outcome(io.disk, copies, settings) == Some(Ok(()))) {
             (self.rehearsal, self.rehearsed_at) = (None, Some(now));

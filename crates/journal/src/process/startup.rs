@@ -128,8 +128,10 @@ impl<M: Machine> Startup<'_, M> {
             return self.advance(io, stage);
         }
         let is_taken = !has_claimed && !is_free(self.copies, 0);
-        let is_final =
-            !matches!(hearing.lack, None | Some(Lack::Answers | Lack::Dropped(_) | Lack::ThirdMirror(_)));
+        let is_final = !matches!(
+            hearing.lack,
+            None | Some(Lack::Answers | Lack::Dropped(_) | Lack::ThirdMirror(_) | Lack::Room(_))
+        );
         match (standby, hearing.lack) {
             (Some(standby), _) if is_taken || is_final => {
                 tracing::info!("standing by again");

@@ -36,6 +36,8 @@ pub enum Lack {
          start that instance, on an empty disk if need be, or any mirror that is down"
     )]
     WrittenOff(u8, PublicKey),
+    #[error("room for the journal at mirror {0}: free some of its disk, or give it more memory")]
+    Room(PublicKey),
     #[error("a copy of the journal: none has been found, and this is not its first start")]
     Journal,
     #[error("spare {0} to be listed among the mirrors, since it holds more of the journal than they do")]

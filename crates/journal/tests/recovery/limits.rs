@@ -2,6 +2,7 @@
 
 use tallow_journal::{Eager, FileId};
 
+use crate::standbys::{pair, time_until_ready};
 use crate::world::World;
 use crate::{SECOND, restart_empty};
 
@@ -139,4 +140,59 @@ fn a_log_of_over_a_gibibyte_commits_restarts_and_is_restored() {
     restart_empty(&mut world);
     (0..5).for_each(|_| world.run(20 * SECOND));
     world.expect_progress();
+}
+
+/// Mirror 0 of a pair refuses the primary, and has fallen far behind.
+fn pair_with_a_full_mirror(mirrors: usize) -> World {
+    let mut world = pair(7, mirrors);
+    world.expects_closing = true;
+    world.mirrors[0].disk.capacity = Some(600 << 10);
+    world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = 64 << 10;
+    world.run(10 * SECOND);
+    assert!(world.status(0).mirrors[0].refusal.is_some() && world.mirrors[0].halted.is_none());
+    world
+}
+
+#[test]
+fn a_standby_fences_no_primary_while_a_mirror_has_no_room_for_its_log() {
+    let mut world = pair_with_a_full_mirror(2);
+    (0..2).for_each(|mirror| world.cut(0, mirror));
+    world.run(3 * SECOND);
+    let waiting_for = world.status(1).waiting_for;
+    world.cuts.clear();
+    world.run(SECOND);
+    let confirmed = world.confirmed();
+    world.run(SECOND);
+    assert!(world.is_ready(0) && world.confirmed() > confirmed + 50);
+    assert!(waiting_for.is_some_and(|what| what.starts_with("room")));
+
+    world.kill(0);
+    world.run(3 * SECOND);
+    world.mirrors[0].disk.capacity = None;
+    assert!(time_until_ready(&mut world, 1) < 6 * SECOND);
+}
+
+#[test]
+fn a_full_mirror_stops_no_start_that_can_do_without_it() {
+    let mut world = pair_with_a_full_mirror(3);
+    world.kill(0);
+    assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
+
+    // After a power cut its word is needed, but not its disk.
+    world.run(SECOND);
+    world.kill(1);
+    for mirror in 0..3 {
+        world.kill_mirror(mirror);
+        world.boot_mirror(mirror);
+    }
+    world.boot(1);
+    time_until_ready(&mut world, 1);
+
+    let mut world = shared();
+    world.mirrors[0].disk.capacity = Some(600 << 10);
+    world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = 64 << 10;
+    world.run(10 * SECOND);
+    world.kill(0);
+    world.boot(0);
+    time_until_ready(&mut world, 0);
 }
