@@ -1,4 +1,4 @@
-//! Brings a primary that was replaced back as a standby.
+//! Brings a primary that was replaced back as a standby, and any process back from damage to its index.
 //!
 //! The program starts afresh in the same process. So no connection, answer or state outlives the old epoch, and a
 //! supervisor sees no exit.
@@ -8,32 +8,55 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 use std::{env, panic, thread};
 
 use anyhow::Context;
 use tallow_journal::{StandbySettings, is_fenced, is_outgrown};
 
 use crate::config::ProcessConfig;
+use crate::storage::is_index_damage;
 
 /// Tells the new program why the last one ended.
 const STEPPED_DOWN: &str = "TALLOW_STEPPED_DOWN";
 const HANDED_OVER: &str = "handed over";
+const INDEX_DAMAGED: &str = "the index is damaged";
+/// A disk that spoils each new index must not make the process spin.
+const LEAST_RUN: Duration = Duration::from_secs(1);
 
 pub enum Ending {
     Stopped,
     HandedOver,
 }
 
-/// Runs a node or a hub. One that has standbys does not return when it is fenced, hands over or is outgrown.
-pub fn run_instance(has_standbys: bool, run: impl FnOnce() -> anyhow::Result<Ending>) -> anyhow::Result<()> {
-    let why = match run() {
+/// How far a run had got when it ended.
+#[derive(Default)]
+pub struct Progress {
+    pub has_committed: bool,
+    pub is_told_to_stop: bool,
+}
+
+/// Runs a node or a hub. It does not return at damage to the index, nor with standbys when it is fenced, hands over or is
+/// outgrown.
+pub fn run_instance(
+    config: ProcessConfig,
+    run: impl FnOnce(&mut Progress) -> anyhow::Result<Ending>,
+) -> anyhow::Result<()> {
+    let (began, has_standbys, mut progress) =
+        (Instant::now(), config.instance.is_some(), Progress::default());
+    let why = match run(&mut progress) {
         Ok(Ending::HandedOver) => HANDED_OVER,
+        Err(error) if progress.is_told_to_stop => return Err(error),
+        Err(error) if is_index_damage(&error.to_string()) => {
+            thread::sleep(LEAST_RUN.saturating_sub(began.elapsed()));
+            INDEX_DAMAGED
+        }
         Err(error) if has_standbys && is_fenced(&error.to_string()) => "replaced",
         // Its file may have been edited, or its program replaced. If not, it fails at its first check, and exits.
         Err(error) if is_outgrown(&error.to_string()) => "outgrown",
         ended => return ended.map(drop),
     };
-    tracing::warn!("{why}: starting again as a standby");
+    tracing::warn!("{why}: starting again{}", if has_standbys { " as a standby" } else { "" });
     crate::end_logs("");
     super::defer_reloads()?;
     // No thread can start during `exec`, and tokio panics at that. Such a thread must not abort the process meanwhile.
@@ -44,9 +67,12 @@ pub fn run_instance(has_standbys: bool, run: impl FnOnce() -> anyhow::Result<End
     }));
     // The path that it was started by, so that a link which an upgrade has turned is followed anew.
     let program = OsStr::from_bytes(rustix::param::linux_execfn().to_bytes());
-    let error =
-        Command::new(Path::new(".").join(program)).args(env::args_os().skip(1)).env(STEPPED_DOWN, why).exec();
-    Err(error).context("cannot start again as a standby")
+    let mut command = Command::new(Path::new(".").join(program));
+    // The operator's start is not over until it has committed.
+    if why != INDEX_DAMAGED || progress.has_committed || !accepts_loss(&config) {
+        command.env(STEPPED_DOWN, why);
+    }
+    Err(command.args(env::args_os().skip(1)).exec()).context("cannot start again")
 }
 
 /// `accept_loss` is for the one start that its operator made.
@@ -58,6 +84,7 @@ pub fn standby_settings(config: &ProcessConfig) -> Option<StandbySettings> {
     Some(StandbySettings {
         instance: config.instance?,
         addresses: config.public_address.clone()?,
-        yields: env::var_os(STEPPED_DOWN).is_some_and(|why| why == HANDED_OVER),
+        // Another instance need not build its index first.
+        yields: env::var_os(STEPPED_DOWN).is_some_and(|why| why == HANDED_OVER || why == INDEX_DAMAGED),
     })
 }

@@ -30,7 +30,7 @@ use crate::storage::{DataFolder, Device, Files, HistoryIndex, OperatorFile};
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
-use instance::{Ending, accepts_loss, run_instance, standby_settings};
+use instance::{Ending, Progress, accepts_loss, run_instance, standby_settings};
 pub use node::run_node;
 use pacing::MIRROR_ROUND;
 pub use permit::Permit;
@@ -63,10 +63,15 @@ impl Harness for Direct {}
 /// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors and the operator's key from the file again.
 pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = HubConfig::read(path)?;
-    run_instance(config.process.instance.is_some(), || serve_hub(path, config, harness))
+    run_instance(config.process.clone(), |progress| serve_hub(path, config, harness, progress))
 }
 
-fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::Result<Ending> {
+fn serve_hub(
+    path: &Path,
+    config: HubConfig,
+    harness: &dyn Harness,
+    progress: &mut Progress,
+) -> anyhow::Result<Ending> {
     let (fixed, HubConfig { process: config, hub, monitor: listener }) = (config.fixed(), config);
     let (mut named, operator) = (OperatorFile::read(&config), hub.operator);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
@@ -104,6 +109,7 @@ fn serve_hub(path: &Path, config: HubConfig, harness: &dyn Harness) -> anyhow::R
             edited = Some(config);
         }
         driver.finish(&mut process)?;
+        progress.has_committed = process.has_committed();
         may_take_over &= !process.is_ready();
         if let Some(config) = edited.take_if(|_| process.is_ready()) {
             set_mirrors(&mut process, &mut driver, config.process);

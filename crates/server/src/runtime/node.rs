@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
 use super::filing::Filing;
-use super::instance::{Ending, run_instance};
+use super::instance::{Ending, Progress, run_instance};
 use super::permit::Permit;
 use super::priority::Priority;
 use super::reload::{Reloader, poll_feeds};
@@ -45,7 +45,7 @@ pub fn run_node<E: Engine>(
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
 ) -> anyhow::Result<()> {
     let config = NodeConfig::read(path)?;
-    run_instance(config.process.instance.is_some(), || serve_node(path, config, harness, wrap))
+    run_instance(config.process.clone(), |progress| serve_node(path, config, harness, wrap, progress))
 }
 
 fn serve_node<E: Engine>(
@@ -53,6 +53,7 @@ fn serve_node<E: Engine>(
     config: NodeConfig,
     harness: &dyn Harness,
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
+    progress: &mut Progress,
 ) -> anyhow::Result<Ending> {
     let (key, data) = (read_key(&config.process.key_file)?, DataFolder::lock(&config.process.data)?);
     let (filing, file) = Filing::open(path, &config);
@@ -109,6 +110,7 @@ fn serve_node<E: Engine>(
             }
             Some(Signal::Stop) => {
                 tracing::info!("draining");
+                progress.is_told_to_stop = true;
                 data.note_stopping();
                 // A second signal may have come with the first.
                 driver.waker().wake();
@@ -129,6 +131,7 @@ fn serve_node<E: Engine>(
             dispatcher.take_in(&mut process, &mut driver);
         }
         driver.finish(&mut process)?;
+        progress.has_committed = process.has_committed();
         permit.spend_if(process.is_ready());
         priority.end_round();
     }

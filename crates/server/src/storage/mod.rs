@@ -19,7 +19,7 @@ use crate::config::{read_key, write_key};
 
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
-pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch};
+pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch, is_index_damage};
 pub use operator::OperatorFile;
 pub use stamps::StampFile;
 

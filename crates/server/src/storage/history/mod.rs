@@ -31,6 +31,7 @@ pub use pages::{Page, PageCursor};
 use recent::Recent;
 use row::{Name, Row, Salt};
 use stored::Stored;
+pub use stored::is_index_damage;
 
 /// Rows are written once this many bytes have gathered. It also bounds what a start must add again.
 const FLUSH_BYTES: usize = 2 << 20;

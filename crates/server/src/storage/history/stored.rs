@@ -20,6 +20,12 @@ const GROWTH: u64 = 4;
 const MANIFEST: &str = "manifest";
 const DAMAGED: &str = "damaged";
 const ROWS: &str = "rows";
+const DAMAGE_NOTED: &str = "the history's index is damaged: a restart rebuilds it";
+
+/// Whether a process halted at damage that its next start will mend.
+pub fn is_index_damage(cause: &str) -> bool {
+    cause.ends_with(DAMAGE_NOTED)
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Manifest {
@@ -125,13 +131,9 @@ impl Stored {
 
     /// Has the next start build the index again.
     pub fn damaged(&self) -> io::Error {
-        tracing::error!("the history's index is damaged: a restart rebuilds it");
-        File::create(self.folder.join(DAMAGED)).err().unwrap_or_else(|| {
-            io::Error::new(
-                io::ErrorKind::InvalidData,
-                "the history's index is damaged: a restart rebuilds it",
-            )
-        })
+        tracing::error!("{DAMAGE_NOTED}");
+        let noted = File::create(self.folder.join(DAMAGED));
+        noted.err().unwrap_or_else(|| io::Error::new(io::ErrorKind::InvalidData, DAMAGE_NOTED))
     }
 
     fn note_damage(&self, error: io::Error) -> io::Error {
