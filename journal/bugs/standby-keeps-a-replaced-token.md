@@ -1,9 +1,8 @@
-# A standby that follows a very long log does not learn that a token was replaced
-
-**Still open.**
+# A standby that followed a very long log did not learn that a token was replaced
 
 - **Found by:** Review of the manual's caveats.
-- **Would show as:** A token that was replaced at the primary alone still reads the state of the mirrors at the standby. It can change nothing.
-- **Cause:** A standby [reads the revoked tokens when it checks the log](standby-takes-revoked-token.md), and checks such a log only at its start.
-- **Way round:** Replace the token in both configs and reload both, or restart the standby.
-- **Test:** None. It was found by reading, and has not been shown on real processes.
+- **Showed as:** With 60,000 accounts, a token that was replaced at the primary alone still read the state of the mirrors at the standby. It could change nothing.
+- **Cause:** A standby [read the revoked tokens when it checked the log](standby-takes-revoked-token.md), and checked such a log only at its start. A check could also find an older list, while the index lagged.
+- **Fix:** The journal shows the machine the history whenever a standby has read more of the log or of the archive. The node keeps the newest list that it has seen.
+- **Test:** `operations/standby-keeps-a-replaced-token`.
+- **Cost:** A standby keeps the history's newest rows in memory a second time.

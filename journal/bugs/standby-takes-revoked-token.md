@@ -6,4 +6,4 @@
 - **Fix:** A standby reads it each time that it checks the log, which is every 3 s. Notices are served only by a node that is ready.
 - **Test:** `a_standby_learns_from_the_log_that_its_admin_token_was_replaced` in the engine's tests, and the script in `tests/bugs`.
 - **Cost:** Each check indexes the history's newest rows.
-- **Left:** A standby that follows a very long log checks it only at its start. Until it restarts, such a token still reads the state of the mirrors there.
+- **Left:** [A standby that follows a very long log](standby-keeps-a-replaced-token.md), which has been fixed since.

@@ -126,6 +126,10 @@ pub trait Machine {
         Ok(())
     }
 
+    /// Shows the history before the start, whenever more of it is known. While the index lags, a lookup may give an older
+    /// value than the last one did.
+    fn preview(&mut self, _history: &mut Lookup<'_>) {}
+
     /// Drops all that was replayed, and says whether it could. A standby replays a long log ahead of its start only
     /// for a machine that can.
     fn forget(&mut self) -> bool {

@@ -131,6 +131,10 @@ impl<L: Layer> Machine for Layered<L> {
         self.inner.check(records, history)
     }
 
+    fn preview(&mut self, history: &mut Lookup<'_>) {
+        self.inner.preview(history);
+    }
+
     fn forget(&mut self) -> bool {
         self.inner.forget()
     }

@@ -368,6 +368,10 @@ impl Machine for Node {
         self.try_start(records, history)
     }
 
+    fn preview(&mut self, history: &mut Lookup<'_>) {
+        self.unapplied.iter_mut().for_each(|unapplied| unapplied.read_tokens(history));
+    }
+
     fn forget(&mut self) -> bool {
         *self = Self::blank(self.secret.clone(), self.unapplied.take());
         true

@@ -14,6 +14,7 @@ mod lobby;
 mod members;
 mod mirrors;
 mod pace;
+mod preview;
 mod recovery;
 mod rehearsal;
 mod replayer;

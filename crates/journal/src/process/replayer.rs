@@ -3,16 +3,13 @@
 //! What was replayed ahead may never be committed. It is kept only if the adopted log begins with it, so the machine
 //! starts from the same records, in the same order, as if it had read them all then.
 
-use std::cell::LazyCell;
-
 use tallow_wire::Network;
 
-use super::archive::index_groups;
 use super::batch::{Replayed, read_log};
 use super::mirrors::Mirrors;
+use super::preview::Preview;
 use crate::failure::Failure;
 use crate::log::Log;
-use crate::memory::MemoryHistory;
 use crate::seal::Sealer;
 use crate::{History, JournalSettings, Machine};
 
@@ -30,6 +27,7 @@ pub struct Replayer {
     /// What the machine holds.
     ahead: Option<Replayed>,
     has_tried: bool,
+    preview: Preview,
 }
 
 impl Replayer {
@@ -45,25 +43,35 @@ impl Replayer {
         let earlier = self.resume(self.follows.then_some(log), *machine);
         let follows = self.follows && (earlier.is_some() || machine.forget());
         let tries = !std::mem::replace(&mut self.has_tried, true) || !follows;
+        let (goes_on, mut looked) = (earlier.is_some(), Ok(()));
         let read = read_log(&sealer, log, earlier, |records, read| {
+            self.preview.take_tail(&read.archive, goes_on);
             mirrors.follow(net, &read.roster, settings);
             if tries {
-                let mut recent = LazyCell::new(|| index_tail(&sealer, read));
-                let mut find = |key: &_| {
-                    let recent = LazyCell::force_mut(&mut recent).find(key).ok().flatten();
-                    recent.or_else(|| history.find(key).ok().flatten())
-                };
-                machine.check(records, &mut find)?;
+                match self.preview.look(&sealer, *history, |find| machine.check(records, find)) {
+                    Ok(checked) => checked?,
+                    Err(failure) => looked = Err(failure),
+                }
             }
             if follows {
                 records.iter().try_for_each(|record| machine.replay(record))?;
                 machine.check_replayed()?;
             }
             Ok(())
-        })?;
+        });
+        let read = looked.and(read)?;
         let everywhere = read.everywhere;
         self.ahead = follows.then_some(read);
-        Ok(everywhere)
+        self.show_history(&sealer, *history, *machine).map(|()| everywhere)
+    }
+
+    pub fn show_history(
+        &mut self,
+        sealer: &Sealer,
+        history: &mut dyn History,
+        machine: &mut impl Machine,
+    ) -> Result<(), Failure> {
+        self.preview.look(sealer, history, |find| machine.preview(find))
     }
 
     /// Replays the log for good if `accepts` what it says of the copies. Otherwise it returns None.
@@ -95,12 +103,4 @@ impl Replayer {
         assert!(machine.forget(), "only a machine that can forget is replayed ahead");
         None
     }
-}
-
-/// The history that only the log has yet. A group that cannot be read is left for the start to report.
-fn index_tail(sealer: &Sealer, read: &Replayed) -> MemoryHistory {
-    let mut recent = MemoryHistory::default();
-    recent.add(Vec::new(), read.archive.settled).ok();
-    index_groups(&mut recent, sealer, &read.archive.tail).ok();
-    recent
 }

@@ -102,7 +102,11 @@ impl Standby {
                 return Ok(true);
             }
         }
+        let indexed = reading.history.indexed();
         self.catch_up(io, copies, reading.history)?;
+        if reading.history.indexed() > indexed {
+            hearing.replayer.show_history(&self.sealer, reading.history, reading.machine)?;
+        }
         self.rehearse(io, copies, reading.settings, hearing);
         self.poll(now, copies, reading.history.indexed());
         Ok(false)

@@ -433,7 +433,7 @@ fn a_standby_learns_from_the_log_that_its_admin_token_was_replaced() {
     site.replace_admin_token(0, false);
     site.reload().unwrap();
     let ((mut standby, _), mut outputs) = (site.standby.take().unwrap(), Vec::new());
-    site.check(&standby);
+    standby.preview(&mut |key| site.node.journal.find(key));
     standby.take_outputs(&mut outputs);
     assert!(
         matches!(&outputs[..], [Output::Tokens(tokens)] if tokens.revoked == [site.folders[1].admin_token])

@@ -29,18 +29,31 @@ pub(crate) struct Unapplied {
     reread: Option<Reread>,
     /// A file that does not fit stops a process at once. It never stops one that others have since come to count on.
     was_tried: Cell<bool>,
-    /// As the log last showed them. A standby answers some requests, and must refuse these.
-    revoked: Cell<Option<Vec<TokenHash>>>,
+    /// As far as the history has shown them. A standby answers some requests, and must refuse these.
+    revoked: Vec<TokenHash>,
+    is_api_told: bool,
 }
 
 impl Unapplied {
     pub fn new(file: SettingsFile) -> Self {
-        Self { file, reread: None, was_tried: false.into(), revoked: None.into() }
+        Self { file, reread: None, was_tried: false.into(), revoked: Vec::new(), is_api_told: true }
+    }
+
+    pub fn read_tokens(&mut self, history: &mut Lookup<'_>) {
+        // Each is added at the end, so an older row ends in one that is known.
+        if let Ok(Some((revoked, _))) = Memo::<ApiTokenRow>::new(Trace::ApiTokens.key()).look_up(history)
+            && revoked.last().is_some_and(|last| !self.revoked.contains(last))
+        {
+            (self.revoked, self.is_api_told) = (revoked, false);
+        }
     }
 
     pub fn take_tokens(&mut self) -> Option<Tokens> {
+        if std::mem::replace(&mut self.is_api_told, true) {
+            return None;
+        }
         let mut tokens = Tokens::default();
-        tokens.revoked = self.revoked.take()?;
+        tokens.revoked.clone_from(&self.revoked);
         Some(tokens)
     }
 }
@@ -65,10 +78,8 @@ impl Node {
                 filed.apply(change.into_owned());
             }
         }
-        if let Some(unapplied) = &self.unapplied {
-            let row = Memo::<ApiTokenRow>::new(Trace::ApiTokens.key()).look_up(history)?;
-            unapplied.revoked.set(row.map(|(revoked, _)| revoked));
-        }
+        // A start must be able to read this too.
+        Memo::<ApiTokenRow>::new(Trace::ApiTokens.key()).look_up(history)?;
         let untried = self.unapplied.as_ref().filter(|it| !it.was_tried.get());
         let Some(Unapplied { file, was_tried, .. }) = untried else { return Ok(()) };
         if file.settings != filed || !file.stamps.trails.is_empty() {

@@ -1,0 +1,32 @@
+"""A standby that follows a long log lets an admin token read that was replaced at the primary alone.
+
+The config's accounts make the log long. With --control there are few.
+"""
+
+import signal
+
+from frame import run
+from journal_rig import Site
+from operators import Network, need, within
+from pairs import token_hash
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    site = Site(net, net.hub("york", "USD:2"), standbys=1)
+    primary, standby = site.primary, site.standbys[0]
+    accounts = "".join(
+        f'\n[node.accounts.customer-{n:020}]\nmethod = "USD@york"\ntoken_sha256 = "{token_hash(str(n))}"\n'
+        for n in range(10 if control else 60_000)
+    )
+    primary.config.write_text(primary.config.read_text() + accounts)
+    site.start()
+    leaked = primary.settings["api"]["admin_token"]
+    primary.config.write_text(primary.config.read_text().replace(leaked, "the-new-admin-token-0123456789"))
+    primary.process.send_signal(signal.SIGHUP)
+    need("the rotation", lambda: primary.api("GET", "/v1/journal", token=leaked)[0] == 401)
+    within(10, lambda: standby.api("GET", "/v1/journal", token=leaked)[0] == 401)
+    status, _ = standby.api("GET", "/v1/journal", token=leaked)
+    return status == 401, f"expected the standby to refuse the replaced token; saw {status}"
+
+
+run(case)
