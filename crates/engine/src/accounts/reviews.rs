@@ -4,18 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_ledger::{Line, MovementKey};
+use tallow_ledger::Line;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
 use super::{Accounts, Key};
 use crate::business::{Id, Review, ReviewCursor, ReviewState};
-use crate::history::{Activity, Credit, Payout, own_account};
+use crate::history::{Activity, Payout};
 use crate::request::Refusal;
 use crate::settings::Account;
 use crate::snapshot::{OrdMap, snapshot};
 use crate::statement::Booking;
-use crate::store::{Memo, Record, entry_key};
+use crate::store::{Record, entry_key};
 
 /// An account has no more of these places than it leaves free.
 const MAX_OPEN: usize = 65_536;
@@ -56,6 +56,10 @@ impl Reviews {
     pub fn other_held_lines(&self, hub: Name, sender: PublicKey) -> impl Iterator<Item = (u32, u64)> {
         let at_hub = self.deposits.range((hub, None, 0, 0)..).take_while(move |(at, ..)| *at == hub);
         at_hub.filter(move |(_, from, ..)| *from != Some(sender)).map(|(.., line, rewinds)| (*rewinds, *line))
+    }
+
+    pub fn first_held_line(&self, hub: Name) -> Option<u64> {
+        self.deposits.iter().filter(|(at, ..)| *at == hub).map(|(_, _, line, _)| *line).min()
     }
 
     /// Oldest first.
@@ -120,40 +124,16 @@ impl Accounts {
         balance.credited + amount <= ceiling + balance.debited + self.reviews.held(name, method)
     }
 
-    /// Books that were lost may have refunded this deposit, which these have credited. A later line would show that.
-    pub fn expect_lost_return(cx: &mut Context<'_>, refund: MovementKey, account: Name, key: &str) {
-        credit_behind(refund).write(cx, &(account, key.into()));
-    }
-
-    /// Takes a deposit back if this line is its refund, which only books that were lost can have ordered.
+    /// Ends the review of a held deposit if this line is its refund, which only books that were lost can have ordered.
     pub fn note_lost_return(&mut self, cx: &mut Context<'_>, method: Method, line: &Line) -> bool {
         let is_returned = |review: &&Review| {
             (review.state, review.method, review.amount) == (ReviewState::Held, method, line.posting.amount)
                 && (review.deposit)
                     .is_some_and(|it| Payout::refund_key(method.hub(), it.rewinds, it.line) == line.key)
         };
-        let Some(review) = self.reviews.open.values().find(is_returned).cloned() else {
-            return self.reverse_returned(cx, method, line);
-        };
+        let Some(review) = self.reviews.open.values().find(is_returned).cloned() else { return false };
         self.debit(cx, review.account, method, review.amount);
         self.reviews.write(cx, &Review { state: ReviewState::Returned, ..review });
-        true
-    }
-
-    fn reverse_returned(&mut self, cx: &mut Context<'_>, method: Method, line: &Line) -> bool {
-        let Some((account, key)) = credit_behind(line.key).find(cx) else { return false };
-        let (entry, amount) = (entry_key("returned deposit", account, &key), line.posting.amount);
-        let Some(Activity::Credit(credit)) = Activity::find(cx, &entry_key("deposit", account, &key)) else {
-            return false;
-        };
-        let is_due =
-            (credit.method, credit.amount) == (method, amount) && Activity::find(cx, &entry).is_none();
-        if !is_due || amount > self.available(account, method) {
-            return false;
-        }
-        self.debit(cx, account, method, amount);
-        let booking = self.booking(account, method, -amount);
-        Activity::Reversal(Credit { at: cx.now.wall, ..credit }).book(cx, entry, booking);
         true
     }
 
@@ -177,9 +157,4 @@ impl Review {
             _ => Err(Refusal::NotFound(format!("account {account} has no review with the id {id}"))),
         }
     }
-}
-
-/// The account and the key of the credit that a refund would undo.
-fn credit_behind(refund: MovementKey) -> Memo<(Name, String)> {
-    Memo::new(entry_key("credit behind", own_account(), &Id { bytes: refund }.to_string()))
 }

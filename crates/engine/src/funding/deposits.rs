@@ -12,13 +12,14 @@ use tallow_wire::{PublicKey, Time};
 
 use super::Parts;
 use super::crumbs::Crumbs;
+use super::lost_refunds::LostRefunds;
 use super::outbox::{NoRoom, Outbox};
-use super::refunds::{Merge, key_of_line};
+use super::refunds::key_of_line;
 use super::trail::Trail;
 use crate::accounts::Accounts;
 use crate::business::{HubDeposit, Id, Review, ReviewState};
 use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
-use crate::store::{LostLine, Step, entry_key};
+use crate::store::{HubProgress, LostLine, Step, entry_key};
 
 /// The wait after the statement's end, so that a trickle of lines shares pages.
 const PACE: Duration = Duration::from_millis(50);
@@ -49,8 +50,10 @@ pub struct Deposits {
     pub operator: Option<PublicKey>,
     /// Every key that was ever the operator's, if there are several.
     pub operators: Vec<PublicKey>,
-    /// See [`HubProgress::untraced_lines`](crate::store::HubProgress).
-    pub untraced_lines: u64,
+    /// See [`HubProgress`] for both.
+    untraced_lines: u64,
+    last_doubted: u64,
+    pub lost_refunds: LostRefunds,
     pub last_line: u64,
     pub owes_report: bool,
     pub next_request: Time,
@@ -59,6 +62,15 @@ pub struct Deposits {
 }
 
 impl Deposits {
+    /// The hub has been found sound.
+    pub fn begin(&mut self, operator: PublicKey, progress: &HubProgress) {
+        (self.operator, self.owes_report) = (Some(operator), progress.line > 0);
+        (self.untraced_lines, self.last_doubted) = (progress.untraced_lines, progress.doubted.last);
+        if progress.is_in_doubt() {
+            self.lost_refunds = LostRefunds::among(progress.doubted);
+        }
+    }
+
     pub fn due(&self, read: u64) -> Option<Time> {
         match self.operator {
             Some(_) if self.owes_report => Some(Time(0)),
@@ -136,10 +148,7 @@ impl Deposits {
                 true
             }
             // One that went back has left nothing in the books.
-            review => {
-                review.is_none_or(|review| review.state == ReviewState::Released)
-                    && Activity::find(cx, &entry_key("returned deposit", account, &key)).is_none()
-            }
+            review => review.is_none_or(|review| review.state == ReviewState::Released),
         }
     }
 
@@ -153,6 +162,10 @@ impl Deposits {
         method: Method,
         line: &Line,
     ) -> Result<Owner, NoRoom> {
+        let row = line.memo.and_then(|memo| outbox.refunds.take_row(line.posting.from, memo));
+        if self.lost_refunds.contains(line.number) {
+            return Ok(Owner::Sender);
+        }
         let (key, at) = (key_of_line(method.hub(), trail.rewinds(), line.number), cx.now.wall);
         let Posting { from, amount, .. } = line.posting;
         let deposit = HubDeposit { line: line.number, from, rewinds: trail.rewinds() };
@@ -166,25 +179,24 @@ impl Deposits {
                 amount + crumbs.due_to(name, method) <= parts.accounts.room(name, account, method)
             }) && parts.accounts.has_room_for_review(name, method)
         };
-        // Only the refund of a whole line can be matched with it, should the lost books have made one.
-        let goes_back_alone = from == self.operator || line.trace == Some(Trace::Wanted);
-        let may_be_decided = line.memo.is_some()
-            && goes_back_alone
-            && super::accepted_loss().find(cx).is_some_and(|accepted| line.at < accepted);
-        let may_be_spent = line.memo.is_some_and(|account| {
-            may_be_decided && !has_room(account) && parts.accounts.reviews.has_room(account, method)
-        });
+        let is_dust = from != self.operator && amount < (parts.dust_of)(method.asset());
+        let may_be_spent = match line.memo.filter(|it| line.number <= self.last_doubted && !has_room(*it)) {
+            Some(account) if parts.accounts.reviews.has_room(account, method) => true,
+            Some(_) if !is_dust => return Err(NoRoom),
+            _ => false,
+        };
         let doubt = may_repeat.then_some(MAY_REPEAT).or(may_be_spent.then_some(MAY_BE_SPENT));
         match (line.memo, line.trace) {
             (Some(account), _) if doubt.is_some() || has_room(account) => {}
-            (Some(_), trace) => {
+            (Some(memo), trace) => {
                 let (account, state) = (own_account(), PayoutState::Pending);
                 let refund = Payout { account, key, method, amount, to: from, memo: None, at, state };
-                let merge = if from == self.operator { Merge::Never } else { Merge::Freely };
-                if merge == Merge::Freely && trace == Some(Trace::Wanted) {
+                if from == self.operator {
+                    outbox.refund_listed(cx, refund)?;
+                } else if trace == Some(Trace::Wanted) {
                     outbox.refund_apart(cx, refund)?;
                 } else {
-                    outbox.refund(cx, outbox.refunds.added_up(refund, merge).ok_or(NoRoom)?);
+                    outbox.refund_in_row(cx, refund, (memo, row))?;
                 }
                 return Ok(Owner::Sender);
             }
@@ -210,11 +222,6 @@ impl Deposits {
             parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });
             return Ok(Owner::Customer);
         }
-        if let Some(account) = line.memo.filter(|_| may_be_decided) {
-            let refund = Payout::refund_key(method.hub(), trail.rewinds(), line.number);
-            Accounts::expect_lost_return(cx, refund, account, &key);
-        }
-        let is_dust = from != self.operator && amount < (parts.dust_of)(method.asset());
         if !(is_dust && crumbs.add(cx.now.time, (line.memo, method), &key, amount)) {
             book_credit(cx, parts, line.memo, (key, entry), method, amount);
         }

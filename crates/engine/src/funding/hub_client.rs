@@ -147,6 +147,11 @@ impl HubClient {
         }
     }
 
+    pub fn accept_own_loss(&mut self, cx: &mut Context<'_>) {
+        self.progress.doubt_unread_lines();
+        Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
+    }
+
     pub fn has_planned(&self) -> bool {
         !self.planned.is_empty()
     }
@@ -317,8 +322,8 @@ impl HubClient {
                 (orders.into_iter().zip(outcomes))
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }
-            (Request::Statement { .. }, Reply::Statement(lines)) => {
-                self.on_statement(cx, own, &lines, parts)?
+            (Request::Statement { after, .. }, Reply::Statement(lines)) => {
+                self.on_statement(cx, own, (after, &lines), parts)?
             }
             (Request::Statement { .. }, Reply::Refused(_)) => {
                 self.deposits.next_request = cx.now.time + BACK_OFF
@@ -366,7 +371,7 @@ impl HubClient {
                 own_sequence + 1
             );
             self.progress.sequence = sequence;
-            Record::Progress(hub, self.progress).append(cx, Urgency::Now);
+            self.accept_own_loss(cx);
         } else if sequence > own_sequence {
             self.halted = Some(format!(
                 "these books are old: hub {hub} has settled batch {sequence} for this key, and the journal ends \
@@ -436,12 +441,11 @@ impl HubClient {
         (self.trust, self.told_went_back) = (Trust::Sound, false);
         // An acceptance covers only what came before it, so a restart must not forget which run this is.
         let (mark, line_at) = (self.unchecked_mark.take().or(self.progress.mark), subscription.line_at);
-        let checked = HubProgress { mark, line_at, ..self.progress };
+        let checked = HubProgress { mark, line_at, doubted: self.doubted_lines(parts), ..self.progress };
         if std::mem::replace(&mut self.progress, checked) != checked {
             Record::Progress(hub, checked).append(cx, Urgency::Soon);
         }
-        (self.deposits.operator, self.deposits.untraced_lines, self.deposits.owes_report) =
-            (Some(subscription.operator), self.progress.untraced_lines, self.progress.line > 0);
+        self.deposits.begin(subscription.operator, &self.progress);
         reported.into_iter().for_each(|(id, hold)| self.on_hold(cx, own, id, hold, parts));
         parts.events.push(Event::HubUp { hub });
         self.reconcile(cx, parts, |_| true);
@@ -599,7 +603,10 @@ impl HubClient {
             Some(report) => {
                 connection.ask_when_durable(cx, parts.gate, Channel::Statement, Request::Report(report))
             }
-            None => connection.ask(cx, Channel::Statement, Request::Statement { account, after }),
+            None => {
+                let after = self.deposits.lost_refunds.next().unwrap_or(after);
+                connection.ask(cx, Channel::Statement, Request::Statement { account, after })
+            }
         }
     }
 

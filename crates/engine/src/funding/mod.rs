@@ -14,6 +14,7 @@ mod deposits;
 mod hub_account;
 mod hub_client;
 mod loss;
+mod lost_refunds;
 pub mod need;
 mod outbox;
 mod refunds;
@@ -150,6 +151,7 @@ impl Funding {
         if cx.journal.has_accepted_loss() {
             let at = cx.now.wall;
             accepted_loss().write(cx, &at);
+            self.hubs.values_mut().for_each(|client| client.accept_own_loss(cx));
         }
         // Without mirrors no start is witnessed, and none could do without a hub.
         let is_in_doubt = cx.journal.has_mirrors() && !cx.journal.is_witnessed();

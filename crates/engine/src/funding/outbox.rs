@@ -11,7 +11,7 @@ use tallow_ledger::{Movement, MovementKey, Order, Outcome};
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{PublicKey, Time};
 
-use super::refunds::{self, Refunds};
+use super::refunds::{self, Refunds, Row};
 use super::trail::Trail;
 use super::{Parts, Record};
 use crate::accounts::Free;
@@ -161,11 +161,39 @@ impl Outbox {
         self.replay(payout);
     }
 
-    /// `refund` comes from [`Refunds::added_up`].
-    pub fn refund(&mut self, cx: &mut Context<'_>, refund: Payout) {
+    fn refund(&mut self, cx: &mut Context<'_>, refund: Payout) {
         Record::Refund(refund.clone()).append(cx, Urgency::Now);
         self.refunds.replay(refund);
         self.take_refund(cx);
+    }
+
+    /// For one that the hub's operator may ask after, so that it must be in a report.
+    pub fn refund_listed(&mut self, cx: &mut Context<'_>, refund: Payout) -> Result<(), NoRoom> {
+        self.refunds.has_room_for_sender(&refund).then(|| self.refund(cx, refund)).ok_or(NoRoom)
+    }
+
+    /// For a plain transfer, with what [`Refunds::take_row`] gave for it.
+    pub fn refund_in_row(
+        &mut self,
+        cx: &mut Context<'_>,
+        refund: Payout,
+        (memo, row): (Name, Option<Row>),
+    ) -> Result<(), NoRoom> {
+        let sender = refund.to;
+        if let Some((row, sum)) = row.zip(self.refunds.added_up(&refund)) {
+            self.refund(cx, sum.clone());
+            self.refunds.keep_row(sender, &sum.key, row);
+            return Ok(());
+        }
+        let row = self.refunds.new_row(sender, memo);
+        let first = Payout { key: row.key(refund.key), ..refund };
+        if self.refunds.is_waiting(sender) {
+            self.refund_apart(cx, first.clone())?;
+        } else {
+            self.refund_listed(cx, first.clone())?;
+        }
+        self.refunds.keep_row(sender, &first.key, row);
+        Ok(())
     }
 
     /// For a traced transfer, whose sender could not tell it from others if they came back as one.

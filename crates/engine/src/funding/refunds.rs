@@ -26,18 +26,30 @@ const MAX_KEPT_APART: usize = 16_384;
 const _: () =
     assert!(MAX_PER_SENDER + MAX_IN_OUTBOX <= tallow_ledger::PAGE, "one report lists the operator's");
 
-/// Whether a refund may be added to an earlier one for the same sender.
+/// Which of a sender's plain transfers one refund adds up. It leaves none out, so the statement shows which they were.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Merge {
-    Freely,
+pub enum Row {
+    WithMemo(Name),
+    WithAnyMemo,
+}
 
-    Never,
+impl Row {
+    pub fn takes(self, memo: Name) -> bool {
+        self == Self::WithAnyMemo || self == Self::WithMemo(memo)
+    }
+
+    /// A refund's key says which kind it is.
+    pub fn key(self, of_first_line: String) -> String {
+        if self == Self::WithAnyMemo { format!("+{of_first_line}") } else { of_first_line }
+    }
 }
 
 #[derive(Default)]
 pub struct Refunds {
     /// By sender, oldest first.
     waiting: BTreeMap<Option<PublicKey>, VecDeque<Payout>>,
+    /// The senders whose last refund here may still grow.
+    rows: BTreeMap<Option<PublicKey>, Row>,
     count: usize,
     total: Total,
     in_outbox: usize,
@@ -86,6 +98,11 @@ impl Funding {
         self.client(method.hub()).deposits.owes_report = true;
     }
 
+    /// A hub that was retired will show nothing more.
+    pub fn may_have_returned(&self, method: Method, deposit: HubDeposit) -> bool {
+        self.hubs.get(&method.hub()).is_some_and(|it| it.key.is_some() && it.may_have_returned(deposit.line))
+    }
+
     /// The operator says that a held deposit is a lost one, made again. Returns false if each of those has come already.
     /// The caller takes it from the account.
     pub fn count_as_repeat(
@@ -119,8 +136,7 @@ impl Funding {
             Payout { account: own_account(), key, method, amount, to: deposit.from, memo: None, at, state };
         let mut queued = Err(Refusal::Busy("too many deposits are on their way back"));
         self.client(method.hub()).with_account(method, |account| {
-            if let Some(refund) = account.outbox.refunds.added_up(refund, Merge::Never) {
-                account.outbox.refund(cx, refund);
+            if account.outbox.refund_listed(cx, refund).is_ok() {
                 account.reconsider(cx.now.time);
                 queued = Ok(());
             }
@@ -146,32 +162,46 @@ impl Refunds {
         self.in_outbox > 0
     }
 
-    pub fn has_room_apart(&self, refund: &Payout) -> bool {
-        let queue = self.waiting.get(&refund.to);
-        self.count < MAX_KEPT_APART
-            && queue.map_or(self.waiting.len() < MAX_SENDERS, |it| it.len() < MAX_PER_SENDER)
+    pub fn is_waiting(&self, sender: Option<PublicKey>) -> bool {
+        self.waiting.contains_key(&sender)
     }
 
-    /// The last that will be waiting for the sender, with this refund. `None` if there is no room for it.
-    pub fn added_up(&self, refund: Payout, merge: Merge) -> Option<Payout> {
-        let Some(queue) = self.waiting.get(&refund.to) else {
-            return (self.waiting.len() < MAX_SENDERS).then_some(refund);
-        };
-        match merge {
-            Merge::Never => (queue.len() < MAX_PER_SENDER).then_some(refund),
-            Merge::Freely => {
-                let last = queue.back()?;
-                // The hub may have lost the earlier one's line.
-                if place_of(last).0 != place_of(&refund).0 {
-                    return Some(refund);
-                }
-                let amount = last.amount + refund.amount;
-                (amount <= Total::MAX).then(|| Payout { amount, ..last.clone() })
-            }
+    pub fn has_room_for_sender(&self, refund: &Payout) -> bool {
+        let queue = self.waiting.get(&refund.to);
+        queue.map_or(self.waiting.len() < MAX_SENDERS, |it| it.len() < MAX_PER_SENDER)
+    }
+
+    pub fn has_room_apart(&self, refund: &Payout) -> bool {
+        self.count < MAX_KEPT_APART && self.has_room_for_sender(refund)
+    }
+
+    /// The last that waits for the sender, with this refund.
+    pub fn added_up(&self, refund: &Payout) -> Option<Payout> {
+        // The hub may have lost the earlier one's line.
+        let last = self.waiting.get(&refund.to)?.back().filter(|it| place_of(it).0 == place_of(refund).0)?;
+        let amount = last.amount + refund.amount;
+        (amount <= Total::MAX).then(|| Payout { amount, ..last.clone() })
+    }
+
+    /// If the refund with this key is still the sender's last here.
+    pub fn keep_row(&mut self, sender: Option<PublicKey>, key: &str, row: Row) {
+        if self.waiting.get(&sender).and_then(VecDeque::back).is_some_and(|last| last.key == key) {
+            self.rows.insert(sender, row);
         }
     }
 
+    /// For every transfer with a memo. The row that it belongs in ends, unless the caller adds it and keeps that.
+    pub fn take_row(&mut self, sender: Option<PublicKey>, memo: Name) -> Option<Row> {
+        self.rows.get(&sender)?.takes(memo).then(|| self.rows.remove(&sender))?
+    }
+
+    /// For a transfer that belongs in none.
+    pub fn new_row(&self, sender: Option<PublicKey>, memo: Name) -> Row {
+        if self.rows.contains_key(&sender) { Row::WithAnyMemo } else { Row::WithMemo(memo) }
+    }
+
     pub fn replay(&mut self, refund: Payout) {
+        self.rows.remove(&refund.to);
         let queue = self.waiting.entry(refund.to).or_default();
         match queue.pop_back_if(|last| last.key == refund.key) {
             Some(replaced) => self.total -= replaced.amount,
@@ -197,6 +227,7 @@ impl Refunds {
             (self.count, self.total) = (self.count - 1, self.total - refund.amount);
             if queue.is_empty() {
                 self.waiting.remove(&payout.to);
+                self.rows.remove(&payout.to);
             }
         }
     }

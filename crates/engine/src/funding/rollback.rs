@@ -71,6 +71,9 @@ pub fn rewind(
     holds: &BTreeMap<HoldId, Hold>,
 ) {
     known.confirmed = known.confirmed.min(subscription.sequence);
+    if known.doubted.last < u64::MAX && shared_lines < known.line {
+        known.doubted.last = known.doubted.last.min(shared_lines);
+    }
     if shared_lines < known.line {
         tracing::error!(%hub, "the hub has lost lines {} to {} of the node's statement", shared_lines + 1, known.line);
         trail.rewind(cx, known, shared_lines);

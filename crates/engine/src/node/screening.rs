@@ -24,6 +24,9 @@ impl Node {
             _ => return Err(Refusal::Invalid("it has been returned, so it cannot be released".into())),
         }
         let Review { method, amount, at, .. } = review;
+        if review.deposit.is_some_and(|deposit| self.funding.may_have_returned(method, deposit)) {
+            return Err(Refusal::Busy("the lost books may have returned it: its hub has yet to show that"));
+        }
         if !self.accounts.has_room_to_release(account, self.account(account)?, method, amount) {
             return Err(Refusal::Invalid("the account's ceiling leaves no room for it".into()));
         }

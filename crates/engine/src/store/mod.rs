@@ -29,8 +29,8 @@ pub(crate) use self::memo::Memo;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
 pub(crate) use self::record::{
-    Attempt, FundingRecord, HubProgress, KeptFulfill, Loss, LowFee, Party, Periods, Progress, Record, Spill,
-    Stripe, Transfer,
+    Attempt, DoubtedLines, FundingRecord, HubProgress, KeptFulfill, Loss, LowFee, Party, Periods, Progress,
+    Record, Spill, Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;

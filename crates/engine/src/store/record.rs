@@ -264,9 +264,28 @@ pub(crate) struct HubProgress {
     pub is_guest: bool,
     /// The books may have gone back at a start, and this hub has not answered since.
     pub is_awaited: bool,
+    pub doubted: DoubtedLines,
+}
+
+/// The statement lines that books whose loss was accepted may have acted on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DoubtedLines {
+    pub after: u64,
+    /// `u64::MAX` until the hub has said how many there are.
+    pub last: u64,
 }
 
 impl HubProgress {
+    /// Whether doubted lines have yet to be booked.
+    pub fn is_in_doubt(&self) -> bool {
+        self.line < self.doubted.last
+    }
+
+    pub fn doubt_unread_lines(&mut self) {
+        let after = if self.is_in_doubt() { self.doubted.after } else { self.line };
+        self.doubted = DoubtedLines { after, last: u64::MAX };
+    }
+
     pub fn has_account(&self) -> bool {
         self.line > 0 || self.confirmed > 0
     }

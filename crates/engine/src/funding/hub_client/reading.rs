@@ -8,21 +8,46 @@ use tallow_wire::{PublicKey, earliest};
 use super::HubClient;
 use crate::funding::deposits::Owner;
 use crate::funding::outbox::NoRoom;
+use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
 use crate::funding::{OwnLine, Parts, Record};
 use crate::history::{Payout, own_account};
+use crate::store::{DoubtedLines, HubProgress};
 
 impl HubClient {
+    /// Once the hub has said how long the statement is. The lost books may also have sent back what these hold, or
+    /// have added to a refund that these owe.
+    pub(super) fn doubted_lines(&self, parts: &Parts<'_>) -> DoubtedLines {
+        let HubProgress { line, doubted, .. } = self.progress;
+        if !self.progress.is_in_doubt() {
+            return doubted;
+        }
+        let owed = self.accounts.values().flat_map(|account| account.outbox.refunds.iter()).map(line_of);
+        let open = owed.chain(parts.accounts.reviews.first_held_line(self.hub));
+        let after = open.map(|first| first.saturating_sub(1)).fold(doubted.after.min(line), u64::min);
+        DoubtedLines { after, last: doubted.last.min(self.deposits.last_line) }
+    }
+
+    /// Whether books that were lost may have sent back the deposit on this line, and these have yet to book that.
+    pub fn may_have_returned(&self, line: u64) -> bool {
+        let known = &self.deposits.lost_refunds;
+        self.progress.is_in_doubt() && (!self.is_up() || known.next().is_some() || known.contains(line))
+    }
+
     pub(super) fn on_statement(
         &mut self,
         cx: &mut Context<'_>,
         own: PublicKey,
-        lines: &[Line],
+        (after, lines): (u64, &[Line]),
         parts: &mut Parts<'_>,
     ) -> Result<(), String> {
-        let in_order = lines.iter().zip(self.progress.line + 1..).all(|(line, number)| line.number == number);
+        let in_order = lines.iter().zip(after + 1..).all(|(line, number)| line.number == number);
         if lines.is_empty() || !in_order {
             return Err("its statement has a gap".into());
+        }
+        if self.deposits.lost_refunds.next().is_some() {
+            self.deposits.lost_refunds.read(own, (self.hub, self.trail.rewinds()), lines);
+            return Ok(());
         }
         for (index, line) in lines.iter().enumerate() {
             let Ok(kept) = self.on_line(cx, own, line, parts) else {
@@ -73,7 +98,8 @@ impl HubClient {
             self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
         } else if payout.is_none()
             && to.is_some_and(|to| to != own)
-            && parts.accounts.note_lost_return(cx, method, line)
+            && (parts.accounts.note_lost_return(cx, method, line)
+                || self.deposits.lost_refunds.contains(line.number))
         {
             self.deposits.owes_report = true;
             Owner::Sender

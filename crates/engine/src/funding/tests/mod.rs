@@ -1,6 +1,7 @@
 mod capital;
 mod deposits;
 mod endings;
+mod lost_books;
 mod lost_lines;
 mod own_money;
 mod payouts;

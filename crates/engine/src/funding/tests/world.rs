@@ -105,6 +105,7 @@ impl Machine for Node {
                 self.accounts.replay(account, method, Total(credited), Total(debited));
             }
             Record::Balances(method, counters) => self.accounts.replay_all(method, counters),
+            Record::Review(review) => self.accounts.reviews.replay(review),
             _ => unreachable!("funding writes no other record"),
         }
         Ok(())

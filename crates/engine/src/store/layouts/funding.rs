@@ -3,7 +3,7 @@ use tallow_ledger::Mark;
 use super::*;
 use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
-use crate::store::{HubProgress, Loss, LostLine, Spill, Step, TrailPage};
+use crate::store::{DoubtedLines, HubProgress, Loss, LostLine, Spill, Step, TrailPage};
 
 layout!(enum FundingRecord {
     0 => Progress(hub: Name, progress: HubProgress),
@@ -76,6 +76,14 @@ layout!(
         is_guest: bool,
         #[since(3, false)]
         is_awaited: bool,
+        #[since(3, DoubtedLines::default())]
+        doubted: DoubtedLines,
+    }
+);
+layout!(
+    struct DoubtedLines {
+        after: u64,
+        last: u64,
     }
 );
 layout!(
