@@ -23,6 +23,14 @@ pub(crate) const PROXY_PURPOSE: &str = "hub proxy";
 /// Chosen by the caller. A key moves money once, however often and however late it is sent again.
 pub type MovementKey = [u8; 16];
 
+/// Begins the key of a deposit or withdrawal that makes good what a hub has lost. It is a stored format.
+const MAKES_GOOD: &[u8] = b"mended";
+
+pub fn making_good(mut key: MovementKey) -> MovementKey {
+    key[..MAKES_GOOD.len()].copy_from_slice(MAKES_GOOD);
+    key
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HoldId {
     pub payer: PublicKey,
@@ -322,6 +330,11 @@ pub struct Line {
 }
 
 impl Line {
+    /// Whether it is a deposit or a withdrawal under a key from [`making_good`].
+    pub fn makes_good(&self) -> bool {
+        (self.posting.from.is_none() || self.posting.to.is_none()) && self.key.starts_with(MAKES_GOOD)
+    }
+
     /// It gets its number when it is posted.
     pub(crate) fn new(at: WallTime, key: MovementKey, posting: Posting) -> Self {
         Self { number: 0, at, key, posting, memo: None, trace: None }

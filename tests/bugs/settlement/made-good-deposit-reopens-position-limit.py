@@ -35,7 +35,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         restore(hub, "old")
         start_accepting_loss(hub)
         need("the node to rejoin", lambda: has_hub(maker))
-        hub.must("ledger", "deposit", maker.invite, "100000", "KES")
+        hub.must("ledger", "deposit", maker.invite, "100000", "KES", "--key", "make-good:1")
     time.sleep(2)
     sold += sell_out()
     return sold <= 100000, "at most 100000 KES to be sold", f"{sold:.0f}"

@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 import tomllib
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -62,7 +63,8 @@ def make_good(hub: Hub, *nodes: Node) -> None:
         sums = re.findall(r"(\S+) USD@york (less|more) there|nothing is left to make good", node.log.read_text())
         amount, way = sums[-1] if sums else ("", "")
         if amount:
-            hub.must("ledger", "deposit" if way == "less" else "withdraw", node.invite, amount, "USD")
+            key = f"make-good:{uuid.uuid4()}"
+            hub.must("ledger", "deposit" if way == "less" else "withdraw", node.invite, amount, "USD", "--key", key)
 
 
 def payout(node: Node, to: Node, key: str, amount: str = "10") -> Any:

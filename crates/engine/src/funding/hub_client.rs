@@ -409,9 +409,15 @@ impl HubClient {
         if let Some(fork) = &mut self.fork {
             let read_at = self.trail.time_of(cx, &self.progress, fork.asked);
             if let Some(shared_lines) = fork.answered(read_at.is_none() || read_at == subscription.line_at) {
+                let takes_untraced = shared_lines < self.trail.untraced_left(&self.progress);
                 let books = (&mut self.progress, &mut self.trail, &mut *parts.books);
                 rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
-                self.accounts.values_mut().for_each(|account| account.rewind(cx));
+                for account in self.accounts.values_mut() {
+                    account.rewind(cx);
+                    if takes_untraced {
+                        account.outbox.loss.note_untraced(cx, account.method);
+                    }
+                }
                 self.progress.mark = self.unchecked_mark.or(self.progress.mark);
                 Record::Progress(hub, self.progress).append(cx, Urgency::Now);
                 // It is checked again, by what the node knows now.

@@ -14,7 +14,13 @@ impl Loss {
 
     /// Without `has_basis` the books do not say what the hub had before.
     pub fn begin_count(&mut self, cx: &mut Context<'_>, method: Method, has_basis: bool) {
+        self.has_untraced &= self.is_counting || self.missing != 0;
         (self.is_counting, self.is_unknown) = (true, !has_basis);
+        self.record(cx, method);
+    }
+
+    pub fn note_untraced(&mut self, cx: &mut Context<'_>, method: Method) {
+        self.has_untraced = true;
         self.record(cx, method);
     }
 
@@ -36,8 +42,7 @@ impl Loss {
         }
     }
 
-    /// For what the hub's operator deposits or withdraws in no customer's name, or a transfer that may repeat a lost
-    /// one with no trail. Returns the part that is not for the loss.
+    /// For a movement that may or may not be for this loss, and so lowers it by no more than is listed. Returns the rest.
     pub fn make_good(&mut self, cx: &mut Context<'_>, method: Method, change: i128) -> i128 {
         if self.is_counting {
             self.meanwhile += change;
@@ -59,6 +64,6 @@ pub fn describe_loss(method: Method, missing: i128) -> String {
     let (amount, less) = (Total(missing.unsigned_abs()), if missing > 0 { "less" } else { "more" });
     format!(
         "by the lines that its hub lost, the node has {amount} {method} {less} there than its books, until they are \
-         made again or the hub's operator makes that good"
+         made again or the hub's operator makes that good, under a key that begins with `make-good:`"
     )
 }

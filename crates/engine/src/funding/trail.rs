@@ -59,6 +59,11 @@ impl Trail {
         self.rewinds.iter().skip(rewinds as usize).all(|left| line <= *left)
     }
 
+    /// How many of the lines that an earlier release read the hub has not lost so far.
+    pub fn untraced_left(&self, progress: &HubProgress) -> u64 {
+        self.rewinds.iter().copied().fold(progress.untraced_lines, u64::min)
+    }
+
     pub fn replay_steps(&mut self, kept: usize, steps: Vec<Step>) {
         self.steps.splice(kept.., steps);
         self.journalled = self.steps.len();

@@ -236,10 +236,12 @@ pub(crate) struct Loss {
     pub missing: i128,
     /// The statement has yet to be read to its end since the last loss.
     pub is_counting: bool,
-    /// What the hub's operator has deposited and withdrawn on that part of it.
+    /// What may have made the loss good on that part of it.
     pub meanwhile: i128,
     /// The last loss came before this release had caught up with the hub.
     pub is_unknown: bool,
+    /// Some of the lines were read by an earlier release, so their repeats cannot be recognised.
+    pub has_untraced: bool,
 }
 
 /// How far the node has got with one hub.

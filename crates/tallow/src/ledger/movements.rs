@@ -7,7 +7,7 @@ use anyhow::ensure;
 use clap::Args;
 use serde_json::json;
 use tallow_engine::Payout;
-use tallow_ledger::{CustomerDeposit, Fate, Movement, MovementKey, Refusal};
+use tallow_ledger::{CustomerDeposit, Fate, Movement, MovementKey, Refusal, making_good};
 use tallow_money::{Name, Total};
 use tallow_server::HubError;
 use tallow_wire::{PublicKey, sha256};
@@ -24,6 +24,8 @@ const NODE_PATIENCE: Duration = Duration::from_secs(5);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 /// No two real keys begin or end with this many bytes in common.
 const TELLING_BYTES: usize = 12;
+/// Begins the key of a movement that makes a loss good. With a flag in its place, one key could move money twice.
+const MAKE_GOOD: &str = "make-good:";
 
 #[derive(Args)]
 pub struct MovementArgs {
@@ -61,7 +63,9 @@ struct Booking {
 impl Booking {
     /// This hash and the steps' numbers are a stored format: with others, an old key would move money again.
     fn key_of_step(&self, step: u8) -> MovementKey {
-        *sha256(format!("{step} {}", self.key).as_bytes()).first_chunk().expect("a hash is longer than a key")
+        let hash = sha256(format!("{step} {}", self.key).as_bytes());
+        let key = *hash.first_chunk().expect("a hash is longer than a key");
+        if self.key.starts_with(MAKE_GOOD) { making_good(key) } else { key }
     }
 
     fn explain(&self, error: HubError) -> anyhow::Error {
@@ -110,6 +114,10 @@ impl Operator {
 
     pub(super) fn deposit_for(&mut self, args: MovementArgs, customer: Name) -> anyhow::Result<()> {
         let booking = self.booking(args)?;
+        ensure!(
+            !booking.key.starts_with(MAKE_GOOD),
+            "a key that begins with {MAKE_GOOD} takes no --customer, whose balance has stood through the loss"
+        );
         let waiting = spinner_with_key("Recording", &booking.key);
         let fate = self.follow(CustomerDeposit {
             deposit_key: booking.key_of_step(0),

@@ -116,10 +116,13 @@ impl HubClient {
             && owner == Owner::Node
             && self.trail.take_untraced(cx, self.progress.untraced_lines, own_account(), (method, amount));
         if let Some(account) = self.accounts.get_mut(&method.asset()).filter(|_| payout.is_none()) {
-            if owner == Owner::Repeat {
-                account.outbox.loss.add(cx, method, -change);
-            } else if line.posting.from.is_none() || to.is_none() || may_repeat {
-                own_money = account.outbox.loss.make_good(cx, method, change);
+            let (loss, is_outside) = (&mut account.outbox.loss, line.posting.from.is_none() || to.is_none());
+            // On a doubted line, the loss that is made good may be one that only the lost books had counted.
+            if owner == Owner::Repeat || (line.makes_good() && line.number > self.progress.doubted.last) {
+                loss.add(cx, method, -change);
+                own_money = 0;
+            } else if line.makes_good() || may_repeat || (is_outside && loss.has_untraced) {
+                own_money = loss.make_good(cx, method, change);
             }
         }
         if own_money != 0 {

@@ -1,6 +1,6 @@
 //! What becomes of the money on statement lines whose loss a hub has accepted.
 
-use tallow_ledger::{Movement, Order};
+use tallow_ledger::{Movement, Order, making_good};
 use tallow_money::{Name, Signed, Total};
 use tallow_wire::WallTime;
 
@@ -15,6 +15,11 @@ fn to_make_good(world: &World) -> Signed {
 fn transfer(number: u128, amount: &str, memo: Option<Name>) -> Order {
     let movement = Movement::Transfer { to: key(NODE), asset: method().asset(), amount: usd(amount), memo };
     Order::Move { key: (u128::MAX - number).to_le_bytes(), movement }
+}
+
+fn make_good(world: &mut World, amount: &str) {
+    let movement = Movement::Deposit { account: key(NODE), asset: method().asset(), amount: usd(amount) };
+    world.order(OPERATOR, Order::Move { key: making_good([1; 16]), movement }).unwrap();
 }
 
 fn restart(world: &mut World) {
@@ -91,7 +96,7 @@ fn p7_a_loss_stays_listed_until_it_is_made_good_and_so_does_making_it_good_twice
             restart(&mut world);
             assert_eq!(to_make_good(&world), usd("50").into());
         }
-        world.deposit(NODE, usd("50"));
+        make_good(&mut world, "50");
         assert!(join(&mut world));
         assert_eq!(to_make_good(&world), Signed::ZERO);
         assert_eq!(world.node.machine.funding.take_own_money().count(), 0, "it would work a position off");
@@ -198,8 +203,54 @@ fn p7_a_lost_payout_of_capital_waits_for_the_lost_deposit_behind_it() {
         assert!(join(&mut world));
         assert_eq!((world.available(NODE), to_make_good(&world)), (usd("1000"), usd("500").into()));
     }
-    world.deposit(NODE, usd("500"));
+    make_good(&mut world, "500");
     world.run(3.0);
     let money = [world.available(NODE), world.available(WALLET), world.own_money()];
     assert_eq!((money, to_make_good(&world)), (["1100", "10400", "100"].map(usd), Signed::ZERO));
+}
+
+#[test]
+fn p7_new_capital_makes_no_loss_good_and_making_good_too_late_is_listed() {
+    for is_early in [false, true] {
+        let mut world = World::new(0, "100");
+        let snapshot = world.hub.journal.clone();
+        world.order(WALLET, transfer(0, "400", Some(customer()))).unwrap();
+        world.run(1.0);
+        world.node.machine.funding.take_own_money().for_each(drop);
+        restore(&mut world, &snapshot, true);
+        assert!(is_early || join(&mut world));
+        world.deposit(NODE, usd("1000"));
+        assert!(join(&mut world));
+        assert_eq!(to_make_good(&world), usd("400").into());
+        world.order(WALLET, transfer(0, "400", Some(customer()))).unwrap();
+        make_good(&mut world, "400");
+        world.run(1.0);
+        let own: i128 = world.node.machine.funding.take_own_money().map(|line| line.change).sum();
+        assert_eq!((to_make_good(&world), Signed(own)), (-usd("400"), usd("1000").into()));
+    }
+}
+
+#[test]
+fn p7_old_books_take_what_made_a_loss_good_only_as_far_as_they_count_that_loss() {
+    for knows_the_deposit in [false, true] {
+        let mut world = World::new(0, "100");
+        world.node.journal.commit();
+        let (snapshot, mut disk) = (world.hub.journal.clone(), world.node.journal.clone());
+        world.order(WALLET, transfer(0, "400", Some(customer()))).unwrap();
+        world.run(1.0);
+        if knows_the_deposit {
+            world.node.journal.commit();
+            disk = world.node.journal.clone();
+        }
+        restore(&mut world, &snapshot, true);
+        make_good(&mut world, "400");
+        assert!(join(&mut world));
+        world.disconnect();
+        world.node.journal = disk;
+        world.node.journal.has_accepted_loss = true;
+        world.crash_node();
+        assert!(join(&mut world));
+        let own = usd(if knows_the_deposit { "100" } else { "500" });
+        assert_eq!((to_make_good(&world), world.own_money()), (Signed::ZERO, own));
+    }
 }

@@ -22,6 +22,7 @@ layout!(
         is_counting: bool,
         meanwhile: i128,
         is_unknown: bool,
+        has_untraced: bool,
     }
 );
 layout!(
