@@ -56,6 +56,10 @@ pub trait Journal {
     /// The value last archived under `key`, durable yet or not. A miss is cheap.
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>>;
 
+    /// The next few values of the committed history, oldest first, and the place after them. `None` at its end. The first
+    /// place is zero. A value that was replaced may be among them.
+    fn values_after(&mut self, place: u64) -> Option<(Vec<Vec<u8>>, u64)>;
+
     /// It grows with each entry of history, and is zero only while no run has made one.
     fn history_height(&self) -> u64;
 

@@ -16,6 +16,7 @@ use super::lost_refunds::LostRefunds;
 use super::outbox::{NoRoom, Outbox};
 use super::refunds::key_of_line;
 use super::trail::Trail;
+use super::untraced_payouts::PayoutSearch;
 use crate::accounts::Accounts;
 use crate::business::{HubDeposit, Id, Review, ReviewState};
 use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
@@ -54,6 +55,7 @@ pub struct Deposits {
     untraced_lines: u64,
     last_doubted: u64,
     pub lost_refunds: LostRefunds,
+    pub search: Option<PayoutSearch>,
     pub last_line: u64,
     pub owes_report: bool,
     pub next_request: Time,
@@ -66,6 +68,7 @@ impl Deposits {
     pub fn begin(&mut self, operator: PublicKey, progress: &HubProgress) {
         (self.operator, self.owes_report) = (Some(operator), progress.line > 0);
         (self.untraced_lines, self.last_doubted) = (progress.untraced_lines, progress.doubted.last);
+        self.search = progress.seeks_payouts.then(|| PayoutSearch::up_to(progress.line));
         if progress.is_in_doubt() {
             self.lost_refunds = LostRefunds::among(progress.doubted);
         }
@@ -74,9 +77,21 @@ impl Deposits {
     pub fn due(&self, read: u64) -> Option<Time> {
         match self.operator {
             Some(_) if self.owes_report => Some(Time(0)),
-            Some(_) if self.last_line > read => Some(self.next_request),
-            _ => None,
+            Some(_) => self.next_after(read).map(|_| self.next_request),
+            None => None,
         }
+    }
+
+    /// The line after which to read on. No more are booked during a search, or before they have been read ahead.
+    pub fn next_after(&self, booked: u64) -> Option<u64> {
+        match &self.search {
+            Some(search) => search.next(),
+            None => self.lost_refunds.next().or((self.last_line > booked).then_some(booked)),
+        }
+    }
+
+    pub fn searches_history(&self) -> bool {
+        self.search.as_ref().is_some_and(|search| search.next().is_none())
     }
 
     pub fn take_report<'a>(

@@ -137,7 +137,7 @@ impl HubClient {
 
     /// It is up, and every line of its statement is in the books.
     pub fn is_current(&self) -> bool {
-        self.is_up() && self.progress.line >= self.deposits.last_line
+        self.is_up() && self.progress.line >= self.deposits.last_line && !self.progress.seeks_payouts
     }
 
     /// It is journalled, or the next restart would end the doubt.
@@ -410,6 +410,12 @@ impl HubClient {
             let read_at = self.trail.time_of(cx, &self.progress, fork.asked);
             if let Some(shared_lines) = fork.answered(read_at.is_none() || read_at == subscription.line_at) {
                 let takes_untraced = shared_lines < self.trail.untraced_left(&self.progress);
+                // A node that has not caught up since its upgrade may not have read a transfer's line at all.
+                let may_be_unread =
+                    self.progress.untraced_lines > 0 && self.accounts.values().any(|it| it.posted.is_none());
+                // To retire a hub ends payouts as paid that it has never seen.
+                self.progress.seeks_payouts |=
+                    (takes_untraced || may_be_unread) && self.progress.retired_key.is_none();
                 let books = (&mut self.progress, &mut self.trail, &mut *parts.books);
                 rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
                 for account in self.accounts.values_mut() {
@@ -517,6 +523,7 @@ impl HubClient {
         if self.next_request_at().is_some_and(|at| at <= cx.now.time) {
             self.ask_next(cx, identity, parts);
         }
+        self.search_history(cx, parts);
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
             self.read_on(cx, parts, identity.key);
         }
@@ -534,6 +541,7 @@ impl HubClient {
         earliest([
             self.next_request_at(),
             self.next_reading_at(),
+            self.deposits.searches_history().then_some(Time(0)),
             self.next_unpark_at(),
             self.next_foretelling_at(),
             self.connection.as_ref().and_then(HubConnection::deadline),
@@ -610,7 +618,7 @@ impl HubClient {
                 connection.ask_when_durable(cx, parts.gate, Channel::Statement, Request::Report(report))
             }
             None => {
-                let after = self.deposits.lost_refunds.next().unwrap_or(after);
+                let after = self.deposits.next_after(after).unwrap_or(after);
                 connection.ask(cx, Channel::Statement, Request::Statement { account, after })
             }
         }

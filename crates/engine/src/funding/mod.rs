@@ -27,6 +27,7 @@ mod targets;
 #[cfg(test)]
 mod tests;
 mod trail;
+mod untraced_payouts;
 mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};

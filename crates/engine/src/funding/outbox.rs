@@ -106,6 +106,10 @@ impl Outbox {
         self.pending.iter().find(|(pending, _)| *pending == key).map(|(_, payout)| payout)
     }
 
+    pub fn owes(&self, key: MovementKey) -> bool {
+        self.find(key).is_some() || self.parked.iter().any(|payout| key_of(payout) == key)
+    }
+
     /// The statement lines that have yet to go back to this sender.
     pub fn lines_owed_to(&self, sender: PublicKey) -> impl Iterator<Item = (u32, u64)> {
         let begun = self.iter().filter(move |payout| payout.is_refund() && payout.to == Some(sender));
@@ -460,7 +464,7 @@ impl Outbox {
 }
 
 impl Payout {
-    fn is_back(&self) -> bool {
+    pub(super) fn is_back(&self) -> bool {
         matches!(self.state, PayoutState::Returned(_))
     }
 

@@ -267,6 +267,8 @@ pub(crate) struct HubProgress {
     /// The books may have gone back at a start, and this hub has not answered since.
     pub is_awaited: bool,
     pub doubted: DoubtedLines,
+    /// The hub may have lost transfers of an earlier release, which have yet to be found.
+    pub seeks_payouts: bool,
 }
 
 /// The statement lines that books whose loss was accepted may have acted on.

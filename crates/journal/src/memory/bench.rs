@@ -56,6 +56,11 @@ impl Journal for MemoryJournal {
         self.entries.iter().rfind(|(_, entry)| entry.key == *key).map(|(_, entry)| entry.value.clone())
     }
 
+    fn values_after(&mut self, place: u64) -> Option<(Vec<Vec<u8>>, u64)> {
+        let (_, entry) = self.entries.get(place as usize).filter(|(at, _)| *at <= self.committed)?;
+        Some((vec![entry.value.clone()], place + 1))
+    }
+
     fn history_height(&self) -> u64 {
         self.entries.len() as u64
     }

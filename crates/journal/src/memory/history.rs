@@ -7,6 +7,8 @@ use crate::{Entry, EntryKey, History};
 #[derive(Debug, Default)]
 pub struct MemoryHistory {
     values: HashMap<EntryKey, Vec<u8>>,
+    /// Oldest first.
+    keys: Vec<EntryKey>,
     indexed: u64,
 }
 
@@ -16,6 +18,7 @@ impl History for MemoryHistory {
     }
 
     fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
+        self.keys.extend(entries.iter().map(|entry| entry.key));
         self.values.extend(entries.into_iter().map(|entry| (entry.key, entry.value)));
         self.indexed = end;
         Ok(())
@@ -28,5 +31,10 @@ impl History for MemoryHistory {
 
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
         Ok(self.values.get(key).cloned())
+    }
+
+    fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
+        let keys = self.keys.iter().skip(place as usize);
+        Ok((keys.map(|key| self.values[key].clone()).collect(), self.keys.len() as u64))
     }
 }

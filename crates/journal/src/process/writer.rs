@@ -203,6 +203,13 @@ impl Journal for Writer {
         })
     }
 
+    fn values_after(&mut self, place: u64) -> Option<(Vec<Vec<u8>>, u64)> {
+        let read = self.history.values_after(place);
+        read.map_err(|error| self.failure = Some(Failure::History(error)))
+            .ok()
+            .filter(|(_, next)| *next > place)
+    }
+
     fn flush(&mut self) -> Position {
         if !self.is_all_sealed() {
             self.gathering.urgent_since.get_or_insert(self.now);

@@ -47,6 +47,10 @@ impl History for Index {
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
         self.0.lock().unwrap().find(key)
     }
+
+    fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
+        self.0.lock().unwrap().values_after(place)
+    }
 }
 
 pub struct World {

@@ -7,7 +7,7 @@ use tallow_wire::{PublicKey, earliest};
 
 use super::HubClient;
 use crate::funding::deposits::Owner;
-use crate::funding::outbox::NoRoom;
+use crate::funding::outbox::{NoRoom, key_of};
 use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
 use crate::funding::{OwnLine, Parts, Record};
@@ -45,6 +45,10 @@ impl HubClient {
         if lines.is_empty() || !in_order {
             return Err("its statement has a gap".into());
         }
+        if let Some(search) = &mut self.deposits.search {
+            search.read(own, lines);
+            return Ok(());
+        }
         if self.deposits.lost_refunds.next().is_some() {
             self.deposits.lost_refunds.read(own, (self.hub, self.trail.rewinds()), lines);
             return Ok(());
@@ -74,6 +78,24 @@ impl HubClient {
         Ok(())
     }
 
+    /// A round's share. What it finds is sent again with the transfers of the trail.
+    pub(super) fn search_history(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        let Some(search) = self.deposits.search.as_mut().filter(|search| search.next().is_none()) else {
+            return;
+        };
+        let Some(lost) = search.find_more(cx, self.hub) else {
+            (self.deposits.search, self.progress.seeks_payouts) = (None, false);
+            Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
+            return self.reconcile(cx, parts, |_| true);
+        };
+        for payout in lost {
+            let key = key_of(&payout);
+            if self.accounts.get(&payout.method.asset()).is_none_or(|account| !account.outbox.owes(key)) {
+                self.trail.set_unlisted(cx, key, true);
+            }
+        }
+    }
+
     fn on_line(
         &mut self,
         cx: &mut Context<'_>,
@@ -90,6 +112,8 @@ impl HubClient {
         let change = if to == Some(own) { amount.0.cast_signed() } else { -amount.0.cast_signed() };
         let payout = (to != Some(own)).then(|| Payout::find(cx, &line.key)).flatten();
         let payout = payout.filter(|it| (it.method, it.amount, it.to) == (method, amount, to));
+        let returns_again = matches!(line.trace, Some(Trace::Returns(key))
+            if is_receipt && Payout::find(cx, &key).is_some_and(|it| it.is_back() && it.to == line.posting.from));
         let owner = if self.deposits.is_repeat(cx, parts, (self.hub, &self.trail), line) {
             Owner::Repeat
         } else if is_receipt {
@@ -121,7 +145,8 @@ impl HubClient {
             if owner == Owner::Repeat || (line.makes_good() && line.number > self.progress.doubted.last) {
                 loss.add(cx, method, -change);
                 own_money = 0;
-            } else if line.makes_good() || may_repeat || (is_outside && loss.has_untraced) {
+            } else if line.makes_good() || may_repeat || (loss.has_untraced && (is_outside || returns_again))
+            {
                 own_money = loss.make_good(cx, method, change);
             }
         }

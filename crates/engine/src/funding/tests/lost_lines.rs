@@ -6,6 +6,7 @@ use tallow_wire::WallTime;
 
 use super::restores::{join, restore};
 use super::world::*;
+use crate::funding::trail::Trail;
 use crate::history::{Payout, PayoutState, own_account};
 
 fn to_make_good(world: &World) -> Signed {
@@ -252,5 +253,38 @@ fn p7_old_books_take_what_made_a_loss_good_only_as_far_as_they_count_that_loss()
         assert!(join(&mut world));
         let own = usd(if knows_the_deposit { "100" } else { "500" });
         assert_eq!((to_make_good(&world), world.own_money()), (Signed::ZERO, own));
+    }
+}
+
+/// Leaves the books as an earlier release would have, with no trail.
+fn upgrade(world: &mut World) {
+    let client = world.node.machine.funding.client(method().hub());
+    (client.trail, client.progress.untraced_lines) = (Trail::new(method().hub()), client.progress.line);
+    restart(world);
+}
+
+#[test]
+fn p7_a_lost_payout_of_an_earlier_release_is_paid_again_once_wherever_the_node_crashes() {
+    for steps in 0..40 {
+        let mut world = World::new(0, "1000");
+        world.credit_customer("1000");
+        world.payout("kept", "100", Some(WALLET)).unwrap();
+        world.run(1.0);
+        let snapshot = world.hub.journal.clone();
+        for (name, amount, to) in
+            [("lost", "20", Some(WALLET)), ("cash", "3", None), ("refused", "9", Some(7))]
+        {
+            world.payout(name, amount, to).unwrap();
+        }
+        world.run(1.0);
+        upgrade(&mut world);
+        restore(&mut world, &snapshot, true);
+        world.connect();
+        world.run(f64::from(steps) / 100.0);
+        restart(&mut world);
+        assert!(join(&mut world));
+        let money = [world.customer_balance(), world.available(NODE), world.available(WALLET)];
+        assert_eq!((money, to_make_good(&world)), (["877", "880", "10120"].map(usd), -usd("3")));
+        assert_eq!(world.views()[0].owed_in_payouts, Total::ZERO);
     }
 }

@@ -79,6 +79,8 @@ layout!(
         is_awaited: bool,
         #[since(3, DoubtedLines::default())]
         doubted: DoubtedLines,
+        #[since(3, false)]
+        seeks_payouts: bool,
     }
 );
 layout!(

@@ -185,6 +185,11 @@ impl History for HistoryIndex {
         };
         Ok(Some(self.reader.known_row(offset)?.entry.value))
     }
+
+    fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
+        let Stretch { entries, next } = self.reader.after(place, None)?;
+        Ok((entries.into_iter().map(|(entry, _)| entry.value).collect(), next))
+    }
 }
 
 impl HistoryReader {
