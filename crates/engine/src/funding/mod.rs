@@ -81,6 +81,8 @@ pub(crate) struct Parts<'a> {
 pub(crate) struct Funding {
     hubs: BTreeMap<Name, HubClient>,
     identity: Option<Identity>,
+    /// The operator says that these are the latest books.
+    pub is_vouched_for: bool,
     has_seen_lanes: bool,
     asked_to_release: Vec<(LaneId, Total)>,
     /// Lanes whose loss may have changed, or may as packets in flight expire.
@@ -159,7 +161,7 @@ impl Funding {
         for client in self.hubs.values_mut().filter(|client| client.progress.has_account()) {
             // One that has given no mark may be of an earlier release, and unable to answer until it is upgraded.
             let is_doubted = client.progress.is_awaited || is_in_doubt && client.progress.mark.is_some();
-            client.set_awaited(cx, is_doubted && !cx.journal.has_accepted_loss());
+            client.set_awaited(cx, is_doubted && !self.is_vouched_for && !cx.journal.has_accepted_loss());
         }
     }
 

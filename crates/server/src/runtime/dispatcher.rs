@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
 use super::pacing::Intake;
+use super::permit::NOT_RESTORED;
 use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};
 use crate::inline::{Host, Inline};
@@ -74,7 +75,7 @@ fn awaited_hubs(node: &Node) -> Option<String> {
     (!hubs.is_empty()).then(|| {
         format!(
             "hub {} to show that the books are not old, since mirrors have restarted with the node; \
-             to do without, set accept_loss for one start",
+             if no disk was put back, create the file {NOT_RESTORED} in the data folder and restart",
             hubs.join(" or ")
         )
     })

@@ -17,7 +17,7 @@ use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
 use super::filing::Filing;
 use super::instance::{Ending, Progress, run_instance};
-use super::permit::Permit;
+use super::permit::{Permit, take_not_restored};
 use super::priority::Priority;
 use super::reload::{Reloader, poll_feeds};
 use super::side::{Side, Signal};
@@ -59,6 +59,7 @@ fn serve_node<E: Engine>(
     let (filing, file) = Filing::open(path, &config);
     let (fixed, NodeConfig { process: config, api, feed, webhooks, node: _ }) = (config.fixed(), config);
     let (engine, at_start) = (Node::new(key.clone(), file).map_err(anyhow::Error::msg)?, filing.clone());
+    let engine = engine.vouched_for(take_not_restored(&config)?);
     let engine = wrap(engine.rereading(Box::new(|| at_start.at_start())))?;
     let mut sockets = open_sockets(&key, config.listen)?;
     let inline = Inline::new(&mut sockets)?;

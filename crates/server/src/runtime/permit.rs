@@ -1,9 +1,26 @@
-//! Tells a first start from one that has lost every copy that it knows of.
+//! Files that say, for one start, what no copy can show: that it is the first, or that no disk was put back.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
+
 use crate::config::{ProcessConfig, write_private};
+
+/// In a node's data folder.
+pub const NOT_RESTORED: &str = "not-restored";
+
+/// Whether that file was there. It is deleted first, so that no later start or snapshot has it.
+pub fn take_not_restored(config: &ProcessConfig) -> anyhow::Result<bool> {
+    let file = config.data.join(NOT_RESTORED);
+    if !file.exists() {
+        return Ok(false);
+    }
+    let deleted = fs::remove_file(&file).and_then(|()| fs::File::open(&config.data)?.sync_all());
+    deleted.with_context(|| format!("cannot delete {}", file.display()))?;
+    tracing::warn!("{NOT_RESTORED} says that these are the latest books, so this start waits for no hub");
+    Ok(true)
+}
 
 /// The file that `init` leaves for the first start.
 pub struct Permit(Option<PathBuf>);

@@ -274,3 +274,18 @@ fn old_books_that_are_also_ahead_of_their_hub_go_on_from_what_the_lost_books_cap
     world.run(3.0);
     assert_eq!(world.hold(0, NODE).captured, usd("60"));
 }
+
+#[test]
+fn books_that_their_operator_vouches_for_await_no_hub_and_keep_their_credit() {
+    let mut world = World::new(1, "1000");
+    world.peer_funds(0, "100");
+    world.run(1.0);
+    world.node.journal.commit();
+    world.node.journal.has_restarted_copies = true;
+    for is_vouched_for in [false, true, false] {
+        world.crash_node_and(|node| node.funding.is_vouched_for = is_vouched_for);
+        world.node.journal.commit();
+        assert_eq!(world.node.machine.funding.awaited_hubs().is_empty(), is_vouched_for);
+        assert_eq!(world.lane(0).unused(), usd("100"));
+    }
+}

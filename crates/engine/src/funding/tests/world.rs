@@ -211,8 +211,14 @@ impl World {
 
     /// The node comes back without a connection.
     pub fn crash_node(&mut self) {
+        self.crash_node_and(|_| {});
+    }
+
+    pub fn crash_node_and(&mut self, prepare: impl FnOnce(&mut Node)) {
         self.disconnect();
-        self.node.restart(Node::new(self.peers));
+        let mut node = Node::new(self.peers);
+        prepare(&mut node);
+        self.node.restart(node);
         self.node.end_round();
     }
 
