@@ -1,14 +1,13 @@
-"""A node reboots with its mirrors while its hub is down. It follows recovery.md ("If none will come, and no disk was put
-back, use accept_loss"), and then takes nothing in and relays nothing, through any restart, though its books are whole.
+"""A node reboots with its mirrors while its hub is down, and its operator ends the wait as recovery.md says.
 
-With --control only the node's process restarts, without the setting.
+It must take in and relay, through any restart, since its books are whole.
+With --control only the node's process restarts, and nothing is waited for.
 """
 
 import time
 
 from frame import run
 from operators import need
-from restores import start_accepting_loss
 
 
 def case(net, control):
@@ -21,7 +20,9 @@ def case(net, control):
         b.start()
     else:
         b.stop_mirrors()
-        start_accepting_loss(b)
+        (b.folder / "data/not-restored").touch()
+        b.start()
+        b.restart()
     need("the links", lambda: all(peer["up"] for peer in b.peers().values()))
     time.sleep(3)
     paid = [a.pay(b.address, "10", 8), a.pay(c.address, "10", 8), b.pay(c.address, "10", 8)]

@@ -4,27 +4,17 @@ It is repeated under its key, as recovery.md says, and the node goes on listing 
 says next, makes good what is left, and has paid the 500 twice. With --control the node runs this release from the start.
 """
 
-import os
-import signal
 import time
 from decimal import Decimal
-from pathlib import Path
 
 from frame import run
 from operators import need
-from restores import has_hub, make_good, restore, save, start_accepting_loss
+from restores import has_hub, listed, make_good, node_of_last_release, restore, save, start_accepting_loss, upgrade
 
 
 def case(net, control):
     hub = net.hub("york", "USD:2")
-    newest = net.binary
-    if not control:
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
-    a = net.node("a", hub, "100 USD")
-    net.binary = newest
-
-    def listed():
-        return Decimal(a.get("/v1/status")["hub_accounts"][0]["to_make_good"])
+    a = node_of_last_release(hub, "a", "100 USD", control)
 
     save(hub, "old")
     hub.start()
@@ -32,22 +22,19 @@ def case(net, control):
     order = ["ledger", "deposit", a.invite, "500", "USD", "--key", "wire-1"]
     hub.must(*order)
     time.sleep(3)
-    a.stop(signal.SIGTERM)
-    a.start()
-    need("the hub", lambda: has_hub(a))
-    time.sleep(2)
+    upgrade(a)
     restore(hub, "old")
     start_accepting_loss(hub)
-    need("the loss to be listed", lambda: listed() == 500)
+    need("the loss to be listed", lambda: listed(a) == 500)
     hub.must(*order)
     time.sleep(2)
-    left = listed()
+    left = listed(a)
     make_good(hub, a)
     time.sleep(2)
     books = a.get("/v1/books")[0]
     return Decimal(books["equity"]) == 500, (
         f"expected nothing listed after the repeat, and an equity of 500; saw {left} listed, and after making that "
-        f"good an equity of {books['equity']}, {books['at_hub']} at the hub and {listed()} listed"
+        f"good an equity of {books['equity']}, {books['at_hub']} at the hub and {listed(a)} listed"
     )
 
 

@@ -3,23 +3,17 @@
 The guide says that it is credited once. With --control the node runs this release from the start.
 """
 
-import os
 import signal
 import time
-from pathlib import Path
 
 from operators import Network, need
-from restores import has_hub, restore, save, start_accepting_loss
+from restores import has_hub, node_of_last_release, restore, save, start_accepting_loss
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
     hub = net.hub("york", "USD:2")
-    newest = net.binary
-    if not CONTROL:
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
-    a = net.node("a", hub, "100 USD")
-    net.binary = newest
+    a = node_of_last_release(hub, "a", "100 USD", CONTROL)
     save(hub, "old")
     hub.start()
     order = ["ledger", "deposit", a.invite, "50", "USD", "--customer", "main", "--key", "wire-1"]

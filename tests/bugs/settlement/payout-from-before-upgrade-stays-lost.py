@@ -3,22 +3,18 @@
 With --control the payer runs this release from the start.
 """
 
-import os
 import signal
-from pathlib import Path
+from decimal import Decimal
 
 from operators import Network, need, within
-from restores import has_hub, is_paid, restore, save, start_accepting_loss
+from restores import has_hub, is_paid, listed, node_of_last_release, restore, save, start_accepting_loss
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
     hub = net.hub("york", "USD:2")
-    payee, newest = net.node("payee", hub, "100 USD"), net.binary
-    if not CONTROL:
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
-    payer = net.node("payer", hub, "100 USD")
-    net.binary = newest
+    payee, payer = net.node("payee", hub, "100 USD"), node_of_last_release(hub, "payer", "100 USD", CONTROL)
+    need("a payout that the hub keeps", lambda: is_paid(payer, payee, "tip", 20))
     save(hub, "old")
     hub.start()
     payee.stop(signal.SIGTERM)
@@ -29,8 +25,12 @@ def case(net: Network) -> tuple[bool, str, str]:
     start_accepting_loss(hub)
     payee.start()
     need("the nodes to rejoin", lambda: has_hub(payer, payee))
-    held = within(10, lambda: payee.balance() == 110)
-    return held, "90 and 110 after a payout of 10", f"{payer.balance()} and {payee.balance()}"
+
+    def money() -> list[Decimal]:
+        return [payer.balance(), payee.balance(), listed(payer), listed(payee)]
+
+    held = within(10, lambda: money() == [80, 120, 0, 0])
+    return held, "80 and 120 after two payouts of 10, and nothing to make good", ", ".join(map(str, money()))
 
 
 run(case)

@@ -4,22 +4,14 @@ Both are held. The operator returns the repeat, which sends nothing back, and re
 deposit stays listed. With --control the node runs this release from the start, and holds neither.
 """
 
-import os
-import signal
-from pathlib import Path
-
 from operators import Network, need, within
-from restores import has_hub, restore, save, start_accepting_loss
+from restores import has_hub, node_of_last_release, restore, save, start_accepting_loss, upgrade
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
     hub = net.hub("york", "USD:2")
-    newest = net.binary
-    if not CONTROL:
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
-    a = net.node("a", hub, "100 USD")
-    net.binary = newest
+    a = node_of_last_release(hub, "a", "100 USD", CONTROL)
 
     def deposit(*keys: str) -> None:
         for key in keys:
@@ -29,9 +21,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     hub.start()
     deposit("first", "second")
     need("the credits", lambda: a.balance() == 200)
-    a.stop(signal.SIGTERM)
-    a.start()
-    need("the books", lambda: a.get("/v1/books")[0]["reconciled"])
+    upgrade(a)
     restore(hub, "old")
     start_accepting_loss(hub)
     need("the node to rejoin", lambda: has_hub(a))

@@ -4,34 +4,24 @@ The payee goes on listing it, and the hub's operator, as recovery.md says, makes
 With --control the payee runs this release from the start.
 """
 
-import os
-import signal
 import time
 from decimal import Decimal
-from pathlib import Path
 
 from frame import run
 from operators import need
-from restores import has_hub, make_good, restore, save, start_accepting_loss
+from restores import has_hub, make_good, node_of_last_release, restore, save, start_accepting_loss, upgrade
 
 
 def case(net, control):
     hub = net.hub("york", "USD:2")
-    a, newest = net.node("a", hub, "1000 USD"), net.binary
-    if not control:
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
-    b = net.node("b", hub, "100 USD")
-    net.binary = newest
+    a, b = net.node("a", hub, "1000 USD"), node_of_last_release(hub, "b", "100 USD", control)
     save(hub, "old")
     hub.start()
     need("the hub", lambda: has_hub(a, b))
     order = {"key": "bill", "amount": "400", "to": b.key}
     need("the payout", lambda: a.api("POST", "/v1/accounts/main/payouts", order)[1].get("state") == "paid")
     time.sleep(3)
-    b.stop(signal.SIGTERM)
-    b.start()
-    need("the hub", lambda: has_hub(b))
-    time.sleep(2)
+    upgrade(b)
     restore(hub, "old")
     start_accepting_loss(hub)
     need("the payout to come again", lambda: has_hub(a, b) and Decimal(b.get("/v1/books")[0]["at_hub"]) == 500)

@@ -1,15 +1,17 @@
 """Puts a hub and its mirrors back to a snapshot, as its operator would."""
 
+import os
 import re
 import shutil
 import signal
 import time
 import tomllib
 import uuid
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from operators import Hub, Node, within
+from operators import Hub, Node, need, within
 
 
 def copies(hub: Hub) -> list[Path]:
@@ -54,6 +56,27 @@ def start_accepting_loss(hub: Hub) -> None:
 
 def has_hub(*nodes: Node) -> bool:
     return all(node.get("/v1/status")["hub_accounts"][0]["hub_up"] for node in nodes)
+
+
+def node_of_last_release(hub: Hub, name: str, money: str, control: bool) -> Node:
+    """Its next start is its upgrade. The control runs this release from the start."""
+    net, newest = hub.net, hub.net.binary
+    if not control:
+        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    node = net.node(name, hub, money)
+    net.binary = newest
+    return node
+
+
+def upgrade(node: Node) -> None:
+    """Returns once the node has caught up with its hub."""
+    node.stop(signal.SIGTERM)
+    node.start()
+    need("the books", lambda: node.get("/v1/books")[0]["reconciled"])
+
+
+def listed(node: Node) -> Decimal:
+    return Decimal(node.get("/v1/status")["hub_accounts"][0]["to_make_good"])
 
 
 def make_good(hub: Hub, *nodes: Node) -> None:
