@@ -25,7 +25,7 @@ Each node first logged a net sum, and knew a repeated deposit by the name of its
 - One that the hub refuses, because it has lost the payee's account too, stays owed and is tried every 3 s. It holds up no other payout.
 - A withdrawal is not ordered again: the hub's operator could hand the money out twice.
 - A refund goes with its line. If that is lost, the refund is dropped, and a repeat is booked anew. The other way, to pay it anyway, gives a sender that never repeats the node's money.
-- What is left is one signed sum for each method, journalled and listed. The operator's deposits and withdrawals in no customer's name go to it first, so they are not the maker's own money.
+- What is left is one signed sum for each method, journalled and listed. The operator's deposits and withdrawals under a `make-good:` key go to it, so they are not the maker's own money.
 
 The trail costs about 30 bytes a line, 46 for a payout, in one row for each 1,024. A row for each page broke the limit on rows under a flood of dust.
 
@@ -35,9 +35,9 @@ The trail costs about 30 bytes a line, 46 for a payout, in one row for each 1,02
 
 ## What it cannot do
 
-- Lines that an earlier release read have no trail, and their keys were never stored. A deposit that may repeat one is held for review, and a transfer with no memo comes off the sum. A payout of that time is not sent again, and is only in its payer's sum.
+- Lines that an earlier release read have no trail, and their keys were never stored. A deposit that may repeat one is held for review, and a transfer with no memo comes off the sum. The payouts of that time are found in the history.
   A node that is upgraded only after the loss has no sum either, and says so.
-- A deposit of the node's own capital looks like one that makes a loss good. The log says when nothing is left.
+- While such lines are lost, a deposit of the node's own capital looks like a repeat of one. The log says when nothing is left.
 - If every node that could prove a loss is down, the hub confirms orders on the old data. If the latest data comes back, they are a loss to accept like any other.
 - A mark names only its last doubtful start. If money moved on a snapshot through two such starts, its marks may stop the latest data too, until `accept_loss`.
   The hub's count of shared lines is then too high, so the node takes it as a bound, and bisects by the times in its trail. It cannot for lines that an earlier release read.

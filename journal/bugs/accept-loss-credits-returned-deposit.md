@@ -6,4 +6,4 @@
 - **Fix:** A deposit from before the accepted start is noted under the key that its refund would have. That line then reverses the credit.
 - **Test:** `settlement/accept-loss-credits-returned-deposit`.
 - **Cost:** One more row for each deposit that is read again.
-- **Left:** If the customer spends the credit in the moment before the refund's line is read, it stays, and shows as `unbacked`.
+- **Since replaced:** The credit could be spent before that line was read, so the node now [reads ahead](lost-books-pay-a-deposit-twice.md) and makes none.

@@ -6,4 +6,4 @@
 - **Fix:** A deposit from before the accepted start that has no room is held for review. If the statement then shows that the lost books had refunded it, the review ends as returned.
 - **Test:** `tests/bugs/settlement/accept-loss-sends-credited-deposit-back.py`
 - **Cost:** The operator decides each such deposit, also a misaddressed one that came while the node was down.
-- **Left:** A plain transfer with a memo, which only the first release sends, still goes back, since its refunds are added up and cannot be matched.
+- **Later:** Plain transfers with a memo [are held too](lost-books-pay-a-deposit-twice.md).

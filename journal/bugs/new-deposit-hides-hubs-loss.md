@@ -1,11 +1,10 @@
-# While a hub's loss is listed, a member's new capital counts as making it good
-
-**Still open.**
+# While a hub's loss was listed, a member's new capital counted as making it good
 
 - **Found by:** Independent testing of restores, with a random model of the guide's steps.
-- **Shows as:** A hub loses a deposit of 400. The member pays in 1,000 of its own, and the list is empty. When the 400 are repeated the node lists 400 too much, and the hub's operator withdraws them. In the other order, a sum that is made good just after its payout has been sent again becomes the member's capital, and is not listed.
-- **Cause:** Nothing marks a movement as making good, so the node guesses from its sign and size. By the code, the guess also misses the repeat of a line that the second release read, if the listed sum is smaller or has the other sign.
-- **Failed attempt:** 7136cd99 marked such movements by a `--key` that begins with `make-good:`, and counted no others. It was reverted, because it paid money twice in two ways:
-  [a repeat of a line with no trail](capital-from-before-upgrade-made-good-twice.md) has no mark and stayed listed, and [a node that went back](restored-node-lists-old-make-good.md) took old marks for a new loss.
-  A mark needs to name the loss that it makes good, and lines with no trail still need a guess or the operator's word.
-- **Test:** `settlement/new-deposit-hides-hubs-loss`, which is expected to fail.
+- **Showed as:** A hub lost a deposit of 400. The member paid in 1,000 of its own, and the list was empty. When the 400 were repeated the node listed 400 too much, and the hub's operator withdrew them.
+- **Cause:** Nothing marked a movement as making good, so the node guessed from its sign and size.
+- **Fix:** A `--key` that begins with `make-good:` marks it, and all of it goes to the sum. With a flag in its place, one key could move money twice.
+- **Failed attempt:** 7136cd99 did only that, and paid twice in two ways. [A node that went back](restored-node-lists-old-make-good.md) took old marks for a new loss: on lines that its lost books may have read, a mark now lowers the sum by no more than is listed.
+  [A repeat of a line with no trail](capital-from-before-upgrade-made-good-twice.md) has no mark: the guess stays while a loss takes such lines, and [is still open there](new-capital-hides-loss-from-before-upgrade.md).
+- **Test:** `settlement/new-deposit-hides-hubs-loss`, and two in `funding/tests/lost_lines.rs`.
+- **Cost:** A sum that is paid in without the mark is capital, and stays listed. The list names the mark.

@@ -5,4 +5,4 @@
 - **Cause:** The line has no trail, and only transfers with a memo were matched with the lost lines of that time.
 - **Fix:** One with no memo is matched too, by its amount and once for each lost line. It lowers the sum by no more than is listed, and changes no customer's balance.
 - **Test:** `settlement/resent-capital-payout-stays-listed`.
-- **Cost:** While the loss is listed, another transfer of just that amount is taken for the repeat, [as new capital is](new-deposit-hides-hubs-loss.md). The list is right again once the repeat has come.
+- **Cost:** While the loss is listed, another transfer of just that amount is taken for the repeat, [as new capital is](new-capital-hides-loss-from-before-upgrade.md). The list is right again once the repeat has come.
