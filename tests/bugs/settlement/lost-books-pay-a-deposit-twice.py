@@ -35,6 +35,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.must("account", "remove", "carol")
     need("the returns", lambda: deposit("600", "amina") == deposit("70", "carol") == 3)
     if control:
+        a.must("account", "add", "carol", "USD", "--reopen")
         snapshot()
     hub.stop()
     restore(a, "old")
