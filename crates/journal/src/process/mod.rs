@@ -43,6 +43,10 @@ use startup::{Stage, Startup};
 pub use status::{JournalStatus, MirrorStatus, StandbyStatus};
 use writer::Writer;
 
+const GAINING_MIRRORS: &str = "it takes a restart to gain the first mirrors";
+const GIVING_UP_MIRRORS: &str = "to give up the last mirrors takes one start with accept_loss, which drops what the \
+                                 own disk lacks: first let the process idle for a few seconds";
+
 pub struct Process<M> {
     settings: JournalSettings,
     machine: M,
@@ -91,7 +95,7 @@ impl<M: Machine> Process<M> {
         spares: Vec<Endpoint>,
     ) -> Result<(), String> {
         if mirrors.is_empty() != self.settings.mirrors.is_empty() {
-            return Err("it takes a restart to gain the first mirrors, or to give up the last".into());
+            return Err(if mirrors.is_empty() { GIVING_UP_MIRRORS } else { GAINING_MIRRORS }.into());
         }
         if let Some(Live { copies, .. }) = &mut self.live {
             copies.mirrors.set(io.net, &mirrors, &spares).map_err(|failure| failure.to_string())?;
