@@ -32,6 +32,8 @@ pub struct Instances {
 
 struct Addresses {
     configured: String,
+    /// As the key has named them, by instance.
+    learned: String,
     /// Those that are configured, then those that the key has named itself.
     all: Vec<String>,
     dialled: usize,
@@ -70,23 +72,31 @@ fn merge(lists: [&str; 2]) -> Vec<String> {
     all
 }
 
+/// An instance's config may be older than the last standby, so what it does not reach stays as it was.
+fn overlay(old: &str, new: &str) -> String {
+    let all = new.split(',').chain(old.split(',').skip(new.split(',').count())).take(MAX_INSTANCES.into());
+    Vec::from_iter(all.map(|address| if address.len() > MAX_ADDRESS_BYTES { "" } else { address })).join(",")
+}
+
 impl Sockets {
     pub(super) fn keep_addresses(&mut self, endpoint: &Endpoint) {
         let Endpoint { key, address } = endpoint;
         if self.instances.known.get(key).is_none_or(|known| known.configured != *address) {
-            self.set_addresses(*key, address.clone(), "");
+            self.set_addresses(*key, address.clone(), String::new());
         }
     }
 
-    fn set_addresses(&mut self, key: PublicKey, configured: String, learned: &str) {
-        let all = merge([&configured, learned]);
+    fn set_addresses(&mut self, key: PublicKey, configured: String, learned: String) {
+        let all = merge([&configured, &learned]);
         self.forget_addresses(key);
         if all.len() < 2 {
             let address = all.into_iter().next().unwrap_or(configured);
             return self.dialler.keep(self.now(), &Endpoint { key, address }, self.up.contains_key(&key));
         }
         let dialled = all.iter().position(|address| Some(address.as_str()) == self.dialler.address(key));
-        self.instances.known.insert(key, Addresses { configured, all, dialled: dialled.unwrap_or(0) });
+        self.instances
+            .known
+            .insert(key, Addresses { configured, learned, all, dialled: dialled.unwrap_or(0) });
         self.arrange(key);
     }
 
@@ -126,14 +136,13 @@ impl Sockets {
     pub(super) fn learn_addresses(&mut self, key: PublicKey, instance: Option<Instance>) {
         let known = self.instances.known.get(&key);
         let configured = known.map(|known| known.configured.as_str()).or(self.dialler.address(key));
-        match (instance, configured) {
-            (Some(Instance { addresses, .. }), Some(configured))
-                if known.is_none_or(|known| known.all != merge([configured, &addresses])) =>
-            {
-                self.set_addresses(key, configured.into(), &addresses)
-            }
-            _ => self.arrange(key),
+        let learned = instance.map(|it| overlay(known.map_or("", |known| &known.learned), &it.addresses));
+        let Some((configured, learned)) = configured.zip(learned) else { return self.arrange(key) };
+        if known.is_none_or(|known| known.all != merge([configured, &learned])) {
+            return self.set_addresses(key, configured.into(), learned);
         }
+        self.instances.known.entry(key).and_modify(|known| known.learned = learned);
+        self.arrange(key);
     }
 
     pub(super) fn dial_watches(&mut self, now: Time) {

@@ -54,7 +54,10 @@ impl InitStandby {
         );
         let listed = invite_in(path)?.endpoint.address;
         let addresses: Vec<_> = listed.split(',').map(str::trim).collect();
-        ensure!(!addresses.contains(&new.as_str()), "{new} is already an instance's address");
+        ensure!(
+            !addresses.contains(&new.as_str()),
+            "{new} is already an instance's address. To replace a lost standby, start its config and key on an empty folder"
+        );
         ensure!(
             addresses.len() < MAX_INSTANCES.into(),
             "a process has at most {} standbys",
@@ -88,6 +91,12 @@ impl InitStandby {
         }
         write_private(&standby_path, standby.to_string())?;
         write_private(path, primary.to_string())?;
+        if addresses.len() > 1 {
+            remark(format!(
+                "In each other standby's config, set `public_address = \"{listed},{new}\"`{}, and restart it.",
+                if node.is_some() { ", add the new one's API to `api.other_urls`" } else { "" }
+            ));
+        }
         print(format!(
             "{}\n\nMove {} to the standby's machine: it holds the secret key. Start it there, then restart this \
              {command}:\n  tallow {command} -c {}",
