@@ -12,7 +12,7 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 |---|---|
 | With standbys, a mirror that has restarted is no witness | If one of two mirrors restarts while no primary runs, only the last primary can start. With three mirrors and fewer than two witnesses, a start waits for all three, or for the last primary and every standby |
 | A running primary has the other mirrors confirm such a mirror | If a mirror restarts at the moment that another and a standby are lost, commits stop until either is back. Commits are no slower |
-| With no standby there, a primary writes off a lost mirror at the others | If that mirror was only cut off, and the primary dies before a standby is back, the takeover needs the last primary or all three mirrors |
+| While any standby is away, a primary writes off a lost mirror at the others | If that mirror was only cut off, and the primary dies before they are all back, the takeover needs the last primary or all three mirrors |
 | No log replaces a copy that has committed what it lacks | One more round trip for a mirror that returns with batches which were dropped |
 | A start without two witnesses records what it adopted, and from which copies | Its first commit waits for every copy within reach. A folder that it did without, and that returns with an uncommitted tail, must be emptied by hand |
 | With standbys, a start writes its own disk first, and serves once two mirrors hold its log | One more sync in a takeover. A start waits for a mirror that is full |
@@ -34,8 +34,8 @@ Independent testing of the journal lost confirmed payments with a single bad cop
 
 - Take over without the last primary after one of two mirrors restarted. "The payment was on that disk and a mirror that went back" and "there was no payment" look the same.
 - Both go on through a mirror's restart while another mirror and the standby are unreachable, and let that standby take over with those two mirrors. The restarted one may have been put back to before the takeover,
-  and the primary sees the same either way. A write-off chooses beforehand, and only while no standby is there.
-- Tell that a mirror was put back with its memory, as from a snapshot of a running virtual machine.
+  and the primary sees the same either way. A write-off chooses beforehand, and only while a standby is away.
+- Tell that a mirror was put back with its memory, as from a snapshot of a running virtual machine, if the standby never saw it further on.
 - Tell from the copies alone that two of three went back while the third was down. A hub can, if it heard of the lost history.
 - Find a loss that no hub heard of. Take two runs that are alike up to a moment at which the hubs and one mirror are out of reach. In one, the machine with the other two copies loses power then.
   In the other it goes on confirming, and is later put back to that moment. Every disk and every process is then the same in both, so a rule that starts in the first starts in the second,

@@ -211,7 +211,7 @@ pub struct Condition {
     pub lacks_room: bool,
     /// Of the instances other than the one that is told.
     pub bystanders: Bystanders,
-    /// A mirror that the primary does without while no standby could speak for itself. It counts as no witness.
+    /// A mirror that the primary does without while some standby could not speak for itself. It counts as no witness.
     pub written_off: Option<PublicKey>,
 }
 

@@ -11,6 +11,7 @@ use super::roster::Roster;
 use super::write_offs::WriteOff;
 use crate::epoch::Epoch;
 use crate::failure::Failure;
+use crate::log::Mark;
 use crate::parcel::{Parcel, Secret};
 use crate::protocol::{HEARTBEAT, Report, Request};
 use crate::store::Summary;
@@ -96,6 +97,8 @@ pub struct Link {
     /// The length of its archive, at the last look.
     pub archived: u64,
     pub write_off: WriteOff,
+    /// The end of the furthest log that it has reported, on any connection.
+    furthest: Option<(Epoch, u64)>,
 }
 
 impl Link {
@@ -111,7 +114,16 @@ impl Link {
             failing_since: None,
             archived: 0,
             write_off: WriteOff::default(),
+            furthest: None,
         }
+    }
+
+    /// A mirror that is put back with its memory still calls itself a witness. It is none while it lacks what it had.
+    fn note_log(&mut self) {
+        let Some(report) = self.connection.as_mut().and_then(|to| to.report.as_mut()) else { return };
+        let end = report.durable.log.map(Mark::end);
+        report.condition.iter_mut().for_each(|it| it.is_witness &= end >= self.furthest);
+        self.furthest = self.furthest.max(end);
     }
 
     pub fn is_dropped_and_silent(&self) -> bool {
@@ -233,6 +245,7 @@ impl Mirrors {
                     tracing::warn!(mirror = %link.endpoint.key, %error, "closed the connection to a mirror");
                     link.close(net);
                 }
+                self.link_on(conn).into_iter().for_each(Link::note_log);
                 self.apply_cuts();
                 let conditions = self.links.iter().filter_map(|link| link.report()?.condition);
                 self.instances = conditions.map(|it| it.bystanders.instances).fold(self.instances, u8::max);

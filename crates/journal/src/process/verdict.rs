@@ -32,7 +32,7 @@ pub enum Lack {
     )]
     ThirdMirror(u8),
     #[error(
-        "instance {0}, the last primary: it went on without mirror {1} while no standby ran; \
+        "instance {0}, the last primary: it went on without mirror {1} while a standby was away; \
          start that instance, on an empty disk if need be, or any mirror that is down"
     )]
     WrittenOff(u8, PublicKey),

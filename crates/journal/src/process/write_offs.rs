@@ -1,4 +1,4 @@
-//! Lets a primary go on through a mirror's restart while another mirror is lost and no standby can give its word.
+//! Lets a primary go on through a mirror's restart while another mirror is lost and a standby is not there to give its word.
 //!
 //! Those two mirrors could have served a takeover, which the restarted one may have forgotten. So the primary tells
 //! each mirror beforehand which one it has lost, and no takeover counts that one as a witness. A mirror forgets this
@@ -58,15 +58,16 @@ impl Mirrors {
         self.links[index].write_off = told;
     }
 
-    /// None while a standby is there: its word does as well, and it may need the lost mirror to take over.
+    /// None while every standby is there: their word does as well, and they may need the lost mirror to take over.
     fn to_write_off(&self, at: &Link, report: Report) -> Option<PublicKey> {
         // A standby that is cut off leaves its word behind. But with two mirrors none is warm while one is lost.
-        let is_alone = match self.lists().all(|list| list.count() == 3) {
-            true => report.presence.warm_standbys == 0,
-            false => report.condition.is_some_and(|it| it.bystanders.count == 0),
+        let standbys = match self.lists().all(|list| list.count() == 3) {
+            true => Some(report.presence.warm_standbys),
+            false => report.condition.map(|it| it.bystanders.count),
         };
+        let lacks_word = standbys.is_some_and(|count| count < self.instances - 1);
         let lost = self.voters().filter(|link| link.granted().is_none()).map(|link| link.endpoint.key);
-        let others = lost.filter(|key| is_alone && self.serves && *key != at.endpoint.key);
+        let others = lost.filter(|key| lacks_word && self.serves && *key != at.endpoint.key);
         others.min_by_key(|key| Some(*key) != at.write_off.mirror)
     }
 }

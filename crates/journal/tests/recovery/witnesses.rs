@@ -147,6 +147,28 @@ fn with_no_standby_commits_go_on_through_restarts_of_a_mirror_once_another_is_wr
     }
 }
 
+#[test]
+fn so_they_do_while_one_standby_is_there_and_another_is_gone() {
+    for mirrors in [2, 3] {
+        let mut world = pair(12, mirrors);
+        world.kill(1);
+        world.instances.insert(1, 3);
+        world.boot(1);
+        world.run(5 * SECOND);
+        world.kill_mirror(0);
+        world.run(SECOND / 2);
+        restart_mirror(&mut world, 1);
+        world.run(SECOND);
+        let confirmed = world.confirmed();
+        world.run(SECOND);
+        assert!(world.confirmed() > confirmed + 50);
+        if mirrors == 3 {
+            world.kill(0);
+            assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
+        }
+    }
+}
+
 /// Or the primary would commit again once mirror 1 was put back.
 #[test]
 fn no_standby_takes_over_on_the_word_of_a_mirror_that_is_written_off() {

@@ -1,0 +1,51 @@
+"""Once a lost standby has been replaced by `init-standby`, a mirror's restart while another is down stops all commits.
+
+A node has three mirrors and a standby. The standby's machine is lost, and a new standby is added as the guide says.
+`status` shows no problem. One mirror is lost, and 2 s later another restarts with its disk.
+With --control the first standby is not lost.
+"""
+
+import signal
+import time
+
+from frame import run
+from operators import HOST, Network, need, within
+from pairs import Pair, new_mirror
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    hub = net.hub("york", "USD:2")
+    a = net.node("a", hub, "100 USD")
+    line, _ = new_mirror(a, 2)
+    a.edit_config("mirrors = [", f"mirrors = [{line},")
+    a.process.send_signal(signal.SIGHUP)
+    need("three mirrors", lambda: [m["caught_up"] for m in a.get("/v1/journal")["mirrors"]] == [True] * 3)
+    time.sleep(2)
+    pair = Pair(a)
+    if not control:
+        pair.stop(1)
+        folder = a.folder / "new-standby"
+        a.must("init-standby", "--address", f"{HOST}:{a.port + 6}", "--dir", folder)
+        pair.configs[1] = folder / "tallow.toml"
+        pair.start(1)
+        pair.stop(0, signal.SIGTERM)
+        pair.start(0)
+        pair.await_standby()
+    time.sleep(2)
+    need("a status with no problem", lambda: a.must("status", "--json").json()["problems"] == [])
+
+    a.mirrors[0].kill()
+    time.sleep(2)
+    a.must("deposit", "1", "USD")
+    a.mirrors[1].kill()
+    a.mirrors[1].wait()
+    net.spawn("mirror", a.folder / "mirror-2/tallow.toml", a.log.with_suffix(".mirrors"), {})
+    time.sleep(3)
+    held = within(25, lambda: a.run("deposit", "1", "USD", "--key", "after").code == 0)
+    return (
+        held,
+        f"expected commits to go on, with the primary, the standby and two mirrors up; a credit went through: {held}",
+    )
+
+
+run(case)
