@@ -15,10 +15,6 @@ impl Books {
         self.client_packets.iter().map(|(id, packet)| (*id, packet.clone()))
     }
 
-    pub(crate) fn has_client_packets(&self) -> bool {
-        !self.client_packets.is_empty()
-    }
-
     /// Returns the position that must be durable before it leaves.
     pub(crate) fn open_packet(
         &mut self,

@@ -173,6 +173,9 @@ impl Payments {
         doubt: Doubt,
     ) -> Result<Option<Reply>, Refusal> {
         let entry = entry_key(KIND, account, key);
+        if doubt != Doubt::Reserve {
+            self.stop_asking(cx, host, entry);
+        }
         let Some(sending) = self.sending.get(&entry) else {
             return self.find(cx, account, key).map(Some);
         };

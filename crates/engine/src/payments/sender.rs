@@ -34,7 +34,15 @@ impl Payments {
                 continue;
             }
             let mut sending = self.sending.remove(&key).expect("a payment that ends cancels its retry");
-            if !sending.flights.is_empty() && !matches!(sending.phase, Phase::Recovering { .. }) {
+            let is_flying = !sending.flights.is_empty() && !matches!(sending.phase, Phase::Recovering { .. });
+            if sending.progress.has_packet_out() && cx.now.time >= sending.packet_expires {
+                let look_at = self.await_next_hop(cx, host, key, &mut sending);
+                if is_flying {
+                    self.park(key, sending, look_at);
+                    continue;
+                }
+            }
+            if is_flying {
                 // Until these bundles expired, every new payment would follow them into the same stall.
                 for plan in sending.flights.iter().filter_map(|flight| flight.plan.as_ref()) {
                     host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
@@ -179,11 +187,13 @@ impl Payments {
         if let Phase::Recovering { until } = sending.phase {
             let is_done = self.send_again(cx, host, key, &mut sending, now < until);
             if !is_done {
-                return self.park(key, sending, Some(now + RECOVERY_RETRY));
+                let pause = sending.pause(now, &key).max(RECOVERY_RETRY);
+                return self.park(key, sending, Some(now + pause));
             }
             sending.phase = Phase::Ready;
             if !sending.flights.is_empty() {
-                return self.park(key, sending, None);
+                let look_at = sending.progress.has_packet_out().then_some(sending.packet_expires);
+                return self.park(key, sending, look_at);
             }
             if self.charge_told(cx, host, &mut sending) {
                 sending.record(cx);

@@ -15,7 +15,7 @@ use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
 use super::sending::{Phase, Sending};
 use crate::business::Id;
-use crate::frame::{Bundle, BundleId, Part, Rejection};
+use crate::frame::{Bundle, BundleId, Hop, Part, Rejection};
 use crate::gate::Held;
 use crate::prices;
 use crate::switch::Switch;
@@ -127,7 +127,8 @@ impl Payments {
         }
     }
 
-    /// After a restart. Returns false if an attempt still waits for its first link, which it does only while `patient`.
+    /// After a restart. Returns false if an attempt still waits for its first link, which it does only while `patient`,
+    /// or if only the next hop can answer for it.
     pub(super) fn send_again(
         &mut self,
         cx: &mut Context<'_>,
@@ -154,10 +155,29 @@ impl Payments {
                     host.parts.gate.hold(sending.record(cx), Held::Launch(id));
                 }
                 Err(refused) if patient && refused.reject.code.is_temporary() => {}
+                Err(refused) if sending.progress.has_packet_out() && host.has_first_lane(&attempt) => {
+                    sending.set_back_unlogged(cx.now.time, None, &refused);
+                }
                 Err(_) => sending.progress.attempts.retain(|kept| kept.number != attempt.number),
             }
         }
         sending.flights.len() == sending.progress.attempts.len()
+    }
+
+    /// The operator settles a packet that the next hop has yet to answer for.
+    pub(super) fn stop_asking(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
+        let Some(mut sending) = self.sending.remove(&key) else { return };
+        if sending.progress.has_packet_out() {
+            let flights = &sending.flights;
+            sending.progress.attempts.retain(|attempt| flights.iter().any(|it| it.number == attempt.number));
+        }
+        for number in Vec::from_iter(sending.flights.iter().map(|flight| flight.number)) {
+            host.switch.stop_asking(cx, &mut host.parts, bundle_id(host.switch, key, number));
+        }
+        while let Some((_, number, outcome)) = host.switch.next_outcome() {
+            self.absorb(cx, host, &mut sending, number, outcome);
+        }
+        self.sending.insert(key, sending);
     }
 
     fn plan_piece(
@@ -303,6 +323,13 @@ impl Sending {
         !self.is_closing(now)
             && host.parts.obstacle_to_paying(self.progress.payment.order.account).is_none()
             && self.progress.outside.is_none()
+    }
+}
+
+impl Host<'_> {
+    fn has_first_lane(&self, attempt: &Attempt) -> bool {
+        let lane = |hop: &Hop| self.parts.links[self.parts.links.find(hop.node)?].lane(hop.method);
+        attempt.route.first().and_then(lane).is_some_and(|lane| self.parts.books[lane].limits.is_some())
     }
 }
 

@@ -169,22 +169,32 @@ impl Switch {
         while let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) {
             if flight.prolong(cx.now.time, self.looked_at, parts.books) {
                 self.flights.insert(id, flight);
-                continue;
+            } else {
+                self.end_unanswered(cx, parts, id, flight);
             }
-            if let Downstream::Peer { link, .. } = flight.downstream
-                && !flight.held
-            {
-                parts.links[link].bar(cx, id);
-            }
-            self.land(parts, cx.now.time, &flight);
-            flight.end_stake(cx, parts, id, if flight.held { Ending::Void } else { Ending::Unknown });
-            let rejection = self.counted(expired());
-            self.abort(cx, parts, id, flight, rejection);
         }
-        self.looked_at = parts.books.has_client_packets().then_some(cx.now.time);
+        self.looked_at = cx.now.time;
         for link in Vec::from_iter(self.backlogs.keys().copied()) {
             self.send_backlog(cx, parts, link);
         }
+    }
+
+    pub(super) fn end_unanswered(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        flight: Flight,
+    ) {
+        if let Downstream::Peer { link, .. } = flight.downstream
+            && !flight.held
+        {
+            parts.links[link].bar(cx, id);
+        }
+        self.land(parts, cx.now.time, &flight);
+        flight.end_stake(cx, parts, id, if flight.held { Ending::Void } else { Ending::Unknown });
+        let rejection = self.counted(expired());
+        self.abort(cx, parts, id, flight, rejection);
     }
 
     /// Takes the receiver's answer. On `Err` nothing has changed, and the upstream party has yet to be told.

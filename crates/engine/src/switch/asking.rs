@@ -1,8 +1,8 @@
-//! Packets that ILP clients had out on lanes when the last run ended, or that expired while this node stood still.
+//! Customers' packets that were out on lanes when the last run ended, or that expired while this node stood still.
 //!
-//! Each stays in flight, and keeps its amount reserved, until the next hop has said what came of it. That does not
-//! end with the packet's expiry, which its sender chose, nor with the next hop's silence. Only the operator ends it, by
-//! closing the lane.
+//! A customer may be its packet's receiver too, so only the next hop can say what came of it. Until then it stays in
+//! flight, and keeps its amount reserved. That does not end with the packet's expiry, which its sender chose, nor with
+//! the next hop's silence. Only the operator ends it.
 
 use tallow_journal::{Context, Position};
 use tallow_money::Amount;
@@ -11,7 +11,7 @@ use tallow_wire::{Time, decode, encode};
 use super::forward::PASSED;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Passage, Switch};
 use crate::books::{Books, LaneId};
-use crate::frame::{Bundle, Frame, Part};
+use crate::frame::{Bundle, BundleId, Frame, Handover, Part};
 use crate::store::ClientPacket;
 use crate::upstream::Upstream;
 
@@ -32,21 +32,32 @@ pub(super) fn record_client_packet(
     Some(books.open_packet(cx, bundle.id, ClientPacket { account, method, taken, fill, lane, question }))
 }
 
+impl Passage {
+    /// With money. The node at the end of any other bundle of a payment says what it took, by any route.
+    pub(super) fn is_customers_packet(&self, handover: Handover) -> bool {
+        let is_packet = match self.upstream {
+            Upstream::Peer { .. } => false,
+            Upstream::Client { .. } => true,
+            Upstream::Payment { .. } => handover == Handover::Once,
+        };
+        is_packet && self.taken > Amount::ZERO
+    }
+}
+
 impl Flight {
     /// Gives a question more time while its lane is open, and returns whether it did. See [`Switch::look_at`].
-    pub(super) fn prolong(&mut self, now: Time, looked_at: Option<Time>, books: &Books) -> bool {
-        let (Upstream::Client { .. }, Downstream::Peer { lane, .. }) =
+    pub(super) fn prolong(&mut self, now: Time, looked_at: Time, books: &Books) -> bool {
+        let (Upstream::Client { .. } | Upstream::Payment { .. }, Downstream::Peer { lane, .. }) =
             (self.passage.upstream, self.downstream)
         else {
             return false;
         };
         // A node that runs looks at a flight shortly before it is due, and ends it on time. So no next hop can bring
         // this about.
-        let missed_look = now >= self.deadline && looked_at.is_some_and(|at| at + MARGIN < self.deadline);
+        let missed_look = now >= self.deadline && looked_at + MARGIN < self.deadline;
         let stood_still = missed_look || now > self.deadline + MARGIN;
-        if stood_still && !self.is_question && !self.held && self.passage.taken > Amount::ZERO {
-            self.is_question = true;
-            self.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..self.bundle() }));
+        if stood_still && !self.is_question && !self.held && self.needs_answer() {
+            self.only_ask();
         }
         let waits = self.is_question && books[lane].limits.is_some();
         if waits {
@@ -54,14 +65,38 @@ impl Flight {
         }
         waits
     }
+
+    fn needs_answer(&self) -> bool {
+        matches!(self.downstream, Downstream::Peer { .. })
+            && self.passage.is_customers_packet(self.bundle().handover)
+    }
+
+    /// A peer looks for a bundle's id before it looks at the deadline, so with one that has passed it can answer for
+    /// the first copy, and can begin nothing.
+    fn only_ask(&mut self) {
+        self.is_question = self.needs_answer();
+        self.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..self.bundle() }));
+    }
 }
 
 impl Switch {
-    /// While clients have packets out, the node wakes a margin before any flight is due. A pause shows by that,
+    /// For a payment's repeat that has not left.
+    pub(crate) fn only_ask(&mut self, id: BundleId) {
+        self.flights.get_mut(id).expect("it was just forwarded").only_ask();
+    }
+
+    /// Ends a question as unanswered. Any other flight goes on.
+    pub(crate) fn stop_asking(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
+        if let Some(flight) = self.flights.remove_if(id, |flight| flight.is_question) {
+            self.end_unanswered(cx, parts, id, flight);
+        }
+    }
+
+    /// The node wakes a margin before any flight is due. A pause shows by that,
     /// however soon after the deadline it ends.
     pub(super) fn look_at(&self) -> Option<Time> {
-        let (looked_at, due) = self.looked_at.zip(self.flights.deadline())?;
-        (looked_at + MARGIN < due).then(|| due - MARGIN)
+        let due = self.flights.deadline()?;
+        (self.looked_at + MARGIN < due).then(|| due - MARGIN)
     }
 
     /// Nothing is in flight but questions, which the next run would ask again.

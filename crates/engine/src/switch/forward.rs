@@ -188,15 +188,19 @@ impl Switch {
                     return Err(Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
                 }
                 let (from, load) = (passage.upstream.party(), passage.load_out());
-                parts.links[link].check(cx, from, load)?;
-                self.exits.check(parts, &passage, parts.links[link].node, &bundle)?;
+                // It had its room in the last run, and the next hop keeps its answer only for a while.
+                let is_question = bundle.resent && passage.is_customers_packet(bundle.handover);
+                if !is_question {
+                    parts.links[link].check(cx, from, load)?;
+                    self.exits.check(parts, &passage, parts.links[link].node, &bundle)?;
+                    self.check_room(now, parts.books, from, lane, load)?;
+                }
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
-                self.check_room(now, parts.books, from, lane, load)?;
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
                     parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
                 }
                 let mut durable_at = record_client_packet(cx, parts.books, &passage, lane, &bundle);
-                let mut passed = only_asks.then_some(PASSED);
+                let mut passed = (only_asks || is_question).then_some(PASSED);
                 if let Some((pair, stake)) = passage.stake(downstream) {
                     match check_stake(cx, parts.books, &bundle, (pair, stake)) {
                         Err(_)
@@ -211,8 +215,8 @@ impl Switch {
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
                 }
                 passage.fill.into_iter().for_each(|fill| parts.books.note_swap(cx, lane, fill));
-                let on_peer_clock = parts.links[link].on_peer_clock(deadline).expect("the link is alive");
-                bundle.deadline = passed.unwrap_or(on_peer_clock);
+                bundle.deadline =
+                    passed.or(parts.links[link].on_peer_clock(deadline)).expect("the link is alive");
                 let frame = encode(&Frame::Prepare(bundle));
                 parts.links[link].admit(from, frame.len());
                 if let Some(durable_at) = durable_at {
@@ -349,13 +353,6 @@ impl Switch {
                 &mut parts.accounts.under_way_mut(account, method).flying_out
             }
         }
-    }
-
-    /// For a payment's repeat that has not left. A peer looks for a bundle's id before it looks at the deadline, so
-    /// with one that has passed it can answer for the first copy, and can begin nothing.
-    pub(crate) fn only_ask(&mut self, id: BundleId) {
-        let flight = self.flights.get_mut(id).expect("it was just forwarded");
-        flight.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..flight.bundle() }));
     }
 
     /// What is journalled of this bundle is durable, so it may leave.

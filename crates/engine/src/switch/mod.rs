@@ -121,7 +121,7 @@ struct Flight {
     held: bool,
     /// An earlier copy may have left on another connection, or in another run.
     is_repeat: bool,
-    /// A client's packet that this node was not there to end. It lasts until the next hop answers.
+    /// A customer's packet that this node was not there to end. It lasts until the next hop answers.
     is_question: bool,
     /// The id under which a client was given it.
     delivery: Option<BundleId>,
@@ -137,8 +137,8 @@ struct Flight {
 #[derive(Debug)]
 pub(crate) struct Switch {
     flights: Flights,
-    /// When flights were last checked for expiry, if clients had packets out on lanes then.
-    looked_at: Option<Time>,
+    /// When flights were last checked for expiry.
+    looked_at: Time,
     /// The flight of each packet that a client has. A peer can use an id again, so each delivery has a fresh one.
     deliveries: FxHashMap<BundleId, BundleId>,
     conditions: Conditions,
@@ -163,7 +163,7 @@ impl Switch {
     pub fn new(key: &SecretKey) -> Self {
         Self {
             flights: Flights::default(),
-            looked_at: None,
+            looked_at: Time(0),
             deliveries: FxHashMap::default(),
             conditions: Conditions::new(key),
             shares: Shares::default(),

@@ -141,6 +141,10 @@ impl Sending {
         }
     }
 
+    fn overdue_at(&self) -> Time {
+        self.give_up_at.max(self.taken_at + MIN_INQUIRY)
+    }
+
     /// `asked_at` is when the question left.
     fn read_total(&mut self, asked_at: Time, reply: &Packet) -> Finding {
         let (least, most) =
@@ -210,7 +214,7 @@ impl Payments {
             return true;
         };
         let is_unanswerable = total.is_none() || *stage == Stage::Unanswerable;
-        let is_overdue = now >= sending.give_up_at.max(sending.taken_at + MIN_INQUIRY);
+        let is_overdue = now >= sending.overdue_at();
         let is_stuck = is_overdue && sending.setbacks > MAX_REIMBURSEMENT_TRIES;
         let dust = host.parts.settings.dust_of(sending.progress.payment.order.from.asset());
         match *stage {
@@ -264,6 +268,23 @@ impl Payments {
             }
         }
         true
+    }
+
+    /// Its packet has outlived its expiry, and waits for a next hop that may never answer. Returns when to look again.
+    pub(in crate::payments) fn await_next_hop(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) -> Option<Time> {
+        self.give_up_place(sending);
+        if cx.now.time < sending.overdue_at() {
+            return Some(sending.overdue_at());
+        }
+        let cause = "the answer to a packet was lost, and the next hop has not said whether it arrived";
+        self.report_doubt(cx, host, key, sending, cause);
+        None
     }
 
     fn report_doubt(
@@ -365,6 +386,12 @@ impl Payments {
 }
 
 impl Progress {
+    /// Whether it has money out on a lane for an outside receiver, who may be the customer itself.
+    pub(in crate::payments) fn has_packet_out(&self) -> bool {
+        self.outside.as_ref().is_some_and(|it| !matches!(it.stage, Stage::Reimbursing(_)))
+            && self.attempts.iter().any(|it| it.value > Amount::ZERO && !it.route.is_empty())
+    }
+
     /// Whether the carrier of the packet in doubt is being offered its money. An offer in the clear that is not in
     /// flight waits for the operator.
     pub(in crate::payments) fn is_offering(&self) -> bool {

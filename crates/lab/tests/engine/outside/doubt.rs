@@ -3,6 +3,7 @@
 mod cents;
 mod clocks;
 mod offers;
+mod questions;
 
 use std::collections::HashSet;
 
