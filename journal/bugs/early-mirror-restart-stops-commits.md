@@ -8,4 +8,5 @@
 - **Why it stays:** [No rule can allow it](../copies.md#what-no-rule-can-do) and also let the standby take over.
 - **Checked again:** The standby may only be cut off, and have taken over with the silent mirror and the restarted one, which was then put back. The primary, the third mirror and the spare see the same either way.
   Each way out refuses a takeover that works today: one that needs all three mirrors once a standby has been away, or one that needs the spare too. Writing a mirror off sooner only shortens the 10 s.
+- **Failed attempt:** Letting the third mirror's word do for the restarted one. In `a_standby_that_has_served_does_not_vouch_for_the_primary_before_it`, two primaries then confirm different records under one number.
 - **Test:** `journal/early-mirror-restart-stops-commits`.

@@ -230,3 +230,23 @@ fn nor_is_a_mirror_that_holds_the_latest_filled_as_a_spare() {
     assert!(world.status(0).mirrors.iter().all(|it| it.caught_up == (it.key != former.key)));
     assert!(world.mirrors[0].disk.files[&archive] == history);
 }
+
+/// The disks are just as they would be had that commit been a tail, and the folder's volume not mounted for one start.
+#[test]
+fn a_start_on_an_empty_folder_does_not_cost_the_real_one_its_last_commit() {
+    let mut world = World::new(7, 1, 2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(3 * SECOND);
+    let ([one, two], shared) = ([0, 1].map(|it| world.mirrors[it].disk.files.clone()), world.confirmed());
+    world.kill_mirror(1);
+    world.hosts[0].with(world.now, |process, io| process.call(io, |chain, cx| chain.extend(cx, 1, 0)));
+    world.run(SECOND / 2);
+    let [latest, ..] = stop(&mut world);
+    assert_eq!(world.journals[0].confirmed.drain(shared..).count(), 1);
+    world.now.wall.0 += 1_000;
+    start(&mut world, [Files::default(), one, two]);
+    world.run(2 * SECOND);
+    let [_, one, two] = stop(&mut world);
+    start(&mut world, [latest, one, two]);
+    expect_halt(&mut world, 0, "holds confirmed records");
+}
