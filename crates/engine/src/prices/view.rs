@@ -71,7 +71,7 @@ pub struct RiskView {
     pub loss: Total,
     pub loss_budget: Total,
     /// The most that wrong prices can cost until positions are next worked off: the budget, and every position
-    /// limit at the last price.
+    /// limit at the last price. A position that is past its limit counts whole.
     pub bound: Total,
     /// The operator has pulled all quotes.
     pub paused: bool,
@@ -133,7 +133,6 @@ fn rungs(shape: &Shape, mid: Price, used: Amount, depth: Amount, price: fn(u128,
 
 impl RiskView {
     pub(super) fn new(settings: &MakerSettings, risk: &Risk) -> Self {
-        let limits = || settings.position_limits.iter().map(|(asset, limit)| (*asset, *limit));
         let open =
             risk.positions.assets.iter().filter(|(_, held)| held.quantity != 0).map(|(asset, _)| asset);
         let assets: BTreeSet<_> = settings.position_limits.keys().chain(open).copied().collect();
@@ -143,15 +142,16 @@ impl RiskView {
             let quantity = if most > -least { most } else { least };
             PositionView { asset, long: positive(quantity), short: positive(-quantity), limit }
         };
-        let at_stake: Total =
-            limits().filter_map(|(asset, limit)| Some(worth(limit, risk.mark(asset)?))).sum();
+        let positions = Vec::from_iter(assets.into_iter().map(position));
+        let at_stake =
+            |it: &PositionView| Some(worth(it.limit.max(it.long).max(it.short), risk.mark(it.asset)?));
         Self {
             unit: settings.unit,
             loss: risk.positions.loss,
             loss_budget: settings.loss_budget,
-            bound: settings.loss_budget + at_stake,
+            bound: settings.loss_budget + positions.iter().filter_map(at_stake).sum::<Total>(),
             paused: risk.positions.is_paused,
-            positions: assets.into_iter().map(position).collect(),
+            positions,
         }
     }
 }

@@ -192,6 +192,15 @@ fn capital_from_outside_never_widens_a_position_limit() {
 }
 
 #[test]
+fn the_bound_counts_all_of_a_position_that_is_past_its_limit() {
+    let mut mesh = Mesh::lone(limited(1000, 500), "1");
+    mesh.trade(0, usd(), eur(), whole(900)).unwrap();
+    mesh.nodes[0].prices.configure(Some(limited(100, 500)));
+    mesh.run(1000);
+    assert!(mesh.view(0).risk.unwrap().bound > Total::whole(2_290));
+}
+
+#[test]
 fn a_seesaw_of_false_prices_costs_no_more_than_the_bound_across_restarts() {
     let mut mesh = Mesh::lone(MakerSettings { band_ppm: Ppm::WHOLE, ..limited(1000, 500) }, "1");
     let bound = mesh.view(0).risk.unwrap().bound;

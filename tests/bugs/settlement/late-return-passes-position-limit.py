@@ -1,0 +1,35 @@
+"""A maker's withdrawal that comes back after more swaps leaves it past its position limit.
+
+The maker may be long 1,000 USD. It buys 900, withdraws 900 with a mistyped memo to a node that is paused, and buys 900
+more. The node then sends the withdrawal back. With --control the memo is right.
+"""
+
+import signal
+import time
+from decimal import Decimal
+
+from frame import run
+from operators import need
+
+
+def case(net, control):
+    way = net.corridor("5000 USD", "500000 KES", '{"KES": "0.01"}', position_limits={"USD": "1000", "KES": "5000000"})
+    payee = net.node("payee", net.hubs[0], "1 USD")
+    need("the first swap", lambda: way.pay("900").complete)
+    order = {"key": "out", "amount": "900", "to": payee.key, "memo": "main" if control else "mian"}
+
+    def withdraw():
+        return str(way.maker.api("POST", "/v1/capital/USD@york/withdrawals", order))
+
+    payee.process.send_signal(signal.SIGSTOP)
+    need("the withdrawal", lambda: "'paid'" in withdraw())
+    need("the second swap", lambda: way.pay("900").complete)
+    payee.process.send_signal(signal.SIGCONT)
+    need("the payee to read it", lambda: payee.balance() > 900 or "sent it back" in withdraw())
+    time.sleep(1)
+    risk = way.maker.get("/v1/prices")["risk"]
+    long = next(Decimal(it["long"]) for it in risk["positions"] if it["asset"] == "USD")
+    return long <= 1000, f"expected a position of at most 1000 USD; saw {long}, and a bound of {risk['bound']}"
+
+
+run(case)
