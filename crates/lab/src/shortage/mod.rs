@@ -95,7 +95,10 @@ pub fn wrap(
         stage,
         hubs: settings.hubs.iter().map(|(name, hub)| (hub.key, *name)).collect(),
         accounts: terms.methods.iter().map(account).collect(),
-        meter: Meter::new(terms.methods.iter().map(|(method, terms)| (*method, terms.packets)).collect()),
+        meter: Meter::new(
+            terms.methods.iter().map(|(method, terms)| (*method, terms.packets)).collect(),
+            settings.capital.clone(),
+        ),
         funding: None,
         ticked: Time(0),
         has_looked: false,

@@ -2,6 +2,7 @@
 //!
 //! A lane's demand is what it was granted, plus what it still asks for: the room in its hold, if that is at
 //! least a quarter of the limit and the lane is in use. Money that it released and was given again is neither.
+//! With a capital, the limit is the lane's part of that, which is worked out here and not asked of the node.
 //!
 //! Its fair share is what it would have had if each grant in its method had been split, as it was made, by
 //! weighted max-min among the lanes whose demand was then above their share.
@@ -83,6 +84,7 @@ pub struct Packets {
 
 pub struct Meter {
     packets: BTreeMap<Method, Packets>,
+    capital: BTreeMap<Method, Total>,
     lanes: BTreeMap<Method, BTreeMap<LaneId, Samples>>,
     /// Earlier shortages.
     finished: Split,
@@ -121,15 +123,23 @@ impl Wait {
 }
 
 impl Meter {
-    pub fn new(packets: BTreeMap<Method, Packets>) -> Self {
-        Self { packets, lanes: BTreeMap::new(), finished: Split::default() }
+    pub fn new(packets: BTreeMap<Method, Packets>, capital: BTreeMap<Method, Total>) -> Self {
+        Self { packets, capital, lanes: BTreeMap::new(), finished: Split::default() }
     }
 
     pub fn look(&mut self, now: Time, node: &Node) {
+        let parts =
+            BTreeMap::from_iter(self.capital.iter().flat_map(|(method, sum)| parts_of(*sum, *method, node)));
         for (id, lane) in node.books().iter() {
             let seen =
                 self.lanes.entry(lane.method).or_default().entry(id).or_insert_with(|| Samples::new(lane));
-            seen.look(now, lane, self.packets[&lane.method], node.funding_weight(id) as f64);
+            seen.look(
+                now,
+                lane,
+                self.packets[&lane.method],
+                node.funding_weight(id) as f64,
+                parts.get(&id).copied(),
+            );
         }
         self.lanes.values_mut().for_each(share_new_grants);
     }
@@ -158,7 +168,7 @@ impl Samples {
         Self { funded: hold.funded, released: hold.released, owed, ..Self::default() }
     }
 
-    fn look(&mut self, now: Time, lane: &Lane, packets: Packets, weight: f64) {
+    fn look(&mut self, now: Time, lane: &Lane, packets: Packets, weight: f64, part: Option<Total>) {
         let Some(limits) = lane.open_limits() else { return };
         let (hold, owed, credit) = (lane.counters().hold_out, lane.counters().owed, lane.exposure());
         let grant = hold.funded - self.funded;
@@ -173,8 +183,9 @@ impl Samples {
 
         self.used_at = if owed > self.owed { Some(now) } else { self.used_at };
         let in_use = self.used_at.is_some_and(|at| now.since(at) < IN_USE) || self.starved.since.is_some();
-        let room = limits.hold.saturating_sub(credit + self.lent);
-        self.unmet = if in_use && room.0 >= limits.hold.0 / 4 { room } else { Total::ZERO };
+        let limit = part.unwrap_or(limits.hold);
+        let room = limit.saturating_sub(credit + self.lent);
+        self.unmet = if in_use && room.0 >= limit.0 / 4 { room } else { Total::ZERO };
         self.weight = weight;
         (self.funded, self.released, self.owed, self.credit) = (hold.funded, hold.released, owed, credit);
     }
@@ -182,6 +193,21 @@ impl Samples {
     fn demand(&self) -> f64 {
         (self.granted + self.unmet).to_f64()
     }
+}
+
+/// Each open lane's part of a capital: a quarter is split evenly, and the rest by weight, up to the hold limits.
+fn parts_of(capital: Total, method: Method, node: &Node) -> Vec<(LaneId, Total)> {
+    let lanes = node.books().iter().filter(|(_, lane)| lane.method == method);
+    let limits = Vec::from_iter(lanes.filter_map(|(id, lane)| Some((id, lane.open_limits()?.hold.0 as f64))));
+    let floor = |limit: f64| limit.min(capital.0 as f64 / 4.0 / limits.len() as f64);
+    let rest = capital.0 as f64 - limits.iter().map(|(_, limit)| floor(*limit)).sum::<f64>();
+    let claim = |&(id, limit): &(LaneId, f64)| (limit - floor(limit), node.funding_weight(id) as f64);
+    let shares = max_min(rest, &Vec::from_iter(limits.iter().map(claim)));
+    limits
+        .iter()
+        .zip(shares)
+        .map(|(&(id, limit), share)| (id, Total((floor(limit) + share) as u128)))
+        .collect()
 }
 
 /// Adds to the shares of one method's lanes what was granted since the last sample.
