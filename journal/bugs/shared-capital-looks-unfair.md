@@ -1,9 +1,9 @@
-# With operators' own sizing, the lab calls the split of a short account unfair
-
-**Still open.**
+# With a capital, the split of a short account was unfair
 
 - **Found by:** Independent testing at scale.
-- **Shows as:** A Jain's index of 0.62 in `short-account.toml` with `sizing = "operator"`.
-- **Cause:** Perhaps the measure. It takes a lane to want money once a quarter of its hold limit is empty. With that sizing the limits add up to many times the capital, so a lane that has its whole share of the capital still seems to be passed over.
-- **Tried:** A measure in which demand ends at the lane's share of the capital gave 0.82, and 0.998 if it also began only at half used. A [second reader](../changed-checks-4.md) judged it eased, since both the share and the trigger were the node's own, and it was undone. A strict form takes the share from the plan.
-- **Test:** `scale/shared-capital-looks-unfair`, which is expected to fail.
+- **Showed as:** A Jain's index of 0.56 to 0.62 in `short-account.toml` with `sizing = "operator"`.
+- **Cause:** Two. With a capital a lane asked for money only once half of its part was used, so it had no share in the income before that. And the measure took a lane to want its whole hold limit, though with that sizing the limits add up to many times the capital.
+- **Fix:** In a short account a lane asks at a quarter, as it does without a capital. The lab works out each lane's part from the planned capital, and keeps its quarter. The index is 0.82 with the new measure alone, and over 0.95 with both.
+- **Test:** `scale/shared-capital-looks-unfair`.
+- **Cost:** A short account with a capital may send its hub more, smaller top-ups.
+- **Tried first:** A measure that took the part and the trigger from the node. A [second reader](../changed-checks-4.md) judged it eased, and it was undone.

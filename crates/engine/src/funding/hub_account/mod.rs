@@ -198,7 +198,7 @@ impl HubAccount {
         } else {
             now + CAPTURE_AFTER
         };
-        let is_low = !usage.refused && is_low(usage, lane, self.capital) && lane.room() >= unit;
+        let is_low = !usage.refused && is_low(usage, lane, self.capital, self.short) && lane.room() >= unit;
         let has_news = is_low || released > Total::ZERO;
         let is_overfunded = overdue(lane) >= unit;
         self.due = earliest([
@@ -378,8 +378,9 @@ impl HubAccount {
 
 /// Whether a lane has refused a bundle, is in debt, or has used enough of its target to be worth a batch and a wake-up of its peer.
 /// That is a quarter of a hold limit, but half of a share of the capital, which is smaller and is used up more often.
-fn is_low(usage: &Usage, lane: &Lane, capital: Option<Total>) -> bool {
+/// In a short account it is a quarter of either: a lane has no part in what is shared out before it asks.
+fn is_low(usage: &Usage, lane: &Lane, capital: Option<Total>, is_short: bool) -> bool {
     let full = usage.full(lane).0;
-    let step = if capital.is_some() { full / 2 } else { full / 4 };
+    let step = if capital.is_some() && !is_short { full / 2 } else { full / 4 };
     usage.starved || lane.debt() > Total::ZERO || (full > 0 && usage.credit.0 <= full - step)
 }
