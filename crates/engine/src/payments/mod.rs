@@ -43,7 +43,7 @@ mod volley;
 
 use std::collections::BTreeMap;
 
-use foldhash::{HashMap, HashMapExt, HashSet};
+use foldhash::{HashMap, HashMapExt};
 
 use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;
@@ -111,8 +111,8 @@ pub(crate) struct Payments {
     probes: HashMap<EntryKey, Probe>,
     invitations: Invitations,
     connections: Connections,
-    /// The receipts of the pending payments that are to their own accounts.
-    own_swaps: HashSet<EntryKey>,
+    /// The receipts of the pending payments that are to their own accounts, each with its payment's key.
+    own_swaps: HashMap<EntryKey, EntryKey>,
     misses: Misses,
 }
 
@@ -145,7 +145,7 @@ impl Payments {
             probes: HashMap::new(),
             invitations: Invitations::new(key),
             connections: Connections::default(),
-            own_swaps: HashSet::default(),
+            own_swaps: HashMap::new(),
             misses: Misses::default(),
         }
     }

@@ -120,7 +120,7 @@ impl Payments {
         *self.pending_by_account.entry(order.account).or_default() += 1;
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
-        self.own_swaps.extend(self.receipt_of_swap(order, &key));
+        self.own_swaps.extend(self.receipt_of_swap(order, &key).map(|receipt| (receipt, key)));
         let timeout = Duration::from_secs(order.timeout_s.into());
         (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
         sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));

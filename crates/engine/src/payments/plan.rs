@@ -12,6 +12,7 @@ use tallow_wire::{NodeId, Time};
 use super::exact::{Exact, least_enough};
 use super::fees::{combined, fee_of};
 use super::host::Host;
+use crate::accounts::Accounts;
 use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MAX_PARTS, Rejection};
 use crate::link::Links;
@@ -71,6 +72,8 @@ pub(super) struct Shipment<'a> {
     pub sets_minimum: bool,
     /// The payment has few tries left, so it goes as far from the paths that failed as it can.
     pub is_wide: bool,
+    /// The paying account, if the receiving one has the same name. At this node, that is its own swap.
+    pub own_account: Option<Name>,
 }
 
 impl Shipment<'_> {
@@ -131,6 +134,7 @@ struct Surveyor<'a, 'b> {
     prices: &'a mut Prices,
     settings: &'a Settings,
     links: &'a Links,
+    accounts: &'a Accounts,
     books: &'a mut Books,
     switch: &'a mut Switch,
     reach: Reach,
@@ -248,7 +252,7 @@ impl Host<'_> {
     }
 
     fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
-        let Self { switch, parts: Parts { id, prices, links, books, routes, settings, .. } } = self;
+        let Self { switch, parts: Parts { id, prices, links, books, routes, settings, accounts, .. } } = self;
         (
             Surveyor {
                 cx,
@@ -256,6 +260,7 @@ impl Host<'_> {
                 prices,
                 settings,
                 links,
+                accounts,
                 books,
                 switch,
                 reach: routes.reach(),
@@ -450,18 +455,24 @@ impl Surveyor<'_, '_> {
                         return Err(Unfit::NoRoom);
                     }
                 }
-                if shipment.minimum.is_none() {
+                if shipment.minimum.is_none() || self.is_screened_swap(shipment) {
                     conversions.push(Conversion { index, maker, from, to, taken, given: amount });
                 }
             }
             amounts.push(amount);
         }
-        let credible = self.vet(path, &conversions, shipment.sets_minimum, amount)?;
+        let credible = self.vet(path, &conversions, shipment, amount)?;
         if amount == Amount::ZERO && value > Amount::ZERO {
             return Err(Unfit::Nothing(Stuck::ForGood(prices::Refusal::Nothing.into())));
         }
         amounts.pop();
         Ok((amounts, amount, credible))
+    }
+
+    /// No review sees such a swap, so others must confirm that its price is no gift, whatever its minimum.
+    fn is_screened_swap(&self, shipment: &Shipment<'_>) -> bool {
+        shipment.want.to == self.home
+            && shipment.own_account.is_some_and(|it| self.accounts.policies.is_screened(it))
     }
 
     /// Whether the path's `maker` could convert all of `total`, with those that could take its place.
@@ -483,10 +494,13 @@ impl Surveyor<'_, '_> {
         &mut self,
         path: &Path,
         all: &[Conversion],
-        needs_backing: bool,
+        shipment: &Shipment<'_>,
         mut delivered: Amount,
     ) -> Result<Amount, Unfit> {
         let Settings { quote_band_ppm, trusted_makers: trusted, .. } = self.settings;
+        let is_screened = self.is_screened_swap(shipment);
+        let needs_backing = shipment.sets_minimum || is_screened;
+        let may_be_dear = is_screened && !shipment.sets_minimum;
         for run in (1..=all.len()).flat_map(|length| all.windows(length)) {
             let others = run.iter().filter(|it| it.maker != self.home);
             let Some(doubted) = others.max_by_key(|it| !trusted.contains(&it.maker)) else { continue };
@@ -501,19 +515,25 @@ impl Surveyor<'_, '_> {
                     sure.fold(taken, |left, it| self.prices.cost_of(self.cx.now, it.maker).take_from(left));
             }
             let via = &Vec::from_iter(path.steps[..last.index].iter().map(|step| step.node));
-            let quoted = Quoted { maker, via, from, to, taken, given, conversions, needs_backing };
+            let quoted =
+                Quoted { maker, via, from, to, taken, given, conversions, needs_backing, may_be_dear };
             // Or a chain of makers that one party runs could take the whole band at each of them.
             let band = Ppm(quote_band_ppm.0 / all.len() as u32 * conversions);
             // A method's price in itself needs no second opinion.
             let verdict = match from == to {
-                true if given < band.take_from(taken) => Err(prices::Refusal::OffMarket.into()),
+                true if !may_be_dear && given < band.take_from(taken) => {
+                    Err(prices::Refusal::OffMarket.into())
+                }
                 true => Ok(()),
                 false => self.prices.vet(self.cx.now, &quoted, band, trusted),
             };
             if verdict == Err(prices::Refusal::OffMarket.into()) {
                 self.off_market.push((path.clone(), doubted.index));
             }
-            verdict.map_err(|error| unfit(maker, error))?;
+            verdict.map_err(|error| match error {
+                QuoteError::Refused(_) if may_be_dear => Unfit::Other(Stuck::ForNow(may_be_gift(maker))),
+                _ => unfit(maker, error),
+            })?;
             if conversions == 1 && given > Amount::ZERO {
                 let credible = self.prices.credible(self.cx.now, &quoted, band, trusted);
                 delivered = delivered.share(credible, given, Round::Down);
@@ -552,6 +572,13 @@ impl Surveyor<'_, '_> {
 }
 
 impl Plan {
+    /// The most that `value` of it delivers, unless the market moves by more than `band`.
+    pub fn most_for(&self, value: Amount, band: Ppm) -> Total {
+        let moved = self.credible.total() + self.credible.saturating_sub(band.take_from(self.credible));
+        let most = moved.max(self.delivered.total());
+        most.scale(value.total(), self.value.total(), Round::Up).unwrap_or_default()
+    }
+
     /// What this bundle puts on the lane by which `path` reaches its step at `index`.
     fn load_on(&self, path: &Path, index: usize) -> Amount {
         let lane = |path: &Path, index: usize| {
@@ -628,6 +655,12 @@ fn stops<'a>(
         std::iter::once((home, want.from)).chain(path.steps.iter().map(|step| (step.node, step.method)));
     let gives = path.steps.iter().map(|step| step.method).chain([want.to_method]);
     takes.zip(gives).map(|((node, from), to)| (node, from, to))
+}
+
+fn may_be_gift(maker: NodeId) -> Rejection {
+    let message =
+        "a screened account swaps only at a price that others confirm: have the operator trust a maker";
+    Rejection::new(Code::T99_APPLICATION_ERROR, message).on_behalf_of(maker)
 }
 
 fn unfit(maker: NodeId, error: QuoteError) -> Unfit {

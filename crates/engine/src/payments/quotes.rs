@@ -148,6 +148,7 @@ impl Payments {
             slippage: sets_minimum.then_some(DEFAULT_SLIPPAGE),
             sets_minimum,
             is_wide: false,
+            own_account: enquiry.account.filter(|account| *account == to.account),
         };
         let planned = match enquiry.deliver.filter(|_| amount == Total::ZERO) {
             None => host.plan(cx, &shipment),

@@ -2,7 +2,7 @@
 
 use tallow_ilp::stream::Kind;
 use tallow_ilp::{Code, Reject};
-use tallow_journal::Context;
+use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Total};
 use tallow_wire::sha256;
 
@@ -102,8 +102,12 @@ impl Payments {
             _ => take(&mut receipt, opened, credit, has_account),
         };
         let tally = tally_of(&receipt, verdict);
-        let is_withheld = host.withholds(&receipt, passage.upstream) && !self.own_swaps.contains(&key);
+        let needs_review = host.withholds(&receipt, passage.upstream);
+        let is_withheld = needs_review && !self.own_swaps.contains_key(&key);
         let is_news = if verdict == Verdict::Taken {
+            if let Some(swap) = self.own_swaps.get(&key).filter(|_| needs_review) {
+                self.check_proceeds(host, swap, opened.terms.value, credit)?;
+            }
             if let Err(rejection) = self.check_ceiling(host, to, credit) {
                 return Ok((full, Err(rejection.reject)));
             }
@@ -131,6 +135,27 @@ impl Payments {
         }
         let declined = || Reject::new(Code::F99_APPLICATION_ERROR, "", "");
         Ok((tally, (verdict == Verdict::Taken).then_some(credit).ok_or_else(declined)))
+    }
+
+    /// Any node on the way could add a gift to a screened account's swap. A bundle from before a restart has no plan to
+    /// hold it against, so it is refused too, and the payment plans another.
+    fn check_proceeds(
+        &self,
+        host: &Host<'_>,
+        swap: &EntryKey,
+        value: Amount,
+        credit: Amount,
+    ) -> Result<(), Rejection> {
+        let band = host.parts.settings.quote_band_ppm;
+        let flights = self.sending.get(swap).into_iter().flat_map(|sending| &sending.flights);
+        let mut plans = flights.filter_map(|flight| flight.plan.as_ref());
+        if credit == Amount::ZERO || plans.any(|plan| credit.total() <= plan.most_for(value, band)) {
+            return Ok(());
+        }
+        Err(Rejection::new(
+            Code::T99_APPLICATION_ERROR,
+            "a screened account's swap brings no more than was quoted",
+        ))
     }
 
     pub(super) fn check_ceiling(

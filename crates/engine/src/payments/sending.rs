@@ -407,6 +407,7 @@ impl Sending {
             slippage: if let Minimum::Slippage(slippage) = order.minimum { Some(slippage) } else { None },
             sets_minimum: payment.minimum.is_none(),
             is_wide: self.final_rejects > 0,
+            own_account: order.to.address().map(|to| to.account).filter(|to| *to == order.account),
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),
             max_fee: match (order.minimum, lowest_fee) {
                 (Minimum::Slippage(slippage), Some(fee)) if value > Total::ZERO => combined([fee, slippage]),

@@ -228,8 +228,17 @@ impl Prices {
     /// Whether a maker that was lately heard gives over `band` more than `given`, or none prices the pair.
     pub fn may_be_beaten(&self, pair: (Method, Method), swap: (Amount, Amount), band: Ppm) -> bool {
         let ((from, to), (taken, given)) = (pair, swap);
-        let quoted =
-            Quoted { maker: self.id, via: &[], from, to, taken, given, conversions: 1, needs_backing: false };
+        let quoted = Quoted {
+            maker: self.id,
+            via: &[],
+            from,
+            to,
+            taken,
+            given,
+            conversions: 1,
+            needs_backing: false,
+            may_be_dear: false,
+        };
         self.exchange.panel.may_be_beaten(&quoted, band)
     }
 

@@ -53,6 +53,8 @@ pub struct Quoted<'a> {
     pub conversions: u32,
     /// Money will move on this quote alone, so a maker that nobody contradicts is not enough, unless it is trusted.
     pub needs_backing: bool,
+    /// Only a price that is too good is doubted.
+    pub may_be_dear: bool,
 }
 
 struct Opinion {
@@ -185,7 +187,7 @@ impl Worth {
     /// The cost is allowed once, since a liar chooses how many conversions it makes.
     fn is_undercut_by(self, quoted: &Quoted<'_>, band: Ppm) -> bool {
         let under = self.share(self.cost + u128::from(band.0));
-        u128::from(quoted.given.0) < self.fair.saturating_sub(under)
+        !quoted.may_be_dear && u128::from(quoted.given.0) < self.fair.saturating_sub(under)
     }
 
     fn share(self, ppm: u128) -> u128 {

@@ -44,6 +44,7 @@ fn offer(usd_given: u32) -> Quoted<'static> {
         given,
         conversions: 1,
         needs_backing: true,
+        may_be_dear: false,
     }
 }
 

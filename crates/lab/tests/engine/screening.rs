@@ -1,8 +1,11 @@
 //! What arrives for a screened account is its own only once it is released, and goes back at most once.
 
 use tallow_engine::business::{self, Id, InvoiceState, Review, ReviewState, WayBack};
+use tallow_engine::frame::Frame;
+use tallow_engine::prices::Adjustment;
 use tallow_engine::{
-    Account, Address, Change, Doubt, Mode, Order, PaymentState, PayoutState, Refusal, Reply, Request,
+    Account, Address, Change, Doubt, Minimum, Mode, Order, Payment, PaymentState, PayoutState, Refusal,
+    Reply, Request,
 };
 use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
@@ -13,6 +16,7 @@ use crate::selling::{
     ask, assert_failed, charge, crash, held, look_up, open_invoice, order_for, refund, till,
 };
 use crate::support::*;
+use crate::swaps::{in_euros, market_layout, price_the_euro, price_the_euro_at};
 
 pub fn screen(rig: &mut Rig, node: usize) {
     ask(rig, node, business::Request::Screen { account: customer(), screened: true }).unwrap();
@@ -315,4 +319,73 @@ fn a_refund_that_is_refused_has_not_fixed_its_amount() {
     rig.run(SECOND);
     let refunding = rig.send(1, refund(id));
     assert_eq!(rig.payment(refunding).delivered, Total::whole(4_000));
+}
+
+/// Of 100 dollars, at any price.
+fn own_swap(rig: &mut Rig) -> Order {
+    Order { minimum: Minimum::Amount(Total::whole(1)), ..in_euros(rig, 0, units(100)) }
+}
+
+fn swap_screened(rig: &mut Rig) -> Payment {
+    screen(rig, 0);
+    let order = own_swap(rig);
+    let payment = pay(rig, 0, order);
+    assert_eq!(open_reviews(rig, 0), []);
+    payment
+}
+
+#[test]
+fn a_screened_account_swaps_at_no_better_price_than_others_confirm() {
+    // Node 2 says what the euro is worth, and converts nothing.
+    for (offered, worth, goes) in [
+        ("1.25", Some("1.25"), true),
+        ("2", Some("1.25"), true),
+        ("0.1", Some("1.25"), false),
+        ("0.1", None, false),
+    ] {
+        let mut layout = market_layout();
+        layout.settings[2].maker = layout.settings[1].maker.clone();
+        layout.settings[0].trusted_makers.clear();
+        let mut rig = layout.start(1);
+        rig.ask(2, Request::Adjust(Adjustment::Pause)).unwrap();
+        worth.inspect(|worth| price_the_euro_at(&mut rig, 2, worth));
+        price_the_euro(&mut rig, offered);
+        let payment = swap_screened(&mut rig);
+        assert_eq!(payment.delivered > Total::ZERO, goes, "{payment:?}");
+        assert!(payment.failure.is_none_or(|it| it.code == "T99"), "at {offered}");
+    }
+}
+
+#[test]
+fn a_screened_accounts_swap_brings_it_no_more_than_was_quoted() {
+    let adds_a_gift = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle) = frame {
+            bundle.parts.iter_mut().for_each(|part| part.amount.0 += part.amount.0 / 10);
+        }
+        true
+    };
+    let mut rig = market_layout().layer(1, move || Tamper(adds_a_gift)).start(1);
+    price_the_euro(&mut rig, "1.25");
+    let payment = swap_screened(&mut rig);
+    assert_eq!((payment.state, gain(&mut rig, 0)), (PaymentState::Failed, 0), "{payment:?}");
+}
+
+#[test]
+fn a_screened_accounts_swap_is_not_held_whoever_crashes() {
+    for (victim, moment) in [0, 1].into_iter().flat_map(|victim| (0..30).map(move |moment| (victim, moment)))
+    {
+        let mut rig = market_layout().start(moment.into());
+        screen(&mut rig, 0);
+        price_the_euro(&mut rig, "1.25");
+        let order = Order { timeout_s: 30, ..own_swap(&mut rig) };
+        rig.begin(0, order.clone());
+        crash(&mut rig, victim, moment);
+        let ticket = rig.begin(0, order);
+        while rig.reply(ticket).is_none() {
+            price_the_euro(&mut rig, "1.25");
+        }
+        let payment = rig.payment(ticket);
+        assert_eq!(payment.state, PaymentState::Complete, "node {victim} at moment {moment}: {payment:?}");
+        assert_eq!((open_reviews(&mut rig, 0), gain(&mut rig, 0)), (vec![], -i128::from(units(100).0)));
+    }
 }
