@@ -19,11 +19,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         for n in range(10 if control else 60_000)
     )
     primary.config.write_text(primary.config.read_text() + accounts)
-    site.start()
+    site.start(60)
     leaked = primary.settings["api"]["admin_token"]
     primary.config.write_text(primary.config.read_text().replace(leaked, "the-new-admin-token-0123456789"))
     primary.process.send_signal(signal.SIGHUP)
-    need("the rotation", lambda: primary.api("GET", "/v1/journal", token=leaked)[0] == 401)
+    need("the rotation", lambda: primary.api("GET", "/v1/journal", token=leaked)[0] == 401, 60)
     within(10, lambda: standby.api("GET", "/v1/journal", token=leaked)[0] == 401)
     status, _ = standby.api("GET", "/v1/journal", token=leaked)
     return status == 401, f"expected the standby to refuse the replaced token; saw {status}"

@@ -37,6 +37,8 @@ def take_over_after_restore(net: Network, control: bool, standby_is_away: bool) 
     need("the mirror to go on", primary.credit)
     if standby_is_away:
         standby.kill()
+    else:
+        need("the standby to follow", lambda: standby.journal()["mirrors"][0]["caught_up"])
     need("a credit", lambda: primary.credit("100"))
     confirmed = primary.balance()
     # A standby asks each mirror once a second.
