@@ -185,8 +185,10 @@ impl Deposits {
         let Posting { from, amount, .. } = line.posting;
         let deposit = HubDeposit { line: line.number, from, rewinds: trail.rewinds() };
         let entry = entry_key("deposit", line.memo.unwrap_or_else(own_account), &key);
+        // Also for an account that has closed since, but for none of the names that a sender may invent.
         let may_repeat = line.memo.is_some_and(|account| {
-            parts.customers.get(&account).is_some()
+            trail.has_lost_any(self.untraced_lines)
+                && parts.accounts.has_books(cx, account)
                 && trail.untraced(cx, self.untraced_lines, account, (method, amount)).is_some()
         });
         let has_room = |name| {

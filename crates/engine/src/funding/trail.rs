@@ -150,6 +150,10 @@ impl Trail {
         if self.rewinds.is_empty() { None } else { names.find_map(|name| LostLine::find(cx, name)) }
     }
 
+    pub fn has_lost_any(&self, first_lines: u64) -> bool {
+        !self.is_kept((0, first_lines))
+    }
+
     /// The account's lost deposits among the first `untraced` lines, which an earlier release read, if one of this sum
     /// has not been made again.
     pub fn untraced(
