@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_ledger::{Movement, MovementKey, Order, Outcome};
+use tallow_ledger::{Movement, MovementKey, Order, Outcome, Refusal};
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{PublicKey, Time};
 
@@ -330,6 +330,8 @@ impl Outbox {
         let Some(payout) = self.find(key) else { return Total::ZERO };
         let (state, paid) = match outcome {
             Ok(_) => (PayoutState::Paid, payout.amount),
+            // Books that were lost added to it, and paid the sum.
+            Err(Refusal::KeyReused) if payout.is_refund() => (PayoutState::Paid, Total::ZERO),
             Err(refusal) if refusal.is_temporary() => return Total::ZERO,
             Err(_) if is_sent_again(cx, payout) => {
                 self.park(cx, payout.to);

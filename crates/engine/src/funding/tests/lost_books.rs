@@ -1,5 +1,7 @@
 //! Deposits that a node reads a second time, because it has accepted the loss of the books that read them first.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tallow_journal::memory::MemoryJournal;
 use tallow_ledger::{Movement, PAGE};
 use tallow_money::Total;
@@ -85,4 +87,37 @@ fn p7_refunds_that_the_lost_books_added_up_are_told_from_what_they_credited() {
     assert_eq!(Vec::from_iter(held.iter().map(|it| (it.account.as_str(), it.amount))), [("late", usd("3"))]);
     let money = [world.customer_balance(), world.available(WALLET), world.own_money()];
     assert_eq!(money, ["4", "9993", "1000"].map(usd));
+}
+
+#[test]
+fn p7_old_books_credit_just_what_the_lost_ones_did_whatever_those_sent_back() {
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut world = World::new(0, "1000");
+        let (mut disk, saved_at) = (old_disk(&mut world), random.random_range(0..6));
+        for burst in 0..8 {
+            // The lost books close and open the account, which the old ones have open.
+            if random.random_bool(0.5) {
+                world.node.machine.customers.remove(&customer());
+            } else {
+                world.node.machine.customers.insert(customer(), Account::new(method(), "token"));
+            }
+            for _ in 0..random.random_range(1..40) {
+                let memo = ["customer", "nobody", "nobody", "no-one"][random.random_range(0..4)];
+                transfer(&mut world, &random.random_range(1..4).to_string(), memo, random.random_bool(0.1));
+            }
+            world.run(random.random_range(0.0..0.3));
+            if burst == saved_at {
+                disk = old_disk(&mut world);
+            }
+        }
+        world.run(6.0);
+        let money =
+            |world: &World| [world.customer_balance(), world.available(WALLET), world.available(NODE)];
+        let before = money(&world);
+        go_back(&mut world, disk);
+        world.connect();
+        world.run(6.0);
+        assert_eq!((money(&world), world.own_money()), (before, usd("1000")), "seed {seed}");
+    }
 }
