@@ -9,4 +9,4 @@
   no hub shows whether a client took a packet, so every restart would show a loss. Paying a late Fulfill moves the loss to an honest previous hop.
 - **Test:** The script, and `exits::what_a_lanes_packets_cost_a_client_in_its_nodes_outages_stays_within_the_bound`.
 - **Cost:** Once outages have left a whole bound listed, that lane's packets to that client get T05 until the operator settles some, whether the client took them or not.
-- **Not covered:** [Several clients, and the node's own accounts](outages-cost-clients-more-than-a-bound.md).
+- **Fixed later:** [Several clients, and the node's own accounts](outages-cost-clients-more-than-a-bound.md).

@@ -52,8 +52,8 @@ impl Node {
             Record::Carried(packets) => self.switch.handed.inherited.replay_paid(packets),
             Record::Inherited(until) => self.switch.handed.inherited.replay(until),
             Record::RouteOrigin(prefix, is_learned) => self.replay_origin(prefix, is_learned),
-            Record::LostInOutages(lane, account, value) => {
-                self.switch.handed.replay_lost((lane, account), value)
+            Record::LostInOutages(from, account, value) => {
+                self.switch.handed.replay_lost((from, account), value)
             }
             Record::Unpaid(list) => self.switch.handed.unpaid = list,
             Record::Handed(id, handed) => self.switch.handed.replay(id, handed.map(Cow::into_owned)),

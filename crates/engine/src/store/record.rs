@@ -72,8 +72,8 @@ pub(crate) enum Record<'a> {
     /// A packet for an ILP client, by its outgoing id. `None` once it is paid, or cannot come again.
     Handed(BundleId, Option<Cow<'a, Handed>>),
     Unpaid(UnpaidList),
-    /// The lane's part of what is listed for the account because of this node's own outages.
-    LostInOutages(LaneId, Name, Total),
+    /// The sender's part of what is listed for the account because of this node's own outages.
+    LostInOutages(Party, Name, Total),
     /// Until when a packet with no record may be one that version 2 gave to a client.
     Inherited(Option<WallTime>),
     /// Whether the route for this prefix was learned from a connector. `None` once there is no route.

@@ -8,8 +8,7 @@ use tallow_money::{Amount, Method, Name, Round, Total};
 use tallow_wire::{WallTime, sha256, with_encoded};
 
 use super::codec::{read_whole, with_written};
-use super::{Handed, Record, entry_key};
-use crate::books::LaneId;
+use super::{Handed, Party, Record, entry_key};
 use crate::business::Id;
 use crate::frame::{BundleId, PacketId};
 use crate::history::own_account;
@@ -28,8 +27,8 @@ pub(crate) struct Unpaid {
     pub condition: [u8; 32],
     pub destination: String,
     pub expires: WallTime,
-    /// If an outage of this node lost it: the lane that it came by, and what that would have paid.
-    pub outage: Option<(LaneId, Amount)>,
+    /// If an outage of this node lost it: the lane or account that it came from, and what that would have paid.
+    pub outage: Option<(Party, Amount)>,
     /// Its neighbours in the list, or those that it last had.
     pub older: Option<Id>,
     pub newer: Option<Id>,
@@ -78,7 +77,7 @@ impl Unpaid {
         cx.journal.find(&key_of(id)).map(|value| read_whole(&value).expect("the history holds what we wrote"))
     }
 
-    /// What is still unpaid of that, in the lane's method.
+    /// What is still unpaid of that, in its sender's method.
     pub fn lost_in_outage(&self) -> Total {
         self.outage.map_or(Total::ZERO, |(_, taken)| taken.share(self.due, self.amount, Round::Up).total())
     }

@@ -305,16 +305,32 @@ impl Switch {
         if given == Amount::ZERO {
             return Ok(None);
         }
-        // The next outage may lose all that is in flight.
-        if let Upstream::Peer { lane: id, .. } = upstream
-            && let (lane, lost) = (&parts.books[id], self.handed.lost(id, account))
-            && lane.limits.is_some_and(|limits| lost + lane.flying_in.value + taken > limits.bound())
-        {
+        if !self.affords_outage(parts, passage, account) {
             let cause = "outages have left the receiver unpaid for too much that came this way: its operator must settle that";
             return Err(Rejection::new(Code::T05_RATE_LIMITED, cause));
         }
         self.afford_listing(cx, upstream, account)?;
         Ok(Some(self.handed.open(cx, bundle.id, handed())))
+    }
+
+    /// Whether the sender's limit still covers what outages have left unpaid, if the next one loses all that is in flight.
+    fn affords_outage(&self, parts: &Parts<'_>, passage: &Passage, client: Name) -> bool {
+        let (from, taken) = (passage.upstream.party(), passage.taken);
+        let lost = self.handed.lost(from);
+        match passage.upstream {
+            Upstream::Peer { lane, .. } => parts.books[lane].limits.is_none_or(|limits| {
+                let own = self.handed.lost_at(from, client);
+                let left = limits.bound().saturating_sub(lost - own);
+                // Or a sender could use it all up at a client of its own, and shut the others to the lane.
+                let spared = if own > Total::ZERO { Total(left.0 / 8) } else { Total::ZERO };
+                own + parts.books[lane].flying_in.value + taken <= left - spared
+            }),
+            Upstream::Client { account, method, .. } => {
+                let overdraft = parts.settings.accounts[&account].overdraft;
+                lost + taken <= parts.accounts.available_with(account, method, overdraft)
+            }
+            Upstream::Payment { .. } => true,
+        }
     }
 
     pub(super) fn afford_listing(

@@ -15,7 +15,6 @@ use tallow_wire::{Budget, Time};
 use super::inherited::Inherited;
 use super::{LONGEST_EXPIRY, MAX_LAG};
 use crate::allowance::Allowance;
-use crate::books::LaneId;
 use crate::frame::{BundleId, PacketId};
 use crate::store::{Fate, Handed, Party, Record, Source, Unpaid, UnpaidList};
 
@@ -40,11 +39,18 @@ pub(crate) struct HandedPackets {
     pub unpaid: UnpaidList,
     /// From a party's first unpaid packet with an account. Each packet takes one, and a clear answer gives it back.
     allowances: BTreeMap<(Party, Name), Allowance>,
-    /// The value of the listed packets that this node's own outages lost, by the lane that brought them and their client.
-    lost: BTreeMap<(LaneId, Name), Total>,
+    /// By their sender.
+    lost: BTreeMap<Party, Lost>,
     /// Those that clients had when the last run ended. Their answers may have ended with it.
     revived: BTreeSet<BundleId>,
     pub inherited: Inherited,
+}
+
+/// The value of the listed packets that this node's own outages lost.
+#[derive(Debug, Default)]
+struct Lost {
+    total: Total,
+    by_client: BTreeMap<Name, Total>,
 }
 
 /// Packets that must be given only once, and were lately paid for. Only a dishonest relay sends one again, at its own
@@ -129,9 +135,9 @@ impl HandedPackets {
             self.begin_counting(parties);
             let was_away = self.revived.contains(&id) || cx.now.wall > handed.expires + MAX_LAG;
             let outage = match handed.fate {
-                Fate::Open { source: Source::Peer { lane, .. }, taken, .. } if was_away => {
-                    Some((lane, taken))
-                }
+                // A payment keeps what is in doubt reserved, and finds out.
+                Fate::Open { source: Source::Payment { .. }, .. } => None,
+                Fate::Open { taken, .. } if was_away => Some((parties.0, taken)),
                 _ => None,
             };
             self.put_unpaid(cx, Unpaid { outage, ..Unpaid::new(id, &handed) });
@@ -144,24 +150,31 @@ impl HandedPackets {
     }
 
     pub fn put_unpaid(&mut self, cx: &mut Context<'_>, row: Unpaid) {
-        if let Some((lane, _)) = row.outage {
+        if let Some((from, _)) = row.outage {
             let before = Unpaid::find(cx, row.id).map_or(Total::ZERO, |old| old.lost_in_outage());
-            let value = (self.lost(lane, row.account) + row.lost_in_outage()).saturating_sub(before);
-            Record::LostInOutages(lane, row.account, value).append(cx, Urgency::Now);
-            self.replay_lost((lane, row.account), value);
+            let value = (self.lost_at(from, row.account) + row.lost_in_outage()).saturating_sub(before);
+            Record::LostInOutages(from, row.account, value).append(cx, Urgency::Now);
+            self.replay_lost((from, row.account), value);
         }
         self.unpaid.put(cx, row);
     }
 
-    pub(super) fn lost(&self, lane: LaneId, account: Name) -> Total {
-        self.lost.get(&(lane, account)).copied().unwrap_or_default()
+    /// What outages have left unpaid of the party's packets, at all clients.
+    pub(super) fn lost(&self, from: Party) -> Total {
+        self.lost.get(&from).map_or(Total::ZERO, |lost| lost.total)
     }
 
-    pub fn replay_lost(&mut self, parties: (LaneId, Name), value: Total) {
-        if value == Total::ZERO {
-            self.lost.remove(&parties);
-        } else {
-            self.lost.insert(parties, value);
+    pub(super) fn lost_at(&self, from: Party, account: Name) -> Total {
+        self.lost.get(&from).and_then(|lost| lost.by_client.get(&account)).copied().unwrap_or_default()
+    }
+
+    pub fn replay_lost(&mut self, (from, account): (Party, Name), value: Total) {
+        let Lost { total, by_client } = self.lost.entry(from).or_default();
+        *total = *total + value - by_client.remove(&account).unwrap_or_default();
+        if value > Total::ZERO {
+            by_client.insert(account, value);
+        } else if by_client.is_empty() {
+            self.lost.remove(&from);
         }
     }
 
@@ -202,8 +215,9 @@ impl HandedPackets {
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'_>> {
         let handed = self.iter().map(|(id, handed)| Record::Handed(id, Some(Cow::Borrowed(handed))));
-        let lost =
-            self.lost.iter().map(|(&(lane, account), &value)| Record::LostInOutages(lane, account, value));
+        let lost = self.lost.iter().flat_map(|(&from, lost)| {
+            lost.by_client.iter().map(move |(&account, &value)| Record::LostInOutages(from, account, value))
+        });
         handed.chain([Record::Unpaid(self.unpaid)]).chain(lost).chain(self.inherited.checkpoint())
     }
 }

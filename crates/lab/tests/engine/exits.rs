@@ -1,16 +1,16 @@
 //! No relay, and no other customer, can keep an account's plain packets from the client that they are for.
 
 use tallow_engine::frame::{Frame, Rejection};
-use tallow_engine::{Output, Request};
+use tallow_engine::{Account, Address, Output, Request};
 use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
-use tallow_lab::plan::Process;
+use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
-use tallow_money::{Amount, Name, Ppm};
+use tallow_money::{Amount, Name, Ppm, Total};
 use tallow_wire::{NetEvent, decode, encode};
 
-use crate::packets::{PREIMAGE, answer, break_answers_to, fulfill, send, unpaid, with_senders};
+use crate::packets::{PREIMAGE, answer, break_answers_to, fulfill, send, send_as, unpaid, with_senders};
 use crate::support::*;
 
 /// Turns every bundle away, in the name of the node at this distance.
@@ -140,6 +140,10 @@ fn what_others_leave_later_does_not_shut_an_account_out_once_the_connector_is_ba
 /// Node 1 is away until all that its client has been given has expired. Returns how much that was.
 fn lose_a_cap(rig: &mut Rig, crashes: bool) -> u64 {
     (0..10).for_each(|_| _ = send(rig, 0, 1, units(30)));
+    lose_what_was_sent(rig, crashes)
+}
+
+fn lose_what_was_sent(rig: &mut Rig, crashes: bool) -> u64 {
     rig.run(SECOND);
     let given = std::mem::take(&mut rig.outputs).into_iter().map(|(_, output)| match output {
         Output::Deliver { prepare, .. } => prepare.amount,
@@ -170,4 +174,54 @@ fn what_a_lanes_packets_cost_a_client_in_its_nodes_outages_stays_within_the_boun
         }
         assert!(lose_a_cap(&mut rig, crashes) > 0);
     }
+}
+
+/// Each has an overdraft of 500 at node 1.
+fn with_clients(clients: &[Name]) -> Rig {
+    let mut layout = Rig::line(2);
+    for name in clients {
+        let account = Account { overdraft: Total::whole(500), ..Account::new(Rig::method(), name.as_str()) };
+        layout.settings[1].accounts.insert(*name, account);
+    }
+    layout.start(3)
+}
+
+fn send_ten(rig: &mut Rig, from: (usize, Name), client: Name) {
+    for _ in 0..10 {
+        send_as(rig, from, 1, |prepare| {
+            prepare.amount = units(30).0;
+            prepare.destination = format!("{}.client", Address { account: client, ..Rig::address(1) });
+        });
+    }
+}
+
+#[test]
+fn what_a_sender_costs_all_clients_in_outages_stays_within_its_limit() {
+    let clients = ["a", "b", "c"].map(|name| name.parse::<Name>().unwrap());
+    for (from, most) in [((0, customer()), 1_500), ((1, clients[0]), 500)] {
+        for crashes in [false, true] {
+            let mut rig = with_clients(&clients);
+            let lost = (0..10).map(|outage| {
+                send_ten(&mut rig, from, clients[1 + outage % 2]);
+                lose_what_was_sent(&mut rig, crashes)
+            });
+            let lost = Amount(lost.sum());
+            assert!((units(most / 2)..=units(most)).contains(&lost), "{lost} of {most}");
+
+            for packet in unpaid(&mut rig, 1) {
+                rig.ask(1, Request::SettlePacket { id: packet.id, pays: false }).unwrap();
+            }
+            send_ten(&mut rig, from, clients[1]);
+            assert_eq!(fulfill_all(&mut rig), 10);
+        }
+    }
+}
+
+#[test]
+fn what_outages_leave_unpaid_at_one_client_does_not_shut_another_to_the_lane() {
+    let other = "other".parse().unwrap();
+    let mut rig = with_clients(&[other]);
+    (0..10).for_each(|_| _ = lose_a_cap(&mut rig, false));
+    send_ten(&mut rig, (0, customer()), other);
+    assert!(fulfill_all(&mut rig) >= 6);
 }

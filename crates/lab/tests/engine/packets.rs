@@ -23,7 +23,7 @@ fn send_with(rig: &mut Rig, from: usize, to: usize, edit: impl FnOnce(&mut Prepa
     send_as(rig, (from, customer()), to, edit)
 }
 
-fn send_as(
+pub fn send_as(
     rig: &mut Rig,
     (from, account): (usize, Name),
     to: usize,

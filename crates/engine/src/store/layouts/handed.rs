@@ -32,7 +32,7 @@ layout!(
         condition: [u8; 32],
         destination: String,
         expires: WallTime,
-        outage: Option<(LaneId, Amount)>,
+        outage: Option<(Party, Amount)>,
         older: Option<Id>,
         newer: Option<Id>,
     }

@@ -22,8 +22,8 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{
-    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Periods, Progress, Record, StakeRecord,
-    Transfer, UnpaidList,
+    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Party, Periods, Progress, Record,
+    StakeRecord, Transfer, UnpaidList,
 };
 use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
@@ -71,7 +71,7 @@ layout!(enum<'a> Record<'a> {
     40 => Handed(id: BundleId, handed: Option<Cow<'a, Handed>>),
     41 => Unpaid(list: UnpaidList),
     42 => Inherited(until: Option<WallTime>),
-    43 => LostInOutages(lane: LaneId, account: Name, value: Total),
+    43 => LostInOutages(from: Party, account: Name, value: Total),
     50 => Stake(record: StakeRecord),
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
