@@ -7,4 +7,4 @@
 - **Turned down:** Holding back every recovered charge until a loss shows. One that no peer claims could then never be withdrawn.
 - **Test:** `income::a_recovered_charge_that_the_peer_has_yet_to_capture_cannot_be_withdrawn`.
 - **Cost:** A small frame for each lane with earnings when a link opens. A liar can keep its own hold from counting, as it can by capturing it.
-- **Not covered:** [The 4 s before a peer says so](withdrawal-outruns-a-capture.md), and a peer of the second release, which says nothing.
+- **Fixed later:** [The 4 s before a peer says so](withdrawal-outruns-a-capture.md), and a peer of the second release, which says nothing.

@@ -14,6 +14,7 @@
 mod blame;
 mod clients;
 mod earnings;
+mod inquiry;
 mod rates;
 mod stakes;
 mod unpaid;
@@ -22,7 +23,7 @@ use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use tallow_journal::{Context, Urgency};
+use tallow_journal::{Context, Position, Urgency};
 pub use tallow_ledger::Hold;
 use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::PublicKey;
@@ -30,6 +31,7 @@ use utoipa::ToSchema;
 
 use self::blame::Capture;
 pub use self::blame::Charge;
+use self::inquiry::Inquiry;
 use self::rates::Rates;
 pub(crate) use self::stakes::Ending;
 use self::stakes::{Relayed, Stakes};
@@ -75,6 +77,10 @@ pub struct Lane {
     last_capture: Capture,
     /// The last that the peer has told of in this run. One of the second release tells of none.
     announced: Option<Capture>,
+    /// All that it will have lost if the peer has counted the payments' bundles that it has not answered.
+    feared: Total,
+    /// What must be durable before the last answer to the peer's inquiry leaves.
+    pub(crate) answered_at: Position,
     /// Its loss at the start, while more may only be bundles of the last run that will be sent again and counted.
     sure_loss: Option<Total>,
     /// Meanwhile, the most that it has seemed to have lost. Only this is lowered by a repeat, and it is not journalled.
@@ -112,6 +118,7 @@ pub struct Books {
     /// Captures that have just been planned, of which the payers are to be told.
     pub(crate) capturing: Vec<(LaneId, Total)>,
     stakes: Stakes,
+    inquiries: BTreeMap<LaneId, Inquiry>,
     rates: Rates,
     client_packets: BTreeMap<BundleId, ClientPacket>,
     /// Those that are in no lane's.
@@ -324,6 +331,8 @@ impl Books {
                 judged: Total::ZERO,
                 last_capture: Capture::default(),
                 announced: None,
+                feared: Total::ZERO,
+                answered_at: Position::default(),
                 sure_loss: None,
                 seeming_loss: Total::ZERO,
                 counters: Counters::default(),

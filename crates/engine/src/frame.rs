@@ -40,6 +40,10 @@ pub enum Frame<'a> {
     /// The sender is capturing up to this total, for the Fulfills before this frame and for none after it. The hub will
     /// show the total, but not where it falls among them.
     Capturing(Method, Total),
+    /// Asks for a `Capturing` in this method, and then a `Told`.
+    Inquiry(Method),
+    /// All that the sender had counted when it was asked has come before this frame.
+    Told(Method),
 }
 
 /// ILP Prepares that travel together, and are admitted, fulfilled or rejected together.
@@ -117,7 +121,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 11;
+    const KINDS: u32 = 13;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

@@ -41,6 +41,8 @@ pub(super) struct Capture {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Trial {
     at: Time,
+    /// Its time has come, and the next hop was asked for its word.
+    has_inquired: bool,
     /// What had been counted when it was adjourned, all of which the next hop has since had time to capture.
     adjourned_with: Option<Total>,
 }
@@ -76,12 +78,17 @@ impl Lane {
     /// What the peer has said that it takes beyond its due, and [`Lane::loss`] lacks: the hub has yet to show the
     /// capture, or later packets hide it.
     pub(crate) fn foretold_loss(&self) -> Total {
+        self.announced_loss().saturating_sub(self.shown_loss())
+    }
+
+    /// All that it has ever lost, by the peer's word.
+    pub(super) fn announced_loss(&self) -> Total {
         let Capture { total, carried } = self.announced.unwrap_or_default();
-        total.saturating_sub(carried + self.shown_loss())
+        total.saturating_sub(carried)
     }
 
     /// All that the hub shows this lane to have ever lost.
-    fn shown_loss(&self) -> Total {
+    pub(super) fn shown_loss(&self) -> Total {
         self.loss() + self.counters.written_off
     }
 
@@ -119,15 +126,24 @@ impl Books {
         for (id, trial) in std::mem::take(&mut self.stakes.trials) {
             let lane = &self[id];
             let can_capture = lane.limits.is_none() || (lane.agreed && hears_hub(lane.method));
-            let new = Trial { at: not_before + TIME_TO_CAPTURE, adjourned_with: None };
+            let new = Trial { at: not_before + TIME_TO_CAPTURE, has_inquired: false, adjourned_with: None };
             let trial = can_capture.then(|| trial.unwrap_or(new));
             let Some(trial) = trial.filter(|trial| trial.at <= now) else {
                 self.stakes.trials.insert(id, trial);
                 continue;
             };
+            if !trial.has_inquired && lane.announced.is_some() {
+                self.inquire(now, id);
+            }
+            let (lane, trial) = (&self[id], Trial { has_inquired: true, ..trial });
+            if self.awaits_word(id) {
+                self.stakes.trials.insert(id, Some(trial));
+                continue;
+            }
             let lost = lane.likely_loss(trial);
             if trial.adjourned_with.is_none() && lost > lane.shown_loss().max(lane.judged) {
-                let adjourned = Trial { at: now + TIME_TO_CAPTURE, adjourned_with: Some(lane.carried()) };
+                let adjourned =
+                    Trial { at: now + TIME_TO_CAPTURE, adjourned_with: Some(lane.carried()), ..trial };
                 self.stakes.trials.insert(id, Some(adjourned));
             } else {
                 self.judge_lane(cx, id, lost);
@@ -148,11 +164,12 @@ impl Books {
     }
 
     pub(crate) fn deadline(&self) -> Option<Time> {
+        let trials = self.stakes.trials.iter().filter(|(id, _)| !self.awaits_word(**id));
         earliest([
             self.stakes.resumed_at,
             self.stakes.lower_at,
             self.stakes.overdue_at,
-            self.stakes.trials.values().flatten().map(|trial| trial.at).min(),
+            trials.filter_map(|(_, trial)| trial.map(|trial| trial.at)).min(),
         ])
     }
 

@@ -468,6 +468,7 @@ impl Books {
             }
             StakeRecord::Listed(id, None) => _ = self.stakes.listed.remove(&id),
             StakeRecord::Judged(lane, lost) => self[lane].judged = lost,
+            StakeRecord::Feared(lane, lost) => self.replay_fear(lane, lost),
             StakeRecord::Rate(from, to, swap, until) => self.rates.replay((from, to), swap, until),
             StakeRecord::Client(id, Some(packet)) => _ = self.client_packets.insert(id, packet),
             StakeRecord::Client(id, None) => _ = self.client_packets.remove(&id),
@@ -478,9 +479,11 @@ impl Books {
         let pairs = self.stakes.pairs.iter().filter(|(_, tally)| tally.counters != PairCounters::default());
         let listed = BTreeMap::from_iter(self.stakes.listed.iter().map(|(id, (listed, _))| (*id, *listed)));
         let judged = self.iter().filter(|(_, lane)| lane.judged > Total::ZERO);
+        let feared = self.iter().filter(|(_, lane)| lane.feared > Total::ZERO);
         (pairs.map(|(pair, tally)| StakeRecord::Pair(*pair, tally.counters)))
             .chain(listed.into_iter().map(|(id, listed)| StakeRecord::Listed(id, Some(listed))))
             .chain(judged.map(|(id, lane)| StakeRecord::Judged(id, lane.judged)))
+            .chain(feared.map(|(id, lane)| StakeRecord::Feared(id, lane.feared)))
             .chain(self.rates.records())
             .chain(self.client_packets().map(|(id, packet)| StakeRecord::Client(id, Some(packet))))
     }

@@ -29,6 +29,22 @@ impl Node {
         self.gate.hold(cx.journal.flush(), Held::Frame(link, encode(&Frame::Lanes(lanes)).into()));
     }
 
+    pub(super) fn send_inquiries(&mut self, cx: &mut Context<'_>) {
+        for id in self.books.take_questions(cx.now.time) {
+            let lane = &self.books[id];
+            self.links.send_to(cx, lane.peer.node_id(), &Frame::Inquiry(lane.method));
+        }
+    }
+
+    /// An honest peer asks again only once it has the answer, so no flood can fill the gate.
+    pub(super) fn answer_inquiry(&mut self, cx: &mut Context<'_>, link: LinkId, method: Method) {
+        let lane = self.links[link].lane(method);
+        let Some(id) = lane.filter(|id| self.gate.has_passed(self.books[*id].answered_at)) else { return };
+        self.with_funding(cx, |funding, _, parts| funding.foretell_capture(parts.books, id));
+        self.books[id].answered_at = cx.journal.flush();
+        self.gate.hold(self.books[id].answered_at, Held::Frame(link, encode(&Frame::Told(method)).into()));
+    }
+
     pub(super) fn hear_lanes(&mut self, link: LinkId, lanes: Vec<(Method, PublicKey)>) {
         self.links[link].peers_lanes = lanes[..lanes.len().min(MAX_HEARD)].to_vec();
         self.compare_lanes(link);

@@ -192,6 +192,10 @@ impl Node {
                 .lane(method)
                 .into_iter()
                 .for_each(|lane| self.books[lane].date_capture(total)),
+            Frame::Inquiry(method) => self.answer_inquiry(cx, link, method),
+            Frame::Told(method) => {
+                self.links[link].lane(method).into_iter().for_each(|lane| self.books.hear_word(cx, lane))
+            }
             Frame::Lanes(lanes) => self.hear_lanes(link, lanes),
             Frame::Gossip(bytes) => self.routes.receive(cx.now, peer, bytes)?,
             Frame::Prices(bytes) => self.prices.receive(cx.now, peer, bytes)?,
@@ -442,6 +446,7 @@ impl Machine for Node {
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
         self.poll_routes(cx);
         self.books.judge(cx, |method| self.funding.hears_hub(method));
+        self.send_inquiries(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
         self.accounts.end_round(cx, &self.settings.accounts);
         self.audit(cx);

@@ -64,4 +64,6 @@ pub(crate) enum StakeRecord {
     Rate(Method, LaneId, Stake, WallTime),
     /// By its outgoing id.
     Client(BundleId, Option<ClientPacket>),
+    /// All that this lane may have ever lost, until its peer has said.
+    Feared(LaneId, Total),
 }

@@ -35,6 +35,12 @@ impl Flight {
         id: BundleId,
         ending: Ending,
     ) {
+        if let (Upstream::Payment { .. }, Downstream::Peer { lane, .. }, Ending::Late | Ending::Unknown) =
+            (self.passage.upstream, self.downstream, ending)
+            && self.passage.given > Amount::ZERO
+        {
+            parts.books.fear(cx, lane, self.passage.given);
+        }
         let Some((pair, stake)) = self.passage.stake(self.downstream) else { return };
         if ending == Ending::Unknown && stake.taken > Total::ZERO && self.bundle().is_question_for_next_hop()
         {

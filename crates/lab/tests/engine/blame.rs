@@ -589,3 +589,30 @@ fn a_replay_while_its_fulfill_commits_puts_nothing_in_doubt() {
         assert_eq!(rig.lane(1, 0).charges, []);
     }
 }
+
+#[test]
+fn a_next_hop_that_cannot_commit_hides_no_loss() {
+    for crashes in [false, true] {
+        let mut layout = Rig::line(3).layer(0, || Cheat);
+        layout.apart = Some(2);
+        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+        let mut rig = layout.start(32);
+        let mirrors = [Process::Mirror(2), Process::Mirror(3)];
+        for _ in 0..6 {
+            let held = fill(&mut rig, units(5), 3);
+            if crashes {
+                restart_relay(&mut rig);
+            }
+            let paused = Condition { paused: true, ..Condition::default() };
+            mirrors.into_iter().for_each(|mirror| rig.mesh.set_condition(mirror, paused.clone()));
+            for id in held {
+                let answer = Ok(tallow_ilp::Fulfill { preimage: PREIMAGE, data: Vec::new() });
+                rig.send(2, Request::Answer { id, answer });
+            }
+            rig.run(SECOND * 30);
+            mirrors.into_iter().for_each(|mirror| rig.heal(mirror));
+            rig.run(SECOND * 30);
+        }
+        check_cost(&mut rig);
+    }
+}

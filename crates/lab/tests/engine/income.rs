@@ -195,17 +195,64 @@ fn a_fulfill_that_comes_again_after_its_capture_was_announced_costs_none_of_the_
         crash(&mut rig, victim, moment);
         assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Complete);
         rig.run(SECOND * 20);
-        let (key, method) = ("all".into(), Rig::method());
-        let request = business::Request::WithdrawCapital {
-            key,
-            method,
-            amount: Rig::FUNDS + Rig::FUNDS + Rig::FUNDS,
-            to: None,
-            memo: None,
-        };
-        let Err(Refusal::NoEquity { available, .. }) = ask(&mut rig, 0, request) else {
-            panic!("it has less")
-        };
-        assert_eq!(Signed::from(available), before, "node {victim} at moment {moment}");
+        assert_eq!(Signed::from(own_money(&mut rig)), before, "node {victim} at moment {moment}");
+    }
+}
+
+/// The same, and it tells of no capture and answers no inquiry, as the second release.
+struct OldMuteAndCut;
+
+impl Layer for OldMuteAndCut {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        let mut old =
+            Tamper(|frame| !matches!(frame, Frame::Fulfill(..) | Frame::Capturing(..) | Frame::Told(_)));
+        match CutFromHub.outbound(wire, conn, bytes) {
+            Verdict::Pass => old.outbound(wire, conn, bytes),
+            cut => cut,
+        }
+    }
+}
+
+/// The most that node 0 may withdraw.
+fn own_money(rig: &mut Rig) -> Total {
+    let (key, method) = ("all".into(), Rig::method());
+    let amount = Rig::FUNDS + Rig::FUNDS + Rig::FUNDS;
+    let request = business::Request::WithdrawCapital { key, method, amount, to: None, memo: None };
+    let Err(Refusal::NoEquity { available, .. }) = ask(rig, 0, request) else { panic!("it has less") };
+    available
+}
+
+#[test]
+fn a_recovered_charge_that_the_peer_has_not_told_of_cannot_be_withdrawn() {
+    let mut rig = Rig::line(2).layer(1, || OldMuteAndCut).start(1);
+    rig.run(SECOND * 20);
+    let before = own_money(&mut rig);
+    assert_eq!(rig.pay(0, 1, units(20)).state, PaymentState::Complete);
+    for _ in 0..2 {
+        assert_eq!(own_money(&mut rig), before);
+        crash(&mut rig, 0, 1);
+        rig.run(SECOND * 60);
+    }
+}
+
+#[test]
+fn an_unanswered_bundle_costs_no_own_money_once_the_peer_has_said_that_it_did_not_count_it() {
+    let loses_first =
+        || Tamper(|frame| !matches!(frame, Frame::Prepare(it) if it.parts[0].amount == units(20)));
+    for restarts in [false, true] {
+        let mut rig = Rig::line(2).layer(0, loses_first).start(1);
+        rig.run(SECOND * 20);
+        let before = own_money(&mut rig);
+        let order = Order { timeout_s: 1, ..rig.order(1, units(20)) };
+        rig.begin(0, order);
+        rig.run(SECOND);
+        if restarts {
+            pause(&mut rig, 1);
+            rig.run(SECOND * 10);
+            crash(&mut rig, 0, 1);
+            rig.heal(Process::Node(1));
+        }
+        rig.run(SECOND * 30);
+        assert_eq!(own_money(&mut rig), before);
     }
 }

@@ -328,21 +328,20 @@ impl HubAccount {
     pub fn foretell_captures(&mut self, books: &mut Books) {
         self.has_untold = false;
         for id in self.lanes() {
-            self.tell_capture(books, id, books[id].counters().hold_in.captured);
+            if self.to_capture(&books[id]) > books[id].counters().hold_in.captured {
+                self.foretell_capture(books, id);
+            }
         }
     }
 
-    /// For a new connection. A payer that has restarted could not tell when even an old capture was made.
+    /// Even if nothing is due: a payer that has restarted could not tell when an old capture was made, nor that this node tells.
     pub fn foretell_capture(&self, books: &mut Books, id: LaneId) {
-        self.tell_capture(books, id, Total::ZERO);
+        let total = self.to_capture(&books[id]);
+        books.capturing.push((id, total));
     }
 
-    /// Tells the payer the total to be captured, if that is more than it is `known` to be.
-    fn tell_capture(&self, books: &mut Books, id: LaneId, known: Total) {
-        let total = books[id].capturable().round_to(self.decimals, Round::Down);
-        if total > known {
-            books.capturing.push((id, total));
-        }
+    fn to_capture(&self, lane: &Lane) -> Total {
+        lane.capturable().round_to(self.decimals, Round::Down)
     }
 
     /// Rule 5. What is under the hub's unit stays in the counters until it adds up.

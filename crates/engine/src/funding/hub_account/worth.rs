@@ -39,7 +39,7 @@ impl HubAccount {
             holds.prepaid += prepaid;
             holds.stranded += lane.exposure() - prepaid;
             holds.debts += lane.debt();
-            let unclaimed = movable(prepaid.saturating_sub(lane.foretold_loss()));
+            let unclaimed = movable(prepaid.saturating_sub(lane.feared_loss()));
             *(if lane.agreed { &mut holds.releasable } else { &mut holds.absent }) += unclaimed;
             holds.capturable += capturable;
             let unspent = lane.exposure() - lane.loss();

@@ -45,4 +45,5 @@ layout!(enum StakeRecord {
     2 => Judged(lane: LaneId, lost: Total),
     3 => Rate(from: Method, to: LaneId, swap: Stake, until: WallTime),
     4 => Client(id: BundleId, packet: Option<ClientPacket>),
+    5 => Feared(lane: LaneId, lost: Total),
 });
