@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use rustc_hash::FxHashMap;
 use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Amount, Method};
+use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode, take};
 
 use self::connection::{Connection, DEAD, Duty};
@@ -64,6 +64,8 @@ pub(crate) struct Link {
     heard_at: Time,
     /// The same, before this connection.
     pub heard_before: Time,
+    /// When it last sent new money, which it does only while its journal commits.
+    paid_at: Time,
     /// Its last connection was closed for its silence.
     was_hung: bool,
     bulky_bytes: Budget,
@@ -111,12 +113,13 @@ impl Link {
         self.connection.is_none() && self.unanswered == 0 && self.replies.iter().next().is_none()
     }
 
-    /// A peer that is away cannot ask for its answers, so they age only while it is heard on one connection.
+    /// A peer that is away cannot ask for its answers, and one that cannot commit may yet have to. So they age only
+    /// while it sends money on one connection.
     fn sweep_replies(&mut self, now: Time) {
         if !self.wanted {
             self.replies.sweep(now);
-        } else if self.open_connection().is_some_and(|it| it.opened_at + KEEP <= self.heard_at) {
-            self.replies.sweep(self.heard_at);
+        } else if self.open_connection().is_some_and(|it| it.opened_at + KEEP <= self.paid_at) {
+            self.replies.sweep(self.paid_at);
         }
     }
 
@@ -187,8 +190,11 @@ impl Link {
         self.connection.as_ref().is_some_and(|connection| connection.barred.contains(&id))
     }
 
-    pub fn hear_new_bundle(&mut self, now: Time) {
+    pub fn hear_new_bundle(&mut self, now: Time, value: Total) {
         self.heard_at = now;
+        if value > Total::ZERO {
+            self.paid_at = now;
+        }
     }
 
     /// Nothing follows a Reject, whereas a Fulfill may come twice.
@@ -286,6 +292,7 @@ impl Links {
                     flood: FloodMeter::default(),
                     shunned_at: None,
                     heard_at: Time(0),
+                    paid_at: Time(0),
                     heard_before: Time(0),
                     was_hung: false,
                     bulky_bytes: BULKY_BYTES,

@@ -12,7 +12,7 @@ use crate::frame::BundleId;
 use crate::gate::Gate;
 use crate::store::KeptFulfill;
 
-/// A peer that does not say `Forget` has its answers kept until it has been heard for this long.
+/// A peer that does not say `Forget` has its answers kept until it sends money this much later.
 pub(crate) const KEEP: Duration = Duration::from_secs(20);
 /// Over this, the peer's Prepares get T05.
 const MAX_BYTES: usize = 8 << 20;

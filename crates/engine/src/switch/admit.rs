@@ -105,6 +105,7 @@ impl Switch {
             return None;
         }
 
+        let value = bundle.parts.iter().map(|part| part.amount).sum();
         if bundle.resent {
             // The peer's clock may have stood still while it was away, and any Fulfill of the first copy is soon forgotten.
             let latest = (parts.links[link].heard_before + LONGEST_EXPIRY).max(self.deferred.resuming_until);
@@ -116,14 +117,13 @@ impl Switch {
             }
             bundle.deadline = bundle.deadline.min(latest + MARGIN);
         } else {
-            parts.links[link].hear_new_bundle(now);
+            parts.links[link].hear_new_bundle(now, value);
         }
         bundle.resent &= self.is_resuming(now);
         let resent = bundle.resent.then_some(frame);
         // One that has expired may have waited out a pause, long after the peer gave it up.
         let is_in_flight = !bundle.resent && bundle.deadline > now;
         let method = bundle.method;
-        let value = bundle.parts.iter().map(|part| part.amount).sum();
         let had_asked = self.deferred.asked.contains_key(&outgoing);
         match self.admit(cx, parts, link, conn, outgoing, bundle) {
             Ok(delivery) => {
