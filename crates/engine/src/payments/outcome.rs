@@ -55,6 +55,10 @@ impl Payments {
         {
             host.parts.routes.misquotes.add(cx.now.time, &sending.want(), &plan.path, attempt.value);
         }
+        if outcome.rejection().is_none() && attempt.value > Amount::ZERO && !sending.is_closing(cx.now.time) {
+            // It has got past that refusal, which so was not final.
+            sending.progress.payment.failure.take_if(|failure| failure.code.starts_with('F'));
+        }
         if sending.progress.outside.is_some() {
             return self.absorb_outside(cx, host, sending, (since, &keys.1, plan), &attempt, &outcome);
         }

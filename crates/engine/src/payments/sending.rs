@@ -308,7 +308,9 @@ impl Sending {
         Total(left.div_ceil(left.div_ceil(largest.min(self.window).0.into()).max(1)))
     }
 
+    /// The next record says so, or a restart would take the answer to its closing for a new cause.
     pub fn give_up(&mut self, now: Time) {
+        self.progress.is_stopped = true;
         self.give_up_at = self.give_up_at.min(now);
     }
 

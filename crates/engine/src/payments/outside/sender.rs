@@ -311,7 +311,9 @@ impl Sending {
         match rejection.reject.code {
             Code::F08_AMOUNT_TOO_LARGE if attempt.value.0 > 1 => {
                 self.fit_packet(attempt.value, path, rejection);
-                return self.set_back(now, None, rejection);
+                // It only sizes the next packet, and is no reason for the payment's end.
+                self.setbacks += 1;
+                return self.log_attempt(now, None, Some(rejection));
             }
             // A smaller packet is no help against a limit on their number.
             Code::T04_INSUFFICIENT_LIQUIDITY => self.narrow(attempt.value, rejection),
