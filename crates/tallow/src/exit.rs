@@ -66,6 +66,15 @@ impl Exit {
             .because(format!("{cause}: to learn the outcome, run the command again with --key {key:?}"))
     }
 
+    /// Whatever left the outcome unknown, a repeat without the key would move the money again.
+    pub fn with_key(error: anyhow::Error, key: Option<&str>) -> anyhow::Error {
+        let cause = format!("{error:#}");
+        match key.filter(|key| !cause.contains(&format!("--key {key:?}"))) {
+            Some(key) if Self::code(&error) == Self::Unknown as u8 => Self::unknown(cause.trim_end(), key),
+            _ => error,
+        }
+    }
+
     pub fn code(error: &anyhow::Error) -> u8 {
         let failure = error.downcast_ref::<Failure>().map(|failure| failure.0);
         failure.or(error.is::<Unheard>().then_some(Self::Refused)).map_or(1, |exit| exit as u8)

@@ -1,8 +1,13 @@
 //! The idempotency key of a command that moves money.
 
+use std::sync::OnceLock;
+
 use clap::Args;
 use data_encoding::HEXLOWER;
 use tallow_server::config::random_bytes;
+
+/// A command makes at most one.
+static MADE: OnceLock<String> = OnceLock::new();
 
 #[derive(Args)]
 pub struct Key {
@@ -17,7 +22,12 @@ impl Key {
     }
 
     pub fn or_new(self) -> String {
-        self.key.unwrap_or_else(|| HEXLOWER.encode(&random_bytes::<12>()))
+        self.key.unwrap_or_else(|| MADE.get_or_init(|| HEXLOWER.encode(&random_bytes::<12>())).clone())
+    }
+
+    /// The one that this run has used for want of `--key`.
+    pub fn made() -> Option<&'static str> {
+        MADE.get().map(String::as_str)
     }
 }
 

@@ -25,6 +25,7 @@ use clap_complete::Shell;
 use tallow_server::{Direct, run_hub, run_mirror, run_node};
 
 use exit::Exit;
+use key::Key;
 use serve::Serve;
 
 /// The system allocator took a quarter of a busy node's logic thread.
@@ -117,7 +118,7 @@ fn local_address(listen: SocketAddr) -> SocketAddr {
     }
 }
 
-/// Whether the command names money that may have moved: by its argument, by a [`key::Key`], or by a file with keys.
+/// Whether the command names money that may have moved: by its argument, by a [`Key`], or by a file with keys.
 fn may_be_repeat(matches: &ArgMatches) -> bool {
     match matches.subcommand() {
         Some(("payment" | "receipt" | "refund" | "reverse" | "review" | "unpaid", inner)) => {
@@ -135,7 +136,7 @@ fn main() -> ExitCode {
         .unwrap_or_else(|error| error.format(&mut Cli::command()).exit());
     let result =
         cli.command.run().map_err(|error| if may_be_repeat { Exit::of_repeat(error) } else { error });
-    let (last, code) = match result {
+    let (last, code) = match result.map_err(|error| Exit::with_key(error, Key::made())) {
         Ok(()) => (String::new(), ExitCode::SUCCESS),
         Err(error) => (format!("error: {}\n", format!("{error:#}").trim_end()), Exit::code(&error).into()),
     };

@@ -89,7 +89,10 @@ fn exit_codes_say_whether_money_moved() {
     assert!(world.fail("hub", "tallow ledger deposit $BOB_INVITE 0.001 KES", 3).contains("2 decimals"));
     assert_eq!([world.balance("alice"), world.balance("bob")], ["4972.50", "5027.50"]);
 
-    world.fail("alice", "tallow pay $BOB_ADDRESS 10 KES > /dev/full", 4);
+    let unwritten = world.fail("alice", "tallow pay $BOB_ADDRESS 10 KES > /dev/full", 4);
+    assert_eq!(world.balance("alice"), "4962.50");
+    let option = &unwritten[unwritten.find("--key").expect("a key to repeat it under")..].trim_end();
+    world.fail("alice", &format!("tallow pay $BOB_ADDRESS 10 KES {option} > /dev/full"), 4);
     assert_eq!(world.balance("alice"), "4962.50");
 }
 
