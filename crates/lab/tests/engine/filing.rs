@@ -514,3 +514,19 @@ fn a_name_that_never_had_money_opens_again_only_for_its_owner() {
     assert!(matches!(refusal, Err(Refusal::Invalid(cause)) if cause.contains("reopen")));
     site.ask(Request::Reopen(customer(), terms("owner"))).unwrap();
 }
+
+#[test]
+fn a_new_address_with_no_port_is_refused_by_a_reload_and_by_a_start() {
+    let mut site = Site::new(10);
+    let set_address = |config: &mut Settings, of_hub| match of_hub {
+        true => config.hubs.values_mut().for_each(|hub| hub.address = "york.example".into()),
+        false => config.peers.get_mut(&PEER.name()).unwrap().address = Some("bob.example".into()),
+    };
+    for of_hub in [true, false] {
+        set_address(&mut site.folders[0].config, of_hub);
+        assert!(matches!(site.reload(), Err(Refusal::Invalid(cause)) if cause.contains("not a host:port")));
+        assert_eq!(site.live(), site.wanted);
+        let file = SettingsFile::from(std::mem::replace(&mut site.folders[0].config, site.wanted.clone()));
+        assert!(Bench::new(launch(file)).machine.halted().is_some_and(|it| it.contains("not a host:port")));
+    }
+}

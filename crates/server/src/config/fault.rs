@@ -85,12 +85,8 @@ mod tests {
 
     #[test]
     fn what_could_never_be_dialled_or_sign_is_a_fault_of_its_line() {
-        let [mirror, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let mirror = PublicKey([1; 32]);
         for (line, cause) in [
-            (
-                format!(r#"node.hubs.york = {{ key = "{other}", address = "york.example" }}"#),
-                "not a host:port",
-            ),
             (format!(r#"node.peers.bob = {{ key = "{mirror}" }}"#), "this node's mirrors"),
             (
                 r#"webhooks.shop = { url = "http://shop", secret = "whsec_not*base64*at*all" }"#.into(),
