@@ -65,6 +65,7 @@ impl Node {
         change: &Change,
     ) -> Result<(), Refusal> {
         settings.check_change(change).map_err(Refusal::Invalid)?;
+        rules::check_new_address(settings, change)?;
         self.check_new_name(cx, settings, change)?;
         self.check_new_methods(settings, change)?;
         let cause = match change {

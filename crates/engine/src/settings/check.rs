@@ -40,11 +40,6 @@ impl Settings {
     }
 
     pub(crate) fn check_change(&self, change: &Change) -> Result<(), String> {
-        if let Change::Hub(_, Some(Endpoint { address, .. }))
-        | Change::Peer(_, Some(Peer { address: Some(address), .. })) = change
-        {
-            Endpoint::check_address(address)?;
-        }
         match change {
             Change::Fee(fee) if *fee > MAX_FEE => Err(format!("fee_ppm is over {}", MAX_FEE.0)),
             Change::Hub(name, Some(hub)) if self.peers.values().any(|peer| peer.key == hub.key) => {

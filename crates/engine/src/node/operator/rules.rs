@@ -4,11 +4,12 @@
 
 use tallow_journal::Context;
 use tallow_money::{Method, Name};
+use tallow_wire::Endpoint;
 
 use super::traces::Trace;
 use crate::node::Node;
 use crate::request::Refusal;
-use crate::settings::{Change, Settings, twins, twins_in};
+use crate::settings::{Change, Peer, Settings, twins, twins_in};
 
 impl Node {
     /// A new owner must not be handed a closed account's money and history by its name.
@@ -31,7 +32,8 @@ impl Node {
         }
     }
 
-    /// For a name that is not open. An account with no money may still have invoices, a freeze or a fee.
+    /// For a name that is not open. An account with no money may still have invoices, a freeze or a fee, and format
+    /// version 2 left no other trace of it.
     pub(super) fn was_closed(&self, cx: &mut Context<'_>, name: Name) -> bool {
         Trace::Closed(name).is_there(cx)
             || self.accounts.has_books(cx, name)
@@ -101,6 +103,22 @@ impl Node {
             Some(_) => Ok(()),
         }
     }
+}
+
+pub(super) fn check_new_address(settings: &Settings, change: &Change) -> Result<(), Refusal> {
+    let (kind, name, old, new) = match change {
+        Change::Hub(name, Some(hub)) => {
+            ("hub", name, settings.hubs.get(name).map(|old| &old.address), &hub.address)
+        }
+        Change::Peer(name, Some(Peer { address: Some(address), .. })) => {
+            ("peer", name, settings.peers.get(name).and_then(|old| old.address.as_ref()), address)
+        }
+        _ => return Ok(()),
+    };
+    if old == Some(new) {
+        return Ok(());
+    }
+    Endpoint::check_address(new).map_err(|cause| Refusal::Invalid(format!("{kind} {name}: {cause}")))
 }
 
 pub(super) fn check_unused(settings: &Settings, hub: Name) -> Result<(), Refusal> {
