@@ -27,6 +27,9 @@ pub trait History {
     /// The value last added under `key`. An error stops the process.
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>>;
 
+    /// Whether any entry was added with this owner. An error stops the process.
+    fn has_owner(&mut self, owner: &str) -> io::Result<bool>;
+
     /// See [`Journal::values_after`](crate::Journal::values_after). At the end it gives the same place back.
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)>;
 }

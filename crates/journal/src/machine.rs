@@ -56,6 +56,9 @@ pub trait Journal {
     /// The value last archived under `key`, durable yet or not. A miss is cheap.
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>>;
 
+    /// Whether any committed entry has this owner.
+    fn has_owner(&mut self, owner: &str) -> bool;
+
     /// The next few values of the committed history, oldest first, and the place after them. `None` at its end. The first
     /// place is zero. A value that was replaced may be among them.
     fn values_after(&mut self, place: u64) -> Option<(Vec<Vec<u8>>, u64)>;

@@ -61,6 +61,10 @@ impl Journal for MemoryJournal {
         Some((vec![entry.value.clone()], place + 1))
     }
 
+    fn has_owner(&mut self, owner: &str) -> bool {
+        self.entries.iter().any(|(_, entry)| entry.owner == owner)
+    }
+
     fn history_height(&self) -> u64 {
         self.entries.len() as u64
     }

@@ -1,4 +1,4 @@
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use crate::{Entry, EntryKey, History};
@@ -9,6 +9,7 @@ pub struct MemoryHistory {
     values: HashMap<EntryKey, Vec<u8>>,
     /// Oldest first.
     keys: Vec<EntryKey>,
+    owners: HashSet<String>,
     indexed: u64,
 }
 
@@ -19,7 +20,10 @@ impl History for MemoryHistory {
 
     fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
         self.keys.extend(entries.iter().map(|entry| entry.key));
-        self.values.extend(entries.into_iter().map(|entry| (entry.key, entry.value)));
+        for entry in entries {
+            self.values.insert(entry.key, entry.value);
+            self.owners.insert(entry.owner);
+        }
         self.indexed = end;
         Ok(())
     }
@@ -31,6 +35,10 @@ impl History for MemoryHistory {
 
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
         Ok(self.values.get(key).cloned())
+    }
+
+    fn has_owner(&mut self, owner: &str) -> io::Result<bool> {
+        Ok(self.owners.contains(owner))
     }
 
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {

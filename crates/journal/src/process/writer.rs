@@ -203,6 +203,13 @@ impl Journal for Writer {
         })
     }
 
+    fn has_owner(&mut self, owner: &str) -> bool {
+        self.history.has_owner(owner).unwrap_or_else(|error| {
+            self.failure = Some(Failure::History(error));
+            false
+        })
+    }
+
     fn values_after(&mut self, place: u64) -> Option<(Vec<Vec<u8>>, u64)> {
         let read = self.history.values_after(place);
         read.map_err(|error| self.failure = Some(Failure::History(error)))

@@ -48,6 +48,10 @@ impl History for Index {
         self.0.lock().unwrap().find(key)
     }
 
+    fn has_owner(&mut self, owner: &str) -> io::Result<bool> {
+        self.0.lock().unwrap().has_owner(owner)
+    }
+
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
         self.0.lock().unwrap().values_after(place)
     }

@@ -38,6 +38,7 @@ impl Node {
         Trace::Closed(name).is_there(cx)
             || self.accounts.has_books(cx, name)
             || self.accounts.policies.has(name)
+            || cx.journal.has_owner(name.as_str())
     }
 
     pub(super) fn check_new_name(

@@ -186,6 +186,10 @@ impl History for HistoryIndex {
         Ok(Some(self.reader.known_row(offset)?.entry.value))
     }
 
+    fn has_owner(&mut self, owner: &str) -> io::Result<bool> {
+        Ok(self.reader.newest(owner)?.is_some())
+    }
+
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
         let Stretch { entries, next } = self.reader.after(place, None)?;
         Ok((entries.into_iter().map(|(entry, _)| entry.value).collect(), next))

@@ -1,0 +1,35 @@
+"""An account that was closed under 4724764 opens without `--reopen` after the upgrade, with its former owner's invoices.
+
+With --control it is closed after the upgrade. TALLOW_OLD_BIN names the build of 4724764.
+"""
+
+import os
+import signal
+from pathlib import Path
+
+from frame import run
+from operators import Network, carries, need
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    a, b = net.line(2)
+    address = a.open_account("shop", "USD")
+    invoice = a.must("invoice", "add", "5", "USD", "--account", "shop", "--json").json()["id"]
+    if not control:
+        a.must("account", "remove", "shop")
+    a.stop(signal.SIGTERM)
+    net.binary = new
+    a.start()
+    if control:
+        a.must("account", "remove", "shop")
+    need("the link", lambda: carries(b, a))
+    added = a.run("account", "add", "shop", "USD").code
+    paid = b.run("pay", address, "6", "USD", "--deliver", "5", "--invoice", invoice, "--timeout", "5").code
+    return (
+        paid != 0,
+        f"expected the name to be refused; `account add` gave {added}, and paying the former owner's invoice {paid}",
+    )
+
+
+run(case)
