@@ -50,6 +50,9 @@ pub(crate) enum Since {
 pub(crate) struct Seen {
     pub since: Since,
     pub is_of_first_format: bool,
+    /// The first config that the folder saw had just been written, and so is no backup.
+    #[serde(default)]
+    pub began_new: bool,
     /// The last that the journal took, and those since.
     pub readings: Vec<u64>,
     /// In an order in which their edits are valid.
@@ -73,6 +76,11 @@ impl Stamps {
     /// For a folder that has never seen a config.
     pub fn new(now: WallTime) -> Self {
         Self { last: None, seen: Seen::new(Since::Time(now)), unchanged_at: 0 }
+    }
+
+    /// For one whose config has just been written.
+    pub fn of_new_config(now: WallTime) -> Self {
+        Self { seen: Seen { began_new: true, ..Seen::new(Since::Time(now)) }, ..Self::new(now) }
     }
 
     /// Format version 1 kept nothing.
@@ -152,10 +160,17 @@ impl Seen {
         self.readings.last().copied().unwrap_or(0)
     }
 
+    /// Those of the config that a new or restored folder found beside it. It may be a backup of any age.
+    pub fn found_tokens(&self) -> ApiTokens {
+        let is_found = matches!(self.since, Since::Time(_)) && !self.began_new;
+        self.api_tokens.first().filter(|_| is_found).map(|(tokens, _)| *tokens).unwrap_or_default()
+    }
+
     fn new(since: Since) -> Self {
         Self {
             since,
             is_of_first_format: false,
+            began_new: false,
             readings: Vec::new(),
             trails: Arc::default(),
             api_tokens: Vec::new(),

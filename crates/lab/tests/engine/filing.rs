@@ -530,3 +530,28 @@ fn a_new_address_with_no_port_is_refused_by_a_reload_and_by_a_start() {
         assert!(Bench::new(launch(file)).machine.halted().is_some_and(|it| it.contains("not a host:port")));
     }
 }
+
+#[test]
+fn after_an_upgrade_a_restored_config_brings_in_no_token_that_the_node_does_not_know() {
+    for is_new in [false, true] {
+        let mut site = Site::new(11);
+        // As in format version 2, this start records no tokens.
+        site.node = Bench::new(launch(site.wanted.clone().into()));
+        site.node.settle();
+        site.folders[0].stamps = Stamps::of_baseline(site.wanted.clone());
+        site.restart_primary();
+        let (right, unknown) = (site.folders[0].admin_token, TokenHash::of("replaced long ago"));
+        let stamps = if is_new { Stamps::of_new_config } else { Stamps::new };
+        (site.folders[0].stamps, site.folders[0].admin_token) = (stamps(site.node.now.wall), unknown);
+        let (mut standby, mut outputs) = (launch(site.read(0)), Vec::new());
+        standby.preview(&mut |key| site.node.journal.find(key));
+        standby.take_outputs(&mut outputs);
+        assert_eq!(matches!(&outputs[..], [Output::Tokens(it)] if it.revoked == [unknown]), !is_new);
+        site.restart_primary();
+        assert_eq!(site.revoked, [if is_new { right } else { unknown }]);
+
+        site.replace_admin_token(0, false);
+        site.reload().unwrap();
+        assert!(site.revoked.contains(&right) && !site.revoked.contains(&site.folders[0].admin_token));
+    }
+}

@@ -61,7 +61,7 @@ impl StampFile {
 
     /// For a config that is written anew.
     pub fn clear(folder: &Path) -> anyhow::Result<()> {
-        Self::create(folder, Stamps::new(wall_time()))
+        Self::create(folder, Stamps::of_new_config(wall_time()))
     }
 
     /// For a config that is copied, with any edits that have not been taken yet.

@@ -13,7 +13,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 
 use super::file::{old_token, record_edits};
 use super::sifting::{Sifted, Sifting};
-use super::traces::{ApiTokenRow, Trace};
+use super::traces::{ApiTokenRow, Trace, unknown_tokens};
 use crate::business::Tokens;
 use crate::node::Node;
 use crate::request::Refusal;
@@ -31,20 +31,34 @@ pub(crate) struct Unapplied {
     was_tried: Cell<bool>,
     /// As far as the history has shown them. A standby answers some requests, and must refuse these.
     revoked: Vec<TokenHash>,
+    /// And these, which its start would revoke.
+    doubted: Vec<TokenHash>,
     is_api_told: bool,
 }
 
 impl Unapplied {
     pub fn new(file: SettingsFile) -> Self {
-        Self { file, reread: None, was_tried: false.into(), revoked: Vec::new(), is_api_told: true }
+        Self {
+            file,
+            reread: None,
+            was_tried: false.into(),
+            revoked: Vec::new(),
+            doubted: Vec::new(),
+            is_api_told: true,
+        }
     }
 
     pub fn read_tokens(&mut self, history: &mut Lookup<'_>) {
+        let Ok(Some(row)) = Memo::<ApiTokenRow>::new(Trace::ApiTokens.key()).look_up(history) else { return };
         // Each is added at the end, so an older row ends in one that is known.
-        if let Ok(Some((revoked, _))) = Memo::<ApiTokenRow>::new(Trace::ApiTokens.key()).look_up(history)
-            && revoked.last().is_some_and(|last| !self.revoked.contains(last))
-        {
-            (self.revoked, self.is_api_told) = (revoked, false);
+        let is_newer = row.0.last().is_some_and(|last| !self.revoked.contains(last));
+        if !is_newer && row.0 != self.revoked {
+            return;
+        }
+        let mut doubted = unknown_tokens(&self.file, &row);
+        doubted.retain(|_| history(&Trace::UnrecordedApiTokens.key()).is_some());
+        if is_newer || doubted != self.doubted {
+            (self.revoked, self.doubted, self.is_api_told) = (row.0, doubted, false);
         }
     }
 
@@ -53,7 +67,7 @@ impl Unapplied {
             return None;
         }
         let mut tokens = Tokens::default();
-        tokens.revoked.clone_from(&self.revoked);
+        tokens.revoked = [&self.revoked[..], &self.doubted].concat();
         Some(tokens)
     }
 }
@@ -189,7 +203,8 @@ impl Node {
 
 /// The rows of the history that a start on this file may ask for.
 fn rows_on(file: &SettingsFile, filed: &Settings, history: &mut Lookup<'_>) -> Vec<Entry> {
-    let (mut keys, mut rows) = (vec![Trace::Filings.key(), Trace::ApiTokens.key()], Vec::new());
+    let always = [Trace::Filings, Trace::ApiTokens, Trace::UnrecordedApiTokens];
+    let (mut keys, mut rows) = (Vec::from(always.map(Trace::key)), Vec::new());
     let differing = file.settings.changes_since(filed).into_iter().map(|entry| (entry.at(), &[][..]));
     for (place, trail) in
         differing.chain(file.stamps.trails.iter().map(|(place, trail)| (place.clone(), &trail[..])))

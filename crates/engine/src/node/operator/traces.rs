@@ -9,7 +9,7 @@ use tallow_wire::{TokenHash, encode};
 use crate::history::own_account;
 use crate::node::Node;
 use crate::request::Output;
-use crate::settings::{Change, Place, SettingsFile, Trail, mark};
+use crate::settings::{Change, Place, Settings, SettingsFile, Trail, mark};
 use crate::store::{Memo, entry_key};
 
 /// So many of the config's own tokens stay revoked. They are all in one row.
@@ -38,6 +38,8 @@ pub(super) enum Trace<'a> {
     Former(&'a Place),
     Filings,
     ApiTokens,
+    /// The node ran on a release that kept no record of those.
+    UnrecordedApiTokens,
 }
 
 impl Trace<'_> {
@@ -54,6 +56,7 @@ impl Trace<'_> {
             }
             Self::Filings => entry_key("config filings", own_account(), ""),
             Self::ApiTokens => entry_key("API tokens", own_account(), ""),
+            Self::UnrecordedApiTokens => entry_key("unrecorded API tokens", own_account(), ""),
         }
     }
 
@@ -119,7 +122,18 @@ impl Node {
         let (memo, seen) = (Memo::new(Trace::ApiTokens.key()), &file.stamps.api_tokens);
         let known: ApiTokenRow = memo.find(cx).unwrap_or_default();
         let (mut revoked, mut in_force) = known.clone();
-        let is_revoked = |token: Option<TokenHash>| token.is_some_and(|token| known.0.contains(&token));
+        if in_force.is_empty() && !seen.is_empty() && self.filed != Settings::default() {
+            Trace::UnrecordedApiTokens.leave(cx);
+        }
+        let unknown = unknown_tokens(file, &known);
+        if !unknown.is_empty() && Trace::UnrecordedApiTokens.is_there(cx) {
+            tracing::warn!(
+                "the restored config has an unknown token, which counts as replaced before the upgrade"
+            );
+            revoked.extend(unknown);
+        }
+        let off = revoked.clone();
+        let is_revoked = |token: Option<TokenHash>| token.is_some_and(|token| off.contains(&token));
         let old_readings = seen.array_windows().filter_map(|[(before, _), (after, reading)]| {
             let mut roles = before.iter().zip(after);
             roles.any(|(old, new)| old.is_some() && old != new && is_revoked(*new)).then_some(*reading)
@@ -157,4 +171,17 @@ impl Node {
         }
         old_readings.collect()
     }
+}
+
+/// A restored config's tokens that no instance serves with. Given [`Trace::UnrecordedApiTokens`], they may have been
+/// replaced before any record was kept.
+pub(super) fn unknown_tokens(file: &SettingsFile, (revoked, in_force): &ApiTokenRow) -> Vec<TokenHash> {
+    // An instance's first start after the upgrade is the only word on its own tokens.
+    if !in_force.contains_key(&file.instance) {
+        return Vec::new();
+    }
+    let is_known = |token: &TokenHash| {
+        revoked.contains(token) || in_force.values().any(|tokens| tokens.contains(&Some(*token)))
+    };
+    file.stamps.found_tokens().into_iter().flatten().filter(|token| !is_known(token)).collect()
 }
