@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -39,13 +39,17 @@ pub fn write_key(path: &Path, key: &SecretKey) -> anyhow::Result<()> {
     write_private(path, format!("{PREFIX}{}\n", HEXLOWER.encode(key.seed())))
 }
 
-/// Replaces the file whole and durably, with mode 0600, and makes its folder if need be.
+/// Replaces the file whole and durably, with mode 0600 and the same owner, and makes its folder if need be.
 pub fn write_private(path: &Path, text: impl AsRef<[u8]>) -> anyhow::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);
         fs::create_dir_all(folder)?;
         let mut file = NamedTempFile::new_in(folder)?;
+        // Only root may give a file away, and a service must still be able to read the config that root has edited.
+        if let Ok(old) = fs::metadata(&path) {
+            fchown(&file, Some(old.uid()), Some(old.gid())).ok();
+        }
         file.write_all(text.as_ref())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
