@@ -20,7 +20,7 @@ use crate::output::{columns, print, remark, row};
 
 #[derive(Args)]
 pub struct InitStandby {
-    /// Where others will reach the standby. For a node, the next port serves its API
+    /// Where others will reach the standby. The next port serves a node's API, or a hub's monitor
     #[arg(long, value_name = "HOST:PORT")]
     address: HostPort,
     /// The folder to write to
@@ -33,9 +33,9 @@ pub struct InitStandby {
 impl InitStandby {
     pub fn run(self) -> anyhow::Result<()> {
         let (path, standby_path) = (&self.file.config, self.dir.join(CONFIG_FILE));
-        let (command, process, node) = match describes_hub(path) {
-            true => ("hub", HubConfig::read(path)?.process, None),
-            false => NodeConfig::read(path).map(|node| ("node", node.process.clone(), Some(node)))?,
+        let (command, process, node, monitor) = match describes_hub(path) {
+            true => HubConfig::read(path).map(|hub| ("hub", hub.process, None, hub.monitor))?,
+            false => NodeConfig::read(path).map(|node| ("node", node.process.clone(), Some(node), None))?,
         };
         ensure!(
             !standby_path.exists(),
@@ -85,6 +85,11 @@ impl InitStandby {
             StampFile::copy(&process.data, &self.dir.join(DATA_FOLDER))?;
         }
 
+        if let Some(monitor) = monitor {
+            let advice = "The standby's monitor is on loopback. To reach it from elsewhere, set `monitor.listen` in its config.";
+            standby["monitor"]["listen"] = value(self.listen_like(monitor.listen, advice)?.to_string());
+        }
+
         write_key(&self.dir.join(KEY_FILE), &read_key(&process.key_file)?)?;
         if let Ok(operator) = read_key(&path.with_file_name(OPERATOR_KEY_FILE)) {
             write_key(&self.dir.join(OPERATOR_KEY_FILE), &operator)?;
@@ -99,11 +104,24 @@ impl InitStandby {
         }
         print(format!(
             "{}\n\nMove {} to the standby's machine: it holds the secret key. Start it there, then restart this \
-             {command}:\n  tallow {command} -c {}",
+             {command}:\n  tallow {command} -c {}\nRenew your backup of the config, and back up the standby's.",
             columns([row!["Invite", invite_in(path)?]]),
             self.dir.display(),
             standby_path.display()
         ))
+    }
+
+    /// Where the standby serves what the primary does at `own`. The two may share a machine.
+    fn listen_like(&self, own: SocketAddr, advice: &str) -> anyhow::Result<SocketAddr> {
+        let port = self.address.port.checked_add(1).context("choose a port below 65535")?;
+        if own.ip().is_unspecified() {
+            return Ok(listen_address(&HostPort { port, ..self.address.clone() }));
+        }
+        // Which interface of the other machine is as private as this one's, only the operator knows.
+        if !own.ip().is_loopback() {
+            remark(advice);
+        }
+        Ok((Ipv4Addr::LOCALHOST, port).into())
     }
 
     /// Each config names the other's API, if that can be reached from its machine.
@@ -113,19 +131,11 @@ impl InitStandby {
         own: &HostPort,
         [primary, standby]: [&mut DocumentMut; 2],
     ) -> anyhow::Result<()> {
-        let (api, port) = (&node.api, self.address.port.checked_add(1).context("choose a port below 65535")?);
-        // Which interface of the other machine is as private as this one's, only the operator knows.
-        let is_private = !api.listen.ip().is_unspecified();
-        if is_private && !api.listen.ip().is_loopback() {
-            remark(
-                "The standby's API is on loopback. To reach it from elsewhere, set `api.listen` in its config, \
-                 and `api.other_urls` in both.",
-            );
-        }
-        let listen = match is_private {
-            true => SocketAddr::from((Ipv4Addr::LOCALHOST, port)),
-            false => listen_address(&HostPort { port, ..self.address.clone() }),
-        };
+        let api = &node.api;
+        let advice = "The standby's API is on loopback. To reach it from elsewhere, set `api.listen` in its config, \
+                      and `api.other_urls` in both.";
+        let listen = self.listen_like(api.listen, advice)?;
+        let (is_private, port) = (!api.listen.ip().is_unspecified(), listen.port());
         standby["api"]["listen"] = value(listen.to_string());
         let (own, new) = match (is_private, listen_address(&self.address).ip().is_loopback()) {
             (true, false) => return Ok(()),
