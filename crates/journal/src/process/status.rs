@@ -35,9 +35,19 @@ pub struct JournalStatus {
     /// None for a process that has no standbys and is none.
     #[serde(default)]
     pub standby: Option<StandbyStatus>,
+    /// A standby follows it, though its config knows of none.
+    #[serde(default)]
+    pub has_unknown_standby: bool,
 }
 
 impl JournalStatus {
+    pub fn config_problem(&self) -> Option<&'static str> {
+        self.has_unknown_standby.then_some(
+            "a standby runs, but this process started from a config that has none, so a takeover could take 30 s: \
+             copy `public_address` from the standby's config, set `instance = 1`, and restart it",
+        )
+    }
+
     pub(super) fn of(
         now: Time,
         settings: &JournalSettings,
@@ -71,6 +81,8 @@ impl JournalStatus {
             disk_is_behind: matches!(stage, Stage::Ready(running) if !running.own_backlog.is_short(now)),
             spares: spares.filter(|link| link.listing.is_some()).map(status).collect(),
             mirrors: members,
+            has_unknown_standby: settings.standby.is_none()
+                && mirrors.links.iter().filter_map(Link::report).any(|it| it.presence.warm_standbys > 0),
             standby: settings
                 .standby
                 .as_ref()

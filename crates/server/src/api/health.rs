@@ -175,7 +175,8 @@ impl Api {
         let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
         let hubs = status.down_hubs.iter().map(|hub| format!("hub {hub} is down"));
         let standby =
-            journal.standby.filter(|it| !it.can_take_over).map(|_| "no standby could take over now".into());
+            journal.standby.filter(|it| !it.can_take_over).map(|_| "no standby could take over now");
+        let standby = standby.or(journal.config_problem()).map(String::from);
         let hung = [("hub", &status.hung_hubs), ("peer", &status.hung_peers)].into_iter().flat_map(
             |(kind, names)| names.iter().map(move |name| format!("{kind} {name} is not answering")),
         );

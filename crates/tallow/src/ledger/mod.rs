@@ -130,7 +130,9 @@ impl Operator {
         let behind = journal.mirrors.iter().filter(|mirror| !mirror.caught_up);
         let behind = behind.map(|mirror| row![if mirror.connected { "Behind" } else { "Down" }, mirror.key]);
         let stopped = journal.waiting_for.iter().map(|what| row!["Stopped", format!("it waits for {what}")]);
-        let text = columns(totals.into_iter().chain(stopped).chain(standby::rows(&journal)).chain(behind));
+        let config = journal.config_problem().map(|problem| row!["Problem", problem]);
+        let rows = totals.into_iter().chain(stopped).chain(standby::rows(&journal));
+        let text = columns(rows.chain(behind).chain(config));
         self.format.show(&json!({"name": self.name, "journal": journal}), |_| text)
     }
 
