@@ -71,13 +71,23 @@ impl Books {
         }
     }
 
-    /// The swap as it was first made, if the next hop has `counted` more for a repeat than it now comes to.
+    /// Whether it did so lately enough for the bundle to be sent again.
+    pub(crate) fn has_swapped(&self, now: WallTime, from: Method, to: LaneId) -> bool {
+        self.rates.best.get(&(from, to)).is_some_and(|best| now < best.until)
+    }
+
+    /// The most that a swap of the last run can have given on the lane for `taken`.
+    pub(crate) fn most_given(&self, from: Method, to: LaneId, taken: Amount) -> Amount {
+        let most = self.rates.best.get(&(from, to)).map(|best| at_rate_of(best.swap, taken.total()));
+        most.unwrap_or_default().min(self[to].sendable()).saturating_amount()
+    }
+
+    /// The swap as it was first made, if the next hop has `counted` more for a repeat than this run has agreed to.
     pub(crate) fn first_swap(&mut self, to: LaneId, fill: Fill, counted: Amount) -> Option<Fill> {
-        let best = self.rates.best.get(&(fill.from, to))?;
-        let most = at_rate_of(best.swap, fill.taken.total()).min(self[to].sendable());
-        let (given, cap) = (counted.min(most.saturating_amount()), self[to].limits?.cap);
+        let (given, cap) = (counted.min(self.most_given(fill.from, to, fill.taken)), self[to].limits?.cap);
         let believed = self.rates.believed.entry(to).or_default();
-        (given > fill.given && *believed + given.total() <= cap).then(|| {
+        let given = given.min(cap.saturating_sub(*believed).saturating_amount());
+        (given > fill.given || fill.is_recalled()).then(|| {
             *believed += given;
             Fill { given, spread: fill.spread.saturating_sub(given.saturating_sub(fill.given)), ..fill }
         })

@@ -161,6 +161,15 @@ impl Prices {
         fill.inspect_err(|why| *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1)
     }
 
+    /// A fill for a swap that the last run may have made, whatever the ladders and limits now say. It ends as any other.
+    pub fn recall(&mut self, (from, to): (Method, Method), taken: Amount, given: Amount) -> Fill {
+        let value = self.maker.risk.mark(from.asset()).map(|mark| risk::worth(taken.total(), mark));
+        let value = value.unwrap_or_default().saturating_amount();
+        let fill = Fill { from, to, taken, given, value, sequence: 0, spread: Amount::ZERO };
+        self.reserve(fill);
+        fill
+    }
+
     /// For a fill of an earlier run that is still in flight.
     pub fn reserve(&mut self, fill: Fill) {
         self.maker.risk.reserve(&fill);

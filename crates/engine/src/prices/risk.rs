@@ -23,10 +23,17 @@ pub struct Fill {
     pub given: Amount,
     /// What `taken` was worth in the maker's unit.
     pub value: Amount,
-    /// The snapshot whose depth it took.
+    /// The snapshot whose depth it took, or zero.
     pub sequence: u64,
     /// How much more than `given` the mid prices would have given.
     pub spread: Amount,
+}
+
+impl Fill {
+    /// Whether it only stands for one that the last run may have made. See [`super::Prices::recall`].
+    pub fn is_recalled(&self) -> bool {
+        self.sequence == 0 && self.taken > Amount::ZERO
+    }
 }
 
 /// An operator's word that stops a maker, or lets a stopped one go on.

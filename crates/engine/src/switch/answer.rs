@@ -42,7 +42,10 @@ impl Switch {
         }
         if let Some(mut flight) = self.flights.remove_if(id, awaited) {
             if let (Some(frame), Err(rejection)) = (self.deferred.end_asking(id), &answer)
-                && (rejection.distance, rejection.reject.code) == (0, Code::R00_TRANSFER_TIMED_OUT)
+                && match rejection.reject.code {
+                    Code::R00_TRANSFER_TIMED_OUT => rejection.distance == 0 || flight.passage.is_recalled(),
+                    code => code == Code::R02_INSUFFICIENT_TIMEOUT && flight.passage.is_recalled(),
+                }
             {
                 return self.wait_for_room(cx, parts, id, flight, &frame);
             }

@@ -20,6 +20,7 @@ use crate::books::{Books, Full, LaneId, Load};
 use crate::frame::{Bundle, BundleId, Frame, Handover, Rejection};
 use crate::gate::Held;
 use crate::link::{LinkId, Links};
+use crate::prices::{self, Fill};
 use crate::routes::Path;
 use crate::upstream::Upstream;
 
@@ -81,7 +82,8 @@ impl Switch {
         let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };
         // A bundle of nothing carries only data, and needs no price.
         let converts = method != bundle.method && net > Amount::ZERO;
-        let fill = converts.then(|| parts.prices.convert(cx.now, bundle.method, method, net)).transpose()?;
+        let fill =
+            converts.then(|| convert(cx, parts, &bundle, (upstream, &next), (method, net))).transpose()?;
         let given = fill.map_or(net, |fill| fill.given);
 
         let passage =
@@ -95,7 +97,7 @@ impl Switch {
         // The next hop may have taken it at the price of the last run, so it is asked all the same.
         let is_repriced =
             bundle.resent && given < least && matches!(next, Next::Away(Downstream::Peer { .. }));
-        let only_asks = is_question || is_repriced;
+        let only_asks = is_question || is_repriced || passage.is_recalled();
         let passed = if only_asks { Ok(()) } else { checked }.and_then(|()| match next {
             Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
             Next::Owed(debt) => self.pay_debt(cx, parts, passage, *debt).map(|()| None),
@@ -210,11 +212,16 @@ impl Switch {
                         {
                             passed = Some(PASSED_FOR_RELAYS)
                         }
+                        // The next hop knew nothing of it when asked, so it waits until it can be converted.
+                        Ok(()) if passage.is_recalled() && !self.deferred.begin_asking(id) => {
+                            return Err(prices::Refusal::Stale.into());
+                        }
                         checked => checked?,
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
                 }
-                passage.fill.into_iter().for_each(|fill| parts.books.note_swap(cx, lane, fill));
+                let priced = passage.fill.filter(|fill| !fill.is_recalled());
+                priced.into_iter().for_each(|fill| parts.books.note_swap(cx, lane, fill));
                 bundle.deadline =
                     passed.or(parts.links[link].on_peer_clock(deadline)).expect("the link is alive");
                 let frame = encode(&Frame::Prepare(bundle));
@@ -472,6 +479,34 @@ impl Flight {
             Ok(Frame::Prepare(bundle)) => bundle,
             _ => unreachable!("a flight holds the Prepare that this node encoded"),
         }
+    }
+}
+
+/// The last run may have made a swap that this one would refuse. A question begins nothing, so it needs no price, funds
+/// or room, and the next hop is asked at the rate of that run.
+fn convert(
+    cx: &Context<'_>,
+    parts: &mut Parts<'_>,
+    bundle: &Bundle<'_>,
+    (upstream, next): (Upstream, &Next),
+    (to, taken): (Method, Amount),
+) -> Result<Fill, prices::Refusal> {
+    parts.prices.convert(cx.now, bundle.method, to, taken).or_else(|refusal| match next {
+        Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => {
+            let given = parts.books.most_given(bundle.method, *lane, taken);
+            // Any peer can call a bundle re-sent, so none gets a rate that is too old for that.
+            let has_rate = given > Amount::ZERO
+                && (!matches!(upstream, Upstream::Peer { .. })
+                    || parts.books.has_swapped(cx.now.wall, bundle.method, *lane));
+            has_rate.then(|| parts.prices.recall((bundle.method, to), taken, given)).ok_or(refusal)
+        }
+        _ => Err(refusal),
+    })
+}
+
+impl Passage {
+    pub(super) fn is_recalled(&self) -> bool {
+        self.fill.is_some_and(|fill| fill.is_recalled())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tallow_engine::books::Counters;
 use tallow_engine::frame::Frame;
-use tallow_engine::prices::{MakerSettings, Reading};
+use tallow_engine::prices::{Adjustment, MakerSettings, Reading};
 use tallow_engine::{
     Account, Address, Change, LONGEST_SWAP_EXPIRY, Limits, Minimum, Order, PaymentState, Reply, Request,
 };
@@ -182,7 +182,11 @@ fn counters(rig: &mut Rig, node: usize, peer: usize) -> Counters {
 }
 
 /// The maker crashes with a swap in flight, and comes back to a dearer euro. Gives what it then owes node 2.
-fn owed_after_a_crash(mut rig: Rig, payer: usize) -> (Rig, Total) {
+fn owed_after_a_crash(rig: Rig, payer: usize) -> (Rig, Total) {
+    owed_after_a_crash_and(rig, payer, |rig| price_the_euro(rig, "1.26"))
+}
+
+fn owed_after_a_crash_and(mut rig: Rig, payer: usize, once_back: fn(&mut Rig)) -> (Rig, Total) {
     price_the_euro(&mut rig, "1.25");
     let order = Order { timeout_s: 30, ..in_euros(&mut rig, 2, units(1)) };
     pay(&mut rig, payer, order);
@@ -196,7 +200,7 @@ fn owed_after_a_crash(mut rig: Rig, payer: usize) -> (Rig, Total) {
     rig.run(SECOND / 20);
     rig.kill(Process::Node(1), Disk::Kept);
     rig.heal(Process::Node(1));
-    price_the_euro(&mut rig, "1.26");
+    once_back(&mut rig);
     rig.run(SECOND * 5);
     let owed = counters(&mut rig, 1, 2).owed;
     (rig, owed)
@@ -219,6 +223,50 @@ fn a_maker_that_repeats_a_conversion_at_a_worse_price_owes_what_it_first_gave_an
             owed_after_a_crash(market_layout().layer(2, move || Tamper(overstates)).start(6), payer);
         assert_eq!(believed, owed, "node {payer} pays");
     }
+}
+
+#[test]
+fn a_maker_that_cannot_convert_a_repeat_owes_what_it_first_gave_and_no_more() {
+    let has_no_price: fn(&mut Rig) = |_| ();
+    let is_paused = |rig: &mut Rig| {
+        rig.ask(1, Request::Adjust(Adjustment::Pause)).unwrap();
+        price_the_euro(rig, "1.26");
+    };
+    let overstates = |frame: &mut Frame<'_>| {
+        if let Frame::Fulfill(_, counted, _) = frame {
+            *counted = units(99);
+        }
+        true
+    };
+    for (payer, once_back) in [(0, has_no_price), (1, has_no_price), (0, is_paused), (1, is_paused)] {
+        let (mut rig, owed) = owed_after_a_crash_and(market(6), payer, once_back);
+        assert!(owed > Total::whole(80), "node {payer} pays");
+        assert_eq!(owed, counters(&mut rig, 2, 1).earned, "node {payer} pays");
+        let with_a_liar = market_layout().layer(2, move || Tamper(overstates)).start(6);
+        assert_eq!(owed_after_a_crash_and(with_a_liar, payer, once_back).1, owed, "node {payer} pays");
+    }
+}
+
+#[test]
+fn a_repeat_that_had_never_left_a_maker_waits_for_its_price() {
+    let mut rig = market(6);
+    price_the_euro(&mut rig, "1.249");
+    let order = in_euros(&mut rig, 2, units(1));
+    pay(&mut rig, 0, order);
+    let before = counters(&mut rig, 1, 2).owed;
+    pause(&mut rig, 1);
+    let order = Order { timeout_s: 30, ..in_euros(&mut rig, 2, units(100)) };
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND / 20);
+    assert!(rig.lane(0, 1).flying_out.count > 0);
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.heal(Process::Node(1));
+    rig.run(SECOND);
+    assert_eq!(counters(&mut rig, 1, 2).owed, before);
+    price_the_euro(&mut rig, "1.25");
+    let payment = rig.payment(ticket);
+    assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 1), "{payment:?}");
+    assert!(payment.delivered < "79.95".parse().unwrap(), "it went at the old price: {payment:?}");
 }
 
 #[test]
