@@ -81,6 +81,8 @@ struct Sent {
     /// The lane and value of the bundle that this one forwards.
     cause: Option<(usize, Amount)>,
     stage: Stage,
+    /// It asks, with no live price, about a swap that never left. A Fulfill would make that swap.
+    is_stale_if_met: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -262,15 +264,20 @@ impl Bundles {
             (received.lane, received.value)
         });
         self.lanes[lane].flying_out += value;
-        let sent = Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying };
+        let mut sent =
+            Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying, is_stale_if_met: false };
         if sent.conversion(&self.lanes).is_some() && is_stale {
-            self.record.count_prices(|tally| tally.stale_swaps += 1);
+            if bundle.resent && bundle.deadline <= Time(1) {
+                sent.is_stale_if_met = offered.is_none();
+            } else {
+                self.record.count_prices(|tally| tally.stale_swaps += 1);
+            }
         }
         // The wire does not show which of a maker's own bundles it has converted.
         let may_be_swap =
             sent.conversion(&self.lanes).is_some() || (cause.is_none() && self.prices.is_maker());
         let most = value.max(offered.unwrap_or_default());
-        self.record.set_mark(key, may_be_swap.then_some(Mark::Sent { most }));
+        self.record.set_mark(key, (may_be_swap && !sent.is_stale_if_met).then_some(Mark::Sent { most }));
         if let Some((from, taken)) = cause
             && self.lanes[from].method == self.lanes[lane].method
             && value != self.fee.take_from(taken)
@@ -355,6 +362,9 @@ impl Bundles {
             && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
         if counts {
+            if sent.is_stale_if_met {
+                self.record.count_prices(|tally| tally.stale_swaps += 1);
+            }
             if let Some((lane, taken)) = sent.conversion(&self.lanes) {
                 self.record.swap(self.last_round.wall, lane, taken.0.into());
                 self.record.swap(self.last_round.wall, sent.lane, -i128::from(sent.value.0));
