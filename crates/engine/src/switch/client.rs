@@ -82,8 +82,13 @@ impl Switch {
 
         let unreachable = || Rejection::new(Code::F02_UNREACHABLE, "no route covers the destination");
         let (to, to_method) = self.exit_for(parts, name, &prepare.destination).ok_or_else(unreachable)?;
-        let path =
-            self.path_for_packet(cx, parts, name, &Want { from: method, to, to_method, avoid: &[] }, amount)?;
+        let path = self.path_for_packet(
+            cx,
+            parts,
+            (name, &prepare.destination),
+            &Want { from: method, to, to_method, avoid: &[] },
+            amount,
+        )?;
 
         let bundle = Bundle {
             id: self.fresh_id(),
@@ -113,7 +118,7 @@ impl Switch {
         &mut self,
         cx: &Context<'_>,
         parts: &mut Parts<'_>,
-        account: Name,
+        (account, destination): (Name, &str),
         want: &Want<'_>,
         amount: Amount,
     ) -> Result<Path, Rejection> {
@@ -126,7 +131,9 @@ impl Switch {
             {
                 return false;
             }
-            let since = self.exits.avoided_since(cx.now.time, account, path);
+            // These take no turns. If all refuse, the receiver may be away, and gets the best path when it is back.
+            let refuses = self.exits.refusals.avoids(cx.now.time, (account, destination), path);
+            let since = self.exits.avoided_since(cx.now.time, account, path).or(refuses.then_some(Time(0)));
             avoided.extend(since.map(|since| (since, path.clone())));
             since.is_none()
         };

@@ -9,6 +9,7 @@ use tallow_money::{Amount, Name};
 use tallow_wire::{NodeId, Time};
 
 use super::handed::{FREE_UNPAID_PACKETS, leaves_unknown};
+use super::refusals::Refusals;
 use super::{Downstream, Flight, Parts, Passage, lesson};
 use crate::frame::{Bundle, Handover, Rejection};
 use crate::routes::{Outcome, Path};
@@ -17,7 +18,7 @@ use crate::upstream::Upstream;
 /// Far more than the probes with which a sender begins, and which its receiver turns away.
 const TRUSTED_REJECTS: usize = 32;
 /// After those, the account keeps off the path for this long from each further one.
-const AVOIDED_FOR: Duration = Duration::from_secs(30);
+pub(super) const AVOIDED_FOR: Duration = Duration::from_secs(30);
 const MAX_PATHS: usize = 4_096;
 /// The last node cannot tell this node's accounts apart, so they share half of what it allows them all.
 const MOST_UNCLEAR: u32 = FREE_UNPAID_PACKETS / 2;
@@ -31,29 +32,10 @@ const FORGIVEN_ACCOUNTS: usize = 3;
 pub(super) struct Exits {
     /// The final Rejects that each path has brought each account since it last delivered, and when the last came.
     rejects: BTreeMap<Vec<NodeId>, BTreeMap<Name, (usize, Time)>>,
-    /// By account and last node, the paths that have only refused for the time being since they last delivered.
-    refusing: BTreeMap<(Name, NodeId), BTreeMap<Vec<NodeId>, Spell>>,
+    pub refusals: Refusals,
     /// By last node.
     unclear: BTreeMap<NodeId, Unclear>,
     faded_at: Time,
-}
-
-/// From the first of a path's temporary Rejects to the latest.
-#[derive(Clone, Copy, Debug)]
-struct Spell {
-    first: Time,
-    last: Time,
-}
-
-impl Spell {
-    fn is_forgotten(self, now: Time) -> bool {
-        now >= self.last + AVOIDED_FOR * 2
-    }
-
-    /// For as long again as it has lasted, so a moment's crowding turns nobody away.
-    fn is_avoided(self, now: Time) -> bool {
-        now < self.last + self.last.since(self.first).min(AVOIDED_FOR)
-    }
 }
 
 /// The packets that this node's accounts have left unpaid at one last node.
@@ -103,7 +85,7 @@ impl Unclear {
     }
 }
 
-fn nodes(path: &Path) -> Vec<NodeId> {
+pub(super) fn nodes(path: &Path) -> Vec<NodeId> {
     path.steps.iter().map(|step| step.node).collect()
 }
 
@@ -162,13 +144,7 @@ impl Exits {
         if let Some(path) = flight.path.as_ref().filter(|_| !self.rejects.is_empty()) {
             self.rejects.remove(&nodes(path));
         }
-        if let (Upstream::Client { account, .. }, Some(path)) = (flight.passage.upstream, &flight.path)
-            && let Some(last) = path.steps.last()
-            && self.spell(account, path).is_some()
-        {
-            // The cause may have lain at the far end, where all the paths meet.
-            self.refusing.remove(&(account, last.node));
-        }
+        self.refusals.note_fulfill(flight);
         if !self.unclear.is_empty()
             && let Some(((account, exit), _)) = flight.sender_and_exit(parts)
             && flight.passage.given >= parts.settings.dust_of(flight.bundle().method.asset())
@@ -178,6 +154,7 @@ impl Exits {
     }
 
     pub fn note_reject(&mut self, now: Time, parts: &Parts<'_>, flight: &Flight, rejection: &Rejection) {
+        self.refusals.note_reject(now, flight, rejection);
         if leaves_unknown(rejection.reject.code)
             && let Some(((account, exit), hops)) = flight.sender_and_exit(parts)
             && usize::from(rejection.distance) >= hops
@@ -205,16 +182,6 @@ impl Exits {
                 | Code::R01_INSUFFICIENT_SOURCE_AMOUNT
                 | Code::R02_INSUFFICIENT_TIMEOUT
         );
-        // A direct peer has no relay to go round, but it may not see the credit on this lane.
-        let has_way_round =
-            path.steps.len() > 1 || (code == Code::T04_INSUFFICIENT_LIQUIDITY && rejection.distance == 1);
-        if let Upstream::Client { account, .. } = from
-            && code.is_temporary()
-            && rejection.distance > 0
-            && has_way_round
-        {
-            self.note_refusal(now, account, path);
-        }
         if code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT || (is_by_relay && !is_about_packet) {
             return Some(lesson(rejection));
         }
@@ -230,29 +197,8 @@ impl Exits {
         None
     }
 
-    /// A Reject does not say which lane was at fault, and its distance is hearsay. So the whole path is remembered.
-    fn note_refusal(&mut self, now: Time, account: Name, path: &Path) {
-        let Some(last) = path.steps.last() else { return };
-        if self.refusing.len() >= MAX_PATHS {
-            self.refusing.clear();
-        }
-        let spells = self.refusing.entry((account, last.node)).or_default();
-        spells.retain(|_, spell| !spell.is_forgotten(now));
-        spells.entry(nodes(path)).or_insert(Spell { first: now, last: now }).last = now;
-    }
-
-    fn spell(&self, account: Name, path: &Path) -> Option<Spell> {
-        self.refusing.get(&(account, path.steps.last()?.node))?.get(&nodes(path)).copied()
-    }
-
-    /// When the path last rejected a packet of this account for good, if the account should try another.
+    /// When the path last rejected a packet of this account, if the account should try another.
     pub fn avoided_since(&self, now: Time, account: Name, path: &Path) -> Option<Time> {
-        // These take no turns. When all refuse, the receiver may be away, and the best should be there when it is back.
-        let refuses = || self.spell(account, path).is_some_and(|spell| spell.is_avoided(now));
-        self.rejected_at(now, account, path).or_else(|| refuses().then_some(Time(0)))
-    }
-
-    fn rejected_at(&self, now: Time, account: Name, path: &Path) -> Option<Time> {
         if self.rejects.is_empty() {
             return None;
         }

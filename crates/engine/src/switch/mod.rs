@@ -21,6 +21,7 @@ mod late;
 mod outcome;
 mod owed;
 mod parts;
+mod refusals;
 mod shares;
 mod staking;
 

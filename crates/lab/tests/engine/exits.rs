@@ -99,6 +99,32 @@ fn packets_return_to_the_cheapest_path_once_their_receiver_is_back() {
 }
 
 #[test]
+fn a_receiver_that_is_away_puts_no_packet_for_another_on_a_dearer_path() {
+    let mut layout = Rig::diamond();
+    (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(10_000));
+    let mut rig = layout.start(1);
+    let mut brought = Vec::new();
+    for receiver in ["away", "away", "there"].repeat(20) {
+        send_as(&mut rig, (0, tallow_lab::plan::customer()), 3, |prepare| {
+            (prepare.amount, prepare.destination) = (units(1).0, format!("{}.{receiver}", Rig::address(3)));
+        });
+        rig.run(SECOND / 20);
+        for (node, output) in std::mem::take(&mut rig.outputs) {
+            let Output::Deliver { id, prepare, .. } = output else { continue };
+            if receiver == "away" {
+                let answer = Err(tallow_ilp::Reject::new(Code::T01_PEER_UNREACHABLE, "", ""));
+                rig.ask(node, Request::Answer { id, answer }).unwrap();
+            } else {
+                brought.push(Amount(prepare.amount));
+                fulfill(&mut rig, node, id, PREIMAGE);
+            }
+        }
+        rig.run(SECOND / 50);
+    }
+    assert_eq!(brought, [units(1); 20]);
+}
+
+#[test]
 fn one_customer_cannot_use_up_what_a_connector_lists_for_a_whole_lane() {
     let odd: Name = "odd".parse().unwrap();
     let mut rig = with_senders(&[odd]).start(2);
