@@ -130,21 +130,21 @@ impl<Q: FromParty, R> Handle<Q, R> {
     }
 
     /// Queues requests that end work in flight, however long the queue is. That work bounds them.
-    pub fn insist(&self, requests: impl IntoIterator<Item = Q>) {
+    pub fn insist(&self, party: Party, requests: impl IntoIterator<Item = Q>) {
         let letters: Vec<_> = requests.into_iter().map(|request| (request, None)).collect();
         // It fails only once the node has stopped, and its work with it.
         self.post(|queue| {
-            queue.push_urgent(letters.into_iter());
+            queue.push_urgent(party, letters.into_iter());
             true
         })
         .ok();
     }
 
     /// The same for one request, whose reply is wanted.
-    pub async fn insist_on(&self, request: Q) -> Result<R, Unavailable> {
+    pub async fn insist_on(&self, party: Party, request: Q) -> Result<R, Unavailable> {
         let (sender, receiver) = oneshot::channel();
         self.post(|queue| {
-            queue.push_urgent([(request, Some(sender))].into_iter());
+            queue.push_urgent(party, [(request, Some(sender))].into_iter());
             true
         })?;
         Pending(receiver).await
@@ -156,7 +156,7 @@ impl<Q: FromParty, R> Handle<Q, R> {
         {
             let mut queue = self.0.queue();
             queue.closed.filter(|why| *why != Unavailable::Starting).map_or(Ok(()), Err)?;
-            queue.letters.push_urgent([(request, Some(sender))].into_iter());
+            queue.letters.push_urgent(Party::Operator, [(request, Some(sender))].into_iter());
         }
         self.0.waker.wake_by_ref();
         Pending(receiver).await

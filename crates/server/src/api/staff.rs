@@ -120,7 +120,7 @@ pub async fn record(State(api): Shared, request: extract::Request, next: Next) -
     let note = |error| note(shown.clone(), error);
     let change = async { Ok(next.run(extract::Request::from_parts(parts, body)).await) };
     let response = if EMERGENCIES.contains(&path.as_str()) {
-        api.node.insist([note(None)]);
+        api.node.insist(Party::Operator, [note(None)]);
         change.await?
     } else if let Some(party) = queue_of(&path) {
         tokio::try_join!(biased; api.ask_for(party, note(None)), change)?.1

@@ -14,6 +14,8 @@ const MIN_SHARE: usize = 64;
 /// A party whose oldest request has waited this long is refused more.
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const REQUESTS_PER_TURN: usize = 8;
+/// How many urgent requests are taken for each other one. One that comes next waits for all that were taken.
+const URGENT_FOR_EACH: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Party {
@@ -58,59 +60,83 @@ impl FromParty for Request {
 }
 
 pub struct FairQueue<T> {
-    /// These go before all others.
-    urgent: VecDeque<T>,
+    /// These go before the others, and are never refused.
+    urgent: Lines<T>,
+    usual: Lines<(Instant, T)>,
+}
+
+struct Lines<T> {
     /// None is empty.
-    lines: HashMap<Party, VecDeque<(Instant, T)>>,
+    by_party: HashMap<Party, VecDeque<T>>,
     turns: VecDeque<Party>,
-    in_lines: usize,
+    len: usize,
 }
 
 impl<T> FairQueue<T> {
     pub fn new() -> Self {
-        Self { urgent: VecDeque::new(), lines: HashMap::new(), turns: VecDeque::new(), in_lines: 0 }
+        Self { urgent: Lines::new(), usual: Lines::new() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.urgent.is_empty() && self.in_lines == 0
+        self.urgent.len + self.usual.len == 0
     }
 
     /// Takes all of the items or none, and says which.
     pub fn push(&mut self, now: Instant, party: Party, items: impl ExactSizeIterator<Item = T>) -> bool {
-        let line = self.lines.get(&party);
+        let line = self.usual.by_party.get(&party);
         let is_late = line.is_some_and(|line| now.saturating_duration_since(line[0].0) >= MAX_WAIT);
-        let left_free = MAX_QUEUED.saturating_sub(self.in_lines + items.len());
+        let left_free = MAX_QUEUED.saturating_sub(self.usual.len + items.len());
         if is_late || line.map_or(0, VecDeque::len) + items.len() > left_free.max(MIN_SHARE) {
             return false;
         }
-        if items.len() > 0 {
-            self.turns.extend(line.is_none().then_some(party));
-            self.in_lines += items.len();
-            self.lines.entry(party).or_default().extend(items.map(|item| (now, item)));
-        }
+        self.usual.push(party, items.map(|item| (now, item)));
         true
     }
 
-    pub fn push_urgent(&mut self, items: impl Iterator<Item = T>) {
-        self.urgent.extend(items);
+    pub fn push_urgent(&mut self, party: Party, items: impl ExactSizeIterator<Item = T>) {
+        self.urgent.push(party, items);
     }
 
-    /// All that is urgent, and whole turns until there are at least `wanted` items.
+    /// Many urgent items, and then about `wanted` others.
     pub fn take(&mut self, wanted: usize) -> Vec<T> {
-        let mut taken = Vec::from(std::mem::take(&mut self.urgent));
-        let wanted = wanted.saturating_add(taken.len());
-        while let Some(party) = self.turns.pop_front_if(|_| taken.len() < wanted) {
-            let line = self.lines.get_mut(&party).expect("a party with a turn has a line");
+        let mut taken = Vec::new();
+        self.urgent.take(wanted.saturating_mul(URGENT_FOR_EACH), |item| taken.push(item));
+        // The record of an operator's change must come before the change.
+        if !self.urgent.by_party.contains_key(&Party::Operator) {
+            self.usual.take(wanted, |(_, item)| taken.push(item));
+        }
+        taken
+    }
+}
+
+impl<T> Lines<T> {
+    fn new() -> Self {
+        Self { by_party: HashMap::new(), turns: VecDeque::new(), len: 0 }
+    }
+
+    fn push(&mut self, party: Party, items: impl ExactSizeIterator<Item = T>) {
+        if items.len() > 0 {
+            let line = self.by_party.entry(party).or_default();
+            self.turns.extend(line.is_empty().then_some(party));
+            self.len += items.len();
+            line.extend(items);
+        }
+    }
+
+    /// Whole turns, until it has given at least `wanted` items.
+    fn take(&mut self, wanted: usize, mut give: impl FnMut(T)) {
+        let left = self.len.saturating_sub(wanted);
+        while let Some(party) = self.turns.pop_front_if(|_| self.len > left) {
+            let line = self.by_party.get_mut(&party).expect("a party with a turn has a line");
             let turn = line.len().min(REQUESTS_PER_TURN);
-            taken.extend(line.drain(..turn).map(|(_, item)| item));
-            self.in_lines -= turn;
+            line.drain(..turn).for_each(&mut give);
+            self.len -= turn;
             if line.is_empty() {
-                self.lines.remove(&party);
+                self.by_party.remove(&party);
             } else {
                 self.turns.push_back(party);
             }
         }
-        taken
     }
 }
 
@@ -128,7 +154,7 @@ mod tests {
     fn a_flood_is_refused_while_others_are_taken_and_served_within_a_turn() {
         let (mut queue, now) = (FairQueue::new(), Instant::now());
         while queue.push(now, account(0), repeat_n("flood", 1)) {}
-        assert_eq!(queue.in_lines, MAX_QUEUED / 2);
+        assert_eq!(queue.usual.len, MAX_QUEUED / 2);
         assert!(queue.push(now + MAX_WAIT, account(1), repeat_n("rent", 1)));
         assert_eq!(queue.take(2 * REQUESTS_PER_TURN)[REQUESTS_PER_TURN], "rent");
 
@@ -137,12 +163,24 @@ mod tests {
     }
 
     #[test]
+    fn one_clients_burst_of_answers_holds_up_neither_anothers_answer_nor_its_request() {
+        let mut queue = FairQueue::new();
+        queue.push_urgent(account(0), repeat_n("reject", 42_000));
+        assert!(queue.push(Instant::now(), account(1), repeat_n("rent", 1)));
+        let taken = queue.take(64);
+        assert!(taken.len() < 2_000 && taken.last() == Some(&"rent"), "{}", taken.len());
+
+        queue.push_urgent(account(1), repeat_n("fulfill", 1));
+        assert_eq!(queue.take(64)[REQUESTS_PER_TURN], "fulfill");
+    }
+
+    #[test]
     fn no_number_of_accounts_shuts_out_the_operator() {
         let (mut queue, now) = (FairQueue::new(), Instant::now());
         for number in 0..100 {
             while queue.push(now, account(number), repeat_n((), 1)) {}
         }
-        assert!(queue.in_lines < MAX_QUEUED + 100 * MIN_SHARE);
+        assert!(queue.usual.len < MAX_QUEUED + 100 * MIN_SHARE);
         assert!(queue.push(now, Party::Operator, repeat_n((), MIN_SHARE)));
     }
 }

@@ -24,6 +24,7 @@ use crate::Unavailable;
 use crate::clock::wall_time;
 use crate::config::random_bytes;
 use crate::fetch::{client_builder, read_up_to};
+use crate::handle::Party;
 
 pub const OCTET_STREAM: &str = "application/octet-stream";
 pub const REQUEST_ID: &str = "request-id";
@@ -72,7 +73,9 @@ pub async fn take_answer(
     let id = Uuid::try_parse_ascii(request_id.as_bytes()).ok();
     let bundle = id.and_then(|id| links.with(name, |link| link.http.open.remove(&id)));
     let reply = match (bundle, answer) {
-        (Some(id), answer) => links.node.insist_on(Request::Answer { id, answer }).await?,
+        (Some(id), answer) => {
+            links.node.insist_on(Party::Account(name), Request::Answer { id, answer }).await?
+        }
         (None, Ok(fulfill)) => links.node.ask(Request::LateFulfill { account: name, fulfill }).await?,
         (None, Err(_)) => return Ok(false),
     };
@@ -188,7 +191,7 @@ async fn await_answer(
             Err(links.reject(code_for(&error), "the account's ILP client gave no answer"))
         }
     };
-    links.conclude(links.with(name, |link| link.http.open.remove(&id)).map(|bundle| (bundle, answer)));
+    links.conclude(name, links.with(name, |link| link.http.open.remove(&id)).map(|bundle| (bundle, answer)));
 }
 
 /// `None` if the answer is to be posted back.

@@ -12,6 +12,7 @@ use tallow_wire::NodeId;
 use super::{broadcast, btp, http};
 use crate::NodeHandle;
 use crate::directory::Directory;
+use crate::handle::Party;
 
 pub struct Links {
     pub(super) id: NodeId,
@@ -60,12 +61,13 @@ impl Links {
     pub fn send(self: &Arc<Self>, account: Name, prepare: Prepare, bundle: Option<BundleId>) {
         let sent = self.with(account, |link| link.btp.send(&prepare, bundle));
         if let Err((code, why)) = sent.unwrap_or_else(|| http::post(self, account, prepare, bundle)) {
-            self.conclude(bundle.map(|id| (id, Err(self.reject(code, why)))));
+            self.conclude(account, bundle.map(|id| (id, Err(self.reject(code, why)))));
         }
     }
 
-    pub(super) fn conclude(&self, answers: impl IntoIterator<Item = (BundleId, Answer)>) {
-        self.node.insist(answers.into_iter().map(|(id, answer)| Request::Answer { id, answer }));
+    pub(super) fn conclude(&self, account: Name, answers: impl IntoIterator<Item = (BundleId, Answer)>) {
+        let answers = answers.into_iter().map(|(id, answer)| Request::Answer { id, answer });
+        self.node.insist(Party::Account(account), answers);
     }
 
     /// Only for an account that exists, since its link is kept.

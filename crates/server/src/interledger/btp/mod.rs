@@ -293,8 +293,10 @@ impl Reader<'_> {
         let bundles: Vec<_> = self.links.with(self.name, |link| {
             responses.iter().map(|packet| (link.btp.open.remove(&packet.request), packet)).collect()
         });
-        self.links
-            .conclude(bundles.iter().filter_map(|(id, response)| Some(((*id)?, self.answer_in(response)))));
+        self.links.conclude(
+            self.name,
+            bundles.iter().filter_map(|(id, response)| Some(((*id)?, self.answer_in(response)))),
+        );
         let late = bundles.iter().filter(|(id, _)| id.is_none()).filter_map(|(_, response)| {
             Some(Request::LateFulfill { account: self.name, fulfill: self.answer_in(response).ok()? })
         });
@@ -414,7 +416,7 @@ impl Reader<'_> {
         }
         let bundle = self.links.with(self.name, |link| link.btp.open.remove(&request));
         let gone = self.links.reject(Code::T01_PEER_UNREACHABLE, "the account's ILP client disconnected");
-        self.links.conclude(bundle.map(|id| (id, Err(gone))));
+        self.links.conclude(self.name, bundle.map(|id| (id, Err(gone))));
     }
 
     fn respond_later(&self, request: u32, message: Message) {
