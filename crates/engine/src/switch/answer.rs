@@ -69,7 +69,6 @@ impl Switch {
         flight: Flight,
         answer: Answer<'_>,
     ) {
-        self.land(parts, cx.now.time, &flight);
         let ending = match answer {
             Ok(_) if cx.now.time > flight.deadline => Ending::Late,
             // With other preimages, it may be the answer to another bundle that had this id.
@@ -82,6 +81,7 @@ impl Switch {
             Ok((counted, proofs))
                 if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) =>
             {
+                self.land(parts, cx.now.time, &flight);
                 // A probe moves no counter, so a relay has nothing to commit for it.
                 if let (
                     Upstream::Peer { link: from, conn, id: theirs, .. },
@@ -147,7 +147,7 @@ impl Switch {
             }
         };
         flight.end_stake(cx, parts, id, ending);
-        self.abort(cx, parts, id, flight, rejection);
+        self.fail(cx, parts, id, flight, rejection);
     }
 
     /// The next hop's word can only lower what it is owed, unless the last run may have given it a better price.
@@ -176,6 +176,7 @@ impl Switch {
                 self.end_unanswered(cx, parts, id, flight);
             }
         }
+        self.list_some(cx, parts);
         self.looked_at = cx.now.time;
         for link in Vec::from_iter(self.backlogs.keys().copied()) {
             self.send_backlog(cx, parts, link);
@@ -194,10 +195,9 @@ impl Switch {
         {
             parts.links[link].bar(cx, id);
         }
-        self.land(parts, cx.now.time, &flight);
         flight.end_stake(cx, parts, id, if flight.held { Ending::Void } else { Ending::Unknown });
         let rejection = self.counted(expired());
-        self.abort(cx, parts, id, flight, rejection);
+        self.fail(cx, parts, id, flight, rejection);
     }
 
     /// Takes the receiver's answer. On `Err` nothing has changed, and the upstream party has yet to be told.
@@ -329,7 +329,7 @@ impl Switch {
         }
     }
 
-    fn abort(
+    pub(super) fn abort(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
@@ -337,6 +337,7 @@ impl Switch {
         flight: Flight,
         rejection: Rejection,
     ) {
+        self.land(parts, cx.now.time, &flight);
         self.exits.note_reject(cx.now.time, parts, &flight, &rejection);
         let Flight { passage, path, downstream, held, deadline, .. } = flight;
         if let Some(path) = path

@@ -19,6 +19,8 @@ const NEARLY_DUE: Duration = Duration::from_millis(500);
 pub(super) struct Flights {
     /// By outgoing id, which is a keyed hash already. Boxed, so that a busy node's table fits in the processor's cache.
     by_id: FxHashMap<BundleId, Box<Flight>>,
+    /// Those that have failed, and wait to be ended. They have no timer, and no answer reaches them.
+    parked: FxHashMap<BundleId, Box<Flight>>,
     expiries: Expiries,
 }
 
@@ -31,20 +33,20 @@ struct Expiries {
 
 impl Flights {
     pub fn len(&self) -> usize {
-        self.by_id.len()
+        self.by_id.len() + self.parked.len()
     }
 
     pub fn get(&self, id: BundleId) -> Option<&Flight> {
-        self.by_id.get(&id).map(Box::as_ref)
+        self.by_id.get(&id).or_else(|| self.parked.get(&id)).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, id: BundleId) -> Option<&mut Flight> {
-        self.by_id.get_mut(&id).map(Box::as_mut)
+        self.by_id.get_mut(&id).or_else(|| self.parked.get_mut(&id)).map(Box::as_mut)
     }
 
     /// In no order.
     pub fn iter(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
-        self.by_id.iter().map(|(id, flight)| (*id, flight.as_ref()))
+        self.by_id.iter().chain(&self.parked).map(|(id, flight)| (*id, flight.as_ref()))
     }
 
     pub fn insert(&mut self, id: BundleId, flight: Flight) {
@@ -58,6 +60,14 @@ impl Flights {
         self.expiries.nearly_due.cancel(flight.deadline, id);
         self.expiries.survey_at.take_if(|_| self.by_id.is_empty());
         Some(flight)
+    }
+
+    pub fn park(&mut self, id: BundleId, flight: Flight) {
+        self.parked.insert(id, Box::new(flight));
+    }
+
+    pub fn unpark(&mut self, id: BundleId) -> Flight {
+        *self.parked.remove(&id).expect("it was parked")
     }
 
     pub fn deadline(&self) -> Option<Time> {

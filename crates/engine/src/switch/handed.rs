@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Name, Total};
-use tallow_wire::{Budget, Time};
+use tallow_wire::{Budget, Time, WallTime};
 
 use super::inherited::Inherited;
 use super::{LONGEST_EXPIRY, MAX_LAG};
@@ -41,8 +41,8 @@ pub(crate) struct HandedPackets {
     allowances: BTreeMap<(Party, Name), Allowance>,
     /// By their sender.
     lost: BTreeMap<Party, Lost>,
-    /// Those that clients had when the last run ended. Their answers may have ended with it.
-    revived: BTreeSet<BundleId>,
+    /// Those that clients had when the last run ended, or that expired while it stood still. Their answers may be lost.
+    missed: BTreeSet<BundleId>,
     pub inherited: Inherited,
 }
 
@@ -128,12 +128,19 @@ impl HandedPackets {
         self.write(cx, id, None);
     }
 
+    /// Its flight has failed, and will end in its turn. That wait is no outage.
+    pub(super) fn note_failure(&mut self, now: WallTime, id: BundleId) {
+        if self.by_id.get(&id).is_some_and(|handed| now > handed.expires + MAX_LAG) {
+            self.missed.insert(id);
+        }
+    }
+
     /// Its flight has ended unpaid. `None` if the client was never given it.
     pub(super) fn end(&mut self, cx: &mut Context<'_>, id: BundleId, fate: Option<Fate>) -> Option<Position> {
         let handed = self.by_id.get(&id)?.clone();
         if let Some((Fate::Unknown, parties)) = fate.as_ref().zip(handed.parties()) {
             self.begin_counting(parties);
-            let was_away = self.revived.contains(&id) || cx.now.wall > handed.expires + MAX_LAG;
+            let was_away = self.missed.contains(&id);
             let outage = match handed.fate {
                 // A payment keeps what is in doubt reserved, and finds out.
                 Fate::Open { source: Source::Payment { .. }, .. } => None,
@@ -182,7 +189,7 @@ impl HandedPackets {
     pub(super) fn start(&mut self, now: Time) {
         let is_open = |id: &BundleId| matches!(self.by_id[id].fate, Fate::Open { .. });
         let (open, ended): (BTreeSet<_>, _) = self.by_id.keys().copied().partition(is_open);
-        (self.revived, self.ended) = (open, ended.into_iter().map(|id| (now + LONGEST_EXPIRY, id)).collect());
+        (self.missed, self.ended) = (open, ended.into_iter().map(|id| (now + LONGEST_EXPIRY, id)).collect());
     }
 
     /// It rides on rounds that happen anyway.
@@ -198,7 +205,7 @@ impl HandedPackets {
 
     fn write(&mut self, cx: &mut Context<'_>, id: BundleId, handed: Option<Handed>) -> Position {
         let durable_at = Record::Handed(id, handed.as_ref().map(Cow::Borrowed)).append(cx, Urgency::Now);
-        self.revived.remove(&id);
+        self.missed.remove(&id);
         self.replay(id, handed);
         durable_at
     }

@@ -18,6 +18,7 @@ mod forward;
 mod handed;
 mod inherited;
 mod late;
+mod listing;
 mod outcome;
 mod owed;
 mod parts;
@@ -43,6 +44,7 @@ use self::exits::Exits;
 use self::flights::Flights;
 use self::handed::HandedPackets;
 use self::late::Late;
+use self::listing::Listing;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::owed::owed_data;
 pub(crate) use self::parts::Parts;
@@ -149,6 +151,7 @@ pub(crate) struct Switch {
     /// What each link has yet to send again on its new connection, oldest first.
     backlogs: BTreeMap<LinkId, VecDeque<BundleId>>,
     late: Late,
+    listing: Listing,
     pub handed: HandedPackets,
     key: SecretKey,
     outcomes: VecDeque<(EntryKey, u32, Outcome)>,
@@ -172,6 +175,7 @@ impl Switch {
             deferred: Deferred::default(),
             backlogs: BTreeMap::new(),
             late: Late::default(),
+            listing: Listing::default(),
             handed: HandedPackets::default(),
             key: key.clone(),
             outcomes: VecDeque::new(),
@@ -236,6 +240,7 @@ impl Switch {
         earliest([
             self.outcomes.front().map(|_| Time(0)),
             self.flights.deadline(),
+            self.listing.deadline(),
             self.look_at(),
             self.deferred.retry_at(),
         ])

@@ -5,6 +5,7 @@ mod agreement;
 mod asking;
 mod attempts;
 mod blame;
+mod bursts;
 mod choices;
 mod crowding;
 mod dust;

@@ -1,0 +1,71 @@
+//! Thousands of one sender's packets that fail at a client in the same instant.
+
+use std::time::Duration;
+
+use tallow_engine::{Output, Request, Ticket};
+use tallow_ilp::{Code, Prepare, Reject};
+use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
+use tallow_lab::sim::Rig;
+use tallow_money::{Amount, Name};
+
+use crate::packets::{unpaid, with_senders};
+use crate::support::*;
+
+const FLOOD: usize = 3_000;
+const ROUND: Duration = Duration::from_millis(1);
+
+/// Node 0's client has the flood, and then one packet of another sender. Returns in the round that ends the first.
+fn fail_together(are_rejected: bool) -> (Rig, Vec<Ticket>) {
+    let [flooder, other] = ["flooder", "other"].map(|name| name.parse::<Name>().unwrap());
+    let mut rig = with_senders(&[flooder, other]).start(1);
+    let expires = rig.mesh.wall(Process::Node(0)) + SECOND * 5;
+    let prepare = Prepare {
+        amount: 1,
+        expires_at_ms: expires.0,
+        condition: [1; 32],
+        destination: format!("{}.client", Rig::address(0)),
+        data: Vec::new(),
+    };
+    let send = |account| rig.send(0, Request::Send { account, prepare: prepare.clone() });
+    let tickets = Vec::from_iter([flooder; FLOOD].into_iter().chain([other]).map(send));
+    rig.run(SECOND);
+    assert_eq!(answered(&rig, &tickets), 0);
+    for (node, output) in std::mem::take(&mut rig.outputs).into_iter().filter(|_| are_rejected) {
+        if let Output::Deliver { id, .. } = output {
+            let answer = Err(Reject::new(Code::T00_INTERNAL_ERROR, "", ""));
+            rig.send(node, Request::Answer { id, answer });
+        }
+    }
+    rig.run_until(|rig| answered(rig, &tickets) > 0);
+    (rig, tickets)
+}
+
+fn answered(rig: &Rig, tickets: &[Ticket]) -> usize {
+    tickets.iter().filter(|ticket| rig.reply(**ticket).is_some()).count()
+}
+
+#[test]
+fn a_burst_is_listed_over_many_rounds_and_another_senders_packet_does_not_wait_for_it() {
+    for are_rejected in [false, true] {
+        let (mut rig, tickets) = fail_together(are_rejected);
+        rig.run(ROUND * 2);
+        let early = answered(&rig, &tickets);
+        assert!(early < FLOOD / 3 && rig.reply(tickets[FLOOD]).is_some(), "{early}");
+        rig.run(SECOND / 10);
+        assert_eq!((answered(&rig, &tickets), unpaid(&mut rig, 0).len()), (FLOOD + 1, FLOOD + 1));
+    }
+}
+
+#[test]
+fn a_crash_in_the_middle_of_a_burst_leaves_each_packet_listed_once() {
+    for are_rejected in [false, true] {
+        let (mut rig, _) = fail_together(are_rejected);
+        rig.run(ROUND * 8);
+        rig.kill(Process::Node(0), Disk::Kept);
+        rig.heal(Process::Node(0));
+        rig.run(SECOND * 6);
+        let listed = Vec::from_iter(unpaid(&mut rig, 0).iter().map(|packet| packet.amount));
+        assert_eq!(listed, [Amount(1); FLOOD + 1]);
+    }
+}
