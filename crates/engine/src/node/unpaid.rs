@@ -30,7 +30,7 @@ impl Node {
         let (mut page, mut skips) = (Vec::new(), 0..MAX_SKIPPED);
         while let Some(row) = next.filter(|_| page.len() < limit).and_then(|id| Unpaid::find(cx, id)) {
             next = row.newer;
-            if row.due > Amount::ZERO {
+            if row.is_listed() {
                 page.push(view(row));
             } else {
                 skips.next().ok_or_else(stale)?;
@@ -44,7 +44,7 @@ impl Node {
         let unknown =
             || Refusal::NotFound(format!("no packet with the id {id} is unpaid: it may have been settled"));
         let (mut row, key) = (Unpaid::find(cx, id).ok_or_else(unknown)?, format!("packet-{id}"));
-        if row.due == Amount::ZERO {
+        if !row.is_listed() {
             let is_repeat = pays && Activity::find(cx, &entry_key("credit", row.account, &key)).is_some();
             return is_repeat.then_some(()).ok_or_else(unknown);
         }

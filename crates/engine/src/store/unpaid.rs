@@ -8,7 +8,7 @@ use tallow_money::{Amount, Method, Name, Round, Total};
 use tallow_wire::{WallTime, sha256, with_encoded};
 
 use super::codec::{read_whole, with_written};
-use super::{Handed, Party, Record, entry_key};
+use super::{Handed, Memo, Party, Record, entry_key};
 use crate::business::Id;
 use crate::frame::{BundleId, PacketId};
 use crate::history::own_account;
@@ -29,12 +29,14 @@ pub(crate) struct Unpaid {
     pub expires: WallTime,
     /// If an outage of this node lost it: the lane or account that it came from, and what that would have paid.
     pub outage: Option<(Party, Amount)>,
+    /// Its client has said that it did not take it. So it is owed only what a sender brings, and is not listed.
+    pub is_rejected: bool,
     /// Its neighbours in the list, or those that it last had.
     pub older: Option<Id>,
     pub newer: Option<Id>,
 }
 
-/// The rows of which something is due.
+/// The rows that wait for the operator.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct UnpaidList {
     pub oldest: Option<Id>,
@@ -63,6 +65,7 @@ impl Unpaid {
             destination,
             expires,
             outage: None,
+            is_rejected: false,
             older,
             newer,
         }
@@ -77,6 +80,24 @@ impl Unpaid {
         cx.journal.find(&key_of(id)).map(|value| read_whole(&value).expect("the history holds what we wrote"))
     }
 
+    /// The largest copy that came without the mark of a packet that is given only once.
+    pub fn find_unmarked(cx: &mut Context<'_>, packet: PacketId, destination: &str) -> Option<Self> {
+        let id = largest_unmarked(packet, destination).find(cx)?;
+        Self::find(cx, id)
+    }
+
+    /// Lets its sender find it, unless a larger copy has that place.
+    pub fn note_unmarked(&self, cx: &mut Context<'_>) {
+        let packet = PacketId::of(&self.condition);
+        if Self::find_unmarked(cx, packet, &self.destination).is_none_or(|old| old.amount < self.amount) {
+            largest_unmarked(packet, &self.destination).write(cx, &self.id);
+        }
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.due > Amount::ZERO && !self.is_rejected
+    }
+
     /// What is still unpaid of that, in its sender's method.
     pub fn lost_in_outage(&self) -> Total {
         self.outage.map_or(Total::ZERO, |(_, taken)| taken.share(self.due, self.amount, Round::Up).total())
@@ -89,11 +110,11 @@ impl Unpaid {
 }
 
 impl UnpaidList {
-    /// Writes the row, which joins the list or leaves it by whether anything is due.
+    /// Writes the row, which joins the list or leaves it by [`Unpaid::is_listed`].
     pub fn put(&mut self, cx: &mut Context<'_>, mut row: Unpaid) {
-        let listed = Unpaid::find(cx, row.id).filter(|old| old.due > Amount::ZERO);
+        let listed = Unpaid::find(cx, row.id).filter(Unpaid::is_listed);
         (row.older, row.newer) = listed.as_ref().map_or((self.newest, None), |old| (old.older, old.newer));
-        match (listed.is_some(), row.due > Amount::ZERO) {
+        match (listed.is_some(), row.is_listed()) {
             (false, true) => {
                 self.link(cx, row.older, Some(row.id), None, Some(row.id));
                 self.count += 1;
@@ -130,6 +151,10 @@ impl UnpaidList {
 
 fn hashed(name: &impl serde::Serialize) -> Id {
     Id { bytes: *with_encoded(name, sha256).first_chunk().expect("32 bytes hold 16") }
+}
+
+fn largest_unmarked(packet: PacketId, destination: &str) -> Memo<Id> {
+    Memo::new(key_of(hashed(&("unmarked", packet, destination))))
 }
 
 fn key_of(id: Id) -> EntryKey {

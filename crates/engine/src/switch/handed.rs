@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tallow_ilp::Code;
@@ -33,6 +34,8 @@ pub(crate) struct HandedPackets {
     /// By outgoing id.
     by_id: BTreeMap<BundleId, Handed>,
     once: BTreeSet<(PacketId, BundleId)>,
+    /// The others, while they are in flight.
+    unmarked: BTreeSet<(PacketId, BundleId)>,
     /// Each with a time by which it has expired.
     ended: VecDeque<(Time, BundleId)>,
     paid: Paid,
@@ -67,6 +70,10 @@ pub(super) fn leaves_unknown(code: Code) -> bool {
     matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR | Code::F05_WRONG_CONDITION)
 }
 
+fn all_of(packet: PacketId) -> RangeInclusive<(PacketId, BundleId)> {
+    (packet, BundleId(0))..=(packet, BundleId(u64::MAX))
+}
+
 impl HandedPackets {
     pub fn iter(&self) -> impl Iterator<Item = (BundleId, &Handed)> {
         self.by_id.iter().map(|(id, handed)| (*id, handed))
@@ -91,10 +98,13 @@ impl HandedPackets {
         self.copies(packet).find(|(_, handed)| handed.destination == destination)
     }
 
+    pub(super) fn is_out_unmarked(&self, packet: PacketId) -> bool {
+        self.unmarked.range(all_of(packet)).next().is_some()
+    }
+
     /// Of a packet that must be given only once, so at most one for each account.
     fn copies(&self, packet: PacketId) -> impl Iterator<Item = (BundleId, &Handed)> {
-        let copies = self.once.range((packet, BundleId(0))..=(packet, BundleId(u64::MAX)));
-        copies.map(|(_, id)| (*id, &self.by_id[id]))
+        self.once.range(all_of(packet)).map(|(_, id)| (*id, &self.by_id[id]))
     }
 
     /// Whether the list has room for one more packet from this party.
@@ -147,7 +157,11 @@ impl HandedPackets {
                 Fate::Open { taken, .. } if was_away => Some((parties.0, taken)),
                 _ => None,
             };
-            self.put_unpaid(cx, Unpaid { outage, ..Unpaid::new(id, &handed) });
+            let row = Unpaid { outage, ..Unpaid::new(id, &handed) };
+            if !handed.is_once {
+                row.note_unmarked(cx);
+            }
+            self.put_unpaid(cx, row);
         } else {
             self.earn(&handed, 1);
         }
@@ -212,10 +226,16 @@ impl HandedPackets {
 
     pub fn replay(&mut self, id: BundleId, handed: Option<Handed>) {
         if let Some(old) = self.by_id.remove(&id) {
-            self.once.remove(&(PacketId::of(&old.condition), id));
+            let copies = if old.is_once { &mut self.once } else { &mut self.unmarked };
+            copies.remove(&(PacketId::of(&old.condition), id));
         }
         if let Some(handed) = handed {
-            self.once.extend(handed.is_once.then(|| (PacketId::of(&handed.condition), id)));
+            let copy = (PacketId::of(&handed.condition), id);
+            if handed.is_once {
+                self.once.insert(copy);
+            } else if let Fate::Open { .. } = handed.fate {
+                self.unmarked.insert(copy);
+            }
             self.by_id.insert(id, handed);
         }
     }

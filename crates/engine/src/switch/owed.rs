@@ -92,10 +92,11 @@ impl Switch {
             preimage.filter(|it| sha256(it) == condition).zip(read_owed_data(data)).ok_or_else(wrong)?
         };
         let refuse = |code, cause| for_good(Rejection::new(code, cause), &preimage);
+        let in_flight = || Rejection::new(Code::T00_INTERNAL_ERROR, "the packet is still in flight");
         let recent = self.handed.recent(packet, destination);
         // Its client may yet fulfil it, and no peer's word ends another bundle's flight.
         if recent.is_some_and(|(_, handed)| matches!(handed.fate, Fate::Open { .. })) {
-            return Err(Rejection::new(Code::T00_INTERNAL_ERROR, "the packet is still in flight"));
+            return Err(in_flight());
         }
         // Each payer has one go at an inherited packet, or any relay could cancel the debt with a crumb.
         let payer = if is_in_clear { &[] } else { &key[..] };
@@ -112,15 +113,23 @@ impl Switch {
                 destination: destination.into(),
                 expires: cx.now.wall,
                 outage: None,
+                is_rejected: false,
                 older: None,
                 newer: None,
             })
         });
-        let packet = Unpaid::find(cx, Unpaid::id_of(packet, destination))
-            .or_else(|| recent.map(|(bundle, rejected)| Unpaid::new(bundle, rejected)))
-            .or(inherited)
-            .filter(|it| it.due.max(it.advanced) > Amount::ZERO)
-            .ok_or_else(|| refuse(Code::F00_BAD_REQUEST, "no client is owed for that packet"))?;
+        let rejected = recent.map(|(bundle, it)| Unpaid { is_rejected: true, ..Unpaid::new(bundle, it) });
+        let marked = Unpaid::find(cx, Unpaid::id_of(packet, destination)).or(rejected);
+        // A relay can take the mark off, and add copies of its own.
+        let largest = Unpaid::find_unmarked(cx, packet, destination).into_iter().chain(marked);
+        let owed = largest.max_by_key(|it| it.amount).or(inherited);
+        let Some(packet) = owed.filter(|it| it.due.max(it.advanced) > Amount::ZERO) else {
+            return Err(if self.handed.is_out_unmarked(packet) {
+                in_flight()
+            } else {
+                refuse(Code::F00_BAD_REQUEST, "no client is owed for that packet")
+            });
+        };
         if parts.settings.accounts.get(&packet.account).is_none_or(|open| open.method != packet.method) {
             return Err(refuse(Code::F07_CANNOT_RECEIVE, "the account that carried the packet is closed"));
         }
@@ -128,7 +137,7 @@ impl Switch {
         Ok(Debt { packet, least: least.max(share), preimage })
     }
 
-    /// What comes beyond the client's due stays with the node, whose operator may have paid it. What is lacking is listed.
+    /// What comes beyond the client's due stays with the node, whose operator may have paid it. What is lacking stays due.
     pub(super) fn pay_debt(
         &mut self,
         cx: &mut Context<'_>,

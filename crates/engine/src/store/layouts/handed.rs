@@ -33,6 +33,7 @@ layout!(
         destination: String,
         expires: WallTime,
         outage: Option<(Party, Amount)>,
+        is_rejected: bool,
         older: Option<Id>,
         newer: Option<Id>,
     }

@@ -1,6 +1,9 @@
 //! Reimbursements that the first route, size or price does not bring to the connector.
 
+use tallow_engine::frame::{PacketId, Part};
+
 use super::*;
+use crate::packets::{PREIMAGE, answer, delivery, send};
 use crate::swaps::{euros, market_layout, price_the_euro};
 
 /// A relay that answers some reimbursements itself.
@@ -162,4 +165,80 @@ fn false_reimbursements_get_only_their_links_share_of_key_agreements() {
         (4_000..5_000).contains(&rejected["F05"]) && rejected["F05"] + rejected["T05"] == 8_000,
         "{rejected:?}"
     );
+}
+
+#[test]
+fn a_relay_that_unmarks_a_packet_cannot_void_its_reimbursement() {
+    let unmark = |frame: &mut Frame<'_>| {
+        if let Frame::Prepare(bundle @ Bundle { handover: Handover::Once, .. }) = frame {
+            bundle.handover = Handover::Repeatable;
+        }
+        true
+    };
+    let mut world = World::on(Rig::line(3).layer(1, move || Tamper(unmark)), 2, Counting::Remembers);
+    world.pay("key");
+    world.lose_answer();
+    world.assert_paid_once("key");
+    world.assert_connector_paid();
+}
+
+/// Node 0's client sends packets with one condition to node 1's. Those of these amounts become other things.
+const MARKED: Amount = Amount(7);
+const OFFERED: [Amount; 2] = [Amount(1), Amount::whole(9)];
+
+fn rig_that_offers_for(mark: fn(Amount) -> Handover) -> Rig {
+    struct Offerer(fn(Amount) -> Handover);
+    impl Layer for Offerer {
+        fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+            let Ok(Frame::Prepare(mut bundle)) = decode(bytes) else { return Verdict::Pass };
+            let Part { amount, condition, .. } = bundle.parts[0];
+            let offer = Handover::Owed { preimage: PREIMAGE, packet: PacketId::of(&condition) };
+            bundle.handover = if OFFERED.contains(&amount) { offer } else { self.0(amount) };
+            wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
+            Verdict::Drop
+        }
+    }
+    Rig::line(2).layer(0, move || Offerer(mark)).start(1)
+}
+
+fn fail_at_client(rig: &mut Rig, amount: Amount, code: Code) {
+    let ticket = send(rig, 0, 1, amount);
+    let (id, _) = delivery(rig);
+    rig.send(1, Request::Answer { id, answer: Err(Reject::new(code, "", "")) });
+    answer(rig, ticket).unwrap_err();
+}
+
+fn offer(rig: &mut Rig, amount: Amount) -> Result<(), Code> {
+    let ticket = send(rig, 0, 1, amount);
+    answer(rig, ticket).map(drop).map_err(|reject| reject.code)
+}
+
+#[test]
+fn smaller_copies_of_an_unmarked_packet_do_not_take_its_reimbursement() {
+    let mut rig =
+        rig_that_offers_for(|amount| if amount == MARKED { Handover::Once } else { Handover::Repeatable });
+    for amount in [Amount(2), units(8), Amount(3), MARKED] {
+        fail_at_client(&mut rig, amount, Code::T00_INTERNAL_ERROR);
+    }
+    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
+    assert_eq!(offer(&mut rig, units(9)), Err(Code::F00_BAD_REQUEST));
+}
+
+#[test]
+fn no_reimbursement_is_refused_for_good_while_an_unmarked_packet_is_in_flight() {
+    let mut rig = rig_that_offers_for(|_| Handover::Repeatable);
+    send(&mut rig, 0, 1, units(10));
+    delivery(&mut rig);
+    assert_eq!(offer(&mut rig, units(9)), Err(Code::T00_INTERNAL_ERROR));
+}
+
+#[test]
+fn a_rejected_packet_is_reimbursed_in_pieces_and_never_listed() {
+    let mut rig = rig_that_offers_for(|_| Handover::Once);
+    fail_at_client(&mut rig, units(8), Code::F06_UNEXPECTED_PAYMENT);
+    assert_eq!((offer(&mut rig, Amount(1)), unpaid(&mut rig, 1)), (Ok(()), Vec::new()));
+    // The node has forgotten the packet, and has only its row.
+    rig.run(SECOND * 60);
+    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
+    assert_eq!(unpaid(&mut rig, 1), []);
 }

@@ -1,0 +1,40 @@
+"""A relay changes one byte of a packet, so that its connector can never be reimbursed, though the customer is charged for that.
+
+The connector delivers the packet, and its answer is lost (a 502). The relay has changed its mark from `Once` to `Repeatable`, and
+passes all else on as it is. The last node then refuses the reimbursement for good. With --control it changes nothing.
+"""
+
+import time
+from decimal import Decimal
+
+from neighbour import lane, on_prepare, take_over
+from wire import CONTROL, Client, Receiver, pay, route, run, told, unpaid
+
+
+def case(net):
+    payer, relay, last = net.line(3, hold="1000 USD")
+    receiver = Receiver()
+    connector = Client(last, "connector", lambda prepare: (receiver.answer(prepare), 502)[prepare.amount > 0])
+    route("g.bank", connector, payer)
+    _, up, down = take_over(net, relay, payer, last)
+
+    def carry(bundle):
+        if bundle.handover == b"\1" and not CONTROL:
+            bundle.handover = b"\0"
+        down.send(bundle.onward(down))
+        up.send(down.answers.get(timeout=10))
+
+    on_prepare(up, carry)
+    time.sleep(1)
+    payment = pay(payer, {"key": "k", "amount": "40"} | receiver.details("g.bank.bruno"), 30)
+    return (
+        connector.balance() >= Decimal(payment["sent"]) * Decimal("0.99"),
+        "the connector is reimbursed before the customer is charged",
+        (
+            f"the payment is {told(payment)}; the receiver has {receiver.received()} and the connector {connector.balance()}; "
+            f"the payer's node paid {lane(payer, relay.name)['owed']}; the last node lists {[it['amount'] for it in unpaid(last)]}"
+        ),
+    )
+
+
+run(case)
