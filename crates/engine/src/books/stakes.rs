@@ -266,6 +266,12 @@ impl Books {
             && self.first_copy(bundle.id, pair, stake).is_some_and(|it| cx.now.wall < it.repeats_until)
     }
 
+    /// What the listed bundle with this id took from the lane, while a repeat may take over its charge.
+    pub(crate) fn first_taken(&self, now: WallTime, id: BundleId, from: LaneId) -> Option<Total> {
+        let (listed, _) = self.stakes.listed.get(&id)?;
+        (listed.pair.from == from && now < listed.repeats_until).then_some(listed.stake.taken)
+    }
+
     fn first_copy(&self, id: BundleId, pair: Pair, stake: Stake) -> Option<&Listed> {
         let (listed, _) = self.stakes.listed.get(&id)?;
         ((listed.pair, listed.stake.taken) == (pair, stake.taken)).then_some(listed)
