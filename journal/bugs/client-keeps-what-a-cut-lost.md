@@ -5,5 +5,7 @@
 - **Found by:** Review of the fix of [client-keeps-what-a-long-pause-lost](client-keeps-what-a-long-pause-lost.md).
 - **Shows as:** The client gets R00 and is not charged, though the other end was paid. The node bears that as drift, within the lane's bound. A pause of under a second at the deadline does the same.
 - **Cause:** A node that runs rejects a packet at its deadline.
-- **Why it stays:** Nothing tells a cut from a next hop that holds its answer back. If the packet waited, that hop could fulfil as late as it liked, and a connector whose own sender has gone would pay without limit.
+- **Why no rule mends it:** Take two runs. In one the line is cut after the next hop has counted the packet in time. In the other the next hop is silent for as long, and gets the preimage only after the expiry.
+  The node sees the same in both, since no frame proves when a preimage was learnt. So it charges the client in both, or in neither. In both, a next hop can fulfil as late as it likes, and a connector whose own sender has gone pays.
+  In neither, the node bears the packet, within that lane's bound. A limit on late charges would only move that much of the loss to clients, who chose no peer and set no limit, and would keep the R00 from them in every cut.
 - **Test:** `peers/client-keeps-what-a-cut-lost`, which is expected to fail.

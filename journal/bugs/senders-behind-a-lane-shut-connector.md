@@ -5,5 +5,7 @@
 - **Found by:** Review of the manual's caveats.
 - **Shows as:** Honest payments that come by that lane get T05, though they caused none of its [unpaid packets](../../docs/reference/interledger.md#unpaid-packets).
 - **Cause:** The last node cannot tell the senders behind a lane apart. An honest first node [limits its own accounts](five-accounts-shut-connector-for-a-lane.md), but a dishonest one, several nodes together, or over 600 accounts pass that.
-- **Why it stays:** A share for each of a relay's peers [would shrink with every hop](free-packets-shut-connector-for-a-lane.md).
+- **Why no rule mends it:** Each such packet may be owed, so it takes a row for good, and it costs its sender nothing. With a finite disk the last node must refuse some, and the attacker can give them the amounts and destinations of honest ones.
+  Only the relay before it can tell them apart, by lane. But to that relay a dishonest neighbour looks like an honest relay that carries one, so it must give either less than it gets itself.
+  That share [shrinks with every hop](free-packets-shut-connector-for-a-lane.md), and shuts the same honest senders one hop further up. It would take a price on unclear packets, or senders whose names cannot be made up.
 - **Test:** `peers/senders-behind-a-lane-shut-connector`, which is expected to fail. One node behind a relay does it with 21,000 packets.

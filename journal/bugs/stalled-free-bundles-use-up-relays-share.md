@@ -6,5 +6,6 @@
 - **Shows as:** It keeps 14,336 packets of nothing in flight through a, b and c. 456 of 490 packets of a's own client get T04 at b. No money is lost.
 - **Cause:** Shares do not compose. a gives the neighbour seven eighths of a lane's count, and b gives all that comes through a the same seven eighths.
 - **Considered:** A smaller share for peers, which b would apply to a as well. A share that shrinks with the hops that remain, which helps only routes shorter than the attacker's.
-  What may work is for a to shrink the share of its largest sender when b refuses another's bundle for want of a share. That has not been built.
+  Having a shrink the share of its largest sender when another's bundle is refused further on. That has not been built, since each form has a hole. If only b's own refusals count, the attacker fills the lane after c instead.
+  If any refusal counts, whoever ends a route can forge one, and shrink an honest sender's share. And with today's floor of an eighth, bundles that linger bring both shares down to that floor, where they are equal again.
 - **Test:** `peers/stalled-free-bundles-use-up-relays-share`, which is expected to fail.
