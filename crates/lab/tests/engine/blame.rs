@@ -141,7 +141,7 @@ fn a_bundle_that_gives_nothing_is_never_in_doubt() {
     let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
     let mut rig = Rig::line(3).layer(0, || Tamper(asks_for_billionths)).layer(2, never_answers).start(19);
     fill(&mut rig, Amount(1), 1);
-    rig.run(SECOND * 3);
+    rig.run_until(|rig| status(rig, 1).traffic.rejected.contains_key("R00"));
     assert_eq!(status(&mut rig, 1).traffic.rejected["R00"], 1);
     assert_eq!(rig.lane(1, 0).charges, []);
 }
@@ -439,19 +439,30 @@ fn only_asks(frame: &mut Frame<'_>) -> bool {
     true
 }
 
+/// Of its 15 s, the relay can give the next hop 1.5.
+fn repeats_briefly(frame: &mut Frame<'_>) -> bool {
+    if let Frame::Prepare(bundle) = frame {
+        (bundle.resent, bundle.deadline) = (true, bundle.deadline - SECOND * 13);
+    }
+    true
+}
+
 #[test]
 fn questions_about_new_bundles_do_not_add_up_past_the_bound() {
     let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
-    let mut layout = Rig::line(3).layer(0, || Tamper(only_asks)).layer(2, never_answers);
-    *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
-    let mut rig = layout.start(22);
-    restart_relay(&mut rig);
-    for _ in 0..5 {
-        fill(&mut rig, units(5), 8);
-        rig.run(SECOND * 2);
+    for tamper in [only_asks, repeats_briefly] {
+        let mut layout = Rig::line(3).layer(0, move || Tamper(tamper)).layer(2, never_answers);
+        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+        let mut rig = layout.start(22);
+        restart_relay(&mut rig);
+        for _ in 0..5 {
+            fill(&mut rig, units(5), 8);
+            rig.run(SECOND * 2);
+        }
+        let (lane, share_of_one_hop) = (rig.lane(1, 0), CAP + CAP);
+        let risked = lane.flying_in.value + lane.charges.iter().map(|it| it.in_doubt).sum::<Total>();
+        assert!(risked >= CAP && risked <= share_of_one_hop, "{lane:?}");
     }
-    let (lane, share_of_one_hop) = (rig.lane(1, 0), CAP + CAP);
-    assert!(lane.charges[0].in_doubt >= CAP && lane.charges[0].in_doubt <= share_of_one_hop, "{lane:?}");
 }
 
 #[test]
