@@ -73,8 +73,9 @@ impl Switch {
     ) -> Result<Option<Delivery<'b>>, Rejection> {
         let is_question = bundle.is_question_for_next_hop();
         if is_question {
-            // It names no time, so each relay waits a margin longer than the next.
-            bundle.deadline = cx.now.time + MARGIN * (bundle.route.len() as u32 + 3);
+            // It names no time, and a next hop that has the first copy in flight answers only when that ends.
+            // Each relay waits a margin longer than the next.
+            bundle.deadline = self.deferred.resuming_until + MARGIN * (bundle.route.len() as u32 + 3);
         }
         let (next, method, least) = self.next_stop(cx, parts, upstream, &mut bundle)?;
         let relays =

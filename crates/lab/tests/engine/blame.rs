@@ -627,3 +627,19 @@ fn a_next_hop_that_cannot_commit_hides_no_loss() {
         check_cost(&mut rig);
     }
 }
+
+#[test]
+fn a_relays_question_lasts_as_long_as_the_packet_that_it_asks_about() {
+    for (nodes, seconds) in [(3, 3), (3, 12), (4, 3), (4, 12)] {
+        let (mut rig, last) = (Rig::line(nodes).start(33), nodes - 1);
+        send(&mut rig, 0, last, units(100));
+        let (id, _) = delivery(&mut rig);
+        (0..last).for_each(|node| rig.kill(Process::Node(node), Disk::Kept));
+        (0..last).for_each(|node| rig.heal(Process::Node(node)));
+        rig.run(SECOND * seconds);
+        fulfill(&mut rig, last, id, PREIMAGE);
+        rig.run(SECOND * 40);
+        assert_eq!(gain(&mut rig, 0), -i128::from(units(100).0), "{nodes} nodes, {seconds} s");
+        assert!((0..last).all(|payer| drift(&mut rig, payer, payer + 1) == Total::ZERO));
+    }
+}
