@@ -167,11 +167,13 @@ impl<M: Machine> Startup<'_, M> {
         (copies.mirrors.committed_to_log, copies.mirrors.has_list) = (true, true);
         let conditions =
             copies.mirrors.voters().filter_map(|link| link.granted().and(link.report())?.condition);
+        let has_witnesses = conditions.filter(|it| it.is_witness).count() >= 2;
         // A run that died before its first batch made witnesses of its mirrors, and recorded no doubt of its own.
         let has_written =
             log.batches.last().and_then(|last| sealed_by(last)) == log.adopted.map(|it| it.epoch);
-        copies.mirrors.is_witnessed = conditions.filter(|it| it.is_witness).count() >= 2 && has_written;
-        if let Some(adopted) = log.adopted.filter(|_| log.mirrored && !copies.mirrors.is_witnessed) {
+        copies.mirrors.is_witnessed = has_witnesses && has_written;
+        // Even then they hold all that it committed, and a doubt reaches no further back than that run.
+        if let Some(adopted) = log.adopted.filter(|_| log.mirrored && !has_witnesses) {
             let granted = copies.mirrors.voters().filter(|link| link.granted().is_some());
             let heard = granted.map(|link| link.endpoint.key).chain([instance]).collect();
             copies.mirrors.roster.add_doubt(Doubt { epoch: log.epoch, adopted, heard });

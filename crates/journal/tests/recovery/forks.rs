@@ -6,7 +6,7 @@ use crate::random::Files;
 use crate::spares::configure;
 use crate::standbys::{pair, time_until_ready};
 use crate::world::World;
-use crate::{SECOND, busy, expect_halt};
+use crate::{POLICIES, SECOND, busy, expect_halt};
 
 /// The own disk, and then the mirrors.
 fn stop(world: &mut World) -> [Files; 3] {
@@ -190,6 +190,29 @@ fn a_tail_that_was_never_committed_does_not_keep_a_former_primary_from_taking_ov
     world.run(5 * SECOND);
     world.kill(1);
     time_until_ready(&mut world, 0);
+}
+
+/// At some steps the twin adopts an epoch whose first batch is on the fenced run's disk alone.
+#[test]
+fn a_twin_at_any_step_of_a_start_leaves_a_folder_that_starts_again() {
+    for (mirrors, eager) in [2, 3].into_iter().flat_map(|mirrors| POLICIES.map(|eager| (mirrors, eager))) {
+        let mut world = busy(mirrors, eager);
+        let twin = world.add_host(0);
+        for steps in 0..60 {
+            world.kill(0);
+            world.boot(0);
+            (0..steps).for_each(|_| world.step());
+            (0..mirrors).for_each(|mirror| world.cut(0, mirror));
+            world.hosts[twin].disk.files.clear();
+            world.boot(twin);
+            world.run(2 * SECOND);
+            assert!(world.is_ready(twin));
+            [0, twin].into_iter().for_each(|host| world.kill(host));
+            world.cuts.clear();
+            world.boot(0);
+            world.expect_progress();
+        }
+    }
 }
 
 #[test]
