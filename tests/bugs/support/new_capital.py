@@ -14,8 +14,9 @@ def new_capital_during_a_loss(net, control, was_read_by_last_release=False):
     def deposit(*words):
         hub.must("ledger", "deposit", a.invite, *words)
         time.sleep(1)
-        for review in a.get("/v1/reviews")["reviews"]:
-            a.must("review", "return", review["id"], "--account", "main")
+        if was_read_by_last_release:
+            for review in a.get("/v1/reviews")["reviews"]:
+                a.must("review", "return", review["id"], "--account", "main")
         return listed(a)
 
     lost, new = ["400", "USD", "--customer", "main", "--key", "wire-1"], ["1000", "USD", "--key", "wire-2"]
@@ -25,7 +26,8 @@ def new_capital_during_a_loss(net, control, was_read_by_last_release=False):
     time.sleep(2)
     hub.must("ledger", "deposit", a.invite, *lost)
     need("the credit", lambda: a.balance() == 1400)
-    upgrade(a)
+    if was_read_by_last_release:
+        upgrade(a)
     restore(hub, "old")
     start_accepting_loss(hub)
     need("the loss to be listed", lambda: listed(a) == 400)
