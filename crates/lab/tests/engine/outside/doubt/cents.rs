@@ -63,9 +63,11 @@ fn an_exact_amount_is_not_passed_on_the_rate_of_a_smaller_packet() {
 
 #[test]
 fn an_exact_amount_is_not_passed_after_a_narrow_packet_has_fallen_short() {
-    for (cents, refusals) in (80..100).flat_map(|cents| [2, 3].map(|refusals| (cents, refusals))) {
+    let wide = (30..60).flat_map(|cents| [3, 4].map(|refusals| (cents, refusals, 5)));
+    let tight = (80..100).flat_map(|cents| [2, 3].map(|refusals| (cents, refusals, 8)));
+    for (cents, refusals, share) in wide.chain(tight) {
         let exact = Total(Total::unit(2).0 * cents);
-        let amount = Total(exact.0 + exact.0 / 8);
+        let amount = Total(exact.0 + exact.0 / share);
         let order = |usual| Order { amount, minimum: Minimum::Exact(exact), ..usual };
         let payment = pay_in_cents(order, refusals, Ppm(87_000));
         assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, exact), "{refusals}");
