@@ -18,6 +18,8 @@ use super::record::{Key, Mark, Record, Way};
 
 /// How far the node's own idea of an expiry may lie from the one that its frames show.
 const GRACE: Duration = Duration::from_millis(100);
+/// The deadline of a question that only the next hop may answer. Any other question has zero.
+const PASSED_FOR_RELAYS: Time = Time(1);
 /// What a sender gives the last hop of its route.
 const LAST_HOP_EXPIRY: Duration = Duration::from_secs(4);
 /// The most that a node takes off its wait, for the round trip of its commit.
@@ -226,7 +228,7 @@ impl Bundles {
         let conditions = Conditions::of(bundle);
         // Such a repeat asks for its first copy's answer. Its sender waits as long as for a new bundle, from a moment
         // that the wire does not show. A relay waits as long as the hop before it.
-        let only_asks = bundle.resent && bundle.deadline == Time(0);
+        let only_asks = bundle.resent && bundle.deadline <= PASSED_FOR_RELAYS;
         if only_asks {
             let wait = LAST_HOP_EXPIRY + MARGIN * (bundle.route.len() as u32 + 1);
             expiry = Expiry { earliest: now, latest: now + wait };
@@ -267,7 +269,7 @@ impl Bundles {
         let mut sent =
             Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying, is_stale_if_met: false };
         if sent.conversion(&self.lanes).is_some() && is_stale {
-            if bundle.resent && bundle.deadline <= Time(1) {
+            if only_asks {
                 sent.is_stale_if_met = offered.is_none();
             } else {
                 self.record.count_prices(|tally| tally.stale_swaps += 1);

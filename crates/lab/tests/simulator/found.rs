@@ -100,3 +100,10 @@ fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_
 fn a_swap_that_expired_before_a_crash_is_heard_at_the_value_of_its_first_copy() {
     assert_eq!(Draw::new(4220).run().report.audit.violations, [""; 0]);
 }
+
+#[test]
+fn the_answer_to_a_question_that_had_no_room_is_heard_in_time() {
+    for seed in [515, 814] {
+        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+    }
+}
