@@ -218,7 +218,10 @@ impl Bundles {
 
     /// The bundle that the one which leaves under `id` forwards.
     fn take_cause(&mut self, id: BundleId, conditions: Conditions) -> Option<(Key, Received)> {
-        let waited = self.waiting.remove(&id).filter(|(key, _)| self.received.contains_key(key));
+        // A copy from before the node's last answer has ended, and its deadline with it.
+        let is_open =
+            |(key, copy): &(Key, Received)| self.received.get(key).is_some_and(|it| it.at <= copy.at);
+        let waited = self.waiting.remove(&id).filter(is_open);
         let at_once = self.last_received.take_if(|(_, received)| received.conditions == conditions);
         at_once.or(waited.filter(|(_, received)| received.conditions == conditions))
     }

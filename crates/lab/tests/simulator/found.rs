@@ -107,3 +107,8 @@ fn the_answer_to_a_question_that_had_no_room_is_heard_in_time() {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
 }
+
+#[test]
+fn a_question_is_not_held_to_the_deadline_of_a_copy_that_was_rejected() {
+    assert_eq!(Draw::new(1896).run().report.audit.violations, [""; 0]);
+}
