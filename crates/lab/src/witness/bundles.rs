@@ -59,6 +59,8 @@ pub struct Bundles {
     last_received: Option<(Key, Received)>,
     /// Forwards that wait for the node's disk, by the id that the node says they will leave under.
     waiting: FxHashMap<BundleId, (Key, Received)>,
+    /// The node's first round.
+    pub started: Option<Time>,
     /// The node has fired every timer up to here.
     last_round: Now,
     next_sweep: Time,
@@ -176,6 +178,7 @@ impl Bundles {
             listed_until: Time(0),
             last_received: None,
             waiting: FxHashMap::default(),
+            started: None,
             last_round: Now::default(),
             next_sweep: Time(0),
         }
@@ -252,10 +255,12 @@ impl Bundles {
         }
         let forwarded = self.take_cause(key.id, conditions);
         if let Some((_, received)) = forwarded.filter(|_| only_asks) {
-            // A question that it passes on brought no time, so it waits a margin longer than the next hop will.
-            let wait = MARGIN * (bundle.route.len() as u32 + 3);
+            // A question that it passes on brought no time. It waits until all from before its start has expired, and
+            // a margin longer than the next hop will.
+            let until =
+                self.started.unwrap_or(now) + LONGEST_EXPIRY + MARGIN * (bundle.route.len() as u32 + 3);
             let (earliest, latest) = match received.deadline {
-                Time(0) => (received.at + wait, now + wait),
+                Time(0) => (until, until.min(now + LONGEST_EXPIRY)),
                 deadline => (deadline - MARGIN, deadline.min(now + LONGEST_EXPIRY)),
             };
             let earliest = (earliest - FARTHEST_MIRROR).min(received.at + LONGEST_SWAP_EXPIRY);
@@ -440,6 +445,7 @@ impl Bundles {
     pub fn end_round(&mut self, round: Now) {
         self.last_round = round;
         let now = round.time;
+        self.started.get_or_insert(now);
         if now >= self.next_sweep {
             self.next_sweep = now + PATIENCE;
             self.received.retain(|_, received| now < received.at + PATIENCE);
@@ -493,7 +499,7 @@ mod tests {
     #[test]
     fn a_repeat_that_only_asks_counts_against_the_cap_for_the_least_that_its_relay_can_wait() {
         let second = Duration::from_secs(1);
-        for (deadline, least) in [(Time(1) + second * 5, second * 7 / 2), (Time(0), second / 2)] {
+        for (deadline, least) in [(Time(1) + second * 5, second * 7 / 2), (Time(0), LONGEST_SWAP_EXPIRY)] {
             assert!(is_over_the_cap(deadline, least - GRACE - Duration::from_millis(1)));
             assert!(!is_over_the_cap(deadline, least));
         }

@@ -264,6 +264,7 @@ impl Witness {
 
 impl Layer for Witness {
     fn start(&mut self) {
+        self.bundles.started = None;
         if let Some(Unopened { path, .. }) = &self.unopened {
             self.bundles.record.load(path).expect("a witness without its file would falsify the audit");
         }
