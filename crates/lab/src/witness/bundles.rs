@@ -85,8 +85,8 @@ struct Sent {
     /// The lane and value of the bundle that this one forwards.
     cause: Option<(usize, Amount)>,
     stage: Stage,
-    /// It asks, with no live price, about a swap that never left. A Fulfill would make that swap.
-    is_stale_if_met: bool,
+    /// It asks with no live price. A Fulfill for more than this, which a priced copy offered, would make a new swap.
+    stale_above: Option<Amount>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -275,10 +275,10 @@ impl Bundles {
         });
         self.lanes[lane].flying_out += value;
         let mut sent =
-            Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying, is_stale_if_met: false };
+            Sent { lane, value, conditions, expiry, cause, stage: Stage::Flying, stale_above: None };
         if sent.conversion(&self.lanes).is_some() && is_stale {
             if only_asks {
-                sent.is_stale_if_met = offered.is_none();
+                sent.stale_above = Some(offered.unwrap_or_default());
             } else {
                 self.record.count_prices(|tally| tally.stale_swaps += 1);
             }
@@ -286,8 +286,8 @@ impl Bundles {
         // The wire does not show which of a maker's own bundles it has converted.
         let may_be_swap =
             sent.conversion(&self.lanes).is_some() || (cause.is_none() && self.prices.is_maker());
-        let most = value.max(offered.unwrap_or_default());
-        self.record.set_mark(key, (may_be_swap && !sent.is_stale_if_met).then_some(Mark::Sent { most }));
+        let most = sent.stale_above.unwrap_or(value.max(offered.unwrap_or_default()));
+        self.record.set_mark(key, may_be_swap.then_some(Mark::Sent { most }));
         if let Some((from, taken)) = cause
             && self.lanes[from].method == self.lanes[lane].method
             && value != self.fee.take_from(taken)
@@ -372,14 +372,15 @@ impl Bundles {
             && Conditions::met_by(proofs) == sent.conditions;
         sent.leave_flight(&mut self.lanes, if counts { Stage::Fulfilled } else { Stage::Doubtful });
         if counts {
-            if sent.is_stale_if_met {
+            if sent.stale_above.is_some_and(|priced| sent.value.min(counted) > priced) {
                 self.record.count_prices(|tally| tally.stale_swaps += 1);
             }
             if let Some((lane, taken)) = sent.conversion(&self.lanes) {
                 self.record.swap(self.last_round.wall, lane, taken.0.into());
                 self.record.swap(self.last_round.wall, sent.lane, -i128::from(sent.value.0));
             }
-            self.record.tally_mut(sent.lane).heard += most_offered.unwrap_or(sent.value).min(counted);
+            self.record.tally_mut(sent.lane).heard +=
+                most_offered.unwrap_or_default().max(sent.value).min(counted);
             sent.value = sent.value.min(counted);
         }
     }
@@ -471,23 +472,39 @@ mod tests {
 
     use super::*;
 
-    /// A relay passes on a repeat that only asks, and that fills the cap. So much later it sends a billionth more.
-    fn is_over_the_cap(deadline: Time, later: Duration) -> bool {
-        let (method, limits) = ("USD@hub".parse().unwrap(), Limits::for_hold(Total::whole(2)));
-        let lane = |seed| Lane::new(SecretKey::from_seed([seed; 32]).public(), true, method, limits);
-        let mut bundles = Bundles::new(vec![lane(0), lane(1)], PriceWatch::new(None), Ppm(0), false);
-        let key = |peer, way, id| Key { peer, way, id: BundleId(id) };
-        let repeat = |amount, deadline| Bundle {
+    const PREIMAGE: [u8; 32] = [1; 32];
+
+    /// A node with no prices, and a lane in each of these methods.
+    fn between(methods: [&str; 2]) -> Bundles {
+        let limits = Limits::for_hold(Total::whole(2));
+        let lane = |place: usize| {
+            let peer = SecretKey::from_seed([place as u8; 32]).public();
+            Lane::new(peer, true, methods[place].parse().unwrap(), limits)
+        };
+        Bundles::new(vec![lane(0), lane(1)], PriceWatch::new(None), Ppm(0), false)
+    }
+
+    fn key(peer: usize, way: Way, id: u64) -> Key {
+        Key { peer, way, id: BundleId(id) }
+    }
+
+    fn repeat(amount: Amount, deadline: Time) -> Bundle<'static> {
+        Bundle {
             id: BundleId(1),
             deadline,
             resent: true,
             handover: Handover::Repeatable,
-            method,
+            method: "USD@hub".parse().unwrap(),
             route: Vec::new(),
             destination: "",
-            parts: vec![Part { amount, condition: [1; 32], data: &[] }],
-        };
-        let (now, cap) = (Time(1), limits.cap.saturating_amount());
+            parts: vec![Part { amount, condition: sha256(&PREIMAGE), data: &[] }],
+        }
+    }
+
+    /// A relay passes on a repeat that only asks, and that fills the cap. So much later it sends a billionth more.
+    fn is_over_the_cap(deadline: Time, later: Duration) -> bool {
+        let mut bundles = between(["USD@hub"; 2]);
+        let (now, cap) = (Time(1), bundles.lanes[1].limits.cap.saturating_amount());
         let (passed, far) = (Expiry { earliest: Time(0), latest: Time(0) }, now + PATIENCE);
         bundles.receive(now, key(0, Way::In, 1), 0, &repeat(cap, deadline));
         bundles.send(now, key(1, Way::Out, 1), 1, &repeat(cap, Time(0)), passed);
@@ -502,6 +519,19 @@ mod tests {
         for (deadline, least) in [(Time(1) + second * 5, second * 7 / 2), (Time(0), LONGEST_SWAP_EXPIRY)] {
             assert!(is_over_the_cap(deadline, least - GRACE - Duration::from_millis(1)));
             assert!(!is_over_the_cap(deadline, least));
+        }
+    }
+
+    #[test]
+    fn a_question_with_no_live_price_may_be_met_only_for_what_a_priced_copy_offered() {
+        for (priced, counted, stale_swaps) in [(Some(100), 100, 0), (Some(100), 101, 1), (None, 100, 1)] {
+            let mut bundles = between(["USD@hub", "EUR@hub"]);
+            let (now, out) = (Time(1), key(1, Way::Out, 1));
+            bundles.record.set_mark(out, priced.map(|most| Mark::Sent { most: Amount(most) }));
+            bundles.receive(now, key(0, Way::In, 1), 0, &repeat(Amount(125), now + LONGEST_EXPIRY));
+            bundles.send(now, out, 1, &repeat(Amount(110), Time(0)), Expiry { earliest: now, latest: now });
+            bundles.fulfil(out, Amount(counted), &[Proof { preimage: PREIMAGE, data: &[] }]);
+            assert_eq!(bundles.record.prices.stale_swaps, stale_swaps, "{priced:?}, {counted}");
         }
     }
 }
