@@ -1,9 +1,11 @@
-# After the guide's step for a reboot in a hub's outage, a node with whole books took nothing in
+# After `accept_loss` in a hub's outage, a node with whole books takes nothing in
 
-- **Found by:** Independent testing of the fixes to restores.
-- **Showed as:** A node rebooted with its mirrors while its hub was down, and started with `accept_loss` as the guide said. It sent, but payments to it and over it got T04 until the hub answered. The second release carried them.
-- **Cause:** One setting stood for two statements: that books are lost, and that none are. For the first, a start [must count no inward credit](re-added-peer-never-captured-after-accept.md) until the hub has shown it,
-  and the node [cannot tell the two apart](reboot-in-hub-outage-stops-node.md) by itself.
-- **Fix:** The second has a word of its own, which the log and the guide now give: the file `data/not-restored`. It ends the wait and changes nothing else. The start deletes it, so it cannot be left on, and a hub still halts books that turn out to be old.
-- **Test:** `journal/accept-loss-in-hub-outage-stops-receipts`, which follows the new step, and `books_that_their_operator_vouches_for_await_no_hub_and_keep_their_credit`.
-- **Cost:** None. `accept_loss` itself still waits for the hub before it takes anything in.
+**Still open.**
+
+- **Found by:** Independent testing of the fixes to restores, and again by a second reading of the changed checks.
+- **Shows as:** A node loses both mirrors' disks while its hub is down, and starts with `accept_loss`, as the guide of either release says. It sends, but payments to it and over it get T04 until the hub answers. The second release carried them.
+- **Cause:** The one copy that is left may lack commits, so such a start [counts no inward credit](re-added-peer-never-captured-after-accept.md) until the hub has shown it.
+- **Why it stays:** On old books that credit may be spent, and the node would pay its customers for packets that it cannot capture. One copy cannot show that it is whole.
+- **Mended in part:** A reboot that lost no disk [no longer needs `accept_loss`](vouched-books-wait-for-no-hub.md).
+- **Not tried:** Keeping the credit if the operator gives `data/not-restored` as well, or if the copy ends in a clean stop. A backup can end in one too.
+- **Test:** `journal/accept-loss-in-hub-outage-stops-receipts`, which is expected to fail.

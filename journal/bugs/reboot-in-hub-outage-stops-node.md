@@ -7,5 +7,5 @@
 - **Cause:** It is what the fix of [snapshot-pays-again](snapshot-pays-again.md) costs. After such a start only a hub can say that the books are not old.
 - **Why it stays:** A reboot and a machine that was put back to a snapshot leave the same three disks and no memory, so no rule at the node can serve after one and wait after the other.
   Serving would pay an order again whose key the snapshot has lost. Peers are no witnesses either: they hear nothing of credits, or of payments between the node's own accounts. Waiting is the lesser harm.
-- **Way round:** The operator knows which it was, and [can say so](accept-loss-in-hub-outage-stops-receipts.md). The node then does all that the second release did.
+- **Way round:** The operator knows which it was, and [can say so](vouched-books-wait-for-no-hub.md). The node then does all that the second release did.
 - **Test:** `journal/reboot-in-hub-outage-stops-node`, which is expected to fail.

@@ -1,28 +1,28 @@
-"""A node reboots with its mirrors while its hub is down, and its operator ends the wait as recovery.md says.
+"""A node loses both mirrors' disks while its hub is down, and starts with accept_loss, as recovery.md says.
 
-It must take in and relay, through any restart, since its books are whole.
-With --control only the node's process restarts, and nothing is waited for.
+Its own disk has every commit, and it takes nothing in and relays nothing. With --control the hub stays up.
 """
 
+import shutil
+import signal
 import time
 
 from frame import run
-from operators import need
+from operators import Network, need
+from restores import copies, start_accepting_loss
 
 
-def case(net, control):
+def case(net: Network, control: bool) -> tuple[bool, str]:
     a, b, c = net.line(3)
     need("a payment", lambda: a.pay(c.address, "10", 10).complete)
     time.sleep(4)
-    net.main_hub.stop()
-    b.stop()
-    if control:
-        b.start()
-    else:
-        b.stop_mirrors()
-        (b.folder / "data/not-restored").touch()
-        b.start()
-        b.restart()
+    if not control:
+        net.main_hub.stop()
+    b.stop(signal.SIGTERM)
+    b.stop_mirrors()
+    for folder in copies(b)[1:]:
+        shutil.rmtree(folder)
+    start_accepting_loss(b)
     need("the links", lambda: all(peer["up"] for peer in b.peers().values()))
     time.sleep(3)
     paid = [a.pay(b.address, "10", 8), a.pay(c.address, "10", 8), b.pay(c.address, "10", 8)]
