@@ -8,22 +8,15 @@ import os
 import signal
 import time
 
-from neighbour import FUND, USD, Bundle, Member, fulfill_frame, hold, lane, limits, on_prepare, units
-from operators import Network, carries, link, need
+from neighbour import USD, Bundle, fulfill_frame, lane, on_prepare, units
+from operators import Network, carries, need
+from ring import Ring
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    hub = net.hub("york", "USD:2")
-    relay, far = net.node("relay", hub, "10000 USD"), net.node("far", hub, "10000 USD")
-    link(relay, far, "1000 USD")
-    odd, held = Member(hub, money="20"), []
-    relay.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(10)})
-    far.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(1000, 500)})
-    odd.order(FUND, relay, 20)
-    into, back = odd.link(relay), odd.link(far)
-    need("credit", lambda: lane(relay, "odd")["receivable"] == 20 and lane(far, "odd")["sendable"] == 1000)
-    need("its own hold", lambda: lane(relay, "odd")["sendable"] == 10)
+    made, held = Ring(net), []
+    relay, far, odd, into, back = made.relay, made.far, made.odd, made.into, made.back
     on_prepare(back, held.append)
 
     def send(seconds: float, flags: bytes) -> None:
@@ -52,13 +45,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     while held:
         fulfil(held.pop())
     time.sleep(2)
-    lost = lane(far, "relay")["earned"] - lane(relay, "far")["owed"]
-    could_take = hold(hub, relay, odd)["funded"] - hold(hub, relay, odd)["released"]
-    return (
-        lost + could_take <= 20,
-        "the neighbour costs the relay at most its bound of 20",
-        f"the relay lost {lost}, with {could_take} more in the neighbour's hold",
-    )
+    return made.verdict()
 
 
 run(case)

@@ -9,22 +9,15 @@ import os
 import signal
 import time
 
-from neighbour import FUND, USD, Member, fulfill_frame, hold, lane, limits, on_prepare, units
-from operators import Network, link, need, within
+from neighbour import USD, fulfill_frame, lane, on_prepare, units
+from operators import Network, need, within
+from ring import Ring
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    hub = net.hub("york", "USD:2")
-    relay, far = net.node("relay", hub, "10000 USD"), net.node("far", hub, "10000 USD")
-    link(relay, far, "1000 USD")
-    odd, held = Member(hub, money="20"), []
-    relay.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(10)})
-    far.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(1000, 500)})
-    odd.order(FUND, relay, 20)
-    into, back = odd.link(relay), odd.link(far)
-    need("credit", lambda: lane(relay, "odd")["receivable"] == 20 and lane(far, "odd")["sendable"] == 1000)
-    need("its own hold", lambda: lane(relay, "odd")["sendable"] == 10)
+    made, held = Ring(net), []
+    relay, far, odd, into, back = made.relay, made.far, made.odd, made.into, made.back
     need("a payment", lambda: relay.pay(far.address, "1").complete)
     on_prepare(back, held.append)
     time.sleep(15)  # No trial begins sooner after a start.
@@ -43,17 +36,7 @@ def case(net: Network) -> tuple[bool, str, str]:
             mirror.send_signal(signal.SIGCONT)
         need("far's capture", lambda done=done: lane(relay, "far")["loss"] > 10 * done + 9)
         time.sleep(9 if CONTROL else 0.5)
-    lost = lane(far, "relay")["earned"] - lane(relay, "far")["owed"]
-    could_take = hold(hub, relay, odd)["funded"] - hold(hub, relay, odd)["released"]
-    return (
-        lost + could_take <= 20,
-        "the neighbour costs the relay at most its bound of 20",
-        (
-            f"the relay lost {lost}, with {could_take} more in the neighbour's hold; the neighbour paid "
-            f"{lane(relay, 'odd')['earned']} and is owed {lane(far, 'odd')['owed']} by far; its lane shows a loss of "
-            f"{lane(relay, 'odd')['loss']}, and the honest one {lane(relay, 'far')['loss']}"
-        ),
-    )
+    return made.verdict()
 
 
 run(case)

@@ -3,12 +3,10 @@
 With --control the next reading is pushed as soon as the maker is back.
 """
 
-import signal
-import threading
 import time
-from decimal import Decimal
 
 from operators import Network, link, need
+from swap_in_flight import crash_under_swap
 from wire import CONTROL, run
 
 
@@ -31,28 +29,13 @@ def case(net: Network) -> tuple[bool, str, str]:
         status, _ = maker.api("POST", "/v1/feed", {"read_at": int(time.time() * 1000), "prices": {"EUR": "1"}})
         need("the reading to be taken", lambda: status < 300, 0)
 
+    def restart() -> None:
+        maker.start()
+        time.sleep(0 if CONTROL else 8)
+        push()
+
     push()
-    need("a payment", lambda: sender.pay(receiver.address, "1", minimum="0.9").complete)
-    outcome = []
-    paying = threading.Thread(target=lambda: outcome.append(sender.pay(receiver.address, "100", 30, minimum="90")))
-    receiver.process.send_signal(signal.SIGSTOP)  # Only to hold the swap in flight for a moment.
-    paying.start()
-    need("the swap to leave", lambda: maker.lane(receiver)["flying_out"]["value"] != "0.00", 2)
-    time.sleep(0.05)
-    began = time.time()
-    maker.stop()
-    receiver.process.send_signal(signal.SIGCONT)
-    maker.start()
-    outage = time.time() - began
-    time.sleep(0 if CONTROL else 8)
-    push()
-    paying.join()
-    lost = Decimal(receiver.lane(maker)["counters"]["earned"]) - Decimal(maker.lane(receiver)["counters"]["owed"])
-    return (
-        lost == 0,
-        "no drift after an outage under 4 s",
-        f"the maker lost {lost} EUR in an outage of {outage:.1f} s; the payment is {outcome[0]}",
-    )
+    return crash_under_swap([sender, maker, receiver], 100, restart)
 
 
 run(case)

@@ -4,12 +4,10 @@ The next hop has counted the swap, which seems a loss, so the maker has too litt
 Its feed is live throughout. With --control it has 1,000 EUR of its own and not 150.
 """
 
-import signal
-import threading
 import time
-from decimal import Decimal
 
-from operators import Feed, Network, link, need
+from operators import Feed, Network, link
+from swap_in_flight import crash_under_swap
 from wire import CONTROL, run
 
 
@@ -24,26 +22,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     maker.put("/v1/maker", terms | {"position_limits": {"USD": "10000", "EUR": "10000"}})
     link(sender, maker, "1000 USD@york")
     link(maker, receiver, "1000 EUR@york")
-    need("a payment", lambda: sender.pay(receiver.address, "1", minimum="0.9").complete)
-    outcome = []
-    paying = threading.Thread(target=lambda: outcome.append(sender.pay(receiver.address, "100", 30, minimum="90")))
-    receiver.process.send_signal(signal.SIGSTOP)  # Only to hold the swap in flight for a moment.
-    paying.start()
-    need("the swap to leave", lambda: maker.lane(receiver)["flying_out"]["value"] != "0.00", 2)
-    time.sleep(0.05)
-    began = time.time()
-    maker.stop()
-    receiver.process.send_signal(signal.SIGCONT)
-    time.sleep(0.1)
-    maker.start()
-    outage = time.time() - began
-    paying.join()
-    lost = Decimal(receiver.lane(maker)["counters"]["earned"]) - Decimal(maker.lane(receiver)["counters"]["owed"])
-    return (
-        lost == 0,
-        "no drift after an outage under 4 s",
-        f"the maker lost {lost:f} EUR in an outage of {outage:.1f} s; the payment is {outcome[0]}",
-    )
+    return crash_under_swap([sender, maker, receiver], 100, lambda: time.sleep(0.1) or maker.start())
 
 
 run(case)

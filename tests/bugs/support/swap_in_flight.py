@@ -1,0 +1,33 @@
+"""Nodes that crash while a swap is in flight through them."""
+
+import signal
+import threading
+import time
+from collections.abc import Callable
+from decimal import Decimal
+
+from operators import Node, need
+
+
+def crash_under_swap(line: list[Node], amount: int, restart: Callable[[], object]) -> tuple[bool, str, str]:
+    """Kills all between the ends of the line, lets the receiver fulfil, and calls `restart`. No lane may drift."""
+    sender, *between, receiver = line
+    need("a payment", lambda: sender.pay(receiver.address, "1", minimum="0.9").complete)
+    paying = threading.Thread(
+        target=lambda: sender.pay(receiver.address, str(amount), 30, minimum=str(amount * 3 // 4))
+    )
+    receiver.process.send_signal(signal.SIGSTOP)  # Only to hold the swap in flight for a moment.
+    paying.start()
+    need("the swap to leave", lambda: between[-1].lane(receiver)["flying_out"]["value"] != "0.00", 2)
+    time.sleep(0.05)
+    for node in between:
+        node.stop()
+    receiver.process.send_signal(signal.SIGCONT)
+    restart()
+    paying.join()
+    lost = {
+        payer.name: Decimal(payee.lane(payer)["counters"]["earned"]) - Decimal(payer.lane(payee)["counters"]["owed"])
+        for payer, payee in zip(between, line[2:])
+    }
+    seen = ", ".join(f"{name} lost {it:f} EUR" for name, it in lost.items())
+    return not any(lost.values()), "no drift after an outage under 4 s", seen
