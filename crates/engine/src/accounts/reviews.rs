@@ -63,6 +63,11 @@ impl Reviews {
     }
 
     /// Oldest first.
+    pub fn all_held(&self) -> impl Iterator<Item = &Review> {
+        self.open.values().filter(|review| review.state == ReviewState::Held)
+    }
+
+    /// Oldest first.
     pub fn page(&self, after: Option<ReviewCursor>, limit: usize) -> Vec<Review> {
         let rest = self.open.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         rest.take(limit).map(|(_, review)| review.clone()).collect()

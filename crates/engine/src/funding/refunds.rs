@@ -13,7 +13,8 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
 use super::Funding;
-use crate::business::HubDeposit;
+use crate::accounts::Accounts;
+use crate::business::{HubDeposit, Review};
 use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
 use crate::store::entry_key;
@@ -119,6 +120,33 @@ impl Funding {
         client.with_account(method, |account| account.outbox.loss.add(cx, method, -amount.0.cast_signed()));
         self.note_decision(method);
         true
+    }
+
+    /// Whether it is for a deposit that an earlier release read, and that the hub has lost.
+    fn is_on_lost_untraced_line(&self, review: &Review) -> bool {
+        review.deposit.zip(self.hubs.get(&review.method.hub())).is_some_and(|(at, client)| {
+            at.rewinds == 0
+                && at.line <= client.progress.untraced_lines
+                && !client.trail.is_kept((0, at.line))
+        })
+    }
+
+    /// If the deposit that was counted as repeated is still held, only the repeat's line can take it back.
+    pub fn move_to_repeat(&self, cx: &mut Context<'_>, accounts: &mut Accounts, repeat: &Review) {
+        let terms = |it: &Review| (it.account, it.method, it.amount, it.deposit.map(|at| at.from));
+        let is_first = |it: &&Review| terms(it) == terms(repeat) && self.is_on_lost_untraced_line(it);
+        let first = accounts.reviews.all_held().find(is_first).cloned();
+        if let Some(first) = first {
+            accounts.reviews.write(cx, &Review { deposit: repeat.deposit, ..first });
+        }
+    }
+
+    /// For one that is being returned, and still written as held. If its line is lost nothing goes back, so the repeat must.
+    pub fn expect_no_repeat(&mut self, cx: &mut Context<'_>, review: &Review) {
+        if self.is_on_lost_untraced_line(review) {
+            let (client, sum) = (self.client(review.method.hub()), (review.method, review.amount));
+            client.trail.take_untraced(cx, client.progress.untraced_lines, review.account, sum);
+        }
     }
 
     /// For a deposit that screening has held. The caller takes it from the account.

@@ -84,10 +84,14 @@ impl Node {
                     ReviewState::Returned
                 } else {
                     self.funding.send_back(cx, method, amount, deposit)?;
+                    self.funding.expect_no_repeat(cx, &review);
                     ReviewState::Returning
                 };
                 self.accounts.debit(cx, account, method, amount);
                 self.accounts.reviews.write(cx, &review);
+                if is_repeat {
+                    self.funding.move_to_repeat(cx, &mut self.accounts, &review);
+                }
             }
             return Ok(Some(Reply::Review(review.into())));
         }
