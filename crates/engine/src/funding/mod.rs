@@ -165,6 +165,11 @@ impl Funding {
         }
     }
 
+    /// For the present wait alone.
+    pub fn vouch(&mut self, cx: &mut Context<'_>) {
+        self.hubs.values_mut().for_each(|client| client.set_awaited(cx, false));
+    }
+
     /// Those of which one has yet to say that the books are not old. Empty if none need.
     pub fn awaited_hubs(&self) -> Vec<Name> {
         let hubs =

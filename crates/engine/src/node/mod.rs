@@ -293,6 +293,10 @@ impl Engine for Node {
                 self.unpaid_packets(cx, after, limit).map(|page| Some(Reply::UnpaidPackets(page)))
             }
             Request::SettlePacket { id, pays } => self.settle_packet(cx, id, pays).map(done),
+            Request::Vouch => {
+                self.funding.vouch(cx);
+                Ok(done(()))
+            }
             Request::Drain => {
                 self.draining.get_or_insert_default().push(ticket);
                 Ok(None)

@@ -75,7 +75,7 @@ fn awaited_hubs(node: &Node) -> Option<String> {
     (!hubs.is_empty()).then(|| {
         format!(
             "hub {} to show that the books are not old, since mirrors have restarted with the node; \
-             if no disk was put back, create the file {NOT_RESTORED} in the data folder and restart",
+             if no disk was put back, create the file {NOT_RESTORED} in the data folder",
             hubs.join(" or ")
         )
     })

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use tallow_engine::{Engine, Node, Status};
+use tallow_engine::{Engine, Node, Request, Status};
 use tallow_journal::{JournalStatus, Service};
 use tallow_wire::Time;
 use tokio::sync::oneshot::error::RecvError;
@@ -127,6 +127,11 @@ fn serve_node<E: Engine>(
             tracing::info!("draining, to hand over");
             (ending, drain) =
                 (Ending::HandedOver, Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain())));
+        }
+        // A restart would leave the wait to a standby. `hear_hubs` calls for as long as it lasts.
+        let is_waiting = || process.is_ready() && !process.machine().node().awaited_hubs().is_empty();
+        if driver.was_called() && is_waiting() && take_not_restored(&config)? {
+            drop(dispatcher.ask_for_loop(Request::Vouch));
         }
         if round == Round::Full {
             dispatcher.take_in(&mut process, &mut driver);

@@ -18,7 +18,7 @@ pub fn take_not_restored(config: &ProcessConfig) -> anyhow::Result<bool> {
     }
     let deleted = fs::remove_file(&file).and_then(|()| fs::File::open(&config.data)?.sync_all());
     deleted.with_context(|| format!("cannot delete {}", file.display()))?;
-    tracing::warn!("{NOT_RESTORED} says that these are the latest books, so this start waits for no hub");
+    tracing::warn!("{NOT_RESTORED} says that these are the latest books, so the node waits for no hub");
     Ok(true)
 }
 
