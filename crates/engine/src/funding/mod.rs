@@ -14,6 +14,7 @@ mod deposits;
 mod hub_account;
 mod hub_client;
 mod loss;
+mod lost_payouts;
 mod lost_refunds;
 pub mod need;
 mod outbox;
@@ -308,8 +309,8 @@ impl Funding {
         parts.accounts.free_rows.admit(cx.now.time, account, Free::Payout)?;
         let payout = Payout { state: PayoutState::Pending, ..payout };
         parts.accounts.debit(cx, account, method, amount);
-        self.queue_payout(cx, &payout, Some(parts.accounts.booking(account, method, -amount)));
-        Ok(payout)
+        let booking = parts.accounts.booking(account, method, -amount);
+        Ok(self.queue_payout(cx, parts, payout, Some(booking)))
     }
 
     /// The payout that `new` repeats, if its key has been used.
@@ -319,11 +320,18 @@ impl Funding {
         if terms(&known) == terms(new) { Ok(Some(known)) } else { Err(Refusal::KeyReused(new.key.clone())) }
     }
 
-    pub fn queue_payout(&mut self, cx: &mut Context<'_>, payout: &Payout, booking: Option<Booking>) {
+    pub fn queue_payout(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        payout: Payout,
+        booking: Option<Booking>,
+    ) -> Payout {
         self.client(payout.method.hub()).with_account(payout.method, |account| {
-            account.outbox.write(cx, payout, booking);
+            account.outbox.write(cx, &payout, booking);
             account.reconsider(cx.now.time);
         });
+        self.end_if_made(cx, parts, payout)
     }
 
     /// The decimals to which the method's hub keeps it, once the hub has said.

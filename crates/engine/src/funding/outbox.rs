@@ -382,7 +382,7 @@ impl Outbox {
     /// For a transfer that the hub had paid, and has lost. It stays `paid` in the history. Nothing is owed if it came
     /// back, or sent back a line that is lost too.
     pub fn send_again(&mut self, cx: &mut Context<'_>, trail: &Trail, payout: Payout) {
-        if !payout.is_back() && !is_for_lost_line(trail, &payout) {
+        if payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
             self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
             self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
         }
@@ -403,7 +403,7 @@ impl Outbox {
         }
     }
 
-    fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
+    pub fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
         let method = payout.method;
         if is_sent_again(cx, &payout) {
             // Its payee may have credited it, so its payer does not get it back.
@@ -470,7 +470,7 @@ impl Payout {
         matches!(self.state, PayoutState::Returned(_))
     }
 
-    fn sent_back(self) -> Self {
+    pub(super) fn sent_back(self) -> Self {
         let cause = "the payee sent it back: it has no account of that name, or none with room for it";
         Self { state: PayoutState::Returned(cause.into()), ..self }
     }

@@ -215,9 +215,10 @@ impl Node {
             None => {
                 self.funding.check_payout(new.account, new.method, new.amount)?;
                 self.check_equity(new.method, new.amount)?;
-                self.funding.queue_payout(cx, &new, None);
+                let queued =
+                    self.with_funding(cx, |funding, cx, parts| funding.queue_payout(cx, parts, new, None));
                 self.recount_own_money();
-                new
+                queued
             }
         };
         Ok(Reply::Payout(Box::new(PayoutView { waits_for: self.funding.wait_of(&payout), payout })))

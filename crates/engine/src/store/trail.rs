@@ -1,4 +1,4 @@
-//! The rows by which a node knows, once a hub has lost lines of its statement, what those lines were.
+//! The rows by which a node knows, once a hub or its own books have lost lines of its statement, what those were.
 
 use tallow_journal::{Context, Entry, EntryKey};
 use tallow_ledger::{Line, Posting};
@@ -34,6 +34,17 @@ pub struct TrailPage {
 pub struct LostLine {
     pub rewinds: u32,
     pub line: u64,
+}
+
+/// A payout that only books which were lost knew, as the statement shows it.
+pub struct LostPayout {
+    /// The rewinds before its line, and that line.
+    pub place: (u32, u64),
+    pub method: Method,
+    pub amount: Total,
+    pub to: Option<PublicKey>,
+    pub memo: Option<Name>,
+    pub is_back: bool,
 }
 
 /// How many lost deposits of one amount an account had from an earlier release, which kept no trail.

@@ -10,7 +10,7 @@ use crate::funding::deposits::Owner;
 use crate::funding::outbox::{NoRoom, key_of};
 use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
-use crate::funding::{OwnLine, Parts, Record};
+use crate::funding::{OwnLine, Parts, Record, lost_payouts};
 use crate::history::{Payout, own_account};
 use crate::store::{DoubtedLines, HubProgress};
 
@@ -132,8 +132,15 @@ impl HubClient {
         } else {
             Owner::Customer
         };
+        let is_unknown = payout.is_none() && owner == Owner::Node;
+        let is_lost_payout = is_unknown && change < 0 && line.number <= self.progress.doubted.last;
+        if is_lost_payout {
+            lost_payouts::note(cx, &self.trail, method, line);
+        } else if is_unknown && is_receipt {
+            lost_payouts::note_return(cx, method, line);
+        }
         // A withdrawal is not ordered again, since the hub's operator may have handed the money out.
-        let sent = payout.as_ref().and_then(|payout| payout.to).map(|_| line.key);
+        let sent = to.filter(|_| payout.is_some() || is_lost_payout).map(|_| line.key);
         let is_named = sent.is_some() || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node));
         let mut own_money = if owner == Owner::Node { change } else { 0 };
         let may_repeat = is_receipt

@@ -1,12 +1,15 @@
-//! Deposits that a node reads a second time, because it has accepted the loss of the books that read them first.
+//! Lines that a node reads a second time, because it has accepted the loss of the books that read them first.
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_journal::memory::MemoryJournal;
 use tallow_ledger::{Movement, PAGE};
 use tallow_money::Total;
+use tallow_wire::WallTime;
 
+use super::restores::{join, restore};
 use super::world::*;
+use crate::history::{Payout, PayoutState};
 use crate::settings::Account;
 
 fn transfer(world: &mut World, amount: &str, memo: &str, is_traced: bool) {
@@ -119,5 +122,89 @@ fn p7_old_books_credit_just_what_the_lost_ones_did_whatever_those_sent_back() {
         world.connect();
         world.run(6.0);
         assert_eq!((money(&world), world.own_money()), (before, usd("1000")), "seed {seed}");
+    }
+}
+
+fn pay_rent(world: &mut World) -> PayoutState {
+    let (account, to, memo) = (customer(), Some(key(WALLET)), Some("carol".parse().unwrap()));
+    let (key, amount, at, state) = ("rent".into(), usd("60"), WallTime(0), PayoutState::Pending);
+    world.ask_for(Payout { account, key, method: method(), amount, to, memo, at, state }).unwrap().state
+}
+
+fn send_rent_back(world: &mut World) {
+    let line = world.statement(WALLET).last().unwrap().number;
+    world.make(WALLET, Movement::Refund { to: key(NODE), asset: method().asset(), amount: usd("60"), line });
+    world.run(1.0);
+}
+
+/// Gives the disk from before the payout.
+fn with_rent_paid() -> (World, MemoryJournal) {
+    let mut world = World::new(0, "100");
+    world.credit_customer("100");
+    let disk = old_disk(&mut world);
+    pay_rent(&mut world);
+    world.run(1.0);
+    (world, disk)
+}
+
+#[test]
+fn p7_a_payout_of_the_lost_books_ends_as_it_did_whenever_it_is_asked_for_again() {
+    for (is_back, steps) in [true, false].into_iter().flat_map(|it| (0..30).map(move |steps| (it, steps))) {
+        let (mut world, disk) = with_rent_paid();
+        if is_back {
+            send_rent_back(&mut world);
+        }
+        go_back(&mut world, disk);
+        world.connect();
+        world.run(f64::from(steps) / 100.0);
+        pay_rent(&mut world);
+        world.node.journal.commit();
+        world.node.journal.has_accepted_loss = false;
+        world.crash_node();
+        world.connect();
+        world.run(2.0);
+        let (state, left) = (pay_rent(&mut world), usd(if is_back { "100" } else { "40" }));
+        assert!(if is_back { matches!(state, PayoutState::Returned(_)) } else { state == PayoutState::Paid });
+        assert_eq!([world.customer_balance(), world.available(NODE)], [left; 2], "{is_back} {steps}");
+    }
+}
+
+#[test]
+fn p7_a_payout_of_the_lost_books_that_comes_back_later_is_its_customers_again() {
+    for is_asked_first in [true, false] {
+        let (mut world, disk) = with_rent_paid();
+        go_back(&mut world, disk);
+        world.connect();
+        world.run(1.0);
+        if is_asked_first {
+            assert_eq!(pay_rent(&mut world), PayoutState::Paid);
+        }
+        send_rent_back(&mut world);
+        assert!(matches!(pay_rent(&mut world), PayoutState::Returned(_)));
+        assert_eq!([world.customer_balance(), world.available(NODE)], [usd("100"); 2]);
+    }
+}
+
+#[test]
+fn p7_a_payout_that_both_the_books_and_the_hub_have_lost_is_paid_once() {
+    for is_asked_first in [true, false] {
+        let mut world = World::new(0, "100");
+        world.credit_customer("100");
+        let (disk, snapshot) = (old_disk(&mut world), world.hub.journal.clone());
+        pay_rent(&mut world);
+        world.run(1.0);
+        go_back(&mut world, disk);
+        world.connect();
+        world.run(1.0);
+        if is_asked_first {
+            pay_rent(&mut world);
+        }
+        restore(&mut world, &snapshot, true);
+        assert!(join(&mut world));
+        pay_rent(&mut world);
+        world.run(2.0);
+        assert_eq!(pay_rent(&mut world), PayoutState::Paid);
+        let money = [world.customer_balance(), world.available(NODE), world.available(WALLET)];
+        assert_eq!(money, ["40", "40", "10060"].map(usd));
     }
 }

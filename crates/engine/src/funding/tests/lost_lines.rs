@@ -196,7 +196,10 @@ fn p7_a_lost_payout_of_capital_waits_for_the_lost_deposit_behind_it() {
         at: WallTime(0),
         state: PayoutState::Pending,
     };
-    world.node.call(|node, cx| node.funding.queue_payout(cx, &payout, None));
+    world.node.call(|node, cx| {
+        let (funding, mut parts) = node.split();
+        funding.queue_payout(cx, &mut parts, payout.clone(), None)
+    });
     world.run(1.0);
     restore(&mut world, &snapshot, true);
     for _ in 0..2 {

@@ -78,7 +78,7 @@ impl Node {
         Self { books, accounts, funding, events, ask_release, customers, promised, gate: Gate::default() }
     }
 
-    fn split(&mut self) -> (&mut Funding, Parts<'_>) {
+    pub fn split(&mut self) -> (&mut Funding, Parts<'_>) {
         let Self { books, accounts, funding, events, ask_release, customers, promised, gate } = self;
         (
             funding,
@@ -440,7 +440,8 @@ impl World {
         let known = self.node.call(|node, cx| {
             let known = node.funding.known_payout(cx, &payout).unwrap();
             if known.is_none() {
-                node.funding.queue_payout(cx, &payout, None);
+                let (funding, mut parts) = node.split();
+                funding.queue_payout(cx, &mut parts, payout.clone(), None);
             }
             known
         });

@@ -3,7 +3,7 @@ use tallow_ledger::Mark;
 use super::*;
 use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
-use crate::store::{DoubtedLines, HubProgress, Loss, LostLine, Spill, Step, TrailPage};
+use crate::store::{DoubtedLines, HubProgress, Loss, LostLine, LostPayout, Spill, Step, TrailPage};
 
 layout!(enum FundingRecord {
     0 => Progress(hub: Name, progress: HubProgress),
@@ -43,6 +43,16 @@ layout!(
     struct LostLine {
         rewinds: u32,
         line: u64,
+    }
+);
+layout!(
+    struct LostPayout {
+        place: (u32, u64),
+        method: Method,
+        amount: Total,
+        to: Option<PublicKey>,
+        memo: Option<Name>,
+        is_back: bool,
     }
 );
 layout!(

@@ -1,0 +1,63 @@
+//! Payouts that the node's lost books had made, which their customers may ask for again under the same keys.
+//!
+//! The hub would repeat its first answer, though the money has come back since, and the node may lack what it takes to
+//! ask. So the statement says how such a payout ends.
+
+use tallow_journal::{Context, EntryKey};
+use tallow_ledger::{Line, Posting, Trace};
+use tallow_money::{Method, Name};
+
+use super::outbox::key_of;
+use super::trail::Trail;
+use super::{Funding, OwnLine, Parts};
+use crate::business::Id;
+use crate::history::{Payout, PayoutState, own_account};
+use crate::store::{LostPayout, Memo, entry_key};
+
+fn memo_of(hub: Name, key: EntryKey) -> Memo<LostPayout> {
+    Memo::new(entry_key("lost payout", own_account(), &format!("{hub} {}", Id { bytes: key })))
+}
+
+/// For a doubted line that takes money out, and that the books have no payout for.
+pub fn note(cx: &mut Context<'_>, trail: &Trail, method: Method, line: &Line) {
+    let (Posting { amount, to, .. }, place) = (line.posting, (trail.rewinds(), line.number));
+    let lost = LostPayout { place, method, amount, to, memo: line.memo, is_back: false };
+    memo_of(method.hub(), line.key).write(cx, &lost);
+}
+
+/// For any receipt that is booked as the node's own money. A return may come long after the doubted lines.
+pub fn note_return(cx: &mut Context<'_>, method: Method, line: &Line) {
+    let Some(Trace::Returns(key)) = line.trace else { return };
+    let (memo, Posting { from, amount, .. }) = (memo_of(method.hub(), key), line.posting);
+    let fits = |it: &LostPayout| (it.to, it.method, it.amount) == (from, method, amount) && it.memo.is_some();
+    if let Some(lost) = memo.find(cx).filter(fits) {
+        memo.write(cx, &LostPayout { is_back: true, ..lost });
+    }
+}
+
+impl Funding {
+    /// Ends a payout that has just been queued, if the lost books had made it. Gives it as it is then.
+    pub(super) fn end_if_made(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, new: Payout) -> Payout {
+        let (Payout { method, amount, to, memo, .. }, key) = (&new, key_of(&new));
+        let client = self.client(method.hub());
+        let Some(lost) = memo_of(method.hub(), key).find(cx).filter(|it| {
+            (&it.method, &it.amount, &it.to, &it.memo) == (method, amount, to, memo)
+                && client.trail.is_kept(it.place)
+        }) else {
+            return new;
+        };
+        let ended = if lost.is_back { new.sent_back() } else { Payout { state: PayoutState::Paid, ..new } };
+        if !lost.is_back && !ended.is_capital() {
+            // Its line was booked as the node's own money.
+            let change = lost.amount.0.cast_signed();
+            client.own_money.push(OwnLine {
+                method: lost.method,
+                change,
+                at: cx.now.wall,
+                payout: Some(key),
+            });
+        }
+        client.with_account(lost.method, |account| account.outbox.end(cx, parts, ended.clone()));
+        ended
+    }
+}
