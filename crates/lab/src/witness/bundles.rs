@@ -75,6 +75,8 @@ struct Received {
     deadline: Time,
     forward: Option<Key>,
     had_stale_prices: bool,
+    /// The node asked about this value in place of the one that came last, and so may count no other.
+    is_earlier_copy: bool,
 }
 
 struct Sent {
@@ -202,6 +204,7 @@ impl Bundles {
             deadline: bundle.deadline,
             forward: None,
             had_stale_prices: self.prices.is_stale(now),
+            is_earlier_copy: false,
         };
         self.received.entry(key).or_insert(received);
         self.last_received = Some((key, received));
@@ -253,7 +256,12 @@ impl Bundles {
             // A new bundle under an old id.
             self.end(key);
         }
-        let forwarded = self.take_cause(key.id, conditions);
+        let mut forwarded = self.take_cause(key.id, conditions);
+        if let Some((cause, received)) = forwarded.as_mut().filter(|_| only_asks)
+            && let Some(value) = self.earlier_copy(cause, received, lane, value)
+        {
+            *received = Received { value, deadline: Time(0), is_earlier_copy: true, ..*received };
+        }
         if let Some((_, received)) = forwarded.filter(|_| only_asks) {
             // A question that it passes on brought no time. It waits until all from before its start has expired, and
             // a margin longer than the next hop will.
@@ -298,6 +306,14 @@ impl Bundles {
         *unended += value;
         self.sent.insert(key, sent);
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
+    }
+
+    /// The value of another copy of `received`, if that is the one for which the node would give `given` on `lane`.
+    fn earlier_copy(&self, key: &Key, received: &Received, lane: usize, given: Amount) -> Option<Amount> {
+        let Some(Mark::Received { least, most }) = self.record.mark(key) else { return None };
+        let is_relayed = self.lanes[received.lane].method == self.lanes[lane].method;
+        let taken = [received.value, least, most].into_iter().find(|it| self.fee.take_from(*it) == given);
+        taken.filter(|taken| is_relayed && *taken != received.value)
     }
 
     fn most_offered(&self, key: &Key) -> Option<Amount> {
@@ -395,6 +411,7 @@ impl Bundles {
             // If copies of the bundle differed, the Fulfill says which of them the node counted.
             let value = counted.clamp(least, most);
             let tally = self.record.tally_mut(received.lane);
+            tally.wrong_fee += u32::from(received.is_earlier_copy && counted != received.value);
             tally.unanswered = tally.unanswered.saturating_sub(value.total());
             tally.answered += value;
             self.lanes[received.lane].lag.earn(self.last_round.time);
@@ -532,6 +549,21 @@ mod tests {
             bundles.send(now, out, 1, &repeat(Amount(110), Time(0)), Expiry { earliest: now, latest: now });
             bundles.fulfil(out, Amount(counted), &[Proof { preimage: PREIMAGE, data: &[] }]);
             assert_eq!(bundles.record.prices.stale_swaps, stale_swaps, "{priced:?}, {counted}");
+        }
+    }
+
+    #[test]
+    fn a_relay_may_ask_about_an_earlier_copy_only_if_it_counts_that_copy() {
+        for (asked, counted, wrong_fees) in [(100, 100, 0), (100, 110, 1), (105, 105, 1)] {
+            let mut bundles = between(["USD@hub"; 2]);
+            let (now, from, out) = (Time(1), key(0, Way::In, 1), key(1, Way::Out, 1));
+            for value in [100, 110] {
+                bundles.receive(now, from, 0, &repeat(Amount(value), now + LONGEST_EXPIRY));
+            }
+            bundles.send(now, out, 1, &repeat(Amount(asked), Time(0)), Expiry { earliest: now, latest: now });
+            bundles.fulfil(from, Amount(counted), &[Proof { preimage: PREIMAGE, data: &[] }]);
+            let found: u32 = [0, 1].map(|lane| bundles.record.tally(lane).wrong_fee).iter().sum();
+            assert_eq!(found, wrong_fees, "{asked}, {counted}");
         }
     }
 }

@@ -112,3 +112,10 @@ fn the_answer_to_a_question_that_had_no_room_is_heard_in_time() {
 fn a_question_is_not_held_to_the_deadline_of_a_copy_that_was_rejected() {
     assert_eq!(Draw::new(1896).run().report.audit.violations, [""; 0]);
 }
+
+#[test]
+fn a_relay_keeps_its_fee_of_the_first_copy_when_a_repeat_is_priced_anew() {
+    for seed in [2080, 2128, 4006] {
+        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+    }
+}
