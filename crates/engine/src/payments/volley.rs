@@ -167,13 +167,7 @@ impl Payments {
     /// The operator settles a packet that the next hop has yet to answer for.
     pub(super) fn stop_asking(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
         let Some(mut sending) = self.sending.remove(&key) else { return };
-        if sending.progress.has_packet_out() {
-            let flights = &sending.flights;
-            sending.progress.attempts.retain(|attempt| flights.iter().any(|it| it.number == attempt.number));
-        }
-        for number in Vec::from_iter(sending.flights.iter().map(|flight| flight.number)) {
-            host.switch.stop_asking(cx, &mut host.parts, bundle_id(host.switch, key, number));
-        }
+        sending.stop_asking(cx, host, key);
         while let Some((_, number, outcome)) = host.switch.next_outcome() {
             self.absorb(cx, host, &mut sending, number, outcome);
         }
@@ -317,6 +311,18 @@ impl Payments {
 }
 
 impl Sending {
+    /// A question in flight gets an outcome, and one that has not left is forgotten.
+    pub(super) fn stop_asking(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
+        if self.progress.has_packet_out() {
+            self.progress
+                .attempts
+                .retain(|attempt| self.flights.iter().any(|it| it.number == attempt.number));
+        }
+        for flight in &self.flights {
+            host.switch.stop_asking(cx, &mut host.parts, bundle_id(host.switch, key, flight.number));
+        }
+    }
+
     /// Whether a repeat may bring money that its first copy did not. That copy may have ended long ago, and an outside
     /// receiver would take both.
     fn may_still_pay(&self, now: Time, host: &Host<'_>) -> bool {

@@ -278,6 +278,11 @@ impl Payments {
         key: EntryKey,
         sending: &mut Sending,
     ) -> Option<Time> {
+        // Nothing fulfils a probe.
+        if sending.progress.needs_rate() {
+            sending.stop_asking(cx, host, key);
+            return Some(cx.now.time + MARGIN);
+        }
         self.give_up_place(sending);
         if cx.now.time < sending.overdue_at() {
             return Some(sending.overdue_at());
