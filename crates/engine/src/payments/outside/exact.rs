@@ -123,13 +123,16 @@ impl Progress {
 impl Sending {
     /// A receiver that counts in cents shows its rate rounded down. A last packet that was larger than this one would
     /// multiply that error and bring too much, so most of such a rest goes first.
+    /// But one that was itself meant as the last has shown the rate at about that size. A flat fee leaves it a little
+    /// short, and would do so to every piece.
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
+        let was_last = attempt.end() >= self.progress.expected_cost();
         self.progress.learn_rate(attempt, reply);
         let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
         let outside = self.outside();
         let came_whole = is_quoted && outside.in_billionths(reply.amount) == outside.expected.total();
         let is_rounded = outside.scale.is_some_and(|scale| scale < SCALE) && !came_whole;
-        if is_rounded && self.progress.goal().is_some() && rest > attempt.value.total() {
+        if is_rounded && !was_last && self.progress.goal().is_some() && rest > attempt.value.total() {
             let parts = if reply.amount == 1 { 2 } else { 3 };
             self.room = self.room.min(Total(rest.0 - rest.0 / parts).saturating_amount());
         }

@@ -75,6 +75,16 @@ fn an_exact_amount_is_not_passed_after_a_narrow_packet_has_fallen_short() {
 }
 
 #[test]
+fn a_flat_fee_is_paid_once_for_an_exact_amount() {
+    let fee = Amount(units(1).0 / 20);
+    for exact in ["4.33", "9.99", "20"].map(|it| it.parse::<Total>().unwrap()) {
+        let order = |usual| Order { amount: exact + exact, minimum: Minimum::Exact(exact), ..usual };
+        let payment = pay_through(order, |amount| Some(amount.saturating_sub(fee)));
+        assert_eq!((payment.state, payment.delivered, payment.packets), (PaymentState::Complete, exact, 1));
+    }
+}
+
+#[test]
 fn a_rate_that_no_rounding_explains_fails_without_waiting_for_room() {
     let mut packets = 0;
     let order = |usual| Order { minimum: Minimum::Amount(units(49).total()), ..usual };
