@@ -85,6 +85,14 @@ impl Unclear {
     }
 }
 
+/// Too large, too small or too late.
+pub(super) fn is_about_packet(code: Code) -> bool {
+    matches!(
+        code,
+        Code::F08_AMOUNT_TOO_LARGE | Code::R01_INSUFFICIENT_SOURCE_AMOUNT | Code::R02_INSUFFICIENT_TIMEOUT
+    )
+}
+
 pub(super) fn nodes(path: &Path) -> Vec<NodeId> {
     path.steps.iter().map(|step| step.node).collect()
 }
@@ -176,13 +184,10 @@ impl Exits {
     ) -> Option<Outcome> {
         let code = rejection.reject.code;
         let is_by_relay = (1..path.steps.len()).contains(&rejection.distance.into());
-        let is_about_packet = matches!(
-            code,
-            Code::F08_AMOUNT_TOO_LARGE
-                | Code::R01_INSUFFICIENT_SOURCE_AMOUNT
-                | Code::R02_INSUFFICIENT_TIMEOUT
-        );
-        if code.is_temporary() || code == Code::R00_TRANSFER_TIMED_OUT || (is_by_relay && !is_about_packet) {
+        if code.is_temporary()
+            || code == Code::R00_TRANSFER_TIMED_OUT
+            || (is_by_relay && !is_about_packet(code))
+        {
             return Some(lesson(rejection));
         }
         if let Upstream::Client { account, .. } = from

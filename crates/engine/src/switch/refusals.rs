@@ -10,7 +10,7 @@ use tallow_money::Name;
 use tallow_wire::{NodeId, Time, sha256};
 
 use super::Flight;
-use super::exits::{AVOIDED_FOR, nodes};
+use super::exits::{AVOIDED_FOR, is_about_packet, nodes};
 use crate::frame::Rejection;
 use crate::routes::Path;
 use crate::upstream::Upstream;
@@ -30,6 +30,13 @@ struct Spell {
     last: Time,
 }
 
+impl Spell {
+    /// For as long again as it has been refusing, so a moment's crowding turns nobody away.
+    fn lasts(self, now: Time) -> bool {
+        now < self.last + self.last.since(self.first).min(AVOIDED_FOR)
+    }
+}
+
 fn key(account: Name, destination: &str) -> Key {
     (account, sha256(destination.as_bytes()))
 }
@@ -44,9 +51,13 @@ impl Flight {
 impl Refusals {
     pub fn note_reject(&mut self, now: Time, flight: &Flight, rejection: &Rejection) {
         let (code, distance) = (rejection.reject.code, rejection.distance);
-        let Some((key, path)) = flight.key_and_path().filter(|_| code.is_temporary() && distance > 0) else {
+        let is_about_packet = is_about_packet(code);
+        let counts = distance > 0 && (code.is_temporary() || is_about_packet);
+        let Some((key, path)) = flight.key_and_path().filter(|_| counts) else { return };
+        // A way round that cannot carry the packet is no better than the path that it replaces.
+        if is_about_packet && !self.0.get(&key).is_some_and(|it| it.values().any(|spell| spell.lasts(now))) {
             return;
-        };
+        }
         // A direct peer has no relay to go round, but it may not see the credit on this lane.
         if path.steps.len() <= 1 && (code, distance) != (Code::T04_INSUFFICIENT_LIQUIDITY, 1) {
             return;
@@ -69,10 +80,9 @@ impl Refusals {
         }
     }
 
-    /// For as long again as it has been refusing, so a moment's crowding turns nobody away.
     pub fn avoids(&self, now: Time, (account, destination): (Name, &str), path: &Path) -> bool {
-        let lasts = |Spell { first, last }| now < last + last.since(first).min(AVOIDED_FOR);
-        !self.0.is_empty() && self.spell(key(account, destination), path).is_some_and(lasts)
+        !self.0.is_empty()
+            && self.spell(key(account, destination), path).is_some_and(|spell| spell.lasts(now))
     }
 
     fn spell(&self, key: Key, path: &Path) -> Option<Spell> {

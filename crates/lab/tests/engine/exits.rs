@@ -99,6 +99,32 @@ fn packets_return_to_the_cheapest_path_once_their_receiver_is_back() {
 }
 
 #[test]
+fn an_outage_does_not_leave_packets_on_a_path_too_thin_for_them() {
+    let mut layout = Rig::diamond().layer(2, || Liar(Code::F08_AMOUNT_TOO_LARGE, 0));
+    (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(10_000));
+    let mut rig = layout.start(1);
+    for outage in 4..20 {
+        for _ in 0..outage {
+            send(&mut rig, 0, 3, units(1));
+            rig.run(SECOND / 2);
+            for (node, output) in std::mem::take(&mut rig.outputs) {
+                let Output::Deliver { id, .. } = output else { continue };
+                let answer = Err(tallow_ilp::Reject::new(Code::T02_PEER_BUSY, "", ""));
+                rig.ask(node, Request::Answer { id, answer }).unwrap();
+            }
+            rig.run(SECOND / 2);
+        }
+        let arrived = (0..20).map(|_| {
+            rig.run(SECOND);
+            send(&mut rig, 0, 3, units(1));
+            fulfill_all(&mut rig)
+        });
+        let arrived: usize = arrived.sum();
+        assert!(arrived >= 18, "{outage}: {arrived}");
+    }
+}
+
+#[test]
 fn a_receiver_that_is_away_puts_no_packet_for_another_on_a_dearer_path() {
     let mut layout = Rig::diamond();
     (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(10_000));
