@@ -2,8 +2,10 @@
 
 sender - maker - relay - receiver. Both are back in well under a second, and the price has moved by 0.001%. The repeat
 has another amount, so the relay does not know it for the bundle that it has listed. With --control the price stays.
+With --fall the repeat is 0.5% smaller, and the relay bears that.
 """
 
+import sys
 import time
 
 from operators import Network, link
@@ -18,7 +20,8 @@ def case(net: Network) -> tuple[bool, str, str]:
     link(relay, receiver, "1000 EUR@york")
 
     def restart() -> None:
-        corridor.feed.prices = '{"EUR": "1"}' if CONTROL else '{"EUR": "0.99999"}'
+        price = "1" if CONTROL else "1.005" if "--fall" in sys.argv else "0.99999"
+        corridor.feed.prices = f'{{"EUR": "{price}"}}'
         time.sleep(0.3)
         maker.start()
         relay.start()

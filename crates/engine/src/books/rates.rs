@@ -71,9 +71,13 @@ impl Books {
         }
     }
 
-    /// Whether it did so lately enough for the bundle to be sent again.
-    pub(crate) fn has_swapped(&self, now: WallTime, from: Method, to: LaneId) -> bool {
+    /// Whether a peer's repeat that gives this much can be a swap of the last run. Those were recent, and came to no more than the cap.
+    pub(crate) fn may_have_swapped(&self, now: WallTime, from: Method, to: LaneId, given: Amount) -> bool {
+        let believed = self.rates.believed.get(&to).copied().unwrap_or_default();
         self.rates.best.get(&(from, to)).is_some_and(|best| now < best.until)
+            && self[to]
+                .limits
+                .is_some_and(|limits| believed + self[to].flying_out.value + given <= limits.cap)
     }
 
     /// The most that a swap of the last run can have given on the lane for `taken`.
@@ -86,7 +90,12 @@ impl Books {
     pub(crate) fn first_swap(&mut self, to: LaneId, fill: Fill, counted: Amount) -> Option<Fill> {
         let (given, cap) = (counted.min(self.most_given(fill.from, to, fill.taken)), self[to].limits?.cap);
         let believed = self.rates.believed.entry(to).or_default();
-        let given = given.min(cap.saturating_sub(*believed).saturating_amount());
+        // A recalled one met these limits when it left, and the next hop may count all that it offered.
+        let given = if fill.is_recalled() {
+            counted.min(fill.given)
+        } else {
+            given.min(cap.saturating_sub(*believed).saturating_amount())
+        };
         (given > fill.given || fill.is_recalled()).then(|| {
             *believed += given;
             Fill { given, spread: fill.spread.saturating_sub(given.saturating_sub(fill.given)), ..fill }

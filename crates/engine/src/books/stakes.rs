@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::Total;
+use tallow_money::{Round, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::blame::{TIME_TO_CAPTURE, Trial};
@@ -266,10 +266,31 @@ impl Books {
             && self.first_copy(bundle.id, pair, stake).is_some_and(|it| cx.now.wall < it.repeats_until)
     }
 
-    /// What the listed bundle with this id took from the lane, while a repeat may take over its charge.
-    pub(crate) fn first_taken(&self, now: WallTime, id: BundleId, from: LaneId) -> Option<Total> {
-        let (listed, _) = self.stakes.listed.get(&id)?;
-        (listed.pair.from == from && now < listed.repeats_until).then_some(listed.stake.taken)
+    /// A maker that has restarted too prices its repeat anew. Returns the lesser of that and what its listed copy took,
+    /// which the repeat is to take over. The rest of that copy stays in doubt.
+    pub(crate) fn match_first_copy(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: BundleId,
+        from: LaneId,
+        taken: Total,
+    ) -> Total {
+        let may_repeat = |it: &Listed| it.pair.from == from && cx.now.wall < it.repeats_until;
+        let Some(&(first, stage)) = self.stakes.listed.get(&id).filter(|(it, _)| may_repeat(it)) else {
+            return taken;
+        };
+        if taken >= first.stake.taken {
+            return first.stake.taken;
+        }
+        let stake = Stake { taken, given: first.stake.given.share(taken, first.stake.taken, Round::Down) };
+        self.amend_pair(cx, first.pair, |tally| {
+            tally.counters.doubt = tally.counters.doubt + (first.stake - stake)
+        });
+        self.set_stage(id, Stage::Flying);
+        self.stakes.listed.insert(id, (Listed { stake, ..first }, Stage::Flying));
+        self.set_stage(id, stage);
+        write(cx, Urgency::Soon, StakeRecord::Listed(id, Some(Listed { stake, ..first })));
+        taken
     }
 
     fn first_copy(&self, id: BundleId, pair: Pair, stake: Stake) -> Option<&Listed> {

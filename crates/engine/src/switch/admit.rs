@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
-use tallow_money::{Amount, Total};
+use tallow_money::Amount;
 use tallow_wire::{Conn, Time};
 
-use super::forward::PASSED;
 use super::{Delivery, LONGEST_EXPIRY, MARGIN, MAX_LAG, Parts, Switch};
 use crate::books::{Full, LaneId, Load};
 use crate::frame::{Bundle, BundleId, Rejection};
@@ -176,23 +175,15 @@ impl Switch {
         link: LinkId,
         conn: Conn,
         outgoing: BundleId,
-        mut bundle: Bundle<'b>,
+        bundle: Bundle<'b>,
     ) -> Result<Option<Delivery<'b>>, Rejection> {
-        let mut value = bundle.value().map_err(|limit| Rejection::new(Code::F01_INVALID_PACKET, limit))?;
+        let value = bundle.value().map_err(|limit| Rejection::new(Code::F01_INVALID_PACKET, limit))?;
         let lane = parts.links[link].lane(bundle.method).ok_or_else(no_lane)?;
         if bundle.deadline <= cx.now.time + MARGIN && !bundle.is_question_for_next_hop() {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left"));
         }
         if bundle.route.iter().any(|hop| hop.node == parts.id) {
             return Err(Rejection::new(Code::F02_UNREACHABLE, "the route passes through this node twice"));
-        }
-        // A maker that has restarted too has priced it anew. The next hop's answer will be for the first copy, so
-        // that is what is asked about, and counted.
-        let first = parts.books.first_taken(cx.now.wall, outgoing, lane).map(Total::saturating_amount);
-        let is_repeat = bundle.resent && value > Amount::ZERO && !bundle.route.is_empty();
-        if let Some(first) = first.filter(|first| is_repeat && *first != value) {
-            bundle.convert(bundle.method, value, first);
-            (value, bundle.deadline) = (first, PASSED);
         }
         self.check_lane_in(parts, lane, &bundle, value)?;
         self.check_pace(cx, parts)?;

@@ -80,6 +80,13 @@ impl Switch {
         let (next, method, least) = self.next_stop(cx, parts, upstream, &mut bundle)?;
         let relays =
             matches!((upstream, &next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
+        let offered = taken;
+        let taken = match upstream {
+            Upstream::Peer { lane, .. } if relays && bundle.resent && offered > Amount::ZERO => {
+                parts.books.match_first_copy(cx, bundle.id, lane, offered.total()).saturating_amount()
+            }
+            _ => offered,
+        };
         let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };
         // A bundle of nothing carries only data, and needs no price.
         let converts = method != bundle.method && net > Amount::ZERO;
@@ -90,7 +97,7 @@ impl Switch {
         let passage =
             Passage { upstream, taken, given, parts: bundle.parts.len(), weight: bundle.weight(), fill };
         let largest_in = bundle.largest_part();
-        bundle.convert(method, taken, given);
+        bundle.convert(method, offered, given);
         let checked = check_amount(&passage, least).and_then(|()| match next {
             Next::Away(to) => self.check_packet_size(parts, to, largest_in, bundle.largest_part()),
             Next::Local(_) | Next::Owed(_) => Ok(()),
@@ -98,7 +105,7 @@ impl Switch {
         // The next hop may have taken it at the price of the last run, so it is asked all the same.
         let is_repriced =
             bundle.resent && given < least && matches!(next, Next::Away(Downstream::Peer { .. }));
-        let only_asks = is_question || is_repriced || passage.is_recalled();
+        let only_asks = is_question || is_repriced || taken < offered || passage.is_recalled();
         let passed = if only_asks { Ok(()) } else { checked }.and_then(|()| match next {
             Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
             Next::Owed(debt) => self.pay_debt(cx, parts, passage, *debt).map(|()| None),
@@ -495,10 +502,10 @@ fn convert(
     parts.prices.convert(cx.now, bundle.method, to, taken).or_else(|refusal| match next {
         Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => {
             let given = parts.books.most_given(bundle.method, *lane, taken);
-            // Any peer can call a bundle re-sent, so none gets a rate that is too old for that.
+            // Any peer can call a bundle re-sent, so none gets more than the last run can have given.
             let has_rate = given > Amount::ZERO
                 && (!matches!(upstream, Upstream::Peer { .. })
-                    || parts.books.has_swapped(cx.now.wall, bundle.method, *lane));
+                    || parts.books.may_have_swapped(cx.now.wall, bundle.method, *lane, given));
             has_rate.then(|| parts.prices.recall((bundle.method, to), taken, given)).ok_or(refusal)
         }
         _ => Err(refusal),
