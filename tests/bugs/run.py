@@ -110,7 +110,7 @@ def main() -> int:
         own, began = free.get(), time.monotonic()
         verdict, output = run(case, arguments.control, ports if case.script in LARGE else own)
         free.put(own)
-        outcome = "open" if case.script in excused else "passed" if verdict == "holds" else "FAILED"
+        outcome = "open" if {case.script, str(case)} & excused else "passed" if verdict == "holds" else "FAILED"
         said = output if outcome == "FAILED" else output.splitlines()[-1]
         print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s): {said}", flush=True)
         return outcome
