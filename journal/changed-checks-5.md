@@ -38,7 +38,7 @@ None is left doubtful.
 
 ## The witness had fallen behind
 
-Six seeds broke a rule, and their frames show the node to be right in each. `found.rs` pins them. This reader made these changes, so they are not judged above.
+Six seeds broke a rule, and their frames show the node to be right in each. `found.rs` pins them. This reader made these changes and abe6f436. Another read their diffs, and confirmed them.
 
 | Commit | Seeds | What the frames show | The witness now |
 |---|---|---|---|
