@@ -176,8 +176,8 @@ impl Node {
 /// A restored config's tokens that no instance serves with. Given [`Trace::UnrecordedApiTokens`], they may have been
 /// replaced before any record was kept.
 pub(super) fn unknown_tokens(file: &SettingsFile, (revoked, in_force): &ApiTokenRow) -> Vec<TokenHash> {
-    // An instance's first start after the upgrade is the only word on its own tokens.
-    if !in_force.contains_key(&file.instance) {
+    // The first start after the upgrade is the only word on them.
+    if in_force.is_empty() {
         return Vec::new();
     }
     let is_known = |token: &TokenHash| {
