@@ -1,14 +1,25 @@
 """A neighbour with a bound of 20 at a relay, whose packets come back to it through the relay's next hop."""
 
-from neighbour import FUND, Member, hold, lane, limits
-from operators import Network, link, need
+import os
+import signal
+import time
+from collections.abc import Callable
+
+from neighbour import FUND, USD, Member, fulfill_frame, hold, lane, limits, on_prepare, units
+from operators import Network, Node, link, need, within
+
+
+def link_in_dollars(relay: Node, far: Node) -> None:
+    link(relay, far, "1000 USD")
 
 
 class Ring:
-    def __init__(self, net: Network) -> None:
-        self.hub = net.hub("york", "USD:2")
-        relay, far = net.node("relay", self.hub, "10000 USD"), net.node("far", self.hub, "10000 USD")
-        link(relay, far, "1000 USD")
+    def __init__(
+        self, net: Network, join: Callable[[Node, Node], None] = link_in_dollars, assets: tuple[str, ...] = ("USD",)
+    ) -> None:
+        self.hub = net.hub("york", *(f"{it}:2" for it in assets))
+        relay, far = (net.node(name, self.hub, *(f"10000 {it}" for it in assets)) for name in ("relay", "far"))
+        join(relay, far)
         odd = Member(self.hub, money="20")
         relay.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(10)})
         far.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(1000, 500)})
@@ -17,8 +28,29 @@ class Ring:
         need("credit", lambda: lane(relay, "odd")["receivable"] == 20 and lane(far, "odd")["sendable"] == 1000)
         need("its own hold", lambda: lane(relay, "odd")["sendable"] == 10)
 
+    def fulfil_while_far_stalls(self, times: int, stall: float, rest: float) -> None:
+        """The neighbour fulfils its own bundle of 10 just as both of far's mirrors pause."""
+        relay, far, odd, into, back, held = self.relay, self.far, self.odd, self.into, self.back, []
+        on_prepare(back, held.append)
+        time.sleep(15)  # No trial begins sooner after a start.
+
+        for done in range(times):
+            preimage, ring = os.urandom(32), [(far.key, USD), (odd.key, USD)]
+            into.send(into.prepare(USD, ring, "g.self", [(units(10), preimage, preimage)], 2))
+            if not within(1, lambda: held):
+                break
+            for mirror in far.mirrors:
+                mirror.send_signal(signal.SIGSTOP)
+            it = held.pop()
+            back.send(fulfill_frame(it.id, it.value, [(it.parts[0][2], b"")]))
+            time.sleep(stall)
+            for mirror in far.mirrors:
+                mirror.send_signal(signal.SIGCONT)
+            need("far's capture", lambda done=done: lane(relay, "far", USD)["loss"] > 10 * done + 9)
+            time.sleep(rest)
+
     def verdict(self) -> tuple[bool, str, str]:
-        lost = lane(self.far, "relay")["earned"] - lane(self.relay, "far")["owed"]
+        lost = lane(self.far, "relay", USD)["earned"] - lane(self.relay, "far", USD)["owed"]
         its_hold = hold(self.hub, self.relay, self.odd)
         could_take = its_hold["funded"] - its_hold["released"]
         return (

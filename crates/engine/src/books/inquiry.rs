@@ -20,6 +20,11 @@ pub(super) struct Inquiry {
 }
 
 impl Lane {
+    /// The peer can be asked, though it has told of no capture on this lane.
+    pub(crate) fn expect_word(&mut self) {
+        self.announced.get_or_insert_default();
+    }
+
     /// The most that the peer is thought to take beyond its due, of what [`Lane::loss`] lacks.
     pub(crate) fn feared_loss(&self) -> Total {
         self.feared.saturating_sub(self.shown_loss()).max(self.foretold_loss())

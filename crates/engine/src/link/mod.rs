@@ -54,6 +54,8 @@ pub(crate) struct Link {
     /// What the peer has said on this connection that it has open, with each hub's key.
     pub peers_lanes: Vec<(Method, PublicKey)>,
     pub warned_of_hub: bool,
+    /// It has told of a capture in this run, if only on a lane that this node did not have yet.
+    pub tells_captures: bool,
     pub replies: ReplyCache,
     /// For work that the peer can ask of this node's receiver without paying.
     pub errands: Budget,
@@ -287,6 +289,7 @@ impl Links {
                     frozen: false,
                     peers_lanes: Vec::new(),
                     warned_of_hub: false,
+                    tells_captures: false,
                     replies: ReplyCache::default(),
                     errands: ERRANDS,
                     flood: FloodMeter::default(),

@@ -45,6 +45,11 @@ impl Node {
         self.gate.hold(self.books[id].answered_at, Held::Frame(link, encode(&Frame::Told(method)).into()));
     }
 
+    pub(super) fn hear_capture(&mut self, link: LinkId, method: Method, total: Total) {
+        self.links[link].tells_captures = true;
+        self.links[link].lane(method).into_iter().for_each(|id| self.books[id].date_capture(total));
+    }
+
     pub(super) fn hear_lanes(&mut self, link: LinkId, lanes: Vec<(Method, PublicKey)>) {
         self.links[link].peers_lanes = lanes[..lanes.len().min(MAX_HEARD)].to_vec();
         self.compare_lanes(link);
@@ -94,6 +99,9 @@ impl Node {
             let agreed = theirs.is_some() && theirs == ours;
             if std::mem::replace(&mut self.books[id].agreed, agreed) != agreed {
                 self.books.touch(id);
+            }
+            if agreed && link.tells_captures {
+                self.books[id].expect_word();
             }
             if let Some(hub) = theirs.filter(|_| !agreed)
                 && !std::mem::replace(&mut link.warned_of_hub, true)

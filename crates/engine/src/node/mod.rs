@@ -188,10 +188,7 @@ impl Node {
                 .lane(method)
                 .into_iter()
                 .for_each(|lane| self.funding.asked_to_release(lane, total)),
-            Frame::Capturing(method, total) => self.links[link]
-                .lane(method)
-                .into_iter()
-                .for_each(|lane| self.books[lane].date_capture(total)),
+            Frame::Capturing(method, total) => self.hear_capture(link, method, total),
             Frame::Inquiry(method) => self.answer_inquiry(cx, link, method),
             Frame::Told(method) => {
                 self.links[link].lane(method).into_iter().for_each(|lane| self.books.hear_word(cx, lane))
