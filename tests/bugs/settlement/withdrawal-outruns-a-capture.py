@@ -3,51 +3,21 @@
 The peer is of the last release, and cannot reach the hub. Its mirrors pause as it counts the packet. With --control the peer reaches the hub.
 """
 
-import os
 import signal
 import time
-from decimal import Decimal
-from pathlib import Path
 
-from journal_rig import Proxy
-from operators import HOST, Network, SetupError, link, need
-from wire import CONTROL, pay, run
+from late_capture import withdraw_after
+from operators import Node
+from wire import pay, run
 
 
-def case(net: Network) -> tuple[bool, str, str]:
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
-    hub = net.hub("york", "USD:2")
-    peer, line = net.node("peer", hub, "1000 USD"), Proxy(net, hub.port)
-    peer.stop(signal.SIGTERM)
-    peer.edit_config(f"{HOST}:{hub.port}", f"{HOST}:{line.port}")
-    peer.start()
-    node = net.node("node", hub, "1000 USD")
-    hub.must("ledger", "deposit", node.invite, "50", "USD")
-    link(node, peer, "500 USD")
-    net.binary = new
-    node.restart()
-    need("a payment", lambda: node.pay(peer.address, "1").complete)
-
-    line.is_cut = not CONTROL
-    order = {"key": "k", "to": peer.address, "amount": "100", "mode": "whole", "timeout_s": 30}
+def lose_answer(node: Node, peer: Node, order: dict) -> None:
     for mirror in peer.mirrors:
         mirror.send_signal(signal.SIGSTOP)
     pay(node, order, 0)
     time.sleep(7)
     for mirror in peer.mirrors:
         mirror.send_signal(signal.SIGCONT)
-    need("the payment", lambda: pay(node, order, 1)["state"] == "complete")
-    if Decimal(node.lane(peer)["counters"]["owed"]) > 1:
-        raise SetupError("the Fulfill was counted")
-    time.sleep(3)
-    is_paid = node.run("withdraw", "150", "USD", "--key", "dividend").code == 0
-    line.is_cut = False
-    need("the capture", lambda: Decimal(node.lane(peer)["loss"]) == 100, 40)
-    unbacked = Decimal(node.get("/v1/books")[0]["unbacked"])
-    saw = f"a withdrawal of 150 was {'paid' if is_paid else 'refused'}, and {unbacked} is unbacked"
-    return unbacked == 0, "a node with 50 of its own to keep its customers backed", saw
 
 
-run(case)
+run(lambda net: withdraw_after(net, lose_answer))

@@ -43,10 +43,11 @@ impl Books {
 
     /// A payment's bundle has had no answer that counts. Its customer may yet be charged for it on the receiver's word,
     /// and that money is the peer's if the peer has counted it.
-    pub(crate) fn fear(&mut self, cx: &mut Context<'_>, id: LaneId, given: Amount) {
+    pub(crate) fn fear(&mut self, cx: &mut Context<'_>, id: LaneId, given: Amount, is_of_last_run: bool) {
         let lane = &mut self[id];
         // Not its loss as it is now, which has this bundle in it if the peer has captured already.
-        let noted = lane.counters.drift.max(lane.seeming_loss) + lane.counters.written_off;
+        let seeming = if is_of_last_run { Total::ZERO } else { lane.seeming_loss };
+        let noted = lane.counters.drift.max(seeming) + lane.counters.written_off;
         lane.feared = (lane.feared.max(noted).max(lane.announced_loss()) + given).min(Total::MAX);
         write(cx, Urgency::Soon, StakeRecord::Feared(id, lane.feared));
         self.inquire(cx.now.time, id);

@@ -5,7 +5,7 @@
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Ppm, Total};
+use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::Time;
 
 use super::Payments;
@@ -14,6 +14,7 @@ use super::host::Host;
 use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
 use super::sending::{Phase, Sending};
+use crate::books::LaneId;
 use crate::business::Id;
 use crate::frame::{Bundle, BundleId, Hop, Part, Rejection};
 use crate::gate::Held;
@@ -155,10 +156,13 @@ impl Payments {
                     host.parts.gate.hold(sending.record(cx), Held::Launch(id));
                 }
                 Err(refused) if patient && refused.reject.code.is_temporary() => {}
-                Err(refused) if sending.progress.has_packet_out() && host.has_first_lane(&attempt) => {
+                Err(refused) if sending.progress.has_packet_out() && host.first_lane(&attempt).is_some() => {
                     sending.set_back_unlogged(cx.now.time, None, &refused);
                 }
-                Err(_) => sending.progress.attempts.retain(|kept| kept.number != attempt.number),
+                Err(_) => {
+                    host.fear_first_copy(cx, sending.progress.payment.order.from, &attempt);
+                    sending.progress.attempts.retain(|kept| kept.number != attempt.number);
+                }
             }
         }
         sending.flights.len() == sending.progress.attempts.len()
@@ -333,9 +337,24 @@ impl Sending {
 }
 
 impl Host<'_> {
-    fn has_first_lane(&self, attempt: &Attempt) -> bool {
+    /// If it is still open.
+    fn first_lane(&self, attempt: &Attempt) -> Option<LaneId> {
         let lane = |hop: &Hop| self.parts.links[self.parts.links.find(hop.node)?].lane(hop.method);
-        attempt.route.first().and_then(lane).is_some_and(|lane| self.parts.books[lane].limits.is_some())
+        attempt.route.first().and_then(lane).filter(|lane| self.parts.books[*lane].limits.is_some())
+    }
+
+    /// The attempt cannot be sent again, but the next hop may have counted it in the last run.
+    fn fear_first_copy(&mut self, cx: &mut Context<'_>, from: Method, attempt: &Attempt) {
+        let Some(lane) = self.first_lane(attempt) else { return };
+        let books = &mut *self.parts.books;
+        let given = if books[lane].method == from {
+            attempt.value
+        } else {
+            books.most_given(from, lane, attempt.value)
+        };
+        if given > Amount::ZERO {
+            books.fear(cx, lane, given, true);
+        }
     }
 }
 

@@ -35,11 +35,16 @@ impl Flight {
         id: BundleId,
         ending: Ending,
     ) {
-        if let (Upstream::Payment { .. }, Downstream::Peer { lane, .. }, Ending::Late | Ending::Unknown) =
-            (self.passage.upstream, self.downstream, ending)
+        if let (Upstream::Payment { .. }, Downstream::Peer { lane, .. }) =
+            (self.passage.upstream, self.downstream)
+            && !matches!(ending, Ending::Counted(_))
             && self.passage.given > Amount::ZERO
         {
-            parts.books.fear(cx, lane, self.passage.given);
+            // The peer may have counted the last run's copy and forgotten its Fulfill, so a Reject proves nothing.
+            let is_of_last_run = self.bundle().resent;
+            if is_of_last_run || ending != Ending::Void {
+                parts.books.fear(cx, lane, self.passage.given, is_of_last_run);
+            }
         }
         let Some((pair, stake)) = self.passage.stake(self.downstream) else { return };
         if ending == Ending::Unknown && stake.taken > Total::ZERO && self.bundle().is_question_for_next_hop()

@@ -236,6 +236,29 @@ fn a_recovered_charge_that_the_peer_has_not_told_of_cannot_be_withdrawn() {
 }
 
 #[test]
+fn a_charge_that_is_recovered_after_a_crash_cannot_be_withdrawn() {
+    for is_peer_late in [false, true] {
+        let mut rig = Rig::line(2).layer(1, || OldMuteAndCut).start(1);
+        rig.run(SECOND * 20);
+        let before = own_money(&mut rig);
+        let order = Order { timeout_s: 30, ..rig.order(1, units(20)) };
+        rig.begin(0, order.clone());
+        rig.run(SECOND / 2);
+        rig.kill(Process::Node(0), Disk::Kept);
+        rig.run(SECOND * 50);
+        if is_peer_late {
+            pause(&mut rig, 1);
+        }
+        rig.heal(Process::Node(0));
+        rig.run(SECOND * 30);
+        rig.heal(Process::Node(1));
+        assert_eq!(pay(&mut rig, 0, order).state, PaymentState::Complete);
+        rig.run(SECOND * 3);
+        assert_eq!(own_money(&mut rig), before, "the peer is late: {is_peer_late}");
+    }
+}
+
+#[test]
 fn an_unanswered_bundle_costs_no_own_money_once_the_peer_has_said_that_it_did_not_count_it() {
     let loses_first =
         || Tamper(|frame| !matches!(frame, Frame::Prepare(it) if it.parts[0].amount == units(20)));

@@ -1,0 +1,44 @@
+"""A node with 50 of its own, whose peer is of the last release and reaches the hub only with --control."""
+
+import os
+import signal
+import time
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path
+
+from journal_rig import Proxy
+from operators import HOST, Network, Node, SetupError, link, need
+from wire import CONTROL, pay
+
+
+def withdraw_after(net: Network, lose_answer: Callable[[Node, Node, dict], None]) -> tuple[bool, str, str]:
+    """`lose_answer` has the node begin the order, so that the peer counts it and the node does not."""
+    if "TALLOW_OLD_BIN" not in os.environ:
+        raise SetupError("TALLOW_OLD_BIN is not set")
+    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
+    hub = net.hub("york", "USD:2")
+    peer, line = net.node("peer", hub, "1000 USD"), Proxy(net, hub.port)
+    peer.stop(signal.SIGTERM)
+    peer.edit_config(f"{HOST}:{hub.port}", f"{HOST}:{line.port}")
+    peer.start()
+    node = net.node("node", hub, "1000 USD")
+    hub.must("ledger", "deposit", node.invite, "50", "USD")
+    link(node, peer, "500 USD")
+    net.binary = new
+    node.restart()
+    need("a payment", lambda: node.pay(peer.address, "1").complete)
+
+    line.is_cut = not CONTROL
+    order = {"key": "k", "to": peer.address, "amount": "100", "mode": "whole", "timeout_s": 30}
+    lose_answer(node, peer, order)
+    need("the payment", lambda: pay(node, order, 1)["state"] == "complete", 40)
+    if Decimal(node.lane(peer)["counters"]["owed"]) > 1:
+        raise SetupError("the Fulfill was counted")
+    time.sleep(3)
+    is_paid = node.run("withdraw", "150", "USD", "--key", "dividend").code == 0
+    line.is_cut = False
+    need("the capture", lambda: Decimal(node.lane(peer)["loss"]) == 100, 40)
+    unbacked = Decimal(node.get("/v1/books")[0]["unbacked"])
+    saw = f"a withdrawal of 150 was {'paid' if is_paid else 'refused'}, and {unbacked} is unbacked"
+    return unbacked == 0, "a node with 50 of its own to keep its customers backed", saw
