@@ -9,22 +9,31 @@ from decimal import Decimal
 from operators import Node, need
 
 
-def crash_under_swap(line: list[Node], amount: int, restart: Callable[[], object]) -> tuple[bool, str, str]:
+def crash_under_swap(
+    line: list[Node], amount: int, restart: Callable[[], object], count: int = 1
+) -> tuple[bool, str, str]:
     """Kills all between the ends of the line, lets the receiver fulfil, and calls `restart`. No lane may drift."""
     sender, *between, receiver = line
     need("a payment", lambda: sender.pay(receiver.address, "1", minimum="0.9").complete)
-    paying = threading.Thread(
-        target=lambda: sender.pay(receiver.address, str(amount), 30, minimum=str(amount * 3 // 4))
-    )
+    paying = [
+        threading.Thread(target=lambda: sender.pay(receiver.address, str(amount), 30, minimum=str(amount * 3 // 4)))
+        for _ in range(count)
+    ]
     receiver.process.send_signal(signal.SIGSTOP)  # Only to hold the swap in flight for a moment.
-    paying.start()
-    need("the swap to leave", lambda: between[-1].lane(receiver)["flying_out"]["value"] != "0.00", 2)
+    for thread in paying:
+        thread.start()
+    need(
+        "the swap to leave",
+        lambda: Decimal(between[-1].lane(receiver)["flying_out"]["value"]) > amount * (count - 1),
+        2,
+    )
     time.sleep(0.05)
     for node in between:
         node.stop()
     receiver.process.send_signal(signal.SIGCONT)
     restart()
-    paying.join()
+    for thread in paying:
+        thread.join()
     lost = {
         payer.name: Decimal(payee.lane(payer)["counters"]["earned"]) - Decimal(payer.lane(payee)["counters"]["owed"])
         for payer, payee in zip(between, line[2:])

@@ -29,10 +29,24 @@ pub(super) struct Deferred {
     bytes: usize,
     bytes_by_link: BTreeMap<LinkId, usize>,
     retry_at: Option<Time>,
-    /// By outgoing id, those that had no room and so have only asked the next hop. One that is in flight has its frame.
-    asked: BTreeMap<BundleId, Vec<u8>>,
+    /// By outgoing id, those that have only asked the next hop.
+    asked: BTreeMap<BundleId, Asked>,
     /// By then, all that was in flight before the restart has expired.
     pub resuming_until: Time,
+}
+
+/// Why a repeat only asks. A question that lacks room stops at the next hop, so it cannot stand for the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lack {
+    Room,
+    Price,
+}
+
+#[derive(Debug, Default)]
+struct Asked {
+    lacked: Vec<Lack>,
+    /// Empty unless a question is in flight.
+    frame: Vec<u8>,
 }
 
 impl Deferred {
@@ -44,14 +58,25 @@ impl Deferred {
         self.retry_at
     }
 
-    /// Whether this is the bundle's first time.
-    pub fn begin_asking(&mut self, id: BundleId) -> bool {
-        self.asked.insert(id, Vec::new()).is_none()
+    /// Whether this is the bundle's first time for this reason.
+    pub fn begin_asking(&mut self, id: BundleId, lack: Lack) -> bool {
+        let asked = self.asked.entry(id).or_default();
+        asked.frame.clear();
+        let is_first = !asked.lacked.contains(&lack);
+        asked.lacked.extend(is_first.then_some(lack));
+        is_first
+    }
+
+    fn questions(&self, id: BundleId) -> usize {
+        self.asked.get(&id).map_or(0, |asked| asked.lacked.len())
     }
 
     /// The frame of a bundle whose flight has ended, if that only asked.
     pub fn end_asking(&mut self, id: BundleId) -> Option<Vec<u8>> {
-        self.asked.get_mut(&id).map(std::mem::take).filter(|frame| !frame.is_empty())
+        self.asked
+            .get_mut(&id)
+            .map(|asked| std::mem::take(&mut asked.frame))
+            .filter(|frame| !frame.is_empty())
     }
 
     pub fn forget_asked(&mut self) {
@@ -124,11 +149,13 @@ impl Switch {
         // One that has expired may have waited out a pause, long after the peer gave it up.
         let is_in_flight = !bundle.resent && bundle.deadline > now;
         let method = bundle.method;
-        let had_asked = self.deferred.asked.contains_key(&outgoing);
+        let questions = self.deferred.questions(outgoing);
         match self.admit(cx, parts, link, conn, outgoing, bundle) {
             Ok(delivery) => {
-                if let Some(kept) = self.deferred.asked.get_mut(&outgoing).filter(|_| !had_asked) {
-                    kept.extend(frame);
+                if let Some(asked) =
+                    self.deferred.asked.get_mut(&outgoing).filter(|it| it.lacked.len() > questions)
+                {
+                    asked.frame.extend(frame);
                 }
                 return delivery.map(|delivery| Delivery { resent, ..delivery });
             }

@@ -7,7 +7,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{Time, decode, encode};
 
-use super::admit::no_lane;
+use super::admit::{Lack, no_lane};
 use super::asking::record_client_packet;
 use super::client::{RATE_PROBE, passable};
 use super::owed::Debt;
@@ -216,12 +216,12 @@ impl Switch {
                         Err(_)
                             if bundle.resent
                                 && parts.books.may_ask(id, pair, stake)
-                                && self.deferred.begin_asking(id) =>
+                                && self.deferred.begin_asking(id, Lack::Room) =>
                         {
                             passed = Some(PASSED_FOR_RELAYS)
                         }
                         // The next hop knew nothing of it when asked, so it waits until it can be converted.
-                        Ok(()) if passage.is_recalled() && !self.deferred.begin_asking(id) => {
+                        Ok(()) if passage.is_recalled() && !self.deferred.begin_asking(id, Lack::Price) => {
                             return Err(prices::Refusal::Stale.into());
                         }
                         checked => checked?,
