@@ -50,3 +50,8 @@ Six seeds broke a rule, and their frames show the node to be right in each. `fou
 Seeds 2,001 to 8,000 then broke nothing.
 
 One gap is older than these changes. A repeat that waits for a link, room or a price leaves on a timer, and the witness may then not know its cause. It checks neither the fee nor the price of such a forward.
+
+## A broken rule that its seed no longer met
+
+`revive-packets-unchecked` was missed on the one seed of `full-lanes.toml`. A trace of the broken build showed that it sent no bundle over a cap there, so the audit had nothing to find.
+It catches the fault on 11 of the first 12 seeds. The check now runs the first four, each of which must also be clean unbroken.

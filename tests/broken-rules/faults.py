@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from runs import Run, drill, drill_less_one_record, sim
+from runs import Run, drill, drill_less_one_record, sim, sim_on_seeds
 
 SEEDS, THIEVES, DENY = sim("--seeds", "400"), sim("thieves.toml"), sim("deny.toml")
 CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
@@ -21,7 +21,7 @@ FAULTS = {
     "admit-over-the-cap": Fault("P5"),
     "trust-the-peer-on-credit": Fault("rule 3"),
     "late-notice-undoes-a-release": Fault("rule 3", RELEASES),
-    "revive-packets-unchecked": Fault("P5", sim("full-lanes.toml")),
+    "revive-packets-unchecked": Fault("P5", sim_on_seeds("full-lanes.toml", 4)),
     "count-a-wrong-preimage": Fault("rule 4"),
     "count-late-fulfills": Fault("rule 4"),
     "count-duplicate-fulfills": Fault("rule 4"),

@@ -36,6 +36,11 @@ def sim(*arguments: str) -> Run:
     return partial(simulate, arguments)
 
 
+def sim_on_seeds(file: str, count: int) -> Run:
+    """For a fault that matters only if a crash meets a full lane, or the like, which no one seed is sure to bring."""
+    return lambda environment: "".join(simulate((file, "--seed", str(n + 1)), environment) for n in range(count))
+
+
 def simulate(arguments: tuple[str, ...], environment: dict[str, str]) -> str:
     return finish(start(environment, HERE, "sim", *arguments))
 
