@@ -7,6 +7,9 @@ use tallow_wire::{Time, earliest};
 
 use crate::lazy_set::{LazySet, Spot};
 
+/// A round ends only so many due things of a kind, and leaves the rest due. Any sender can have many thousands fall
+/// due at once, and a Fulfill that waited behind them all would be late.
+pub(crate) const DUE_PER_ROUND: usize = 1_024;
 /// Lazy timers are sorted this far ahead, and so are gone through no more often.
 const SORTED_AHEAD: Duration = Duration::from_millis(50);
 

@@ -18,7 +18,7 @@ use crate::payments::host::Host;
 use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket, check_new_key};
 use crate::store::Record;
 use crate::store::entry_key;
-use crate::timers::Timer;
+use crate::timers::{DUE_PER_ROUND, Timer};
 
 const MAX_PENDING: usize = 262_144;
 const MAX_PENDING_PER_ACCOUNT: usize = 65_536;
@@ -249,7 +249,8 @@ impl Payments {
 
     /// Tells callers who have waited long enough that their payment is still pending.
     pub(super) fn end_waits(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
-        while let Some((key, ticket)) = self.waits.pop_due(cx.now.time) {
+        for _ in 0..DUE_PER_ROUND {
+            let Some((key, ticket)) = self.waits.pop_due(cx.now.time) else { break };
             let sending = self.sending.get_mut(&key).expect("a payment that ends cancels its waits");
             sending.waiters.retain(|(_, waiter)| *waiter != ticket);
             let reply = Reply::Payment(sending.report(cx).into());

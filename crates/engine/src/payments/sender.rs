@@ -20,6 +20,7 @@ use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::prices;
 use crate::routes::{Outcome, Refusal};
+use crate::timers::DUE_PER_ROUND;
 
 /// More fetches than these in a row mean that the payment is wandering from maker to maker.
 const FREE_FETCHES: u32 = 3;
@@ -28,7 +29,8 @@ const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 impl Payments {
     pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         self.own_parts = 0;
-        while let Some(key) = self.retries.pop_due(cx.now.time) {
+        for _ in 0..DUE_PER_ROUND {
+            let Some(key) = self.retries.pop_due(cx.now.time) else { break };
             if self.probes.contains_key(&key) {
                 self.on_overdue_probe(cx, host, &key);
                 continue;

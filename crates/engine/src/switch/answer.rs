@@ -19,6 +19,7 @@ use crate::upstream::Upstream;
 use crate::request::{Output, Reply};
 use crate::routes;
 use crate::store::{Fate, KeptFulfill, Party, Record, Transfer};
+use crate::timers::DUE_PER_ROUND;
 
 /// The value that the next hop counted and its proofs, or why it refused.
 type Answer<'a> = Result<(Amount, Vec<Proof<'a>>), Rejection>;
@@ -49,7 +50,7 @@ impl Switch {
             {
                 return self.wait_for_room(cx, parts, id, flight, &frame);
             }
-            flight.prolong(cx.now.time, self.looked_at, parts.books);
+            flight.prolong(cx.now.time, &self.looks, parts.books);
             // The peer may have sent its Fulfill unasked, and will send it again for the repeat.
             if flight.is_repeat && answer.is_ok() {
                 parts.links[link].bar(cx, id);
@@ -169,15 +170,16 @@ impl Switch {
         self.forget_late(cx);
         self.handed.sweep(cx);
         self.exits.sweep(cx.now.time);
-        while let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) {
-            if flight.prolong(cx.now.time, self.looked_at, parts.books) {
+        for _ in 0..DUE_PER_ROUND {
+            let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) else { break };
+            if flight.prolong(cx.now.time, &self.looks, parts.books) {
                 self.flights.insert(id, flight);
             } else {
                 self.end_unanswered(cx, parts, id, flight);
             }
         }
         self.list_some(cx, parts);
-        self.looked_at = cx.now.time;
+        self.looks.note(cx.now.time, self.flights.deadline());
         for link in Vec::from_iter(self.backlogs.keys().copied()) {
             self.send_backlog(cx, parts, link);
         }

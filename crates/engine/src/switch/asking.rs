@@ -9,6 +9,7 @@ use tallow_money::Amount;
 use tallow_wire::{Time, decode, encode};
 
 use super::forward::PASSED;
+use super::looks::Looks;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Passage, Switch};
 use crate::books::{Books, LaneId};
 use crate::frame::{Bundle, BundleId, Frame, Handover, Part};
@@ -46,7 +47,7 @@ impl Passage {
 
 impl Flight {
     /// Gives a question more time while its lane is open, and returns whether it did. See [`Switch::look_at`].
-    pub(super) fn prolong(&mut self, now: Time, looked_at: Time, books: &Books) -> bool {
+    pub(super) fn prolong(&mut self, now: Time, looks: &Looks, books: &Books) -> bool {
         let (Upstream::Client { .. } | Upstream::Payment { .. }, Downstream::Peer { lane, .. }) =
             (self.passage.upstream, self.downstream)
         else {
@@ -54,8 +55,9 @@ impl Flight {
         };
         // A node that runs looks at a flight shortly before it is due, and ends it on time. So no next hop can bring
         // this about.
-        let missed_look = now >= self.deadline && looked_at + MARGIN < self.deadline;
-        let stood_still = missed_look || now > self.deadline + MARGIN;
+        let (looked_at, seen_at) = looks.around(self.deadline, now);
+        let missed_look = seen_at >= self.deadline && looked_at + MARGIN < self.deadline;
+        let stood_still = missed_look || seen_at > self.deadline + MARGIN;
         if stood_still && !self.is_question && !self.held && self.needs_answer() {
             self.only_ask();
         }
@@ -96,7 +98,7 @@ impl Switch {
     /// however soon after the deadline it ends.
     pub(super) fn look_at(&self) -> Option<Time> {
         let due = self.flights.deadline()?;
-        (self.looked_at + MARGIN < due).then(|| due - MARGIN)
+        (self.looks.last() + MARGIN < due).then(|| due - MARGIN)
     }
 
     /// Nothing is in flight but questions, which the next run would ask again.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::{Name, Total};
+use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Budget, Time, WallTime};
 
 use super::inherited::Inherited;
@@ -18,6 +18,7 @@ use super::{LONGEST_EXPIRY, MAX_LAG};
 use crate::allowance::Allowance;
 use crate::frame::{BundleId, PacketId};
 use crate::store::{Fate, Handed, Party, Record, Source, Unpaid, UnpaidList};
+use crate::timers::DUE_PER_ROUND;
 
 /// How long after its expiry a packet that has ended stays in memory.
 const KEPT: Duration = LONGEST_EXPIRY.saturating_mul(2);
@@ -35,7 +36,7 @@ pub(crate) struct HandedPackets {
     by_id: BTreeMap<BundleId, Handed>,
     once: BTreeSet<(PacketId, BundleId)>,
     /// The others, while they are in flight.
-    unmarked: BTreeSet<(PacketId, BundleId)>,
+    unmarked: BTreeSet<(PacketId, Amount, BundleId)>,
     /// Each with a time by which it has expired.
     ended: VecDeque<(Time, BundleId)>,
     paid: Paid,
@@ -98,8 +99,10 @@ impl HandedPackets {
         self.copies(packet).find(|(_, handed)| handed.destination == destination)
     }
 
-    pub(super) fn is_out_unmarked(&self, packet: PacketId) -> bool {
-        self.unmarked.range(all_of(packet)).next().is_some()
+    /// The amount of the largest copy in flight without the mark.
+    pub(super) fn out_unmarked(&self, packet: PacketId) -> Option<Amount> {
+        let all = (packet, Amount::ZERO, BundleId(0))..=(packet, Amount::MAX, BundleId(u64::MAX));
+        self.unmarked.range(all).next_back().map(|(_, amount, _)| *amount)
     }
 
     /// Of a packet that must be given only once, so at most one for each account.
@@ -209,10 +212,10 @@ impl HandedPackets {
     /// It rides on rounds that happen anyway.
     pub(super) fn sweep(&mut self, cx: &mut Context<'_>) {
         self.inherited.sweep(cx);
-        while let Some(&(expires, id)) = self.ended.front()
-            && (expires + KEPT <= cx.now.time || self.ended.len() > MAX_ENDED)
-        {
-            self.ended.pop_front();
+        for _ in 0..DUE_PER_ROUND {
+            let is_full = self.ended.len() > MAX_ENDED;
+            let old = self.ended.pop_front_if(|(expires, _)| is_full || *expires + KEPT <= cx.now.time);
+            let Some((_, id)) = old else { break };
             self.write(cx, id, None);
         }
     }
@@ -226,15 +229,19 @@ impl HandedPackets {
 
     pub fn replay(&mut self, id: BundleId, handed: Option<Handed>) {
         if let Some(old) = self.by_id.remove(&id) {
-            let copies = if old.is_once { &mut self.once } else { &mut self.unmarked };
-            copies.remove(&(PacketId::of(&old.condition), id));
+            let packet = PacketId::of(&old.condition);
+            if old.is_once {
+                self.once.remove(&(packet, id));
+            } else {
+                self.unmarked.remove(&(packet, old.amount, id));
+            }
         }
         if let Some(handed) = handed {
-            let copy = (PacketId::of(&handed.condition), id);
+            let packet = PacketId::of(&handed.condition);
             if handed.is_once {
-                self.once.insert(copy);
+                self.once.insert((packet, id));
             } else if let Fate::Open { .. } = handed.fate {
-                self.unmarked.insert(copy);
+                self.unmarked.insert((packet, handed.amount, id));
             }
             self.by_id.insert(id, handed);
         }

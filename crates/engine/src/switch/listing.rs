@@ -70,7 +70,8 @@ impl Switch {
             && flight.passage.given > Amount::ZERO
             && leaves_unknown(rejection.reject.code)
         {
-            self.handed.note_failure(cx.now.wall, id);
+            let (_, seen_at) = self.looks.around(flight.deadline, cx.now.time);
+            self.handed.note_failure(cx.now.wall - cx.now.time.since(seen_at), id);
             self.listing.push((flight.passage.upstream.party(), account), id, rejection);
             return self.flights.park(id, flight);
         }

@@ -19,6 +19,7 @@ mod handed;
 mod inherited;
 mod late;
 mod listing;
+mod looks;
 mod outcome;
 mod owed;
 mod parts;
@@ -45,6 +46,7 @@ use self::flights::Flights;
 use self::handed::HandedPackets;
 use self::late::Late;
 use self::listing::Listing;
+use self::looks::Looks;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::owed::owed_data;
 pub(crate) use self::parts::Parts;
@@ -140,8 +142,7 @@ struct Flight {
 #[derive(Debug)]
 pub(crate) struct Switch {
     flights: Flights,
-    /// When flights were last checked for expiry.
-    looked_at: Time,
+    looks: Looks,
     /// The flight of each packet that a client has. A peer can use an id again, so each delivery has a fresh one.
     deliveries: FxHashMap<BundleId, BundleId>,
     conditions: Conditions,
@@ -167,7 +168,7 @@ impl Switch {
     pub fn new(key: &SecretKey) -> Self {
         Self {
             flights: Flights::default(),
-            looked_at: Time(0),
+            looks: Looks::default(),
             deliveries: FxHashMap::default(),
             conditions: Conditions::new(key),
             shares: Shares::default(),

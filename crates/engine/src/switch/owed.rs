@@ -123,13 +123,12 @@ impl Switch {
         // A relay can take the mark off, and add copies of its own.
         let largest = Unpaid::find_unmarked(cx, packet, destination).into_iter().chain(marked);
         let owed = largest.max_by_key(|it| it.amount).or(inherited);
-        let Some(packet) = owed.filter(|it| it.due.max(it.advanced) > Amount::ZERO) else {
-            return Err(if self.handed.is_out_unmarked(packet) {
-                in_flight()
-            } else {
-                refuse(Code::F00_BAD_REQUEST, "no client is owed for that packet")
-            });
-        };
+        let owed = owed.filter(|it| it.due.max(it.advanced) > Amount::ZERO);
+        if self.handed.out_unmarked(packet) > owed.as_ref().map(|it| it.amount) {
+            return Err(in_flight());
+        }
+        let packet =
+            owed.ok_or_else(|| refuse(Code::F00_BAD_REQUEST, "no client is owed for that packet"))?;
         if parts.settings.accounts.get(&packet.account).is_none_or(|open| open.method != packet.method) {
             return Err(refuse(Code::F07_CANNOT_RECEIVE, "the account that carried the packet is closed"));
         }

@@ -1,15 +1,15 @@
-//! Thousands of one sender's packets that fail at a client in the same instant.
+//! Thousands of one sender's packets or payments that fail in the same instant.
 
 use std::time::Duration;
 
-use tallow_engine::{Output, Request, Ticket};
+use tallow_engine::{Order, Output, Request, Ticket};
 use tallow_ilp::{Code, Prepare, Reject};
-use tallow_lab::plan::Process;
+use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::{Amount, Name};
 
-use crate::packets::{unpaid, with_senders};
+use crate::packets::{PREIMAGE, answer, delivery, fulfill, send, send_as, unpaid, with_senders};
 use crate::support::*;
 
 const FLOOD: usize = 3_000;
@@ -67,5 +67,60 @@ fn a_crash_in_the_middle_of_a_burst_leaves_each_packet_listed_once() {
         rig.run(SECOND * 6);
         let listed = Vec::from_iter(unpaid(&mut rig, 0).iter().map(|packet| packet.amount));
         assert_eq!(listed, [Amount(1); FLOOD + 1]);
+    }
+}
+
+fn send_empty_packets(rig: &mut Rig) -> Vec<Ticket> {
+    let expires = rig.mesh.wall(Process::Node(0)) + SECOND * 5;
+    Vec::from_iter((0..FLOOD).map(|_| send_as(rig, (0, customer()), 0, |it| it.expires_at_ms = expires.0)))
+}
+
+/// All are due by the end of a pause.
+#[track_caller]
+fn assert_answered_over_many_rounds(rig: &mut Rig, tickets: &[Ticket]) {
+    rig.run(SECOND);
+    assert_eq!(answered(rig, tickets), 0);
+    pause(rig, 0);
+    rig.run(SECOND * 10);
+    rig.heal(Process::Node(0));
+    rig.run_until(|rig| answered(rig, tickets) > 0);
+    assert!(answered(rig, tickets) < FLOOD);
+    rig.run(SECOND / 10);
+    assert_eq!(answered(rig, tickets), FLOOD);
+}
+
+#[test]
+fn packets_of_nothing_expire_over_many_rounds() {
+    let mut rig = Rig::line(2).start(1);
+    let tickets = send_empty_packets(&mut rig);
+    assert_answered_over_many_rounds(&mut rig, &tickets);
+}
+
+#[test]
+fn payments_and_waits_time_out_over_many_rounds() {
+    for (timeout_s, wait) in [(5, SECOND * 60), (60, SECOND * 5)] {
+        let mut rig = Rig::line(2).start(1);
+        rig.kill(Process::Node(1), Disk::Kept);
+        rig.run(SECOND * 10);
+        let tickets = Vec::from_iter((0..FLOOD).map(|_| {
+            let order = Order { timeout_s, ..rig.order(1, Amount(10_000)) };
+            rig.send(0, Request::Pay { order, wait })
+        }));
+        assert_answered_over_many_rounds(&mut rig, &tickets);
+    }
+}
+
+#[test]
+fn a_packet_that_expires_behind_a_burst_is_still_asked_about_after_a_pause() {
+    for paused_ms in (14_000..15_700).step_by(200) {
+        let mut rig = Rig::line(3).start(30);
+        let (ticket, id) = (send(&mut rig, 0, 2, units(10)), delivery(&mut rig).0);
+        send_empty_packets(&mut rig);
+        rig.run(SECOND / 10);
+        pause(&mut rig, 0);
+        fulfill(&mut rig, 2, id, PREIMAGE);
+        rig.run(SECOND * paused_ms / 1_000);
+        rig.heal(Process::Node(0));
+        assert!(answer(&mut rig, ticket).is_ok(), "after {paused_ms} ms");
     }
 }

@@ -233,6 +233,18 @@ fn no_reimbursement_is_refused_for_good_while_an_unmarked_packet_is_in_flight() 
 }
 
 #[test]
+fn a_crumb_does_not_take_the_reimbursement_of_an_unmarked_packet_in_flight() {
+    let mut rig =
+        rig_that_offers_for(|amount| if amount == MARKED { Handover::Once } else { Handover::Repeatable });
+    send(&mut rig, 0, 1, units(8));
+    delivery(&mut rig);
+    fail_at_client(&mut rig, MARKED, Code::F06_UNEXPECTED_PAYMENT);
+    assert_eq!(offer(&mut rig, units(9)), Err(Code::T00_INTERNAL_ERROR));
+    rig.run(SECOND * 16);
+    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
+}
+
+#[test]
 fn a_rejected_packet_is_reimbursed_in_pieces_and_never_listed() {
     let mut rig = rig_that_offers_for(|_| Handover::Once);
     fail_at_client(&mut rig, units(8), Code::F06_UNEXPECTED_PAYMENT);
