@@ -99,10 +99,11 @@ impl HandedPackets {
         self.copies(packet).find(|(_, handed)| handed.destination == destination)
     }
 
-    /// The amount of the largest copy in flight without the mark.
-    pub(super) fn out_unmarked(&self, packet: PacketId) -> Option<Amount> {
+    /// The amount of the largest copy in flight to `destination` without the mark.
+    pub(super) fn out_unmarked(&self, packet: PacketId, destination: &str) -> Option<Amount> {
         let all = (packet, Amount::ZERO, BundleId(0))..=(packet, Amount::MAX, BundleId(u64::MAX));
-        self.unmarked.range(all).next_back().map(|(_, amount, _)| *amount)
+        let largest = self.unmarked.range(all).rfind(|(.., id)| self.by_id[id].destination == destination);
+        largest.map(|(_, amount, _)| *amount)
     }
 
     /// Of a packet that must be given only once, so at most one for each account.

@@ -124,7 +124,7 @@ impl Switch {
         let largest = Unpaid::find_unmarked(cx, packet, destination).into_iter().chain(marked);
         let owed = largest.max_by_key(|it| it.amount).or(inherited);
         let owed = owed.filter(|it| it.due.max(it.advanced) > Amount::ZERO);
-        if self.handed.out_unmarked(packet) > owed.as_ref().map(|it| it.amount) {
+        if self.handed.out_unmarked(packet, destination) > owed.as_ref().map(|it| it.amount) {
             return Err(in_flight());
         }
         let packet =
