@@ -2,12 +2,12 @@
 
 `tallow drill scenarios/one-machine.toml`, with release builds on 32 quiet cores. Three runs of each commit alternated. All delivered every packet, with a clean audit. Nothing was tuned.
 
-| | 4724764 | 36779d2 |
+| | 4724764 | 098c5f4 |
 |---|---|---|
-| p50, ms | 30.2, 28.7, 28.4 | 33.3, 31.7, 30.5 |
-| p99, ms | 67.6, 57.3, 76.8 | 72.7, 92.2, 65.0 |
-| CPU for each hop, µs | 44.4 to 44.9 | 45.7 to 46.2 |
-| The median node's memory, MiB | 28.7 | 34.0 |
+| p50, ms | 33.3, 28.7, 26.9 | 34.3, 33.8, 31.0 |
+| p99, ms | 90.1, 71.7, 51.7 | 78.8, 68.6, 63.0 |
+| CPU for each hop, µs | 44.3 to 44.7 | 45.6 to 46.6 |
+| The median node's memory, MiB | 28.7 | 34.5 |
 
 That scenario has no ILP clients, whose packets now wait for one more commit.
 

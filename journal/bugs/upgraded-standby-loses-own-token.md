@@ -1,0 +1,9 @@
+# After the upgrade, a standby refuses a token that only its own config has
+
+**Still open.**
+
+- **Found by:** Independent testing of recent fixes.
+- **Shows as:** A standby of the second release has an admin token of its own. After the upgrade and a takeover it answers 401 to every token, until another is put in and reloaded.
+- **Cause:** [The rule against leaked tokens](standby-restored-after-upgrade-takes-leaked-token.md) takes the folder of an old standby that never served for a restored one. It stays, since a leaked token that works again is worse.
+- **Not tried:** To tell a folder that the old release wrote from an empty one.
+- **Test:** `operations/upgraded-standby-loses-own-token`, which is expected to fail.

@@ -1,0 +1,46 @@
+"""A standby that had an admin token of its own under 4724764 refuses it after the upgrade, though its folder is intact.
+
+After a takeover no token works. With --control both instances have the same one. TALLOW_OLD_BIN names the build of 4724764.
+"""
+
+import os
+import signal
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+from frame import run
+from operators import HOST, Network, need
+from pairs import call
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    a = net.node("a", net.hub("york", "USD:2"), "100 USD")
+    a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", a.folder / "standby")
+    standby = a.folder / "standby" / "tallow.toml"
+    first = tomllib.loads(a.config.read_text())["api"]["admin_token"]
+    if not control:
+        standby.write_text(standby.read_text().replace(first, "the-standbys-own-0123456789"))
+
+    def start(config: Path) -> subprocess.Popen[bytes]:
+        process = net.spawn("node", config, config.with_suffix(".log"), {})
+        time.sleep(4)
+        return process
+
+    a.stop(signal.SIGTERM)
+    for process in reversed([start(a.config), start(standby)]):
+        process.terminate()
+        process.wait()
+    a.stop_mirrors()
+    net.binary = new
+    a.start()
+    start(standby)
+    a.stop()
+    need("the takeover", lambda: call(standby, "GET", "/ready")[0] == 204, 40)
+    own, other = (call(standby, "GET", "/v1/peers", token)[0] for token in (None, first))
+    return own == 200, f"expected 200 for the token in its config; saw {own}, and {other} for the primary's"
+
+
+run(case)
