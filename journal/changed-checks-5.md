@@ -55,3 +55,4 @@ One gap is older than these changes. A repeat that waits for a link, room or a p
 
 `revive-packets-unchecked` was missed on the one seed of `full-lanes.toml`. A trace of the broken build showed that it sent no bundle over a cap there, so the audit had nothing to find.
 It catches the fault on 11 of the first 12 seeds. The check now runs the first four, each of which must also be clean unbroken.
+A second reader found that looser than before, since any one seed would do. Three of the four must now catch it.

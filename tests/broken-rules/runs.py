@@ -37,8 +37,14 @@ def sim(*arguments: str) -> Run:
 
 
 def sim_on_seeds(file: str, count: int) -> Run:
-    """For a fault that matters only if a crash meets a full lane, or the like, which no one seed is sure to bring."""
-    return lambda environment: "".join(simulate((file, "--seed", str(n + 1)), environment) for n in range(count))
+    """For a fault that matters only if a crash meets a full lane. One seed may miss that, and all others must catch it."""
+
+    def run(environment: dict[str, str]) -> str:
+        outputs = [simulate((file, "--seed", str(n + 1)), environment) for n in range(count)]
+        is_missed = sum("VIOLATION" not in output for output in outputs) > 1
+        return "" if environment["TALLOW_BREAK"] and is_missed else "".join(outputs)
+
+    return run
 
 
 def simulate(arguments: tuple[str, ...], environment: dict[str, str]) -> str:
