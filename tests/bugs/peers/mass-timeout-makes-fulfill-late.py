@@ -10,20 +10,19 @@ import threading
 import time
 from contextlib import suppress
 
-from neighbour import lane
 from operators import Network, need
-from wire import CONTROL, Btp, Client, Prepare, fulfill, outcome, plain, run
+from stalls import Taker
+from wire import CONTROL, Client, run
 
-COUNT, EACH, ACCOUNTS, DUST = 40, 10, int(os.environ.get("ACCOUNTS", "3")), 60_000
+ACCOUNTS, DUST = int(os.environ.get("ACCOUNTS", "3")), 60_000
 
 
 def case(net: Network) -> tuple[bool, str, str]:
     node, other, gone = net.line(3)
     gone.stop()
     need("the route", lambda: node.pay(other.address, "1").complete)
-    here, taker = Client(node, "odd", balance=str(COUNT * EACH)), Client(other, "odd")
+    taker = Taker(node, other)
     there = [Client(other, f"odd{n}", balance="1") for n in range(ACCOUNTS)]
-    outward, inward = Btp(here), Btp(taker)
     waves = 30
     due = time.time() + waves + 5
 
@@ -39,27 +38,7 @@ def case(net: Network) -> tuple[bool, str, str]:
             threading.Thread(target=place, args=(it.name, wave), daemon=True).start()
     time.sleep(due - 2.5 - time.time())
     print([line for line in other.run("status").out.splitlines() if "Pending" in line])
-    for number in range(COUNT):
-        outward.ask(number, plain(taker.address, EACH, due + 1.56 - time.time()))
-    real = [inward.read(2) for _ in range(COUNT)]
-    need("the real packets in time", lambda: all(it[0] == 6 for it in real) and time.time() < due - 0.1, 0)
-    for index, (_, number, packet) in enumerate(real):
-        while time.time() < due + index * 0.001:
-            pass
-        inward.respond(number, fulfill(Prepare.decode(packet).data))
-    began = time.time()
-    other.get("/v1/status")
-    stood = time.time() - began
-    told = [outcome(outward.read(10)[2])[:3] for _ in range(COUNT)]
-    time.sleep(8)
-    return (
-        here.balance() + taker.balance() <= COUNT * EACH,
-        f"a client that paid in {COUNT * EACH} has no more than that",
-        (
-            f"the node stood for {stood:.2f} s; {told.count('Ful')} Fulfills, {told.count('R00')} R00; it has {here.balance()} "
-            f"here and {taker.balance()} there; the honest lane shows a loss of {lane(node, other.name)['loss']}"
-        ),
-    )
+    return taker.race(due, spare=1.56, early=0, gap=0.001)
 
 
 run(case)

@@ -7,28 +7,18 @@ With --control it fulfils before the trial.
 
 import os
 import time
+from functools import partial
 from queue import Empty, Queue
 
-from neighbour import FUND, USD, Member, fulfill_frame, lane, limits, on_prepare, units
+from neighbour import USD, fulfill_frame, lane, limits, on_prepare, units
 from operators import HOST, Network, carries, need
+from ring import Ring, link_with_cap
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    hub = net.hub("york", "USD:2")
-    relay, far = net.node("relay", hub, "10000 USD"), net.node("far", hub, "10000 USD")
-    for node, peer in ((relay, far), (far, relay)):  # A bundle of 5 is over half of this cap, and so is listed.
-        node.put(
-            f"/v1/peers/{peer.name}", {"key": peer.key, "address": f"{HOST}:{peer.port}", "lanes": limits(1000, 9)}
-        )
-    need("the link", lambda: carries(relay, far) and carries(far, relay))
-    odd, held = Member(hub, money="20"), Queue()
-    relay.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(10)})
-    far.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(1000, 500)})
-    odd.order(FUND, relay, 20)
-    into, back = odd.link(relay), odd.link(far)
-    need("credit", lambda: lane(relay, "odd")["receivable"] == 20 and lane(far, "odd")["sendable"] == 1000)
-    need("its own hold", lambda: lane(relay, "odd")["sendable"] == 10)
+    made, held = Ring(net, partial(link_with_cap, 9)), Queue()
+    relay, far, odd, into, back = made.relay, made.far, made.odd, made.into, made.back
     on_prepare(back, held.put)
 
     def send(amount: str, seconds: float, id=None, flags=b"\0\0"):

@@ -6,11 +6,19 @@ import time
 from collections.abc import Callable
 
 from neighbour import FUND, USD, Member, fulfill_frame, hold, lane, limits, on_prepare, units
-from operators import Network, Node, link, need, within
+from operators import HOST, Network, Node, carries, link, need, within
 
 
 def link_in_dollars(relay: Node, far: Node) -> None:
     link(relay, far, "1000 USD")
+
+
+def link_with_cap(cap: int, relay: Node, far: Node) -> None:
+    """A bundle of over half of it is listed."""
+    for node, peer in ((relay, far), (far, relay)):
+        lanes = limits(1000, cap)
+        node.put(f"/v1/peers/{peer.name}", {"key": peer.key, "address": f"{HOST}:{peer.port}", "lanes": lanes})
+    need("the link", lambda: carries(relay, far) and carries(far, relay))
 
 
 class Ring:
