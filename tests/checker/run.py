@@ -33,6 +33,8 @@ ABSENCE_S = 300
 LINGER_S = 3
 REPLAYS = 300
 STEPS_BEFORE_TRAFFIC = 2
+# Dollars that cover a node's two probes and their fees.
+PROBES_COST = 10
 # How long the old release runs, beside the new one.
 OLD_SHARE = 0.5
 # With quiet spells: how long traffic runs and rests, and how many times rarer faults are at rest.
@@ -131,9 +133,12 @@ class Run:
             key = f"{node.name} wallet {method}"
             await ledger.deposit(node.wallet.public, Decimal(0), method, key)
         for account, dollars in OPENING_BALANCES.items():
-            body = {"key": "opening", "amount": worth(dollars, node.home), "method": node.home, "memo": account}
-            order = {"id": order_id(node.name, account, "opening"), "node": node.name, "account": account}
-            await self._customers.place([[order | {"type": "deposit", "body": body}]])
+            await self._deposit(node, account, "opening", dollars)
+
+    async def _deposit(self, node: Node, account: str, key: str, dollars: int) -> None:
+        body = {"key": key, "amount": worth(dollars, node.home), "method": node.home, "memo": account}
+        order = {"id": order_id(node.name, account, key), "node": node.name, "account": account}
+        await self._customers.place([[order | {"type": "deposit", "body": body}]])
 
     async def _add_capital(self, node: Node, occasion: str) -> None:
         for method in node.methods:
@@ -231,7 +236,16 @@ class Run:
         await self._customers.finish()
         await _each(self._machine.honest, _wait_until_idle)
 
+    async def _fund_probes(self, node: Node) -> None:
+        """A busy customer may have spent all it had, and would rightly be refused."""
+        needed = worth(PROBES_COST, node.home)
+        if await _balance(node) < needed:
+            await self._deposit(node, ACCOUNT, "probes", PROBES_COST)
+        while await _balance(node) < needed:
+            await asyncio.sleep(RETRY_S)
+
     async def _probe(self) -> None:
+        await _each(self._machine.honest, self._fund_probes)
         honest = self._machine.plan.honest
         probes = [
             [self._orders.probe(node, honest[honest.index(node) - away])]
@@ -275,6 +289,11 @@ class Run:
 
 async def _each(nodes: Iterable[Node], work: Callable[[Node], Awaitable[None]]) -> None:
     await asyncio.gather(*map(work, nodes))
+
+
+async def _balance(node: Node) -> Decimal:
+    rows = (await get(node, path_of(ACCOUNT)))["balances"]
+    return sum((Decimal(row["balance"]) for row in rows if row["method"] == node.home), Decimal(0))
 
 
 async def _wait_until_idle(node: Node) -> None:
