@@ -10,7 +10,7 @@ standby, and the same edit reaches the journal twice when it is made in two inst
 | Only SIGHUP deletes | Limits still go back, and a deletion before a restart is ignored |
 | A copy of the file in the data folder, to which the journal's copy is wound back | This was format 2. Every edit since that copy counted again, over the commands since |
 | Refusing any version that was seen before | Adding a customer and deleting it again gives such a version, and an old file with one new edit does not |
-| Deciding for the whole file, by hashes of its versions | This was tried after format 2, and testers broke it in ten ways. One version that a standby missed made the file "old". Its differences were then filed and not applied, so no reload could find them again |
+| Deciding for the whole file, by hashes of its versions | This was tried after format 2, and independent testing broke it in ten ways. One version that a standby missed made the file "old". Its differences were then filed and not applied, so no reload could find them again |
 
 **The rule is for each value: it is an edit if it changed in this file, and the journal has not taken that change from another file since.**
 A start, a takeover and a reload all use it, in `crates/engine/src/node/operator/sifting.rs`.
