@@ -6,4 +6,4 @@
 - **Fix:** A round ends at most 1,024 flights, and forgets at most as many ended packets. Whether the node stood still at a flight's deadline is judged by the round that first found it due, so a wait in line neither looks like a pause nor hides one.
 - **Test:** `bursts::packets_of_nothing_expire_over_many_rounds`, `bursts::a_packet_that_expires_behind_a_burst_is_still_asked_about_after_a_pause` and `peers/empty-packets-make-fulfill-late`.
 - **Cost:** Flights end in the order of their deadlines, so another sender's R00 waits for a burst that expired before it.
-- **What remains:** The node still stood for 0.23 s in that script. The likely cause is `Flights::pop_expired`, which gives timers to all flights that are nearly due in one pass. With a few times as many accounts, that may make a Fulfill late again. It has not been tried.
+- **What it left:** The node still stood for 0.23 s in that script, [sorting deadlines](sorting-deadlines-makes-fulfill-late.md).

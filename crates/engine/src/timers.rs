@@ -10,8 +10,6 @@ use crate::lazy_set::{LazySet, Spot};
 /// A round ends only so many due things of a kind, and leaves the rest due. Any sender can have many thousands fall
 /// due at once, and a Fulfill that waited behind them all would be late.
 pub(crate) const DUE_PER_ROUND: usize = 1_024;
-/// Lazy timers are sorted this far ahead, and so are gone through no more often.
-const SORTED_AHEAD: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub(crate) struct Timers<K>(BTreeSet<(Time, K)>);
@@ -52,8 +50,10 @@ impl<K: Ord + Copy> Timers<K> {
 }
 
 /// For timers that are nearly all cancelled long before they are due. They fire as [`Timers`] do.
+///
+/// They are sorted `AHEAD_MS` ahead, and so are gone through no more often.
 #[derive(Debug)]
-pub(crate) struct LazyTimers<K> {
+pub(crate) struct LazyTimers<K, const AHEAD_MS: u64 = 50> {
     set: LazySet<(Time, K)>,
     sorted_until: Time,
     /// None of the unsorted is due before this.
@@ -63,13 +63,13 @@ pub(crate) struct LazyTimers<K> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timer(Time, Spot);
 
-impl<K> Default for LazyTimers<K> {
+impl<K, const AHEAD_MS: u64> Default for LazyTimers<K, AHEAD_MS> {
     fn default() -> Self {
         Self { set: LazySet::default(), sorted_until: Time(0), sort_at: None }
     }
 }
 
-impl<K: Ord + Copy> LazyTimers<K> {
+impl<K: Ord + Copy, const AHEAD_MS: u64> LazyTimers<K, AHEAD_MS> {
     pub fn set(&mut self, at: Time, key: K) -> Timer {
         if at <= self.sorted_until {
             return Timer(at, self.set.insert_sorted((at, key)));
@@ -97,7 +97,7 @@ impl<K: Ord + Copy> LazyTimers<K> {
 
     pub fn pop_due(&mut self, now: Time) -> Option<K> {
         if self.sort_at.take_if(|at| *at <= now).is_some() {
-            self.sorted_until = now + SORTED_AHEAD;
+            self.sorted_until = now + Duration::from_millis(AHEAD_MS);
             self.set.sort(|(at, _)| {
                 let is_near = *at <= self.sorted_until;
                 self.sort_at = earliest([self.sort_at, (!is_near).then_some(*at)]);
@@ -106,6 +106,16 @@ impl<K: Ord + Copy> LazyTimers<K> {
         }
         self.next().filter(|at| *at <= now)?;
         self.set.pop_sorted().map(|(_, key)| key)
+    }
+
+    #[cfg(test)]
+    pub fn sort_at(&self) -> Option<Time> {
+        self.sort_at
+    }
+
+    #[cfg(test)]
+    pub fn sorted(&self) -> usize {
+        self.set.sorted().len()
     }
 }
 
@@ -118,7 +128,7 @@ mod tests {
 
     #[test]
     fn lazy_timers_fire_when_and_in_the_order_that_plain_ones_do() {
-        let (mut plain, mut lazy) = (Timers::default(), LazyTimers::default());
+        let (mut plain, mut lazy) = (Timers::default(), LazyTimers::<_>::default());
         let (mut slots, mut rng) = (vec![(None, None); 500], ChaCha8Rng::seed_from_u64(1));
         let (mut fired, mut unsorted) = (0, 0);
         for now in (0..100_000).map(|step| Time(step * 100)) {

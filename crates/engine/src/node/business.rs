@@ -51,6 +51,9 @@ impl Node {
             }
             Request::Freeze { account, frozen } => {
                 self.account_view(cx, account)?;
+                if !frozen {
+                    self.payments.finish_stopping(cx, account);
+                }
                 self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);
                 if frozen {
                     self.payments.stop_all(cx, account, "the account is frozen");

@@ -408,8 +408,13 @@ impl Machine for Node {
         self.gate.pass(Output::Tokens(self.tokens.clone()));
         self.gate.pass(Output::Preparer(self.payments.preparer()));
         self.connect_all(cx);
+        let barred = self.with_payments(|payments, host| payments.barred_accounts(host));
         self.apply_file(cx, is_of_first_format);
         self.with_payments(|payments, host| payments.resume(cx, host));
+        for (account, cause) in barred {
+            self.payments.stop_all(cx, account, cause);
+            self.payments.finish_stopping(cx, account);
+        }
     }
 
     fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {

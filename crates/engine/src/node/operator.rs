@@ -143,6 +143,11 @@ impl Node {
     }
 
     fn enact(&mut self, cx: &mut Context<'_>, change: Change) {
+        if let Change::Account(name, Some(_)) = change
+            && !self.settings.accounts.contains_key(&name)
+        {
+            self.payments.finish_stopping(cx, name);
+        }
         Record::Change(Cow::Borrowed(&change)).append(cx, Urgency::Now);
         self.leave_traces(cx, &change);
         let mut removed = None;

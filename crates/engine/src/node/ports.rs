@@ -139,6 +139,7 @@ impl Node {
                 PriceEvent::LossLimit => self.events.push(Event::LossLimit),
             }
         }
+        self.with_payments(|payments, host| payments.resume_fetched(cx, host));
     }
 }
 

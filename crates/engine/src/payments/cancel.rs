@@ -1,5 +1,7 @@
 //! Stops payments before their time: one at its owner's word, or all of a frozen or closed account's.
 
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use tallow_ilp::Code;
@@ -13,6 +15,7 @@ use super::sending::Phase;
 use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::request::{PendingCursor, Refusal, Reply, Ticket};
+use crate::timers::DUE_PER_ROUND;
 
 impl Payments {
     /// Nothing more is sent, and the caller waits for the end as a repeat of the payment would. A bundle that has
@@ -43,20 +46,46 @@ impl Payments {
         self.pay(cx, host, ticket, payment.order.into(), None, wait)
     }
 
-    /// They send nothing further, even if the account may pay again before they have ended.
-    pub(crate) fn stop_all(&mut self, cx: &mut Context<'_>, account: Name, cause: &str) {
-        self.listed.sort(|_| true);
-        let places = self.listed.sorted().range(PendingCursor(account, WallTime(0), EntryKey::default())..);
-        let keys: Vec<_> = places.take_while(|place| place.0 == account).map(|place| place.2).collect();
-        for key in keys {
-            let sending = self.sending.get_mut(&key).expect("it is listed");
-            if !sending.is_closing(cx.now.time) {
-                sending.set_back(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
-                sending.progress.is_stopped = true;
-                sending.record(cx);
-            }
-            self.wake(cx.now.time, key);
+    /// They send nothing further, even if the account may pay again before they have ended. A round stops only so many,
+    /// and the account's state holds back the rest, so [`Payments::finish_stopping`] must come before that changes.
+    pub(crate) fn stop_all(&mut self, cx: &mut Context<'_>, account: Name, cause: &'static str) {
+        self.stopping.insert(account, (PendingCursor(account, WallTime(0), EntryKey::default()), cause));
+        self.stop_some(cx);
+    }
+
+    pub(super) fn stop_some(&mut self, cx: &mut Context<'_>) {
+        while self.stopped_in_round < DUE_PER_ROUND
+            && let Some(&account) = self.stopping.keys().next()
+        {
+            self.stopped_in_round += usize::from(self.stop_next(cx, account));
         }
+    }
+
+    pub(crate) fn finish_stopping(&mut self, cx: &mut Context<'_>, account: Name) {
+        while self.stop_next(cx, account) {}
+    }
+
+    /// The frozen and closed accounts that have payments, and why. The last run may not have stopped them all.
+    pub(crate) fn barred_accounts(&self, host: &Host<'_>) -> BTreeMap<Name, &'static str> {
+        let accounts = self.sending.values().map(|sending| sending.progress.payment.order.account);
+        accounts.filter_map(|account| Some((account, host.parts.obstacle_to_paying(account)?))).collect()
+    }
+
+    /// Returns whether there was one.
+    fn stop_next(&mut self, cx: &mut Context<'_>, account: Name) -> bool {
+        let Some((last, cause)) = self.stopping.remove(&account) else { return false };
+        self.listed.sort(|_| true);
+        let next = self.listed.sorted().range((Excluded(last), Unbounded)).next();
+        let Some(&place) = next.filter(|place| place.0 == account) else { return false };
+        self.stopping.insert(account, (place, cause));
+        let sending = self.sending.get_mut(&place.2).expect("it is listed");
+        if !sending.is_closing(cx.now.time) {
+            sending.set_back(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
+            sending.progress.is_stopped = true;
+            sending.record(cx);
+        }
+        self.wake(cx.now.time, place.2);
+        true
     }
 
     /// One that waits for an answer, a price or a probe will have its turn when that comes.

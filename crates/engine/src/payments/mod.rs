@@ -41,7 +41,7 @@ mod sending;
 mod totals;
 mod volley;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::{HashMap, HashMapExt};
 
@@ -93,6 +93,11 @@ pub(crate) struct Payments {
     waits: LazyTimers<(EntryKey, Ticket)>,
     /// Payments that wait for a maker's snapshot.
     unpriced: BTreeMap<NodeId, Vec<EntryKey>>,
+    /// Those whose fetch has ended and whose turn has not come, by maker and whether its snapshot arrived.
+    fetched: VecDeque<(NodeId, bool, std::vec::IntoIter<EntryKey>)>,
+    /// Frozen and closed accounts whose payments are being stopped, with the last that was, and the cause.
+    stopping: BTreeMap<Name, (PendingCursor, &'static str)>,
+    stopped_in_round: usize,
     enquiries: Vec<Enquiry>,
     pub fees: LowestFees,
     secrets: Secrets,
@@ -132,6 +137,9 @@ impl Payments {
             retries: LazyTimers::default(),
             waits: LazyTimers::default(),
             unpriced: BTreeMap::new(),
+            fetched: VecDeque::new(),
+            stopping: BTreeMap::new(),
+            stopped_in_round: 0,
             enquiries: Vec::new(),
             secrets: Secrets::new(key),
             sealing: None,
@@ -164,7 +172,8 @@ impl Payments {
 
     pub fn deadline(&self) -> Option<Time> {
         let lines = self.lines.values().filter_map(|line| line.wake_at).min();
-        earliest([self.retries.next(), self.waits.next(), lines])
+        let at_once = (!self.fetched.is_empty() || !self.stopping.is_empty()).then_some(Time(0));
+        earliest([at_once, self.retries.next(), self.waits.next(), lines])
     }
 
     pub fn replay(&mut self, progress: Progress) {

@@ -29,6 +29,8 @@ const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 impl Payments {
     pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         self.own_parts = 0;
+        self.stop_some(cx);
+        self.stopped_in_round = 0;
         for _ in 0..DUE_PER_ROUND {
             let Some(key) = self.retries.pop_due(cx.now.time) else { break };
             if self.probes.contains_key(&key) {
@@ -97,7 +99,7 @@ impl Payments {
         }
     }
 
-    /// A fetch of the maker's snapshot has ended.
+    /// A fetch of the maker's snapshot has ended. Its payments go on in [`Payments::resume_fetched`].
     pub(crate) fn on_fetched(
         &mut self,
         cx: &mut Context<'_>,
@@ -106,7 +108,15 @@ impl Payments {
         arrived: bool,
     ) {
         self.resume_quotes(cx, host, maker, arrived);
-        for key in self.unpriced.remove(&maker).unwrap_or_default() {
+        self.fetched.extend(self.unpriced.remove(&maker).map(|keys| (maker, arrived, keys.into_iter())));
+    }
+
+    /// The makers take turns, so a crowd that waited for one does not hold up those who waited for another.
+    pub(crate) fn resume_fetched(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        for _ in 0..DUE_PER_ROUND {
+            let Some((maker, arrived, mut keys)) = self.fetched.pop_front() else { break };
+            let key = keys.next().expect("no list is empty");
+            self.fetched.extend((keys.len() > 0).then_some((maker, arrived, keys)));
             let Some(mut sending) = self.sending.remove(&key) else { continue };
             let path = match std::mem::replace(&mut sending.phase, Phase::Ready) {
                 Phase::Unpriced(awaited, path) if awaited == maker => path,
@@ -205,8 +215,13 @@ impl Payments {
         if now < sending.give_up_at
             && let Some(cause) = host.parts.obstacle_to_paying(sending.progress.payment.order.account)
         {
+            let was_closing = sending.is_closing(now);
             sending.set_back(now, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
             sending.give_up(now);
+            // Its turn to be stopped has not come, and will pass it over.
+            if !was_closing {
+                sending.record(cx);
+            }
         }
         if !self.review_outside(cx, host, key, &mut sending) {
             return self.park(key, sending, None);

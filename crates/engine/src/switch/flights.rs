@@ -1,34 +1,26 @@
 //! The bundles in flight, and when they expire.
 //!
-//! Nearly all are answered seconds before their deadlines, so none has a timer of its own until it is nearly due.
+//! Nearly all are answered seconds before their deadlines, so their timers are lazy.
 
 use std::collections::hash_map::Entry;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tallow_wire::{Time, earliest};
+use tallow_wire::Time;
 
 use super::Flight;
 use crate::frame::BundleId;
-use crate::timers::Timers;
+use crate::timers::{LazyTimers, Timer};
 
-/// Also the least time between two surveys of all flights.
-const NEARLY_DUE: Duration = Duration::from_millis(500);
+/// Also the least time between two surveys of the flights.
+const NEARLY_DUE_MS: u64 = 500;
 
 #[derive(Debug, Default)]
 pub(super) struct Flights {
     /// By outgoing id, which is a keyed hash already. Boxed, so that a busy node's table fits in the processor's cache.
-    by_id: FxHashMap<BundleId, Box<Flight>>,
+    by_id: FxHashMap<BundleId, Box<(Flight, Timer)>>,
     /// Those that have failed, and wait to be ended. They have no timer, and no answer reaches them.
     parked: FxHashMap<BundleId, Box<Flight>>,
-    expiries: Expiries,
-}
-
-#[derive(Debug, Default)]
-struct Expiries {
-    nearly_due: Timers<BundleId>,
-    /// No flight without a timer expires before this.
-    survey_at: Option<Time>,
+    expiries: LazyTimers<BundleId, NEARLY_DUE_MS>,
 }
 
 impl Flights {
@@ -37,28 +29,29 @@ impl Flights {
     }
 
     pub fn get(&self, id: BundleId) -> Option<&Flight> {
-        self.by_id.get(&id).or_else(|| self.parked.get(&id)).map(Box::as_ref)
+        self.by_id.get(&id).map(|timed| &timed.0).or_else(|| self.parked.get(&id).map(Box::as_ref))
     }
 
     pub fn get_mut(&mut self, id: BundleId) -> Option<&mut Flight> {
-        self.by_id.get_mut(&id).or_else(|| self.parked.get_mut(&id)).map(Box::as_mut)
+        let timed = self.by_id.get_mut(&id).map(|timed| &mut timed.0);
+        timed.or_else(|| self.parked.get_mut(&id).map(Box::as_mut))
     }
 
     /// In no order.
     pub fn iter(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
-        self.by_id.iter().chain(&self.parked).map(|(id, flight)| (*id, flight.as_ref()))
+        let parked = self.parked.iter().map(|(id, flight)| (*id, flight.as_ref()));
+        self.by_id.iter().map(|(id, timed)| (*id, &timed.0)).chain(parked)
     }
 
     pub fn insert(&mut self, id: BundleId, flight: Flight) {
-        self.expiries.watch(flight.since, id, flight.deadline);
-        self.by_id.insert(id, Box::new(flight));
+        let timer = self.expiries.set(flight.deadline, id);
+        self.by_id.insert(id, Box::new((flight, timer)));
     }
 
     pub fn remove_if(&mut self, id: BundleId, is_it: impl FnOnce(&Flight) -> bool) -> Option<Flight> {
         let Entry::Occupied(entry) = self.by_id.entry(id) else { return None };
-        let flight = *is_it(entry.get()).then(|| entry.remove())?;
-        self.expiries.nearly_due.cancel(flight.deadline, id);
-        self.expiries.survey_at.take_if(|_| self.by_id.is_empty());
+        let (flight, timer) = *is_it(&entry.get().0).then(|| entry.remove())?;
+        self.expiries.cancel(timer, id);
         Some(flight)
     }
 
@@ -71,30 +64,19 @@ impl Flights {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.expiries.nearly_due.next(), self.expiries.survey_at])
+        self.expiries.next()
     }
 
     /// Removes the flight that expired first.
     pub fn pop_expired(&mut self, now: Time) -> Option<(BundleId, Flight)> {
-        if self.expiries.survey_at.take_if(|at| *at <= now).is_some() {
-            self.by_id.iter().for_each(|(id, flight)| self.expiries.watch(now, *id, flight.deadline));
-        }
-        self.expiries.nearly_due.pop_due(now).and_then(|id| Some((id, self.remove_if(id, |_| true)?)))
-    }
-}
-
-impl Expiries {
-    fn watch(&mut self, now: Time, id: BundleId, deadline: Time) {
-        if deadline <= now + NEARLY_DUE {
-            self.nearly_due.set(deadline, id);
-        } else {
-            self.survey_at = earliest([self.survey_at, Some(deadline)]);
-        }
+        self.expiries.pop_due(now).and_then(|id| Some((id, self.remove_if(id, |_| true)?)))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tallow_money::Amount;
 
     use super::*;
@@ -138,7 +120,7 @@ mod tests {
             if ms % 2 == 1 {
                 flights.remove_if(BundleId(ms), |_| true);
             }
-            surveys += u32::from(flights.expiries.survey_at.is_some_and(|at| at <= now));
+            surveys += u32::from(flights.expiries.sort_at().is_some_and(|at| at <= now));
             while flights.deadline().is_some_and(|at| at <= now) {
                 let late_by = flights.pop_expired(now).map(|(_, flight)| now.0.abs_diff(flight.deadline.0));
                 expired += u32::from(late_by == Some(0));
@@ -146,5 +128,14 @@ mod tests {
         }
         assert_eq!((expired, flights.len(), flights.deadline()), (2_500, 0, None));
         assert!(surveys <= 20, "{surveys}");
+    }
+
+    #[test]
+    fn a_crowd_that_expires_together_is_not_sorted_in_one_call() {
+        let (mut flights, deadline) = (Flights::default(), Time(10_000_000));
+        (0..200_000).for_each(|id| flights.insert(BundleId(id), flight(Time(0), deadline)));
+        let before = flights.expiries.sorted();
+        assert!(flights.pop_expired(deadline).is_some());
+        assert!(flights.expiries.sorted() - before < 40_000);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallow_engine::{Order, Output, Request, Ticket};
+use tallow_engine::{Account, Change, Order, Output, Payment, Reply, Request, Ticket, business};
 use tallow_ilp::{Code, Prepare, Reject};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
@@ -11,6 +11,7 @@ use tallow_money::{Amount, Name};
 
 use crate::packets::{PREIMAGE, answer, delivery, fulfill, send, send_as, unpaid, with_senders};
 use crate::support::*;
+use crate::swaps::{in_euros, market_layout, price_the_euro};
 
 const FLOOD: usize = 3_000;
 const ROUND: Duration = Duration::from_millis(1);
@@ -79,6 +80,11 @@ fn send_empty_packets(rig: &mut Rig) -> Vec<Ticket> {
 #[track_caller]
 fn assert_answered_over_many_rounds(rig: &mut Rig, tickets: &[Ticket]) {
     rig.run(SECOND);
+    assert_answered_over_many_rounds_after_a_pause(rig, tickets);
+}
+
+#[track_caller]
+fn assert_answered_over_many_rounds_after_a_pause(rig: &mut Rig, tickets: &[Ticket]) {
     assert_eq!(answered(rig, tickets), 0);
     pause(rig, 0);
     rig.run(SECOND * 10);
@@ -122,5 +128,83 @@ fn a_packet_that_expires_behind_a_burst_is_still_asked_about_after_a_pause() {
         rig.run(SECOND * paused_ms / 1_000);
         rig.heal(Process::Node(0));
         assert!(answer(&mut rig, ticket).is_ok(), "after {paused_ms} ms");
+    }
+}
+
+#[test]
+fn payments_that_waited_for_a_price_go_on_over_many_rounds() {
+    let mut layout = market_layout();
+    layout.settings[1].maker.iter_mut().for_each(|maker| (maker.reprice_ms, maker.valid_ms) = (100, 1_500));
+    let mut rig = layout.start(1);
+    price_the_euro(&mut rig, "1.25");
+    let first = in_euros(&mut rig, 2, units(1));
+    assert_eq!(pay(&mut rig, 0, first).failure, None);
+    pause(&mut rig, 1);
+    rig.run(SECOND * 16 / 10);
+    let tickets = Vec::from_iter((0..FLOOD).map(|_| {
+        let order = Order { timeout_s: 1, ..in_euros(&mut rig, 2, Amount(10_000)) };
+        rig.begin(0, order)
+    }));
+    rig.run(SECOND / 100);
+    assert_answered_over_many_rounds_after_a_pause(&mut rig, &tickets);
+}
+
+/// Node 0's customer has payments that wait for node 1, which is down.
+fn with_pending_payments() -> Rig {
+    let mut rig = Rig::line(2).start(1);
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.run(SECOND * 10);
+    for _ in 0..FLOOD {
+        let order = Order { timeout_s: 600, ..rig.order(1, Amount(10_000)) };
+        rig.send(0, Request::Pay { order, wait: Duration::ZERO });
+    }
+    rig.run(SECOND);
+    assert_eq!(pending(&mut rig).len(), FLOOD);
+    rig
+}
+
+fn pending(rig: &mut Rig) -> Vec<Payment> {
+    let request = Request::Pending { account: None, after: None, limit: FLOOD };
+    let Ok(Reply::Pending(payments, _)) = rig.ask(0, request) else { panic!("no list") };
+    payments
+}
+
+/// The requests that bar the customer from paying, each with the one that undoes it.
+fn bars() -> [(Request, Request); 2] {
+    let freeze = |frozen| business::Request::Freeze { account: customer(), frozen }.into();
+    let reopen = Request::Reopen(customer(), Account::new(Rig::method(), "again"));
+    [(freeze(true), freeze(false)), (Request::Change(Change::Account(customer(), None)), reopen)]
+}
+
+#[test]
+fn a_barred_accounts_payments_are_stopped_over_many_rounds() {
+    for (bar, _) in bars() {
+        let mut rig = with_pending_payments();
+        rig.send(0, bar);
+        let is_stopped = |it: &&Payment| it.failure.as_ref().is_some_and(|failure| failure.code == "F00");
+        let listed = pending(&mut rig);
+        assert!(listed.iter().filter(is_stopped).count() < listed.len());
+        rig.run(SECOND / 10);
+        assert_eq!(pending(&mut rig), []);
+    }
+}
+
+#[test]
+fn no_payment_outlives_a_bar_that_is_lifted_before_its_turn() {
+    for crashes in [false, true] {
+        for (bar, lift) in bars() {
+            let mut rig = with_pending_payments();
+            let barring = rig.send(0, bar);
+            if crashes {
+                rig.wait(barring).unwrap();
+                rig.kill(Process::Node(0), Disk::Kept);
+                rig.heal(Process::Node(0));
+            }
+            rig.ask(0, lift).unwrap();
+            rig.kill(Process::Node(0), Disk::Kept);
+            (0..2).for_each(|node| rig.heal(Process::Node(node)));
+            rig.run(SECOND * 30);
+            assert_eq!((pending(&mut rig).len(), gain(&mut rig, 1)), (0, 0), "crashes: {crashes}");
+        }
     }
 }
