@@ -8,4 +8,7 @@
 - **Why no rule mends it:** Take two runs. In one the line is cut after the next hop has counted the packet in time. In the other the next hop is silent for as long, and gets the preimage only after the expiry.
   The node sees the same in both, since no frame proves when a preimage was learnt. So it charges the client in both, or in neither. In both, a next hop can fulfil as late as it likes, and a connector whose own sender has gone pays.
   In neither, the node bears the packet, within that lane's bound. A limit on late charges would only move that much of the loss to clients, who chose no peer and set no limit, and would keep the R00 from them in every cut.
+- **Tried:** If the next link is silent or down at its deadline, a customer's packet becomes a question, as after a pause. The script then held, and so did eight on pauses and stalled hops.
+  But with the line left cut, a packet of 6 s had no answer after 25 s, where every packet is promised R00 by its deadline. And the client was charged after the expiry, when a connector can no longer collect.
+  A next hop can bring that about at will, by falling silent. So it was dropped.
 - **Test:** `peers/client-keeps-what-a-cut-lost`, which is expected to fail.
