@@ -208,3 +208,16 @@ fn no_payment_outlives_a_bar_that_is_lifted_before_its_turn() {
         }
     }
 }
+
+#[test]
+fn a_bar_that_is_lifted_at_once_stops_no_later_payment() {
+    for (bar, lift) in bars() {
+        let mut rig = with_pending_payments();
+        let order = Order { timeout_s: 600, ..rig.order(1, Amount(10_000)) };
+        for request in [bar, lift, Request::Pay { order: order.clone(), wait: Duration::ZERO }] {
+            rig.send(0, request);
+        }
+        rig.run(SECOND);
+        assert_eq!(Vec::from_iter(pending(&mut rig).into_iter().map(|it| it.order.key)), [order.key]);
+    }
+}
