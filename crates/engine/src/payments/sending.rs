@@ -14,7 +14,7 @@ use super::envelope::Envelope;
 use super::fees::combined;
 use super::line::Place;
 use super::lowest_fees::LowestFees;
-use super::outside::Grain;
+use super::outside::{Grain, Sample};
 use super::plan::{Flight, Shipment};
 use crate::books::{LaneId, Load};
 use crate::frame::Rejection;
@@ -95,6 +95,8 @@ pub(super) struct Sending {
     /// Such a receiver has shown its rate in this run, and `room` still follows from that.
     pub has_rate: bool,
     pub grain: Grain,
+    /// What its last reply showed.
+    pub sample: Sample,
     /// After this, the last packet with money can no longer reach an outside receiver.
     pub packet_expires: Time,
     narrowest: Amount,
@@ -171,6 +173,7 @@ impl Sending {
             room: Amount::MAX,
             has_rate: false,
             grain: Grain::default(),
+            sample: Sample::default(),
             packet_expires: Time(0),
             narrowest: Amount::ZERO,
             smallest_packet: Amount::ZERO,

@@ -24,6 +24,29 @@ use crate::payments::totals::less_slippage;
 /// Packets that differ by less than one such part get the same rate.
 const SAME_SIZE: u128 = 1_000_000;
 
+/// What a packet of `value` brought or would have brought, in the receiver's units.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::payments) struct Sample {
+    value: Total,
+    arrived: Total,
+}
+
+impl Sample {
+    pub(super) fn of(attempt: &Attempt, reply: &Packet) -> Self {
+        Self { value: attempt.value.total(), arrived: Amount(reply.amount).total() }
+    }
+
+    /// The value that brings `due`, if this packet brought less and the larger one enough. Unlike a rate, the line
+    /// between the two holds behind a flat fee. Both were rounded down by less than a unit, so every point on it is too.
+    fn toward(self, larger: Self, due: Total) -> Option<Total> {
+        let is_between = self.arrived < due && due <= larger.arrived && self.value < larger.value;
+        let more = || {
+            (larger.value - self.value).share(due - self.arrived, larger.arrived - self.arrived, Round::Up)
+        };
+        is_between.then(|| self.value + more())
+    }
+}
+
 impl Progress {
     /// The payment ends once this has arrived.
     pub(super) fn goal(&self) -> Option<Total> {
@@ -81,14 +104,23 @@ impl Progress {
         self.goal().is_some() && outside.in_billionths(reply.amount) < less_slippage(outside.expected.total())
     }
 
+    /// What would bring all that is due, if that lies between this packet and the `earlier` one.
+    pub(super) fn rest_between(&self, sample: Sample, earlier: Sample) -> Option<Total> {
+        let due = self.outside.as_ref()?.in_own_units(self.goal()?.saturating_sub(self.payment.delivered));
+        sample.toward(earlier, due.total())
+    }
+
     /// Estimates the cost again, from what the attempt brought or would have brought.
-    fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
+    fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet, earlier: Sample) {
+        let between = self.rest_between(Sample::of(attempt, reply), earlier);
         let principal = self.principal();
         let (Some(wanted), Some(outside)) = (self.goal(), &mut self.outside) else { return };
         let due = outside.in_own_units(wanted.saturating_sub(self.payment.delivered)).total();
         let (value, arrived) = (attempt.value.total(), Amount(reply.amount).total());
         // A packet that brings nothing was too small to show the rate.
         let rest = value.scale(due, arrived, Round::Up).unwrap_or(value + value);
+        // Through a maker's ladder the line asks too much, and the rate is nearer.
+        let rest = between.map_or(rest, |between| between.min(rest));
         // The minimum is a rate, which also holds for a bill that takes only a part of the amount.
         let most = self.payment.minimum.filter(|minimum| *minimum > wanted);
         let most = most.map_or(Total::MAX, |minimum| principal.share(wanted, minimum, Round::Up));
@@ -127,7 +159,8 @@ impl Sending {
     /// short, and would do so to every piece.
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
         let was_last = attempt.end() >= self.progress.expected_cost();
-        self.progress.learn_rate(attempt, reply);
+        let earlier = std::mem::replace(&mut self.sample, Sample::of(attempt, reply));
+        self.progress.learn_rate(attempt, reply, earlier);
         let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
         let outside = self.outside();
         let came_whole = is_quoted && outside.in_billionths(reply.amount) == outside.expected.total();

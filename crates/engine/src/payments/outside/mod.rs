@@ -14,6 +14,7 @@ mod receiver;
 mod sender;
 
 pub(super) use self::doubt::Connections;
+pub(super) use self::exact::Sample;
 pub(super) use self::grain::Grain;
 pub(super) use self::misses::Misses;
 pub use self::receiver::Invitations;

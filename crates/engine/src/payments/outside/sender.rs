@@ -9,7 +9,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Name, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
-use super::{StreamDetails, packets};
+use super::{Sample, StreamDetails, packets};
 use crate::frame::Rejection;
 use crate::payee::Payee;
 use crate::payments::Payments;
@@ -228,8 +228,11 @@ impl Sending {
         self.fit_window(attempt, reply);
         let arrived = self.outside().in_billionths(reply.amount);
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
+        // The packet before has shown that the limit is enough, so rounding gets the benefit of the doubt.
+        let is_in_reach = self.progress.rest_between(Sample::of(attempt, reply), self.sample).is_some();
+        let unrounded = arrived + self.outside().in_billionths(is_in_reach.into());
         let keeps_rate =
-            self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
+            self.progress.payment.delivered + unrounded >= self.progress.least(attempt.end(), Round::Up);
         if keeps_rate || arrived >= least {
             self.learn_rate(attempt, reply);
         } else if self.final_rejects <= 1 {

@@ -85,6 +85,23 @@ fn a_flat_fee_is_paid_once_for_an_exact_amount() {
 }
 
 #[test]
+fn an_exact_amount_arrives_behind_a_flat_fee_under_any_limit_that_covers_it() {
+    let cents = |count: u128| Total(Total::unit(2).0 * count);
+    for (exact, fee) in [20, 97, 251].into_iter().flat_map(|exact| [(exact, 1), (exact, 5)]) {
+        for spare in [1, 2, 3, 7, 30] {
+            let (amount, minimum) = (cents(exact + fee + spare), Minimum::Exact(cents(exact)));
+            let order = |usual| Order { amount, minimum, ..usual };
+            let payment = pay_through(order, |it| Some(it.saturating_sub(cents(fee).saturating_amount())));
+            assert_eq!(
+                (payment.state, payment.delivered),
+                (PaymentState::Complete, cents(exact)),
+                "{fee}, {spare}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_rate_that_no_rounding_explains_fails_without_waiting_for_room() {
     let mut packets = 0;
     let order = |usual| Order { minimum: Minimum::Amount(units(49).total()), ..usual };
