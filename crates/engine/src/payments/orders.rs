@@ -317,6 +317,7 @@ impl Payments {
             if state == PaymentState::Failed && payment.cancelled {
                 payment.failure = Some(Failure::cancelled());
             } else if state != PaymentState::Abandoned {
+                payment.outlive_doubt();
                 payment.failure.get_or_insert_with(|| Failure {
                     code: Code::R00_TRANSFER_TIMED_OUT.to_string(),
                     message: "the payment's time ran out".into(),

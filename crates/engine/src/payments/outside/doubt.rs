@@ -16,7 +16,7 @@ use tallow_wire::{Time, sha256};
 use super::packets;
 use crate::address::{Address, INVITATION_MARK};
 use crate::frame::Rejection;
-use crate::history::Payment;
+use crate::history::{Failure, Payment};
 use crate::payments::Payments;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
@@ -39,6 +39,18 @@ const MAX_REIMBURSEMENT_TRIES: u32 = 12;
 
 /// In place of what a packet brought, when only the operator says that it arrived.
 const UNTOLD: u64 = 0;
+
+const OFFER_UNANSWERED: &str = "a packet has arrived, and its connector's node has not said whether it was reimbursed: a charge sends nothing more";
+const OLD_EXIT: &str =
+    "a packet has arrived, and its connector's node must upgrade to be paid safely: a charge pays it anyway";
+const CARRIER_UNPAID: &str = "a packet has arrived, and the connector that carried it cannot be paid yet: a charge lets it be paid less";
+const RECEIVER_SILENT: &str =
+    "the answer to a packet was lost, and the receiver has not said whether it arrived";
+const NEXT_HOP_SILENT: &str =
+    "the answer to a packet was lost, and the next hop has not said whether it arrived";
+/// Why a payment is in doubt. Each is true only while the doubt lasts.
+const DOUBTS: [&str; 5] = [OFFER_UNANSWERED, OLD_EXIT, CARRIER_UNPAID, RECEIVER_SILENT, NEXT_HOP_SILENT];
+const CLEARED: &str = "the answer to a packet was lost, and the payment stopped while that was in doubt";
 
 /// The payments that have not ended, by the hash of their receiver's address.
 #[derive(Debug, Default)]
@@ -88,6 +100,17 @@ impl Outside {
                 Stage::Checking
             }
             _ => Stage::Paying,
+        }
+    }
+}
+
+impl Payment {
+    /// It ends with nothing in doubt, and must no longer say that something is.
+    pub(in crate::payments) fn outlive_doubt(&mut self) {
+        match self.failure.as_mut().filter(|failure| DOUBTS.contains(&failure.message.as_str())) {
+            Some(failure) if self.cancelled => *failure = Failure::cancelled(),
+            Some(failure) => failure.message = CLEARED.into(),
+            None => {}
         }
     }
 }
@@ -232,8 +255,7 @@ impl Payments {
             }
             // Such a last node would pay a second one too.
             Stage::Reimbursing(_) if *is_offer_open => {
-                let cause = "a packet has arrived, and its connector's node has not said whether it was reimbursed: a charge sends nothing more";
-                self.report_doubt(cx, host, key, sending, cause);
+                self.report_doubt(cx, host, key, sending, OFFER_UNANSWERED);
                 self.give_up_place(sending);
                 return false;
             }
@@ -248,18 +270,16 @@ impl Payments {
                 let failure = sending.progress.payment.failure.as_ref();
                 let is_unopened = failure.is_some_and(|it| it.code == Code::F05_WRONG_CONDITION.to_string());
                 let cause = if is_unopened && host.has_old_exit(&sending.progress) {
-                    "a packet has arrived, and its connector's node must upgrade to be paid safely: a charge pays it anyway"
+                    OLD_EXIT
                 } else {
-                    "a packet has arrived, and the connector that carried it cannot be paid yet: a charge lets it be paid less"
+                    CARRIER_UNPAID
                 };
                 self.report_doubt(cx, host, key, sending, cause);
             }
             Stage::Checking | Stage::Reimbursing(_) => {}
             Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 if is_unanswerable || is_overdue {
-                    let cause =
-                        "the answer to a packet was lost, and the receiver has not said whether it arrived";
-                    self.report_doubt(cx, host, key, sending, cause);
+                    self.report_doubt(cx, host, key, sending, RECEIVER_SILENT);
                 }
                 if is_unanswerable {
                     self.give_up_place(sending);
@@ -287,8 +307,7 @@ impl Payments {
         if cx.now.time < sending.overdue_at() {
             return Some(sending.overdue_at());
         }
-        let cause = "the answer to a packet was lost, and the next hop has not said whether it arrived";
-        self.report_doubt(cx, host, key, sending, cause);
+        self.report_doubt(cx, host, key, sending, NEXT_HOP_SILENT);
         None
     }
 
