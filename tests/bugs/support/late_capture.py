@@ -12,8 +12,8 @@ from operators import HOST, Network, Node, SetupError, link, need
 from wire import CONTROL, pay
 
 
-def withdraw_after(net: Network, lose_answer: Callable[[Node, Node, dict], None]) -> tuple[bool, str, str]:
-    """`lose_answer` has the node begin the order, so that the peer counts it and the node does not."""
+def beside_old_peer(net: Network) -> tuple[Node, Node, Proxy]:
+    """The node, its peer, and the peer's line to the hub."""
     if "TALLOW_OLD_BIN" not in os.environ:
         raise SetupError("TALLOW_OLD_BIN is not set")
     new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
@@ -28,7 +28,12 @@ def withdraw_after(net: Network, lose_answer: Callable[[Node, Node, dict], None]
     net.binary = new
     node.restart()
     need("a payment", lambda: node.pay(peer.address, "1").complete)
+    return node, peer, line
 
+
+def withdraw_after(net: Network, lose_answer: Callable[[Node, Node, dict], None]) -> tuple[bool, str, str]:
+    """`lose_answer` has the node begin the order, so that the peer counts it and the node does not."""
+    node, peer, line = beside_old_peer(net)
     line.is_cut = not CONTROL
     order = {"key": "k", "to": peer.address, "amount": "100", "mode": "whole", "timeout_s": 30}
     lose_answer(node, peer, order)

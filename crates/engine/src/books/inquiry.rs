@@ -25,6 +25,10 @@ impl Lane {
         self.announced.get_or_insert_default();
     }
 
+    pub(crate) fn can_be_asked(&self) -> bool {
+        self.announced.is_some()
+    }
+
     /// The most that the peer is thought to take beyond its due, of what [`Lane::loss`] lacks.
     pub(crate) fn feared_loss(&self) -> Total {
         self.feared.saturating_sub(self.shown_loss()).max(self.foretold_loss())

@@ -19,6 +19,7 @@ use tallow_wire::{Time, earliest};
 
 use self::money::Claimant;
 use self::reclaim::overdue;
+use self::worth::Holds;
 use super::Parts;
 use super::allocator::Allocator;
 use super::hub_client::Identity;
@@ -311,7 +312,9 @@ impl HubAccount {
     fn payable(&mut self, now: Time, parts: &Parts<'_>) -> Payable {
         let own_money = self.own_money(parts.books, parts.accounts, Total::ZERO);
         let own_money = own_money.saturating_sub((parts.promised)(self.method));
-        self.outbox.payable(now, self.balance.available + self.holds(parts.books).releasable, own_money)
+        // Only a request to release what is doubted can show whether it is there. A withdrawal never counts on it.
+        let Holds { releasable, doubted, .. } = self.holds(parts.books);
+        self.outbox.payable(now, self.balance.available + releasable + doubted, own_money)
     }
 
     /// Only while the hub is known to have paid none of the pending withdrawals. One that lacks no more than peers

@@ -24,6 +24,8 @@ pub struct Holds {
     pub releasable: Total,
     /// The same for `uncaptured`.
     pub capturable: Total,
+    /// What `releasable` leaves out for good, because a peer that cannot be asked may have counted it.
+    pub doubted: Total,
     /// What the peers that are not connected could release.
     pub absent: Total,
     /// What open lanes could release in all, if their peers were there and willing.
@@ -41,6 +43,9 @@ impl HubAccount {
             holds.debts += lane.debt();
             let unclaimed = movable(prepaid.saturating_sub(lane.feared_loss()));
             *(if lane.agreed { &mut holds.releasable } else { &mut holds.absent }) += unclaimed;
+            if lane.agreed && !lane.can_be_asked() {
+                holds.doubted += movable(prepaid) - unclaimed;
+            }
             holds.capturable += capturable;
             let unspent = lane.exposure() - lane.loss();
             if lane.limits.is_some() {
