@@ -76,6 +76,9 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
             Exit::Unknown
                 .because(format!("it is in doubt: settle it with `{command}`, and --charge or --write-off"))
         }
+        (PaymentState::Abandoned, _) if last.sent + last.written_off < last.order.amount => {
+            Exit::Partial.because("it was abandoned before all of it had left: run this again to send that")
+        }
         (PaymentState::Abandoned, _) | (_, None) => written_off,
         (_, Some(exit)) => {
             let cause = printable(&last.failure.map(|it| it.message).unwrap_or_default());
