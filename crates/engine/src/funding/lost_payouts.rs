@@ -1,7 +1,8 @@
 //! Payouts that the node's lost books had made, which their customers may ask for again under the same keys.
 //!
 //! The hub would repeat its first answer, though the money has come back since, and the node may lack what it takes to
-//! ask. So the statement says how such a payout ends.
+//! ask. So the statement says how such a payout ends. If the hub has lost that line since, the payout is then treated
+//! like any other that the hub has lost, so it makes no difference whether the retry comes before that or after.
 
 use tallow_journal::{Context, EntryKey};
 use tallow_ledger::{Line, Posting, Trace};
@@ -40,12 +41,8 @@ impl Funding {
     pub(super) fn end_if_made(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, new: Payout) -> Payout {
         let (Payout { method, amount, to, memo, .. }, key) = (&new, key_of(&new));
         let client = self.client(method.hub());
-        let Some(lost) = memo_of(method.hub(), key).find(cx).filter(|it| {
-            (&it.method, &it.amount, &it.to, &it.memo) == (method, amount, to, memo)
-                && client.trail.is_kept(it.place)
-        }) else {
-            return new;
-        };
+        let fits = |it: &LostPayout| (&it.method, &it.amount, &it.to, &it.memo) == (method, amount, to, memo);
+        let Some(lost) = memo_of(method.hub(), key).find(cx).filter(fits) else { return new };
         let ended = if lost.is_back { new.sent_back() } else { Payout { state: PayoutState::Paid, ..new } };
         if !lost.is_back && !ended.is_capital() {
             // Its line was booked as the node's own money.
@@ -57,7 +54,14 @@ impl Funding {
                 payout: Some(key),
             });
         }
-        client.with_account(lost.method, |account| account.outbox.end(cx, parts, ended.clone()));
+        // One that is still unlisted goes again when the hub's loss has been counted.
+        let is_owed =
+            lost.to.is_some() && !client.trail.is_kept(lost.place) && !client.trail.unlisted.contains(&key);
+        let account = client.accounts.get_mut(&lost.method.asset()).expect("the payout is queued in it");
+        account.outbox.end(cx, parts, ended.clone());
+        if is_owed {
+            account.outbox.send_again(cx, &client.trail, ended.clone());
+        }
         ended
     }
 }

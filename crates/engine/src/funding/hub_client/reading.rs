@@ -133,7 +133,10 @@ impl HubClient {
             Owner::Customer
         };
         let is_unknown = payout.is_none() && owner == Owner::Node;
-        let is_lost_payout = is_unknown && change < 0 && line.number <= self.progress.doubted.last;
+        // The lost books may have sent one again, whose first line the hub has lost.
+        let is_lost_payout = (is_unknown || (payout.is_none() && owner == Owner::Repeat))
+            && change < 0
+            && line.number <= self.progress.doubted.last;
         if is_lost_payout {
             lost_payouts::note(cx, &self.trail, method, line);
         } else if is_unknown && is_receipt {

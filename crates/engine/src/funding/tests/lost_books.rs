@@ -3,13 +3,15 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_journal::memory::MemoryJournal;
-use tallow_ledger::{Movement, PAGE};
-use tallow_money::Total;
+use tallow_ledger::{Movement, Order, PAGE, making_good};
+use tallow_money::{Signed, Total};
 use tallow_wire::WallTime;
 
+use super::lost_lines::{restart, to_make_good};
 use super::restores::{join, restore};
 use super::world::*;
 use crate::history::{Payout, PayoutState};
+use crate::request::Refusal;
 use crate::settings::Account;
 
 fn transfer(world: &mut World, amount: &str, memo: &str, is_traced: bool) {
@@ -125,10 +127,14 @@ fn p7_old_books_credit_just_what_the_lost_ones_did_whatever_those_sent_back() {
     }
 }
 
-fn pay_rent(world: &mut World) -> PayoutState {
+fn rent() -> Payout {
     let (account, to, memo) = (customer(), Some(key(WALLET)), Some("carol".parse().unwrap()));
     let (key, amount, at, state) = ("rent".into(), usd("60"), WallTime(0), PayoutState::Pending);
-    world.ask_for(Payout { account, key, method: method(), amount, to, memo, at, state }).unwrap().state
+    Payout { account, key, method: method(), amount, to, memo, at, state }
+}
+
+fn pay_rent(world: &mut World) -> PayoutState {
+    world.ask_for(rent()).unwrap().state
 }
 
 fn send_rent_back(world: &mut World) {
@@ -207,4 +213,109 @@ fn p7_a_payout_that_both_the_books_and_the_hub_have_lost_is_paid_once() {
         let money = [world.customer_balance(), world.available(NODE), world.available(WALLET)];
         assert_eq!(money, ["40", "40", "10060"].map(usd));
     }
+}
+
+/// The node accepts the loss of what `pay` does, and then the hub does. The node is not connected afterwards.
+fn lost_by_both(pay: impl FnOnce(&mut World)) -> World {
+    let mut world = World::new(0, "100");
+    world.credit_customer("100");
+    let (disk, snapshot) = (old_disk(&mut world), world.hub.journal.clone());
+    pay(&mut world);
+    world.run(1.0);
+    go_back(&mut world, disk);
+    assert!(join(&mut world));
+    world.node.journal.has_accepted_loss = false;
+    restore(&mut world, &snapshot, true);
+    world
+}
+
+fn assert_rent_is_settled(world: &mut World) {
+    assert_eq!(pay_rent(world), PayoutState::Paid);
+    let money = [world.customer_balance(), world.available(NODE), world.available(WALLET), world.own_money()];
+    assert_eq!((money, to_make_good(world)), (["40", "40", "10060", "0"].map(usd), Signed::ZERO));
+}
+
+#[test]
+fn p7_the_retry_of_a_payout_that_both_have_lost_takes_it_off_the_list_whenever_it_comes() {
+    for (restarts, steps) in [false, true].into_iter().flat_map(|it| (0..40).map(move |steps| (it, steps))) {
+        let mut world = lost_by_both(|world| _ = pay_rent(world));
+        // The node counts the loss only once it has read these.
+        (0..PAGE).for_each(|_| world.deposit(NODE, Total::ZERO));
+        world.connect();
+        world.run(f64::from(steps) / 100.0);
+        pay_rent(&mut world);
+        if restarts {
+            restart(&mut world);
+            world.connect();
+        }
+        world.run(3.0);
+        assert_rent_is_settled(&mut world);
+    }
+}
+
+#[test]
+fn p7_the_retry_of_a_payout_that_was_made_good_is_listed_the_other_way_round() {
+    let mut world = lost_by_both(|world| _ = pay_rent(world));
+    let (account, asset, amount) = (key(NODE), method().asset(), usd("60"));
+    let make_good = |world: &mut World, number, movement| {
+        world.order(OPERATOR, Order::Move { key: making_good([number; 16]), movement }).unwrap();
+        world.run(3.0);
+    };
+    assert!(join(&mut world));
+    make_good(&mut world, 1, Movement::Withdraw { account, asset, amount });
+    pay_rent(&mut world);
+    assert_eq!(to_make_good(&world), amount.into());
+    make_good(&mut world, 2, Movement::Deposit { account, asset, amount });
+    assert_rent_is_settled(&mut world);
+}
+
+#[test]
+fn p7_a_refused_retry_of_a_payout_that_both_have_lost_leaves_it_listed() {
+    let mut world = lost_by_both(|world| _ = pay_rent(world));
+    assert!(join(&mut world));
+    world.node.call(|node, cx| node.accounts.debit(cx, customer(), method(), usd("50")));
+    assert!(matches!(world.ask_for(rent()), Err(Refusal::Insufficient { .. })));
+    assert_eq!(to_make_good(&world), -usd("60"));
+    world.credit_customer("50");
+    pay_rent(&mut world);
+    world.run(2.0);
+    assert_rent_is_settled(&mut world);
+}
+
+#[test]
+fn p7_a_payout_that_both_have_lost_is_paid_once_if_the_books_lose_its_retry_too() {
+    for steps in 0..30 {
+        let mut world = lost_by_both(|world| _ = pay_rent(world));
+        assert!(join(&mut world));
+        let disk = old_disk(&mut world);
+        pay_rent(&mut world);
+        world.run(2.0);
+        go_back(&mut world, disk);
+        world.connect();
+        world.run(f64::from(steps) / 100.0);
+        pay_rent(&mut world);
+        world.run(3.0);
+        assert_rent_is_settled(&mut world);
+    }
+}
+
+#[test]
+fn p7_a_payout_that_both_have_lost_is_not_ordered_again_if_it_was_a_withdrawal_or_came_back() {
+    let mut world = lost_by_both(|world| _ = world.payout("cash", "60", None));
+    assert!(join(&mut world));
+    let state = world.payout("cash", "60", None);
+    world.run(2.0);
+    assert_eq!([world.customer_balance(), world.available(NODE)], ["40", "100"].map(usd));
+    assert_eq!((state, to_make_good(&world)), (Ok(PayoutState::Paid), -usd("60")));
+
+    let mut world = lost_by_both(|world| {
+        pay_rent(world);
+        world.run(1.0);
+        send_rent_back(world);
+    });
+    assert!(join(&mut world));
+    assert!(matches!(pay_rent(&mut world), PayoutState::Returned(_)));
+    world.run(2.0);
+    assert_eq!([world.customer_balance(), world.available(NODE)], [usd("100"); 2]);
+    assert_eq!(to_make_good(&world), Signed::ZERO);
 }

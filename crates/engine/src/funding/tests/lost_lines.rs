@@ -9,7 +9,7 @@ use super::world::*;
 use crate::funding::trail::Trail;
 use crate::history::{Payout, PayoutState, own_account};
 
-fn to_make_good(world: &World) -> Signed {
+pub(super) fn to_make_good(world: &World) -> Signed {
     world.views()[0].to_make_good
 }
 
@@ -23,7 +23,7 @@ fn make_good(world: &mut World, amount: &str) {
     world.order(OPERATOR, Order::Move { key: making_good([1; 16]), movement }).unwrap();
 }
 
-fn restart(world: &mut World) {
+pub(super) fn restart(world: &mut World) {
     world.node.journal.commit();
     world.node.checkpoint();
     world.crash_node();
