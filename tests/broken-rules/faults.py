@@ -21,7 +21,7 @@ FAULTS = {
     "admit-over-the-cap": Fault("P5"),
     "trust-the-peer-on-credit": Fault("rule 3"),
     "late-notice-undoes-a-release": Fault("rule 3", RELEASES),
-    "revive-packets-unchecked": Fault("P5", sim_on_seeds("full-lanes.toml", 4)),
+    "revive-packets-unchecked": Fault("P5", sim_on_seeds("full-lanes.toml", 4, "P5")),
     "count-a-wrong-preimage": Fault("rule 4"),
     "count-late-fulfills": Fault("rule 4"),
     "count-duplicate-fulfills": Fault("rule 4"),

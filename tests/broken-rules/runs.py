@@ -36,12 +36,12 @@ def sim(*arguments: str) -> Run:
     return partial(simulate, arguments)
 
 
-def sim_on_seeds(file: str, count: int) -> Run:
-    """For a fault that matters only if a crash meets a full lane. One seed may miss that, and all others must catch it."""
+def sim_on_seeds(file: str, count: int, rule: str) -> Run:
+    """For a fault that matters only if a crash meets a full lane. One seed may miss that, and all others must name `rule`."""
 
     def run(environment: dict[str, str]) -> str:
         outputs = [simulate((file, "--seed", str(n + 1)), environment) for n in range(count)]
-        is_missed = sum("VIOLATION" not in output for output in outputs) > 1
+        is_missed = sum(f"VIOLATION {rule}" not in output for output in outputs) > 1
         return "" if environment["TALLOW_BREAK"] and is_missed else "".join(outputs)
 
     return run

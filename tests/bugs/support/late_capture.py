@@ -31,13 +31,15 @@ def beside_old_peer(net: Network) -> tuple[Node, Node, Proxy]:
     return node, peer, line
 
 
-def withdraw_after(net: Network, lose_answer: Callable[[Node, Node, dict], None]) -> tuple[bool, str, str]:
+def withdraw_after(
+    net: Network, lose_answer: Callable[[Node, Node, dict], None], patience: float = 20
+) -> tuple[bool, str, str]:
     """`lose_answer` has the node begin the order, so that the peer counts it and the node does not."""
     node, peer, line = beside_old_peer(net)
     line.is_cut = not CONTROL
     order = {"key": "k", "to": peer.address, "amount": "100", "mode": "whole", "timeout_s": 30}
     lose_answer(node, peer, order)
-    need("the payment", lambda: pay(node, order, 1)["state"] == "complete", 40)
+    need("the payment", lambda: pay(node, order, 1)["state"] == "complete", patience)
     if Decimal(node.lane(peer)["counters"]["owed"]) > 1:
         raise SetupError("the Fulfill was counted")
     time.sleep(3)
