@@ -611,8 +611,13 @@ impl Plan {
     /// each fee and conversion. That is for pieces as small as one `cut` of this one, and at most a millionth.
     pub fn rounding(&self, amount: Total, cut: u64) -> Total {
         let changes = self.stages().zip(self.stages().skip(1)).filter(|(before, after)| before != after);
+        // A maker that relays rounds twice: its fee in the asset that it takes, and then the swap.
+        let makers_fees = self.path.steps.windows(2).zip(&self.amounts).filter_map(|(pair, taken)| {
+            (pair[0].method != pair[1].method && pair[0].fee > Ppm(0)).then_some(*taken)
+        });
+        let rounded = changes.map(|(_, after)| after).chain(makers_fees);
         let per_piece: u128 =
-            changes.map(|(_, after)| self.delivered.total().0.div_ceil(after.0.max(1).into()) + 1).sum();
+            rounded.map(|amount| self.delivered.total().0.div_ceil(amount.0.max(1).into()) + 1).sum();
         let pieces = amount.0.div_ceil(self.value.0.max(1).into()).saturating_mul(cut.into());
         let most = self.scaled(self.delivered, amount).unwrap_or(Total::MAX).0 / u128::from(Ppm::WHOLE.0);
         Total(per_piece.saturating_mul(pieces).min(most))
