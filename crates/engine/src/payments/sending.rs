@@ -209,7 +209,7 @@ impl Sending {
     }
 
     pub fn is_part_paid(&self) -> bool {
-        self.progress.outside.is_none() && self.progress.payment.sent > Total::ZERO
+        self.progress.payment.sent > Total::ZERO
     }
 
     /// The reason to give, if the payment's time runs out before it has a better one.

@@ -248,7 +248,7 @@ impl Sending {
             return match (keeps_rate || self.blames_rounding(attempt, arrived), is_probe) {
                 (true, true) => (),
                 (true, false) => self.set_back(now, None, &Rejection::new(code, cause)),
-                (false, _) => self.fail(now, plan, code, cause),
+                (false, _) => self.fall_short(now, plan),
             };
         }
         if is_probe {
@@ -323,6 +323,16 @@ impl Sending {
             _ => {}
         }
         self.set_back(now, path.cloned(), rejection);
+    }
+
+    /// Prices come back, so a payment that is part paid keeps trying. It also keeps some tries for final Rejects.
+    fn fall_short(&mut self, now: Time, plan: Option<&Plan>) {
+        let code = Code::F04_INSUFFICIENT_DESTINATION_AMOUNT;
+        if self.is_part_paid() && self.final_rejects >= PROMPT_RETRIES {
+            self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, SHORT));
+        } else {
+            self.fail(now, plan, code, SHORT);
+        }
     }
 
     /// Any hop may be lying, so even a final Reject gets a few more tries, on routes that share as few lanes as they can.
