@@ -55,6 +55,8 @@ pub(super) struct Shipment<'a> {
     pub divisible: bool,
     /// The whole payment, if none of it has left yet. It begins only if the makers have room for it all.
     pub unbegun: Option<Total>,
+    /// What they need room for in its place, if the payment ends once a set sum has reached an outside receiver.
+    pub unbegun_cost: Option<Total>,
     /// With this, `value` is only an estimate.
     pub exact: Option<Exact>,
     pub packet: Amount,
@@ -447,9 +449,8 @@ impl Surveyor<'_, '_> {
                     self.prices.shop_around(now, maker).map_err(unfit)?;
                 }
                 amount = self.prices.quote(now, maker, from, to, taken).map_err(unfit)?;
-                if let Some(total) =
-                    shipment.unbegun.filter(|total| *total > value.total() && taken > Amount::ZERO)
-                {
+                let unbegun = shipment.unbegun_cost.or(shipment.unbegun);
+                if let Some(total) = unbegun.filter(|total| *total > value.total() && taken > Amount::ZERO) {
                     let total = total.scale(taken.total(), value.total(), Round::Down).unwrap_or(Total::MAX);
                     if !self.has_room(&shipment.want, maker, (from, to), total) {
                         return Err(Unfit::NoRoom);

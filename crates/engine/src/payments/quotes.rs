@@ -137,6 +137,7 @@ impl Payments {
             value: amount,
             divisible,
             unbegun: Some(amount),
+            unbegun_cost: None,
             exact: None,
             packet: Amount::MAX,
             taken_lanes: &[],

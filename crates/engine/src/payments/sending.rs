@@ -405,6 +405,7 @@ impl Sending {
             // The amount of an exact payment is only the most that it may cost.
             unbegun: Some(self.progress.principal())
                 .filter(|amount| self.progress.unsent() == *amount && order.exact().is_none()),
+            unbegun_cost: self.progress.unbegun_cost(),
             exact: None,
             packet: self.packet,
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },

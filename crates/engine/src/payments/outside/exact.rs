@@ -65,6 +65,13 @@ impl Progress {
         }
     }
 
+    /// What the makers need room for before the first money goes toward an outside goal. A probe needs none.
+    pub(in crate::payments) fn unbegun_cost(&self) -> Option<Total> {
+        let is_unbegun = self.payment.sent == Total::ZERO && self.doubt() == Total::ZERO;
+        (is_unbegun && self.outside.is_some() && self.goal().is_some())
+            .then(|| if self.needs_rate() { Total::ZERO } else { self.expected_cost() })
+    }
+
     pub(super) fn needs_rate(&self) -> bool {
         self.goal().is_some() && self.outside.as_ref().is_some_and(|it| it.cost.is_none() || it.needs_probe)
     }
