@@ -1,11 +1,13 @@
 """An admin token that was replaced at both instances under 4724764 works again once the standby is restored from an old backup.
 
-After the upgrade the standby has not served. With --control it has, once. TALLOW_OLD_BIN names the build of 4724764.
+After the upgrade the standby has not served. With --control it has, once. With --folder the backup has its data folder too.
+TALLOW_OLD_BIN names the build of 4724764.
 """
 
 import os
 import shutil
 import signal
+import sys
 import time
 import tomllib
 from pathlib import Path
@@ -43,6 +45,8 @@ def case(net, control):
     for process in reversed([start(0), start(1)]):
         stop(process)
     a.stop_mirrors()
+    data = configs[1].parent / "data"
+    saved = shutil.copytree(data, net.folder / "saved")
     net.binary = new
     a.start()
     first, second = a.process, start(1)
@@ -52,7 +56,9 @@ def case(net, control):
         first = start(0)
     stop(second)
     serves(0)
-    shutil.rmtree(configs[1].parent / "data")
+    shutil.rmtree(data)
+    if "--folder" in sys.argv:
+        shutil.copytree(saved, data)
     configs[1].write_text(backup)
     start(1)
     stop(first, signal.SIGKILL)
