@@ -47,6 +47,9 @@ pub struct JournalSettings {
     pub accept_loss: bool,
     /// Whether a new journal is begun if no copy has one. Otherwise the copies count as lost.
     pub may_begin: bool,
+    /// The number of the epoch that this process had before it started again by itself. No operator has chosen that
+    /// start, so without standbys it gives way to any later one.
+    pub resumes: Option<u64>,
     /// Set if other processes run this journal too, as its standbys or its primary.
     pub standby: Option<StandbySettings>,
 }
@@ -81,6 +84,7 @@ impl JournalSettings {
             sizes: Sizes::REAL,
             accept_loss: false,
             may_begin: true,
+            resumes: None,
             standby: None,
             spares: Vec::new(),
             gateway: None,

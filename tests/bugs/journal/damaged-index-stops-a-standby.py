@@ -5,7 +5,6 @@ With --control the index is deleted instead.
 
 import shutil
 import signal
-import uuid
 
 from frame import run
 from journal_rig import Site
@@ -15,23 +14,13 @@ from operators import Network, need, within
 def case(net: Network, control: bool) -> tuple[bool, str]:
     site = Site(net, net.hub("york", "USD:2"), standbys=1).start()
     standby = site.standbys[0]
-    index, to = standby.data / "history", site.node.open_account("bob", "USD")
-    need("a credit", lambda: site.primary.credit("1000000"))
-
-    def pay() -> list[object]:
-        return site.node.pay_batch(
-            [{"key": uuid.uuid4().hex, "to": to, "amount": "1", "memo": "m" * 200} for _ in range(500)]
-        )
-
-    need("an index on the standby's disk", lambda: pay() and (index / "manifest").exists(), 60)
+    site.fill_index(standby)
     standby.process.send_signal(signal.SIGTERM)
     standby.process.wait()
     need("the primary to miss it", lambda: not site.primary.can_take_over())
     if control:
-        shutil.rmtree(index)
-    for file in index.glob("run-*"):
-        # A start reads only the last bucket.
-        file.write_bytes(bytes(file.stat().st_size - 512) + file.read_bytes()[-512:])
+        shutil.rmtree(standby.data / "history")
+    standby.damage_index()
     balance = site.primary.balance()
     standby.start()
     within(30, lambda: standby.process.poll() is not None or site.primary.can_take_over())

@@ -104,6 +104,11 @@ impl<M: Machine> Process<M> {
         Ok(())
     }
 
+    /// Its number, once this run has chosen one.
+    pub fn epoch(&self) -> Option<u64> {
+        Some(self.live.as_ref()?.copies.mirrors.epoch?.number)
+    }
+
     pub fn status(&self, now: Time) -> JournalStatus {
         let Some(Live { copies, stage }) = &self.live else { return JournalStatus::default() };
         JournalStatus::of(now, &self.settings, &copies.mirrors, stage, &self.writer)

@@ -120,6 +120,12 @@ impl<M: Machine> Startup<'_, M> {
             && let Some(token) = hearing.rehearse(io, self.copies, &mut self.reading)?
             && is_free(self.copies, token)
         {
+            if let Some(own) = settings.resumes.filter(|_| standby.is_none()) {
+                let is_later = |link: &&Link| link.report().is_some_and(|it| it.claimed.number > own);
+                if let Some(link) = self.copies.mirrors.voters().find(is_later) {
+                    return Err(Failure::Fenced(link.endpoint.key));
+                }
+            }
             self.copies.mirrors.epoch = Some(choose_epoch(self.copies, settings, io.now.wall));
         }
         let has_claimed = self.copies.mirrors.epoch.is_some();

@@ -19,6 +19,8 @@ use crate::storage::is_index_damage;
 
 /// Tells the new program why the last one ended.
 const STEPPED_DOWN: &str = "TALLOW_STEPPED_DOWN";
+/// And the number of the last epoch that the process had.
+const LAST_EPOCH: &str = "TALLOW_LAST_EPOCH";
 const HANDED_OVER: &str = "handed over";
 const INDEX_DAMAGED: &str = "the index is damaged";
 /// A disk that spoils each new index must not make the process spin.
@@ -32,6 +34,7 @@ pub enum Ending {
 /// How far a run had got when it ended.
 #[derive(Default)]
 pub struct Progress {
+    pub epoch: Option<u64>,
     pub has_committed: bool,
     pub is_told_to_stop: bool,
 }
@@ -72,12 +75,17 @@ pub fn run_instance(
     if why != INDEX_DAMAGED || progress.has_committed || !accepts_loss(&config) {
         command.env(STEPPED_DOWN, why);
     }
+    command.envs(progress.epoch.map(|number| (LAST_EPOCH, number.to_string())));
     Err(command.args(env::args_os().skip(1)).exec()).context("cannot start again")
 }
 
 /// `accept_loss` is for the one start that its operator made.
 pub fn accepts_loss(config: &ProcessConfig) -> bool {
     config.accept_loss && env::var_os(STEPPED_DOWN).is_none()
+}
+
+pub fn last_epoch() -> Option<u64> {
+    env::var(LAST_EPOCH).ok()?.parse().ok()
 }
 
 pub fn standby_settings(config: &ProcessConfig) -> Option<StandbySettings> {

@@ -30,7 +30,7 @@ use crate::storage::{DataFolder, Device, Files, HistoryIndex, OperatorFile};
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
-use instance::{Ending, Progress, accepts_loss, run_instance, standby_settings};
+use instance::{Ending, Progress, accepts_loss, last_epoch, run_instance, standby_settings};
 pub use node::run_node;
 use pacing::MIRROR_ROUND;
 pub use permit::Permit;
@@ -109,7 +109,7 @@ fn serve_hub(
             edited = Some(config);
         }
         driver.finish(&mut process)?;
-        progress.has_committed = process.has_committed();
+        (progress.epoch, progress.has_committed) = (process.epoch(), process.has_committed());
         may_take_over &= !process.is_ready();
         if let Some(config) = edited.take_if(|_| process.is_ready()) {
             set_mirrors(&mut process, &mut driver, config.process);
@@ -173,6 +173,7 @@ fn journalled<M: Machine>(
         eager: config.eager,
         accept_loss,
         may_begin: Permit::lets_begin(config),
+        resumes: last_epoch(),
         spares: config.spares.clone(),
         gateway: config.gateway.clone(),
         standby: standby_settings(config),

@@ -137,7 +137,7 @@ fn serve_node<E: Engine>(
             dispatcher.take_in(&mut process, &mut driver);
         }
         driver.finish(&mut process)?;
-        progress.has_committed = process.has_committed();
+        (progress.epoch, progress.has_committed) = (process.epoch(), process.has_committed());
         permit.spend_if(process.is_ready());
         priority.end_round();
     }
