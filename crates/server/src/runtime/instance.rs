@@ -14,6 +14,7 @@ use std::{env, panic, thread};
 use anyhow::Context;
 use tallow_journal::{StandbySettings, is_fenced, is_outgrown};
 
+use super::side::stop_or_exit_when_told;
 use crate::config::ProcessConfig;
 use crate::storage::is_index_damage;
 
@@ -59,6 +60,10 @@ pub fn run_instance(
         Err(error) if is_outgrown(&error.to_string()) => "outgrown",
         ended => return ended.map(drop),
     };
+    // A signal that no round has read would not outlast `exec`.
+    if stop_or_exit_when_told() {
+        return Ok(());
+    }
     tracing::warn!("{why}: starting again{}", if has_standbys { " as a standby" } else { "" });
     crate::end_logs("");
     super::defer_reloads()?;

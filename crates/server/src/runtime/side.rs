@@ -1,17 +1,30 @@
 //! The thread beside the logic. It takes signals, reads the config again, and runs whatever is asynchronous.
 
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::task::Waker;
 use std::thread;
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use nix::sys::signal::{SIGHUP, SigSet};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
 use crate::config::{Config, Fixed};
+
+/// The handler itself keeps these, since the side thread and the logic may have ended.
+static IS_TOLD_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static EXITS_AT_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// Whether SIGTERM or SIGINT has come. If not, either ends the process at once from now on.
+pub fn stop_or_exit_when_told() -> bool {
+    EXITS_AT_STOP.store(true, Ordering::SeqCst);
+    IS_TOLD_TO_STOP.load(Ordering::SeqCst)
+}
 
 /// Keeps a SIGHUP waiting until there is a [`Side`] to take it. Threads that start later and `exec` inherit that.
 pub fn defer_reloads() -> anyhow::Result<()> {
@@ -37,6 +50,10 @@ impl<C: Config + Send + 'static> Side<C> {
         let listen = |kind| runtime.block_on(async { signal(kind) });
         let mut terminate = listen(SignalKind::terminate())?;
         let mut interrupt = listen(SignalKind::interrupt())?;
+        for stop in [SIGTERM, SIGINT] {
+            flag::register(stop, IS_TOLD_TO_STOP.clone())?;
+            flag::register_conditional_shutdown(stop, 0, EXITS_AT_STOP.clone())?;
+        }
         let hang_up = listen(SignalKind::hangup())?;
         SigSet::from(SIGHUP).thread_unblock()?;
         let (path, (sender, receiver)) = (path.to_owned(), mpsc::channel());
