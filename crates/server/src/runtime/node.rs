@@ -1,5 +1,6 @@
 //! A node's loop: the common rounds, with requests going in and outputs coming out.
 
+use std::mem::take;
 use std::net::TcpListener;
 use std::path::Path;
 use std::thread;
@@ -17,7 +18,7 @@ use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
 use super::filing::Filing;
 use super::instance::{Ending, Progress, run_instance};
-use super::permit::{Permit, take_not_restored};
+use super::permit::{Permit, take_not_restored, void_not_restored};
 use super::priority::Priority;
 use super::reload::{Reloader, poll_feeds};
 use super::side::{Side, Signal};
@@ -59,7 +60,10 @@ fn serve_node<E: Engine>(
     let (filing, file) = Filing::open(path, &config);
     let (fixed, NodeConfig { process: config, api, feed, webhooks, node: _ }) = (config.fixed(), config);
     let (engine, at_start) = (Node::new(key.clone(), file).map_err(anyhow::Error::msg)?, filing.clone());
-    let engine = engine.vouched_for(take_not_restored(&config)?);
+    let is_vouched_for = take_not_restored(&config)?;
+    // With standbys the node's start may be long in coming, so the loop holds the operator's word until then.
+    let mut holds_word = is_vouched_for && config.instance.is_some();
+    let engine = engine.vouched_for(is_vouched_for && !holds_word);
     let engine = wrap(engine.rereading(Box::new(|| at_start.at_start())))?;
     let mut sockets = open_sockets(&key, config.listen)?;
     let inline = Inline::new(&mut sockets)?;
@@ -130,8 +134,15 @@ fn serve_node<E: Engine>(
         }
         // A restart would leave the wait to a standby. `hear_hubs` calls for as long as it lasts.
         let is_waiting = || process.is_ready() && !process.machine().node().awaited_hubs().is_empty();
-        if driver.was_called() && is_waiting() && take_not_restored(&config)? {
+        if (process.is_ready() && take(&mut holds_word))
+            || (driver.was_called() && is_waiting() && take_not_restored(&config)?)
+        {
             drop(dispatcher.ask_for_loop(Request::Vouch));
+        }
+        if !process.is_ready()
+            && process.status(driver.now().time).standby.is_some_and(|it| it.is_standby && it.has_primary)
+        {
+            void_not_restored(&config, take(&mut holds_word))?;
         }
         if round == Round::Full {
             dispatcher.take_in(&mut process, &mut driver);
