@@ -157,11 +157,11 @@ impl Caller {
     /// The account, if it is open.
     fn renew(&self, api: &Api, name: Name) -> Result<Option<Arc<Account>>, ApiError> {
         let account = api.directory.get(name);
-        let still_opens = match self {
-            Self::Owner(token) => account.as_ref().is_some_and(|account| account.token_sha256 == *token),
-            Self::Operator(operator) => operator.renew(api).is_ok(),
-        };
-        if still_opens { Ok(account) } else { Err(unauthorized()) }
+        match self {
+            Self::Owner(token) if account.as_ref().is_some_and(|it| it.token_sha256 == *token) => Ok(account),
+            Self::Owner(_) => Err(unauthorized()),
+            Self::Operator(operator) => operator.renew(api).map(|()| account),
+        }
     }
 }
 
