@@ -38,10 +38,9 @@ impl<'a> Sender<'a> {
         let (mut outcomes, mut ready) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
         for mut row in rows {
             if self.retries_failed && !self.is_silent.get() {
-                match Tries::of(self.node, &row.payment.key).await {
+                match self.tries_of(&row.payment.key).await {
                     Ok(tries) => row.payment.key = tries.key,
                     Err(error) => {
-                        self.note_silence(&error);
                         outcomes.push(Outcome::new(row.line, Err(error)));
                         continue;
                     }
@@ -77,6 +76,25 @@ impl<'a> Sender<'a> {
         outcomes
     }
 
+    async fn tries_of(&self, key: &str) -> Result<Tries, ClientError> {
+        self.look_up(async || Tries::of(self.node, key).await).await
+    }
+
+    /// A node that is unavailable for a moment is asked again, as it is for a row's payment.
+    async fn look_up<T>(&self, ask: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
+        let give_up = Instant::now() + self.terms.timeout();
+        loop {
+            match ask().await {
+                Err(ClientError::Refused(Problem { code: Cause::Unavailable, .. }))
+                    if !self.is_silent.get() && Instant::now() < give_up =>
+                {
+                    tokio::time::sleep(PAUSE).await
+                }
+                answer => return answer.inspect_err(|error| self.note_silence(error)),
+            }
+        }
+    }
+
     /// A connection that merely breaks is not silence: another instance may take over.
     fn note_silence(&self, error: &ClientError) {
         let is_silent = match error {
@@ -96,12 +114,10 @@ impl<'a> Sender<'a> {
     /// A busy node may not have looked at the key, which an earlier run may have paid.
     async fn outcome_when_busy(&self, row: &Row, busy: Problem) -> Outcome {
         if !self.is_silent.get() {
-            match self.node.client.payment(self.node.account, &row.payment.key).await {
-                Err(ClientError::Refused(Problem { code: Cause::NotFound, .. })) => {
-                    return Outcome::unanswered(row.line, Exit::Refused, busy);
-                }
-                Err(error) => self.note_silence(&error),
-                Ok(_) => {}
+            let ask = async || self.node.client.payment(self.node.account, &row.payment.key).await;
+            if let Err(ClientError::Refused(Problem { code: Cause::NotFound, .. })) = self.look_up(ask).await
+            {
+                return Outcome::unanswered(row.line, Exit::Refused, busy);
             }
         }
         Outcome::unanswered(row.line, Exit::Unknown, busy)
@@ -120,7 +136,7 @@ impl<'a> Sender<'a> {
         };
         if may_have_tries
             && !self.retries_failed
-            && let Some(latest) = Tries::of(self.node, &row.key).await.map_err(unknown)?.latest
+            && let Some(latest) = self.tries_of(&row.key).await.map_err(unknown)?.latest
             && latest.order.key != row.key
         {
             let is_earlier = latest.order.memo != row.memo;
