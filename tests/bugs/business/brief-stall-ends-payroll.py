@@ -29,7 +29,11 @@ def case(net):
         left = output.out.count("not tried: the node stopped answering")
         if left:
             break
-    return not left, "every row tried", f"exit {output.code} and {left} rows not tried, in run {turn + 1}. {output.last_line}"
+    return (
+        not left,
+        "every row tried",
+        f"exit {output.code} and {left} rows not tried, in run {turn + 1}. {output.last_line}",
+    )
 
 
 run(case)

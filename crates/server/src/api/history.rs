@@ -126,7 +126,7 @@ pub async fn page(
     let writing = spawn_blocking(move || {
         let page = history.entries_of(walk).and_then(|entries| write_page(&entries, &search, next));
         let page = page.inspect_err(|error| tracing::error!(%error, "the history cannot be read"))?;
-        io::Result::Ok(pieces(page.into(), turn).map(io::Result::Ok))
+        io::Result::Ok(pieces(page.into(), turn.per_piece()).map(io::Result::Ok))
     });
     let body = Body::from_stream(stream::once(async { writing.await? }).try_flatten());
     Ok(([(header::CONTENT_TYPE, "application/json")], AppendHeaders(link), body))

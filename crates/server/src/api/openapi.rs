@@ -25,7 +25,7 @@ pub fn routes() -> Routes {
 async fn openapi() -> Response {
     // Building it takes milliseconds, which no stranger may have for the asking.
     static TEXT: LazyLock<Vec<u8>> = LazyLock::new(|| to_json(&document()));
-    in_pieces(TEXT.as_slice().into(), ())
+    in_pieces(TEXT.as_slice().into(), || ())
 }
 
 fn document() -> OpenApi {
