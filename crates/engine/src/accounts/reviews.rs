@@ -125,8 +125,8 @@ impl Accounts {
     /// Whether the balance may grow by this much, whatever is held beside it.
     pub fn has_room_to_release(&self, name: Name, account: &Account, method: Method, amount: Total) -> bool {
         let ceiling = account.ceiling.filter(|_| method == account.method).unwrap_or(Total::MAX);
-        let balance = self.balance(name, method);
-        balance.credited + amount <= ceiling + balance.debited + self.reviews.held(name, method)
+        let (balance, arriving) = (self.balance(name, method), self.under_way(name, method).flying_out.value);
+        balance.credited + arriving + amount <= ceiling + balance.debited + self.reviews.held(name, method)
     }
 
     /// Ends the review of a held deposit if this line is its refund, which only books that were lost can have ordered.
