@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallow_journal::Context;
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Amount, Method, Name, Total};
 
 use super::Payments;
 use super::host::Host;
@@ -45,7 +45,9 @@ impl Payments {
             fixed.write(cx, &(delivered + held));
         }
         let order = PreparedOrder { is_remainder: order.amount < amount, ..order.into() };
-        self.pay(cx, host, ticket, order, None, wait)
+        self.pay(cx, host, ticket, order, None, wait)?;
+        host.close_refunded(cx, id);
+        Ok(())
     }
 
     /// The payment that returns a review, from the node's own account. Once that has the money, nothing refuses it.
@@ -146,6 +148,18 @@ struct Series {
 }
 
 impl Host<'_> {
+    /// A Tallow payment brings no more once its refund has begun, or that would not be whole. An outside sender's
+    /// connection stays open, since it may be used for other payments.
+    fn close_refunded(&mut self, cx: &mut Context<'_>, id: Id) {
+        if let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes)
+            && !receipt.closed
+            && receipt.taken > Total::ZERO
+        {
+            let is_withheld = receipt.withheld > Total::ZERO;
+            self.book_receipt(cx, (id.bytes, Receipt { closed: true, ..receipt }), Amount::ZERO, is_withheld);
+        }
+    }
+
     /// Closes the review, if this payment has ended with nothing left to return. What was written off is left.
     pub(super) fn note_return(&mut self, cx: &mut Context<'_>, Payment { order, sent, .. }: &Payment) {
         if order.account.as_str() != OWN_ACCOUNT || *sent < order.amount {
