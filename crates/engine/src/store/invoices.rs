@@ -97,6 +97,8 @@ impl Invoice {
                 None if invoice.received == Total::ZERO => InvoiceState::Closed,
                 _ => invoice.state_when_whole(),
             };
+        } else if invoice.state == InvoiceState::Closed && invoice.received == Total::ZERO {
+            invoice.state = InvoiceState::Void;
         }
         invoice.archive(cx);
     }

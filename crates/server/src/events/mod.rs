@@ -198,12 +198,12 @@ impl Event {
             Activity::Fee(credit) => Body::Fee(credit),
             Activity::Action(_) | Activity::Packets(..) => return Ok(None),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Paid => Body::InvoicePaid(invoice),
+            Activity::Invoice(invoice) if invoice.state == InvoiceState::Void => Body::InvoiceVoided(invoice),
+            // The review has an event of its own, and its decision says what a closed invoice keeps.
+            Activity::Invoice(invoice) if invoice.withheld > Total::ZERO => return Ok(None),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Closed => {
                 Body::InvoiceClosed(invoice)
             }
-            Activity::Invoice(invoice) if invoice.state == InvoiceState::Void => Body::InvoiceVoided(invoice),
-            // The review has an event of its own.
-            Activity::Invoice(invoice) if invoice.withheld > Total::ZERO => return Ok(None),
             Activity::Invoice(invoice) if invoice.received > Total::ZERO => Body::InvoicePartlyPaid(invoice),
             Activity::Invoice(invoice) if invoice.at == entry.at => Body::InvoiceCreated(invoice),
             // All that it had received has been returned.
