@@ -6,11 +6,11 @@ use std::time::Duration;
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
 use tallow_money::Amount;
-use tallow_wire::{Conn, Time};
+use tallow_wire::{Conn, Time, decode, encode};
 
 use super::{Delivery, LONGEST_EXPIRY, MARGIN, MAX_LAG, Parts, Switch};
 use crate::books::{Full, LaneId, Load};
-use crate::frame::{Bundle, BundleId, Rejection};
+use crate::frame::{Bundle, BundleId, Frame, Rejection};
 use crate::link::LinkId;
 use crate::upstream::Upstream;
 
@@ -155,7 +155,8 @@ impl Switch {
                 if let Some(asked) =
                     self.deferred.asked.get_mut(&outgoing).filter(|it| it.lacked.len() > questions)
                 {
-                    asked.frame.extend(frame);
+                    // Without the bytes that may trail it, which no cap counts.
+                    asked.frame = decode::<Frame<'_>>(frame).map(|it| encode(&it)).unwrap_or_default();
                 }
                 return delivery.map(|delivery| Delivery { resent, ..delivery });
             }
