@@ -16,14 +16,28 @@ use crate::store::KeptFulfill;
 pub(crate) const KEEP: Duration = Duration::from_secs(20);
 /// Over this, the peer's Prepares get T05.
 const MAX_BYTES: usize = 8 << 20;
+/// Dust has room of its own, where the oldest gives way. It costs a stranger nothing to leave unforgotten.
+const MAX_DUST_BYTES: usize = 4 << 20;
 const BYTES_PER_ENTRY: usize = 96;
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplyCache {
     fulfills: HashMap<BundleId, Entry>,
-    bytes: usize,
+    bytes: Bytes,
     /// Dropped since the last was kept, and so still kept as far as the journal knows.
     dropped: Vec<BundleId>,
+}
+
+#[derive(Debug, Default)]
+struct Bytes {
+    money: usize,
+    dust: usize,
+}
+
+impl Bytes {
+    fn of(&mut self, entry: &Entry) -> &mut usize {
+        if entry.is_dust { &mut self.dust } else { &mut self.money }
+    }
 }
 
 #[derive(Debug)]
@@ -33,6 +47,7 @@ struct Entry {
     durable_at: Position,
     /// What it adds to `bytes`.
     charge: usize,
+    is_dust: bool,
 }
 
 impl ReplyCache {
@@ -42,22 +57,39 @@ impl ReplyCache {
         &mut self,
         id: BundleId,
         frame: &Rc<[u8]>,
+        is_dust: bool,
         now: Time,
         journal: impl FnOnce(KeptFulfill<'_>) -> Position,
     ) -> Position {
+        if self.bytes.dust >= MAX_DUST_BYTES {
+            self.drop_older_dust();
+        }
         let durable_at = journal(KeptFulfill { id, frame, dropped: Cow::Borrowed(&self.dropped) });
         self.dropped.clear();
         let charge = frame.len() + BYTES_PER_ENTRY;
-        self.bytes += charge;
-        let old = self.fulfills.insert(id, Entry { frame: frame.clone(), since: now, durable_at, charge });
-        self.bytes -= old.map_or(0, |old| old.charge);
+        let entry = Entry { frame: frame.clone(), since: now, durable_at, charge, is_dust };
+        self.remove(id);
+        *self.bytes.of(&entry) += charge;
+        self.fulfills.insert(id, entry);
         durable_at
+    }
+
+    fn drop_older_dust(&mut self) {
+        let dust = self.fulfills.iter().filter(|(_, entry)| entry.is_dust);
+        let mut dust = Vec::from_iter(dust.map(|(id, entry)| (entry.since, *id)));
+        dust.sort_unstable();
+        for (_, id) in dust {
+            if self.bytes.dust > MAX_DUST_BYTES / 2 && self.remove(id) {
+                self.dropped.push(id);
+            }
+        }
     }
 
     /// The peer may have said `Forget` after the last record, so it is not charged for these.
     pub fn replay(&mut self, KeptFulfill { id, frame, dropped }: KeptFulfill<'_>) {
         dropped.iter().for_each(|id| _ = self.remove(*id));
-        let entry = Entry { frame: frame.into(), since: Time(0), durable_at: Position(0), charge: 0 };
+        let entry =
+            Entry { frame: frame.into(), since: Time(0), durable_at: Position(0), charge: 0, is_dust: false };
         self.fulfills.insert(id, entry);
     }
 
@@ -82,7 +114,7 @@ impl ReplyCache {
 
     pub fn sweep(&mut self, now: Time) {
         for (id, entry) in self.fulfills.extract_if(|_, entry| entry.since + KEEP <= now) {
-            self.bytes -= entry.charge;
+            *self.bytes.of(&entry) -= entry.charge;
             self.dropped.push(id);
         }
         self.dropped.sort_unstable();
@@ -90,11 +122,16 @@ impl ReplyCache {
     }
 
     fn remove(&mut self, id: BundleId) -> bool {
-        self.fulfills.remove(&id).inspect(|entry| self.bytes -= entry.charge).is_some()
+        self.fulfills.remove(&id).inspect(|entry| *self.bytes.of(entry) -= entry.charge).is_some()
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= MAX_BYTES
+        self.bytes.money >= MAX_BYTES
+    }
+
+    /// From here on it takes no bulky answers, of which a few hundred would fill it.
+    pub fn is_half_full(&self) -> bool {
+        self.bytes.money >= MAX_BYTES / 2
     }
 
     /// In the order of their ids.

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, Urgency};
-use tallow_money::{Method, Total};
 use tallow_wire::{Budget, Now, Time, WallTime};
 
 use crate::accounts::Free;
@@ -32,7 +31,6 @@ const INVOICE_PLACES: usize = 100;
 const FIRST_PLACES: usize = 10;
 const INVOICE_STAY: Duration = Duration::from_secs(100 * 60);
 const MAX_EARNED: u32 = 100_000;
-const DUST_PER_HOLD: u128 = 1_000_000;
 /// How long a payment's date stays open, so that few senders need a new one.
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -106,7 +104,7 @@ impl Payments {
         passage: &Passage,
         to: &Address,
     ) -> Result<(), Rejection> {
-        let (allowance, is_dust) = (&mut self.dust.allowance, is_dust(host, passage, to.method));
+        let (allowance, is_dust) = (&mut self.dust.allowance, host.parts.is_dust(passage, to.method));
         // This node has written more for its own customer's payment already.
         let is_own = matches!(passage.upstream, Upstream::Payment { .. });
         if !is_dust {
@@ -137,18 +135,6 @@ impl Payments {
         Record::ClosedUntil(date).append(cx, Urgency::Now);
         Ok(false)
     }
-}
-
-/// The default is too much for a dear asset, and the node knows no prices. Its own limits show what counts as money.
-fn is_dust(host: &Host<'_>, passage: &Passage, method: Method) -> bool {
-    let (settings, asset) = (host.parts.settings, method.asset());
-    let hold_limit = match passage.upstream {
-        Upstream::Peer { lane, .. } if !settings.dust.contains_key(&asset) => host.parts.books[lane].limits,
-        _ => None,
-    }
-    .map(|limits| limits.hold);
-    let is_money = |hold: Total| hold > Total::ZERO && passage.taken.total().0 * DUST_PER_HOLD >= hold.0;
-    passage.given < settings.dust_of(asset) && !hold_limit.is_some_and(is_money)
 }
 
 fn no_room() -> Rejection {

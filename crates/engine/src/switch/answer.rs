@@ -286,13 +286,16 @@ impl Switch {
         };
         let Proof { preimage, data } = proofs[0];
         match passage.upstream {
-            Upstream::Peer { link, id, .. } => {
+            Upstream::Peer { link, lane, id, .. } => {
                 if !parts.links[link].affords_answer(cx, proofs.iter().map(|proof| proof.data.len()).sum()) {
                     proofs.iter_mut().for_each(|proof| proof.data = &[]);
                 }
                 let frame = with_encoded(&Frame::Fulfill(id, passage.taken, proofs), |frame| Rc::from(frame));
+                let is_dust =
+                    parts.is_dust(&passage, passage.fill.map_or(parts.books[lane].method, |it| it.to));
+                let replies = &mut parts.links[link].replies;
                 let durable_at =
-                    parts.links[link].replies.insert(id, &frame, cx.now.time, |kept| record(cx, Some(kept)));
+                    replies.insert(id, &frame, is_dust, cx.now.time, |kept| record(cx, Some(kept)));
                 parts.gate.hold(durable_at, Held::Fulfill(link, frame));
                 durable_at
             }

@@ -1,9 +1,10 @@
 //! What the switch acts on.
 
 use tallow_ilp::Code;
-use tallow_money::Name;
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, Time};
 
+use super::Passage;
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::books::Books;
@@ -16,6 +17,8 @@ use crate::request::Refusal;
 use crate::routes::Routes;
 use crate::settings::{Account, Settings};
 use crate::upstream::Upstream;
+
+const DUST_PER_HOLD: u128 = 1_000_000;
 
 /// The parts of a node that lie below the switch, lent for one call.
 pub(crate) struct Parts<'a> {
@@ -46,6 +49,19 @@ impl<'a> Parts<'a> {
             )),
             _ => Ok(()),
         }
+    }
+
+    /// `method` is what it gives. The default is too much for a dear asset, and the node knows no prices. Its own
+    /// limits show what counts as money.
+    pub fn is_dust(&self, passage: &Passage, method: Method) -> bool {
+        let (settings, asset) = (self.settings, method.asset());
+        let hold_limit = match passage.upstream {
+            Upstream::Peer { lane, .. } if !settings.dust.contains_key(&asset) => self.books[lane].limits,
+            _ => None,
+        }
+        .map(|limits| limits.hold);
+        let is_money = |hold: Total| hold > Total::ZERO && passage.taken.total().0 * DUST_PER_HOLD >= hold.0;
+        passage.given < settings.dust_of(asset) && !hold_limit.is_some_and(is_money)
     }
 
     /// Why nothing may leave the account, if that is so.
