@@ -205,6 +205,7 @@ impl Books {
         for pair in Vec::from_iter(self.stakes.pairs.keys().copied().filter(|pair| pair.to == to)) {
             let explains = |Stake { taken, given }| taken.share(unexplained.min(given), given, Round::Up);
             let PairCounters { doubt, forgotten, .. } = self.stakes.pairs[&pair].counters;
+            judged += (doubt + forgotten).given.min(lost.saturating_sub(judged));
             let left = self[pair.from].relayed.forgotten;
             let of_forgotten = explains(forgotten).min(left);
             self.amend_pair(cx, pair, |Tally { counters, .. }| {
@@ -215,7 +216,8 @@ impl Books {
             self[pair.from].relayed.forgotten = (left - of_forgotten).min(elsewhere);
             self.touch(pair.from);
         }
-        self[to].judged = judged.max(lost);
+        // The rest of `lost` may only be Fulfills that the capture overtook, and must not excuse a later loss.
+        self[to].judged = judged.max(self[to].shown_loss());
         write(cx, Urgency::Soon, StakeRecord::Judged(to, self[to].judged));
     }
 
