@@ -15,6 +15,7 @@ mod blame;
 mod clients;
 mod earnings;
 mod inquiry;
+mod last_swaps;
 mod rates;
 mod stakes;
 mod unpaid;
@@ -32,6 +33,7 @@ use utoipa::ToSchema;
 use self::blame::Capture;
 pub use self::blame::Charge;
 use self::inquiry::Inquiry;
+use self::last_swaps::LastSwaps;
 use self::rates::Rates;
 pub(crate) use self::stakes::Ending;
 use self::stakes::{Relayed, Stakes};
@@ -120,6 +122,7 @@ pub struct Books {
     stakes: Stakes,
     inquiries: BTreeMap<LaneId, Inquiry>,
     rates: Rates,
+    last_swaps: LastSwaps,
     client_packets: BTreeMap<BundleId, ClientPacket>,
     /// Those that are in no lane's.
     earnings: Totals,

@@ -349,6 +349,7 @@ impl Books {
         if stake.taken == Total::ZERO {
             return;
         }
+        self.end_last_swap(id, pair, ending);
         let was_listed = self.unlist(cx, id).is_some();
         let durable_at = match ending {
             Ending::Void => return self.free_stake(pair, stake, was_listed),

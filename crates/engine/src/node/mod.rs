@@ -34,7 +34,7 @@ use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::routes::Routes;
 use crate::settings::{Settings, SettingsFile};
 use crate::store::{Periods, Record};
-use crate::switch::Switch;
+use crate::switch::{LONGEST_EXPIRY, Switch};
 
 /// What a server or simulator drives: a [`Node`], or something wrapped around one.
 pub trait Engine: Machine {
@@ -398,6 +398,10 @@ impl Machine for Node {
         self.switch.start(cx.now);
         self.books.start(cx);
         self.books.doubt_last_run(cx.now.time);
+        let own_money = |books: &Books, method| self.funding.withdrawable(books, &self.accounts, method);
+        for (methods, sum) in self.books.doubt_last_swaps(cx.now.wall, own_money) {
+            self.prices.doubt_swaps(methods, (sum.taken, sum.given), cx.now.time + LONGEST_EXPIRY);
+        }
         self.with_switch(|switch, parts| switch.revive(cx, parts));
         if self.announcer.last.is_some() {
             self.routes.note_restart(cx.now);

@@ -122,13 +122,36 @@ pub(super) struct InOut {
     pub outward: Total,
 }
 
+/// Swaps that may yet fail, so that the two directions never net.
+#[derive(Default)]
+pub(super) struct Unsettled {
+    assets: BTreeMap<Name, InOut>,
+    paid_out: BTreeMap<Method, Total>,
+}
+
+impl Unsettled {
+    pub fn add(&mut self, (from, to): (Method, Method), (taken, given): (Total, Total)) {
+        self.assets.entry(from.asset()).or_default().inward += taken;
+        self.assets.entry(to.asset()).or_default().outward += given;
+        *self.paid_out.entry(to).or_default() += given;
+    }
+
+    fn of(&self, asset: Name) -> InOut {
+        self.assets.get(&asset).copied().unwrap_or_default()
+    }
+
+    fn paid_out(&self, method: Method) -> Total {
+        self.paid_out.get(&method).copied().unwrap_or_default()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Risk {
     pub positions: Positions,
-    /// Fills that are neither settled nor cancelled. Any of them may fail, so the two directions never net.
-    pending: BTreeMap<Name, InOut>,
-    /// What those fills will pay out.
-    promised: BTreeMap<Method, Total>,
+    /// Fills that are neither settled nor cancelled.
+    pending: Unsettled,
+    /// What the last run may have had pending.
+    pub doubted: Unsettled,
     /// The maker's own money when it last looked, less what fills have paid out since.
     pub funds: BTreeMap<Method, Total>,
     /// Whether `positions` has changed in a way that replaying fills would not repeat.
@@ -268,7 +291,7 @@ impl Risk {
     }
 
     pub fn promised(&self, method: Method) -> Total {
-        self.promised.get(&method).copied().unwrap_or_default()
+        self.pending.paid_out(method)
     }
 
     pub fn is_over_budget(&self, settings: &MakerSettings) -> bool {
@@ -292,7 +315,7 @@ impl Risk {
     pub fn room(&self, settings: &MakerSettings, asset: Name) -> InOut {
         let limit = signed(settings.position_limit(asset));
         let (least, most) = self.span(asset);
-        let pending = self.pending.get(&asset).copied().unwrap_or_default();
+        let pending = self.pending.of(asset);
         InOut {
             inward: positive(limit - most).saturating_sub(pending.inward),
             outward: positive(limit + least).saturating_sub(pending.outward),
@@ -312,16 +335,26 @@ impl Risk {
         if fits { Ok(()) } else { Err(Refusal::PositionLimit) }
     }
 
+    /// For a fill that is reserved.
+    pub fn spares_doubted(&self, settings: &MakerSettings, fill: &Fill) -> Result<(), Refusal> {
+        let (from, to) = (fill.from.asset(), fill.to.asset());
+        if self.room(settings, from).inward < self.doubted.of(from).inward
+            || self.room(settings, to).outward < self.doubted.of(to).outward
+        {
+            return Err(Refusal::PositionLimit);
+        }
+        if self.payable(fill.to) < self.doubted.paid_out(fill.to) { Err(Refusal::NoFunds) } else { Ok(()) }
+    }
+
     pub fn reserve(&mut self, fill: &Fill) {
-        self.pending.entry(fill.from.asset()).or_default().inward += fill.taken;
-        self.pending.entry(fill.to.asset()).or_default().outward += fill.given;
-        *self.promised.entry(fill.to).or_default() += fill.given;
+        self.pending.add((fill.from, fill.to), (fill.taken.total(), fill.given.total()));
     }
 
     pub fn release(&mut self, fill: &Fill) {
-        self.pending.entry(fill.from.asset()).or_default().inward -= fill.taken;
-        self.pending.entry(fill.to.asset()).or_default().outward -= fill.given;
-        *self.promised.entry(fill.to).or_default() -= fill.given;
+        let Unsettled { assets, paid_out } = &mut self.pending;
+        assets.entry(fill.from.asset()).or_default().inward -= fill.taken;
+        assets.entry(fill.to.asset()).or_default().outward -= fill.given;
+        *paid_out.entry(fill.to).or_default() -= fill.given;
     }
 
     /// Both legs are booked at one value, so the spread shows as a gain when they are next valued.

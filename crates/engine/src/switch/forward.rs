@@ -25,7 +25,7 @@ use crate::routes::Path;
 use crate::upstream::Upstream;
 
 use crate::settings::Gateway;
-use crate::store::Party;
+use crate::store::{Pair, Party};
 
 /// A deadline that has passed on any clock.
 pub(super) const PASSED: Time = Time(0);
@@ -227,6 +227,9 @@ impl Switch {
                         checked => checked?,
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
+                    if bundle.resent && passage.fill.is_some() {
+                        parts.books.draw_last_swap(id, pair, stake);
+                    }
                 }
                 let priced = passage.fill.filter(|fill| !fill.is_recalled());
                 priced.into_iter().for_each(|fill| parts.books.note_swap(cx, lane, fill));
@@ -490,8 +493,8 @@ impl Flight {
     }
 }
 
-/// The last run may have made a swap that this one would refuse. A question begins nothing, so it needs no price, funds
-/// or room, and the next hop is asked at the rate of that run.
+/// The last run may have made a swap that this one would refuse. A question begins nothing, so it needs no price,
+/// and the next hop is asked at the rate of that run.
 fn convert(
     cx: &Context<'_>,
     parts: &mut Parts<'_>,
@@ -499,16 +502,24 @@ fn convert(
     (upstream, next): (Upstream, &Next),
     (to, taken): (Method, Amount),
 ) -> Result<Fill, prices::Refusal> {
-    parts.prices.convert(cx.now, bundle.method, to, taken).or_else(|refusal| match next {
-        Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => {
-            let given = parts.books.most_given(bundle.method, *lane, taken);
-            // Any peer can call a bundle re-sent, so none gets more than the last run can have given.
-            let has_rate = given > Amount::ZERO
-                && (!matches!(upstream, Upstream::Peer { .. })
-                    || parts.books.may_have_swapped(cx.now.wall, bundle.method, *lane, given));
-            has_rate.then(|| parts.prices.recall((bundle.method, to), taken, given)).ok_or(refusal)
+    let (from, priced) = (bundle.method, parts.prices.convert(cx.now, bundle.method, to, taken));
+    let lane = match next {
+        Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => *lane,
+        _ => return parts.prices.spare_last_swaps(cx.now.time, priced?),
+    };
+    let mut given = parts.books.most_given(from, lane, taken);
+    // Any peer can call a bundle re-sent, so none gets more than the last run can have given.
+    if let Upstream::Peer { lane: lane_in, .. } = upstream {
+        let Some(funds) = parts.books.last_swap_funds(Pair { from: lane_in, to: lane }, taken) else {
+            return parts.prices.spare_last_swaps(cx.now.time, priced?);
+        };
+        given = given.min(funds).min(parts.prices.room_to_give((from, to), taken));
+        if !parts.books.may_have_swapped(cx.now.wall, from, lane, given) {
+            return priced;
         }
-        _ => Err(refusal),
+    }
+    priced.or_else(|refusal| {
+        (given > Amount::ZERO).then(|| parts.prices.recall((from, to), taken, given)).ok_or(refusal)
     })
 }
 

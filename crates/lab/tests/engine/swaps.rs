@@ -248,6 +248,27 @@ fn a_maker_that_cannot_convert_a_repeat_owes_what_it_first_gave_and_no_more() {
 }
 
 #[test]
+fn new_swaps_leave_room_for_those_that_a_crash_made_the_maker_forget() {
+    let (mut layout, limit) = (market_layout(), Total::whole(100));
+    layout.settings[1].maker.as_mut().unwrap().position_limits.insert(euros().asset(), limit);
+    let swaps_before_the_repeat = |rig: &mut Rig| {
+        pause(rig, 0);
+        price_the_euro(rig, "1.25");
+        let order = Order { timeout_s: 1, ..in_euros(rig, 2, units(50)) };
+        assert_eq!(code(&pay(rig, 1, order)), "T04");
+        rig.heal(Process::Node(0));
+    };
+    let (mut rig, owed) = owed_after_a_crash_and(layout.start(6), 0, swaps_before_the_repeat);
+    assert!(Total::whole(80) < owed && owed <= limit, "{owed}");
+    assert_eq!(owed, counters(&mut rig, 2, 1).earned);
+
+    rig.run(SECOND * 10);
+    price_the_euro(&mut rig, "1.25");
+    let order = in_euros(&mut rig, 2, units(10));
+    assert_eq!(pay(&mut rig, 1, order).state, PaymentState::Complete);
+}
+
+#[test]
 fn a_repeat_that_had_never_left_a_maker_waits_for_its_price() {
     let mut rig = market(6);
     price_the_euro(&mut rig, "1.249");
