@@ -233,7 +233,9 @@ impl Payments {
             return self.end(cx, host, key, sending, state);
         }
         if host.parts.is_draining {
-            return self.park(key, sending, None);
+            // One that has nothing to close can still end at its timeout.
+            let ends_at = Some(sending.give_up_at).filter(|at| now < *at);
+            return self.park(key, sending, ends_at);
         }
         if self.is_held {
             let retry_at = now + sending.spread(MAX_PAUSE, &key);
