@@ -7,4 +7,5 @@
 - **Test:** `connectors/flat-fee-misses-exact-amount`, and `an_exact_amount_arrives_behind_a_flat_fee_under_any_limit_that_covers_it`.
   Of 2,275 orders in the engine's rig, behind 13 kinds of connector, 185 brought too much and now none does. Another 132 that failed or were partial now complete, and none ends worse.
 - **Cost:** None. The earlier reply is not journalled, so just after a restart the estimate is by the rate alone.
+  The packet is rounded up, so a receiver that counts in billionths can get one too many, where it got up to 84,000.
 - **Failed attempts:** Sending two thirds of the rest first [was far worse](flat-fee-splits-exact-payment.md). Probing any packet that might bring too much made others [probe for ever](exact-amount-probes-for-ever.md).

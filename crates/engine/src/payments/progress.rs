@@ -260,6 +260,11 @@ impl Progress {
         (0..parts).map(seal).collect()
     }
 
+    /// Whether the attempt goes by itself to a Tallow address of this node, and over no link.
+    pub(super) fn stays_home(&self, attempt: &Attempt) -> bool {
+        self.outside.is_none() && attempt.route.is_empty() && attempt.stripe.is_none()
+    }
+
     pub(super) fn launched(&mut self, attempt: Attempt) {
         let in_flight: Total = self.attempts.iter().map(|attempt| attempt.value).sum();
         let at_stake = self.payment.sent + in_flight + attempt.value;

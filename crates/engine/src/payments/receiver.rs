@@ -27,15 +27,16 @@ struct Opened {
 }
 
 impl Payments {
-    /// On `Err` nothing has changed, and the upstream party has yet to be told.
+    /// Returns whether the bundle was taken. On `Err` nothing has changed, and the upstream party has yet to be told.
     pub(crate) fn deliver(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         delivery: &Delivery<'_>,
-    ) -> Result<(), Rejection> {
+    ) -> Result<bool, Rejection> {
         let answer = self.receive(cx, host, delivery);
-        host.switch.settle(cx, &mut host.parts, delivery, answer)
+        let is_taken = matches!(answer, Ok(Reception::Taken { .. }));
+        host.switch.settle(cx, &mut host.parts, delivery, answer).map(|()| is_taken)
     }
 
     fn receive(

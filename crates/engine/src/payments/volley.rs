@@ -148,7 +148,12 @@ impl Payments {
                 continue;
             }
             match self.send(cx, host, key, sending, &attempt, None) {
-                Ok(()) => {
+                Ok(may_be_taken) => {
+                    let progress = &mut sending.progress;
+                    // Its first copy may have been declined, and so never counted.
+                    if may_be_taken && progress.stays_home(&attempt) {
+                        progress.reached = progress.reached.max(progress.payment.sent + attempt.value);
+                    }
                     let id = bundle_id(host.switch, key, attempt.number);
                     if !may_arrive {
                         host.switch.only_ask(id);
@@ -230,11 +235,17 @@ impl Payments {
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         progress.address_offer(&attempt, progress.is_offering() && host.has_old_exit(progress));
-        self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
+        let may_be_taken = self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
             sending.progress.address_offer(&attempt, false);
             Stuck::AtFirstLane(attempt.value, None, rejection)
         })?;
+        let (reached, is_void) =
+            (sending.progress.reached, !may_be_taken && sending.progress.stays_home(&attempt));
         sending.progress.launched(attempt);
+        // No hop has a copy that could arrive later.
+        if is_void {
+            sending.progress.reached = reached;
+        }
         Ok(())
     }
 
@@ -248,7 +259,8 @@ impl Payments {
         Some((destination, envelope))
     }
 
-    /// Seals the attempt and hands it to the switch, which holds it until the gate lets it leave.
+    /// Seals the attempt and hands it to the switch, which holds it until the gate lets it leave. Returns false if this
+    /// node's own receiver has declined it.
     fn send(
         &mut self,
         cx: &mut Context<'_>,
@@ -257,7 +269,7 @@ impl Payments {
         sending: &mut Sending,
         attempt: &Attempt,
         plan: Option<Plan>,
-    ) -> Result<(), Rejection> {
+    ) -> Result<bool, Rejection> {
         let (now, number) = (cx.now.time, attempt.number);
         let nonce = || host.switch.outgoing_id(key, !cx.now.wall.0).0;
         let deadline = sending
@@ -299,9 +311,10 @@ impl Payments {
             parts,
         };
         let upstream = Upstream::Payment { account: order.account, method: order.from, key, number };
-        if let Some(delivery) = host.switch.forward(cx, &mut host.parts, upstream, bundle, attempt.value)? {
-            self.deliver(cx, host, &delivery)?;
-        }
+        let may_be_taken = match host.switch.forward(cx, &mut host.parts, upstream, bundle, attempt.value)? {
+            Some(delivery) => self.deliver(cx, host, &delivery)?,
+            None => true,
+        };
 
         (sending.tried_value, sending.hops) = (attempt.value, attempt.route.len() as u8);
         sending.began_at.get_or_insert(now);
@@ -310,7 +323,7 @@ impl Payments {
         // Most payments have one bundle, and a vector's first growth is to four.
         sending.flights.reserve_exact(1);
         sending.flights.push(Flight { number, since: now, plan });
-        Ok(())
+        Ok(may_be_taken)
     }
 }
 

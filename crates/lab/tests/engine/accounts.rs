@@ -257,3 +257,24 @@ fn no_fee_takes_its_collector_past_a_ceiling() {
     rig.ask(0, charge).unwrap();
     assert_invalid(change(&mut rig, open(Some(Total::whole(1)))), "cannot have a ceiling");
 }
+
+#[test]
+fn a_bundle_that_its_own_node_declined_is_counted_if_its_repeat_is_taken() {
+    let (mut rig, till): (_, Name) = (Rig::line(2).start(1), "till".parse().unwrap());
+    let set_ceiling = |rig: &mut Rig, ceiling| {
+        let terms = Account { ceiling, ..Account::new(Rig::method(), "till") };
+        rig.ask(0, Request::Change(Change::Account(till, Some(terms)))).unwrap();
+    };
+    set_ceiling(&mut rig, Some(Total::ZERO));
+    let to = tallow_engine::Address { account: till, ..Rig::address(0) }.into();
+    let order = Order { to, timeout_s: 600, ..rig.order(0, units(400)) };
+    rig.begin(0, order.clone());
+    rig.run(SECOND * 20);
+    set_ceiling(&mut rig, None);
+    rig.kill(Process::Node(0), Disk::Kept);
+    rig.heal(Process::Node(0));
+    rig.run(SECOND * 10);
+    let (payment, all) = (pay(&mut rig, 0, order), units(400).total());
+    assert_eq!((payment.state, payment.sent, payment.delivered), (PaymentState::Complete, all, all));
+    assert_eq!((payment.packets, rig.balance(0)), (1, Rig::FUNDS - all));
+}
