@@ -166,7 +166,7 @@ async function fill(t, payee, { id, url }) {
   });
 }
 
-for (const [amount, senders] of [["50", 1], ["75.37", 1], ["1000", 1], ["300", 2], ["1100", 2]]) {
+for (const [amount, senders] of [["0.1", 1], ["1", 1], ["1.37", 1], ["50", 1], ["75.37", 1], ["1000", 1], ["300", 2], ["1100", 2]]) {
   test(`${senders} of ilp-protocol-stream pay an invoice of ${amount} in another currency, and stop`, async (t) => {
     const payee = await shop();
     const invoice = await payee.call("POST", "/invoices", { key: "order", amount });

@@ -16,6 +16,8 @@ const MAX_SURPLUS_PART: u128 = 10;
 /// Fees would round a rest to nothing that is under this, and under one such part of the invoice's amount.
 const CRUMB: Total = Total::unit(3);
 const CRUMB_PART: u128 = 100_000;
+/// A packet that is aimed at an exact amount overshoots by less than one such part.
+const OVERSHOOT_PART: u64 = 1_000_000;
 /// To forget one only costs its sender another packet.
 const REMEMBERED: usize = 1_024;
 
@@ -81,9 +83,30 @@ impl Invoice {
     }
 
     /// The account's part of a packet whose sender wants `least` to arrive. Only a larger packet can carry a crumb.
-    pub(super) fn credit_for(&self, arrived: Amount, least: Amount) -> Amount {
-        let is_carrier = self.crumb_after(Amount::ZERO).is_some() && least.total().0 <= 3 * self.crumb().0;
+    pub(super) fn credit_for(&self, arrived: Amount, least: Amount, dust: Amount) -> Amount {
+        let is_carrier = self.largest_carrier(dust).is_some_and(|largest| least <= largest);
         arrived.min(if is_carrier { self.room().max(least) } else { self.room() })
+    }
+
+    /// What to aim at after a packet that carried a crumb fell short of its own minimum. A larger one loses less to rounding.
+    pub(super) fn wider_window(&self, least: Amount, dust: Amount) -> Amount {
+        let largest = self.largest_carrier(dust).filter(|largest| least <= *largest);
+        largest.map_or(Amount::ZERO, |largest| largest.min(Amount(least.0.saturating_mul(2))))
+    }
+
+    /// The most that a packet may ask to arrive, if only a crumb is due. It stays well under [`Self::largest_packet`].
+    fn largest_carrier(&self, dust: Amount) -> Option<Amount> {
+        self.crumb_after(Amount::ZERO)?;
+        let tolerated = Total(self.amount?.0 / (2 * MAX_SURPLUS_PART)).min(dust.total());
+        Some(Total(3 * self.crumb().0).max(tolerated).saturating_amount())
+    }
+
+    /// Whether `least` is the rest of an exact share of the invoice, after `delivered`. STREAM cannot say so, but a
+    /// minimum that comes from a rate is hardly ever so near to what arrives while it also makes a round total.
+    pub(super) fn is_exact_share(&self, arrived: Amount, least: Amount, delivered: Total) -> bool {
+        arrived < self.room()
+            && arrived.saturating_sub(least).0 < least.0 / OVERSHOOT_PART
+            && (delivered + least).0.is_multiple_of(CRUMB.0)
     }
 
     fn crumb_after(&self, arrived: Amount) -> Option<Total> {

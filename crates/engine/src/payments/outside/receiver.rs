@@ -72,8 +72,11 @@ impl Payments {
         let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
         let mut invoice = self.invoice_of(cx, &to, bundle.destination);
-        let credit = of_invoice(&invoice, amount, |it| it.credit_for(amount, Amount(request.amount)));
-        let dust = host.parts.settings.dust_of(to.method.asset());
+        let (least, dust) = (Amount(request.amount), host.parts.settings.dust_of(to.method.asset()));
+        let credit = of_invoice(&invoice, amount, |it| {
+            let is_share = it.is_exact_share(amount, least, receipt.delivered);
+            it.credit_for(if is_share { amount.min(least) } else { amount }, least, dust)
+        });
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
         let is_sound = sha256(&preimage) == condition && amount.0 >= request.amount && violation.is_none();
         let fits = credit.0 >= request.amount
@@ -113,7 +116,10 @@ impl Payments {
         // Deployed senders close with a packet that nothing fulfils.
         receipt.closed = (closes(&request) || violation.is_some()) && receipt.delivered > Total::ZERO;
         let missed_with = if ruling == Ruling::DeclineWithLeeway { arrived } else { Amount::ZERO };
-        let room = of_invoice(&invoice, Amount::MAX, |it| it.window(missed_with));
+        let room = of_invoice(&invoice, Amount::MAX, |it| {
+            let wider = if amount < least { it.wider_window(least, dust) } else { Amount::ZERO };
+            it.window(missed_with).max(wider)
+        });
         let is_in_vain = !is_paid && offers_money(&request);
         let ending = violation.or_else(|| end_of_invoice(invoice?, &receipt, is_in_vain));
         let frames = reply_frames(&request, &receipt, room).chain(ending).collect();
