@@ -94,6 +94,11 @@ impl Payer<'_> {
             found.expires_at.is_none_or(|at| at > timestamp(wall_time())),
             "the incoming payment has expired"
         );
+        // Open Payments has no state for this.
+        ensure!(
+            found.methods.as_ref().is_none_or(|methods| !methods.is_empty()),
+            "the incoming payment takes no more money: its owner may have voided it"
+        );
         details_of(found, due)
     }
 
