@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tallow_engine::{Payment, PaymentState};
+use tallow_money::Total;
 use tallow_server::api::ClientError;
 
 use crate::exit::Exit;
@@ -75,22 +76,30 @@ fn cause_of(payment: &Payment) -> String {
     payment.failure.as_ref().map_or(String::new(), |it| format!("{} ({}). {advice}", it.message, it.code))
 }
 
-/// How many rows have each exit code.
 #[derive(Default)]
-pub struct Tally(BTreeMap<Option<Exit>, usize>);
+pub struct Tally {
+    /// How many rows have each exit code.
+    exits: BTreeMap<Option<Exit>, usize>,
+    /// Rows whose doubt the operator has settled. The node will never learn what arrived.
+    settled: usize,
+}
 
 impl Tally {
     pub fn add(&mut self, outcome: &Outcome) {
-        *self.0.entry(outcome.exit).or_default() += 1;
+        *self.exits.entry(outcome.exit).or_default() += 1;
+        let is_settled = |it: &Payment| it.state == PaymentState::Abandoned && it.in_doubt == Total::ZERO;
+        self.settled += usize::from(outcome.payment.as_ref().is_some_and(is_settled));
     }
 
     pub fn verdict(&self) -> anyhow::Result<()> {
-        let (count, rows) = (|exit| self.0.get(&exit).copied().unwrap_or(0), self.0.values().sum::<usize>());
+        let count = |exit| self.exits.get(&exit).copied().unwrap_or(0);
+        let rows = self.exits.values().sum::<usize>();
         let (exit, advice) = match rows {
             all if count(None) == all => return Ok(()),
-            _ if count(Some(Exit::Unknown)) > 0 => {
+            _ if count(Some(Exit::Unknown)) > self.settled => {
                 (Exit::Unknown, "run the same command again to learn the rest")
             }
+            _ if self.settled > 0 => (Exit::Unknown, SETTLED),
             all if count(Some(Exit::Refused)) == all => (Exit::Refused, RETRY),
             _ => (Exit::Partial, RETRY),
         };
@@ -99,3 +108,5 @@ impl Tally {
 }
 
 const RETRY: &str = "running it again retries the refused rows, and --retry-failed also those that failed";
+const SETTLED: &str =
+    "no run will change an abandoned row that has been settled: ask its receiver what arrived";
