@@ -39,15 +39,18 @@ pub enum Kind {
 #[serde(rename_all = "snake_case")]
 #[schema(as = ActivityState)]
 pub enum State {
+    #[serde(alias = "returning")]
     Pending,
     #[serde(alias = "paid")]
     Complete,
+    #[serde(alias = "closed")]
     Partial,
     Failed,
     Abandoned,
     Open,
     Expired,
     Void,
+    #[serde(alias = "processing")]
     Held,
     Released,
     Returned,
