@@ -3,19 +3,15 @@
 The receiver counts in cents. With --control there is no fee.
 """
 
-from dataclasses import replace
 from decimal import Decimal
 
-from operators import Network, need
-from wire import CONTROL, UNIT, Client, Receiver, pay, route, run, told
-
-FEE = 0 if CONTROL else UNIT // 100
+from flat_fee import payer_behind_fee
+from operators import Network
+from wire import Receiver, pay, run, told
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    a, b = net.line(2)
-    need("the route", lambda: a.pay(b.address, "1").complete)
-    route("g.acme", Client(b, "acme", lambda it: receiver.answer(replace(it, amount=max(0, it.amount - FEE)))), a)
+    a = payer_behind_fee(net, lambda: receiver)
     holds, seen = True, []
     for amount, deliver in ("1.18", "1.15"), ("1.02", "1.00"):
         receiver = Receiver("USD", 2)

@@ -3,19 +3,15 @@
 There is no fault and no narrow lane. The receiver counts shillings in cents, at 130 to the dollar. With --control there is no fee.
 """
 
-from dataclasses import replace
 from decimal import Decimal
 
-from operators import Network, need
-from wire import CONTROL, UNIT, Client, Receiver, pay, route, run, told
-
-FEE = 0 if CONTROL else UNIT // 100
+from flat_fee import payer_behind_fee
+from operators import Network
+from wire import Receiver, pay, run, told
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    a, b = net.line(2)
-    need("the route", lambda: a.pay(b.address, "1").complete)
-    route("g.acme", Client(b, "acme", lambda it: receiver.answer(replace(it, amount=max(0, it.amount - FEE)))), a)
+    a = payer_behind_fee(net, lambda: receiver)
     holds, seen = True, []
     for amount, deliver in ("7.35", "950.72"), ("8.56", "1107.23"), ("47.35", "6124.72"):
         receiver = Receiver("KES", 2, 130)

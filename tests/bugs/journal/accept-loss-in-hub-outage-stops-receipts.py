@@ -9,7 +9,7 @@ import time
 
 from frame import run
 from operators import Network, need
-from restores import copies, start_accepting_loss
+from restores import copies, pays_every_way, start_accepting_loss
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -23,12 +23,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     for folder in copies(b)[1:]:
         shutil.rmtree(folder)
     start_accepting_loss(b)
-    need("the links", lambda: all(peer["up"] for peer in b.peers().values()))
-    time.sleep(3)
-    paid = [a.pay(b.address, "10", 8), a.pay(c.address, "10", 8), b.pay(c.address, "10", 8)]
-    return all(payment.complete for payment in paid), (
-        f"expected all to complete on the holds; saw a to b {paid[0]}; a over b to c {paid[1]}; b to c {paid[2]}"
-    )
+    return pays_every_way(a, b, c)
 
 
 run(case)

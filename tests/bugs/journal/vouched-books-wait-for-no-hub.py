@@ -8,6 +8,7 @@ import time
 
 from frame import run
 from operators import need
+from restores import pays_every_way
 
 
 def case(net, control):
@@ -23,12 +24,7 @@ def case(net, control):
         (b.folder / "data/not-restored").touch()
         b.start()
         b.restart()
-    need("the links", lambda: all(peer["up"] for peer in b.peers().values()))
-    time.sleep(3)
-    paid = [a.pay(b.address, "10", 8), a.pay(c.address, "10", 8), b.pay(c.address, "10", 8)]
-    return all(payment.complete for payment in paid), (
-        f"expected all to complete on the holds; saw a to b {paid[0]}; a over b to c {paid[1]}; b to c {paid[2]}"
-    )
+    return pays_every_way(a, b, c)
 
 
 run(case)

@@ -7,10 +7,10 @@ receiver rejects), and tells the payer R00. The reimbursement pays the crumb. Wi
 import dataclasses
 import os
 import time
-from decimal import Decimal
 
-from neighbour import lane, on_prepare, take_over
-from wire import CONTROL, Client, Receiver, pay, route, run, told, unpaid
+from neighbour import on_prepare, take_over
+from reimbursement import verdict
+from wire import CONTROL, Client, Receiver, pay, route, run
 
 
 def case(net):
@@ -46,14 +46,7 @@ def case(net):
     time.sleep(1)
     payment = pay(payer, {"key": "k", "amount": "40"} | receiver.details("g.bank.bruno"), 30)
     time.sleep(8)
-    return (
-        connector.balance() >= Decimal(payment["sent"]) * Decimal("0.99"),
-        "the connector is reimbursed before the customer is charged",
-        (
-            f"the payment is {told(payment)}; the receiver has {receiver.received()} and the connector {connector.balance()}; "
-            f"the payer's node paid {lane(payer, relay.name)['owed']}; the last node lists {[it['amount'] for it in unpaid(last)]}"
-        ),
-    )
+    return verdict(payment, receiver, connector, (payer, relay, last))
 
 
 run(case)

@@ -5,10 +5,10 @@ passes all else on as it is. The last node then refuses the reimbursement for go
 """
 
 import time
-from decimal import Decimal
 
-from neighbour import lane, on_prepare, take_over
-from wire import CONTROL, Client, Receiver, pay, route, run, told, unpaid
+from neighbour import on_prepare, take_over
+from reimbursement import verdict
+from wire import CONTROL, Client, Receiver, pay, route, run
 
 
 def case(net):
@@ -27,14 +27,7 @@ def case(net):
     on_prepare(up, carry)
     time.sleep(1)
     payment = pay(payer, {"key": "k", "amount": "40"} | receiver.details("g.bank.bruno"), 30)
-    return (
-        connector.balance() >= Decimal(payment["sent"]) * Decimal("0.99"),
-        "the connector is reimbursed before the customer is charged",
-        (
-            f"the payment is {told(payment)}; the receiver has {receiver.received()} and the connector {connector.balance()}; "
-            f"the payer's node paid {lane(payer, relay.name)['owed']}; the last node lists {[it['amount'] for it in unpaid(last)]}"
-        ),
-    )
+    return verdict(payment, receiver, connector, (payer, relay, last))
 
 
 run(case)

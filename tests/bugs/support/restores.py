@@ -97,3 +97,13 @@ def payout(node: Node, to: Node, key: str, amount: str = "10") -> Any:
 
 def is_paid(node: Node, to: Node, key: str, seconds: float) -> bool:
     return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
+
+
+def pays_every_way(a: Node, b: Node, c: Node) -> tuple[bool, str]:
+    """The verdict on whether `b`, just started in the middle of a line, takes in, relays and pays."""
+    need("the links", lambda: all(peer["up"] for peer in b.peers().values()))
+    time.sleep(3)
+    paid = [a.pay(b.address, "10", 8), a.pay(c.address, "10", 8), b.pay(c.address, "10", 8)]
+    return all(payment.complete for payment in paid), (
+        f"expected all to complete on the holds; saw a to b {paid[0]}; a over b to c {paid[1]}; b to c {paid[2]}"
+    )
