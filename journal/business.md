@@ -25,3 +25,8 @@ None was decided by a benchmark, and their cost to payments has not been measure
 - A change first waited for its record to commit. With the mirrors down it then never reached the engine, though such a change
   used to apply once they were back. The record now goes into the same queue, just ahead of the change.
 - Those records were first events too, which would have sent existing webhooks one for every account that is opened. They are only listed now.
+
+## The random days at the second release
+
+`trading.rs` was ported to commit 4724764, without the fields that it lacks, and all 64 days failed there. Most stopped at a receipt with no return address, which had no way out.
+With those left alone, 50 still failed: 45 at a refund, and 5 at the release of a review whose return had begun.
