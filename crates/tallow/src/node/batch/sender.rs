@@ -57,6 +57,9 @@ impl<'a> Sender<'a> {
             match self.ask(&mut rows, &mut outcomes, may_retry).await {
                 Ok(()) if may_retry && rows.iter().any(Option::is_some) => tokio::time::sleep(PAUSE).await,
                 Ok(()) => break "no answer from the node".to_owned(),
+                Err(ClientError::Refused(Problem { code: Cause::Unavailable, .. })) if may_retry => {
+                    tokio::time::sleep(PAUSE).await
+                }
                 Err(ClientError::Refused(problem)) if problem.code != Cause::Unavailable => {
                     let refused =
                         |row: Row| Outcome::new(row.line, Err(ClientError::Refused(problem.clone())));
