@@ -53,9 +53,6 @@ pub(crate) struct Seen {
     /// The first config that the folder saw had just been written, and so is no backup.
     #[serde(default)]
     pub began_new: bool,
-    /// When format version 2 last wrote the folder's baseline, or it was copied there.
-    #[serde(default)]
-    pub baseline_at: Option<WallTime>,
     /// The last that the journal took, and those since.
     pub readings: Vec<u64>,
     /// In an order in which their edits are valid.
@@ -92,15 +89,13 @@ impl Stamps {
     }
 
     /// Format version 2 kept the settings that the folder last served with.
-    pub fn of_baseline(baseline: Settings, baseline_at: Option<WallTime>) -> Self {
-        let seen = Seen { baseline_at, ..Seen::new(Since::Time(WallTime(0))) };
-        Self { last: Some(baseline), seen, unchanged_at: 0 }
+    pub fn of_baseline(baseline: Settings) -> Self {
+        Self { last: Some(baseline), ..Self::new(WallTime(0)) }
     }
 
     /// For another instance's folder, which gets a copy of the config.
     pub fn copied(mut self) -> Self {
         self.seen.used_tokens.clear();
-        self.seen.baseline_at = None;
         self
     }
 
@@ -176,7 +171,6 @@ impl Seen {
             since,
             is_of_first_format: false,
             began_new: false,
-            baseline_at: None,
             readings: Vec::new(),
             trails: Arc::default(),
             api_tokens: Vec::new(),

@@ -538,7 +538,7 @@ fn after_an_upgrade_a_restored_config_brings_in_no_token_that_the_node_does_not_
         // As in format version 2, this start records no tokens.
         site.node = Bench::new(launch(site.wanted.clone().into()));
         site.node.settle();
-        site.folders[0].stamps = Stamps::of_baseline(site.wanted.clone(), None);
+        site.folders[0].stamps = Stamps::of_baseline(site.wanted.clone());
         site.restart_primary();
         let (right, unknown) = (site.folders[0].admin_token, TokenHash::of("replaced long ago"));
         let stamps = if is_new { Stamps::of_new_config } else { Stamps::new };
@@ -553,29 +553,5 @@ fn after_an_upgrade_a_restored_config_brings_in_no_token_that_the_node_does_not_
         site.replace_admin_token(0, false);
         site.reload().unwrap();
         assert!(site.revoked.contains(&right) && !site.revoked.contains(&site.folders[0].admin_token));
-    }
-}
-
-#[test]
-fn after_an_upgrade_a_standby_keeps_its_own_token_only_if_its_folder_was_in_place_before() {
-    for was_in_place in [true, false] {
-        let mut site = Site::new(11);
-        site.node = Bench::new(launch(site.wanted.clone().into()));
-        site.node.settle();
-        let before = site.node.now.wall;
-        site.folders[0].stamps = Stamps::of_baseline(site.wanted.clone(), Some(before));
-        site.restart_primary();
-        let placed_at = if was_in_place { before } else { WallTime(site.node.now.wall.0 + 1) };
-        let (own, stamps) =
-            (TokenHash::of("its own"), Stamps::of_baseline(site.wanted.clone(), Some(placed_at)));
-        (site.folders[1].stamps, site.folders[1].admin_token, site.primary) = (stamps.clone(), own, 1);
-        site.restart_primary();
-        assert_eq!(site.revoked, Vec::from_iter((!was_in_place).then_some(own)));
-
-        // Once it has served, not even a snapshot of its disk brings in another.
-        let older = TokenHash::of("replaced long ago");
-        (site.folders[1].stamps, site.folders[1].admin_token) = (stamps, older);
-        site.restart_primary();
-        assert!(site.revoked.contains(&older));
     }
 }

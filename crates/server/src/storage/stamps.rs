@@ -1,9 +1,7 @@
 //! The file in a node's data folder that holds its [`Stamps`].
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Context;
 use data_encoding::HEXLOWER;
@@ -11,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallow_engine::{SettingsFile, Stamps, Taken};
 use tallow_journal::FileId;
-use tallow_wire::{TokenHash, WallTime, sha256};
+use tallow_wire::{TokenHash, sha256};
 
 use super::{Device, Files, files};
 use crate::clock::wall_time;
@@ -51,9 +49,7 @@ impl StampFile {
         let has_log = |turn| !matches!(Files::new(folder.into()).size(FileId::Log(turn)), Ok(0));
         let stamps = match [FILE, BASELINE].map(|name| fs::read(folder.join(name))) {
             [Ok(stamps), _] => Checked::read(&stamps),
-            [_, Ok(baseline)] => toml::from_slice(&baseline)
-                .ok()
-                .map(|it| Stamps::of_baseline(it, placed_at(&folder.join(BASELINE)))),
+            [_, Ok(baseline)] => toml::from_slice(&baseline).ok().map(Stamps::of_baseline),
             _ if has_log(0) || has_log(1) => Some(Stamps::of_first_format(wall_time())),
             _ => Some(Stamps::new(wall_time())),
         };
@@ -113,12 +109,6 @@ impl StampFile {
         fs::remove_file(self.folder.join(BASELINE)).ok();
         Ok(())
     }
-}
-
-/// Unlike the time of the contents, no copy sets this back.
-fn placed_at(file: &Path) -> Option<WallTime> {
-    let file = file.metadata().ok()?;
-    Some(WallTime(0) + Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec().try_into().ok()?))
 }
 
 fn hash_tokens(api: &ApiConfig) -> [Option<TokenHash>; 2] {

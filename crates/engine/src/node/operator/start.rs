@@ -13,7 +13,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 
 use super::file::{old_token, record_edits};
 use super::sifting::{Sifted, Sifting};
-use super::traces::{ApiTokenRow, Trace, unknown_tokens, upgrade_time};
+use super::traces::{ApiTokenRow, Trace, unknown_tokens};
 use crate::business::Tokens;
 use crate::node::Node;
 use crate::request::Refusal;
@@ -55,7 +55,7 @@ impl Unapplied {
         if !is_newer && row.0 != self.revoked {
             return;
         }
-        let mut doubted = unknown_tokens(&self.file, &row, upgrade_time().look_up(history).ok().flatten());
+        let mut doubted = unknown_tokens(&self.file, &row);
         doubted.retain(|_| history(&Trace::UnrecordedApiTokens.key()).is_some());
         if is_newer || doubted != self.doubted {
             (self.revoked, self.doubted, self.is_api_told) = (row.0, doubted, false);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Name};
-use tallow_wire::{TokenHash, WallTime, encode};
+use tallow_wire::{TokenHash, encode};
 
 use crate::history::own_account;
 use crate::node::Node;
@@ -40,8 +40,6 @@ pub(super) enum Trace<'a> {
     ApiTokens,
     /// The node ran on a release that kept no record of those.
     UnrecordedApiTokens,
-    /// When that ended.
-    ApiTokensSince,
 }
 
 impl Trace<'_> {
@@ -59,7 +57,6 @@ impl Trace<'_> {
             Self::Filings => entry_key("config filings", own_account(), ""),
             Self::ApiTokens => entry_key("API tokens", own_account(), ""),
             Self::UnrecordedApiTokens => entry_key("unrecorded API tokens", own_account(), ""),
-            Self::ApiTokensSince => entry_key("API tokens since", own_account(), ""),
         }
     }
 
@@ -127,10 +124,8 @@ impl Node {
         let (mut revoked, mut in_force) = known.clone();
         if in_force.is_empty() && !seen.is_empty() && self.filed != Settings::default() {
             Trace::UnrecordedApiTokens.leave(cx);
-            let now = cx.now.wall;
-            upgrade_time().write(cx, &now);
         }
-        let unknown = unknown_tokens(file, &known, upgrade_time().find(cx));
+        let unknown = unknown_tokens(file, &known);
         if !unknown.is_empty() && Trace::UnrecordedApiTokens.is_there(cx) {
             tracing::warn!(
                 "the restored config has an unknown token, which counts as replaced before the upgrade"
@@ -178,22 +173,11 @@ impl Node {
     }
 }
 
-pub(super) fn upgrade_time() -> Memo<WallTime> {
-    Memo::new(Trace::ApiTokensSince.key())
-}
-
 /// A restored config's tokens that no instance serves with. Given [`Trace::UnrecordedApiTokens`], they may have been
 /// replaced before any record was kept.
-pub(super) fn unknown_tokens(
-    file: &SettingsFile,
-    (revoked, in_force): &ApiTokenRow,
-    upgraded_at: Option<WallTime>,
-) -> Vec<TokenHash> {
-    // The first start after the upgrade is the only word on them. So is another instance's first on its own tokens, if
-    // its folder has been in place since before: the earlier release took those there.
-    let was_in_place =
-        file.stamps.baseline_at.zip(upgraded_at).is_some_and(|(placed, upgraded)| placed < upgraded);
-    if in_force.is_empty() || (was_in_place && !in_force.contains_key(&file.instance)) {
+pub(super) fn unknown_tokens(file: &SettingsFile, (revoked, in_force): &ApiTokenRow) -> Vec<TokenHash> {
+    // The first start after the upgrade is the only word on them.
+    if in_force.is_empty() {
         return Vec::new();
     }
     let is_known = |token: &TokenHash| {
