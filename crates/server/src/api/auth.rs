@@ -15,6 +15,7 @@ use tallow_wire::TokenHash;
 
 use super::extract::Path;
 use super::places::Holder;
+use super::shares::Turn;
 use super::{Api, ApiError, Cause, ask};
 use crate::config::hash_with_role;
 
@@ -43,6 +44,28 @@ enum Caller {
 pub struct Viewer {
     pub name: Name,
     pub is_owner: bool,
+    caller: Caller,
+}
+
+/// Who asks for a page: of one account, or of the whole node.
+pub enum Pager {
+    Account(Viewer),
+    Node(Operator),
+}
+
+impl Pager {
+    pub fn viewer(&self) -> Option<&Viewer> {
+        if let Self::Account(viewer) = self { Some(viewer) } else { None }
+    }
+
+    /// Its token may be revoked while it waits.
+    pub async fn turn(&self, api: &Api) -> Result<Turn, ApiError> {
+        let turn = api.shares.turn(self.viewer()).await?;
+        match self {
+            Self::Account(viewer) => viewer.caller.renew(api, viewer.name).map(|_| turn),
+            Self::Node(operator) => operator.renew(api).map(|()| turn),
+        }
+    }
 }
 
 /// The same, for a request that has a key: its repeat is answered even if the account has been closed since.
@@ -195,7 +218,7 @@ impl FromRequestParts<Arc<Api>> for Viewer {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let Sender { name, caller, .. } = Sender::admit(api, request).await?;
-        Ok(Self { name, is_owner: matches!(caller, Caller::Owner(_)) })
+        Ok(Self { name, is_owner: matches!(caller, Caller::Owner(_)), caller })
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use super::auth::Viewer;
+use super::auth::{Pager, Viewer};
 use super::extract::{Query, page_size};
 use super::pieces::pieces;
 use super::search::Search;
@@ -82,17 +82,17 @@ async fn history(
     Query(paging): Query<Paging>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    page(api, Some(viewer), paging, query).await
+    page(api, Pager::Account(viewer), paging, query).await
 }
 
 /// Without an account, it lists the operator's actions.
 pub async fn page(
     api: Arc<Api>,
-    viewer: Option<Viewer>,
+    pager: Pager,
     Paging { before, limit, since, until, kind, state, reference, counterparty, search }: Paging,
     query: Option<String>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (account, limit) = (viewer.as_ref().map(|it| it.name), page_size_for(limit, viewer.as_ref())?);
+    let (account, limit) = (pager.viewer().map(|it| it.name), page_size_for(limit, pager.viewer())?);
     period(since, until)?;
     let [reference, counterparty, either] =
         [reference, counterparty, search].map(|it| Some(it?.to_lowercase()));
@@ -101,7 +101,7 @@ pub async fn page(
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;
     let owner = account.map_or_else(|| Action::OWNER.into(), |name| name.to_string());
-    let turn = api.shares.turn(viewer.as_ref()).await?;
+    let turn = pager.turn(&api).await?;
     let history = api.history.clone();
     // The turn is held even if the caller leaves.
     let walking = spawn_blocking(move || {

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::accounts::HIDDEN;
-use super::auth::Operator;
+use super::auth::{Operator, Pager};
 use super::extract::{Json, Path, Query, parse_json, read_body};
 use super::history::{self, HistoryPage, Paging};
 use super::{ApiError, Routes, Shared};
@@ -87,12 +87,12 @@ async fn revoke_token(
 /// A page of what the operator's tokens have asked to change, newest first
 #[utoipa::path(get, path = "/v1/actions", params(Paging), responses((status = OK, body = HistoryPage)))]
 async fn actions(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
     Query(paging): Query<Paging>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    history::page(api, None, paging, query).await
+    history::page(api, Pager::Node(operator), paging, query).await
 }
 
 /// The record reaches the journal before the change does, so no crash leaves a change without one.

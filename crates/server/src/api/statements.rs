@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
-use super::auth::{Operator, Viewer};
+use super::auth::{Operator, Pager, Viewer};
 use super::extract::Query;
 use super::history::{page_size_for, period, unreadable};
 use super::paging::{cursor_text, read_cursor};
@@ -90,6 +90,7 @@ async fn statement(
 ) -> Result<Response, ApiError> {
     let (account, veil, limit) = (viewer.name, api.events.veil, page_size_for(query.limit, Some(&viewer))?);
     let ((since, until), now) = (period(query.since, query.until)?, wall_time());
+    let pager = Pager::Account(viewer);
     let view = ask!(api, Request::Account(account) => Account);
     let method = query.method.unwrap_or(view.address.method);
     if method != view.address.method && view.balances.iter().all(|it| it.method != method) {
@@ -98,7 +99,7 @@ async fn statement(
     let mark = query.before.map(|text| read_bookmark(&text, &veil)).transpose()?;
     let mut latest = None;
     if mark.is_none() && since <= now && now < until {
-        let (newest, _) = read(&api, Some(&viewer), move |history| history.newest(account.as_str())).await?;
+        let (newest, _) = read(&api, &pager, move |history| history.newest(account.as_str())).await?;
         let request = business::Request::BookedBalance { account, method };
         let balance = ask!(api, request.into() => Balance);
         // If the period has ended meanwhile, that balance may hold what came after it.
@@ -121,13 +122,13 @@ async fn statement(
         let next = next.map(|next| write_bookmark(next, &veil));
         Ok(Statement { account, method, opening: mark.opening, closing: mark.closing, lines, next })
     };
-    read(&api, Some(&viewer), page).await.map(|(page, turn)| turn.send(&page))
+    read(&api, &pager, page).await.map(|(page, turn)| turn.send(&page))
 }
 
 /// A page of what changed any account's balance in a period, closed accounts included
 #[utoipa::path(get, path = "/v1/transactions", params(OfAll), responses((status = OK, body = TransactionPage)))]
 async fn transactions(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
     Query(query): Query<OfAll>,
 ) -> Result<Response, ApiError> {
@@ -146,16 +147,16 @@ async fn transactions(
         let (lines, next) = statements::of_all_accounts(history, (start, end), limit)?;
         Ok(TransactionPage { lines, next: next.map(|place| veil.hide(place).to_string()) })
     };
-    read(&api, None, page).await.map(|(page, turn)| turn.send(&page))
+    read(&api, &Pager::Node(operator), page).await.map(|(page, turn)| turn.send(&page))
 }
 
 /// Reads the disk in the account's turn, which is held even if the caller leaves.
 async fn read<T: Send + 'static>(
     api: &Api,
-    viewer: Option<&Viewer>,
+    pager: &Pager,
     look: impl FnOnce(&HistoryReader) -> io::Result<T> + Send + 'static,
 ) -> Result<(T, Turn), ApiError> {
-    let (turn, history) = (api.shares.turn(viewer).await?, api.history.clone());
+    let (turn, history) = (pager.turn(api).await?, api.history.clone());
     let reading = spawn_blocking(move || Ok((look(&history)?, turn)));
     reading.await.map_err(io::Error::other).flatten().map_err(unreadable)
 }

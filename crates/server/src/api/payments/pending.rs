@@ -7,7 +7,7 @@ use tallow_engine::{Payment, Reply, Request};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use crate::api::auth::{Operator, Viewer};
+use crate::api::auth::{Operator, Pager, Viewer};
 use crate::api::extract::Query;
 use crate::api::paging::{Paging, cursor_text};
 use crate::api::{Api, ApiError, Routes, Shared};
@@ -36,23 +36,23 @@ async fn pending_of_account(
     State(api): Shared,
     Query(paging): Query<Paging>,
 ) -> Result<Response, ApiError> {
-    page(&api, Some(&viewer), paging).await
+    page(&api, Pager::Account(viewer), paging).await
 }
 
 /// The same for all accounts
 #[utoipa::path(get, path = "/v1/payments", params(Paging), responses((status = OK, body = PendingPage)))]
 async fn pending_of_node(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
     Query(paging): Query<Paging>,
 ) -> Result<Response, ApiError> {
-    page(&api, None, paging).await
+    page(&api, Pager::Node(operator), paging).await
 }
 
-async fn page(api: &Api, viewer: Option<&Viewer>, paging: Paging) -> Result<Response, ApiError> {
+async fn page(api: &Api, pager: Pager, paging: Paging) -> Result<Response, ApiError> {
     let limit = paging.limit()?;
     let after = paging.after()?;
-    let (account, turn) = (viewer.map(|viewer| viewer.name), api.shares.turn(viewer).await?);
+    let (account, turn) = (pager.viewer().map(|viewer| viewer.name), pager.turn(api).await?);
     let Reply::Pending(payments, next) = api.ask(Request::Pending { account, after, limit }).await? else {
         unreachable!("a list is answered with a list");
     };
