@@ -13,7 +13,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 
 use super::file::{old_token, record_edits};
 use super::sifting::{Sifted, Sifting};
-use super::traces::{ApiTokenRow, Trace, unknown_tokens};
+use super::traces::{ApiTokenRow, Trace, dropped_tokens, unknown_tokens};
 use crate::business::Tokens;
 use crate::node::Node;
 use crate::request::Refusal;
@@ -57,6 +57,7 @@ impl Unapplied {
         }
         let mut doubted = unknown_tokens(&self.file, &row);
         doubted.retain(|_| history(&Trace::UnrecordedApiTokens.key()).is_some());
+        doubted.extend(dropped_tokens(&self.file, &row.0));
         if is_newer || doubted != self.doubted {
             (self.revoked, self.doubted, self.is_api_told) = (row.0, doubted, false);
         }

@@ -132,6 +132,7 @@ impl Node {
             );
             revoked.extend(unknown);
         }
+        revoked.extend(dropped_tokens(file, &revoked));
         let off = revoked.clone();
         let is_revoked = |token: Option<TokenHash>| token.is_some_and(|token| off.contains(&token));
         let old_readings = seen.array_windows().filter_map(|[(before, _), (after, reading)]| {
@@ -171,6 +172,17 @@ impl Node {
         }
         old_readings.collect()
     }
+}
+
+/// The config's tokens that this instance had replaced before they were put back. A standby cannot journal that.
+pub(super) fn dropped_tokens(file: &SettingsFile, revoked: &[TokenHash]) -> Vec<TokenHash> {
+    let Some(((current, _), earlier)) = file.stamps.used_tokens.split_last() else { return Vec::new() };
+    let was_replaced = |&(role, token): &(usize, TokenHash)| {
+        let mut since = earlier.iter().filter_map(|(tokens, _)| tokens[role]).skip_while(|it| *it != token);
+        !revoked.contains(&token) && since.any(|it| it != token && !revoked.contains(&it))
+    };
+    let current = current.iter().enumerate().filter_map(|(role, token)| Some((role, (*token)?)));
+    current.filter(was_replaced).map(|(_, token)| token).collect()
 }
 
 /// A restored config's tokens that no instance serves with. Given [`Trace::UnrecordedApiTokens`], they may have been
