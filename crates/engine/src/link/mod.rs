@@ -157,7 +157,7 @@ impl Link {
     pub fn affords_answer(&mut self, cx: &Context<'_>, bytes: usize) -> bool {
         bytes <= ORDINARY_ANSWER
             || (!self.is_crowded(cx)
-                && !self.replies.is_half_full()
+                && !self.replies.is_full()
                 && self.bulky_bytes.take(cx.now.time, bytes.try_into().unwrap_or(u32::MAX)))
     }
 

@@ -129,7 +129,7 @@ impl ReplyCache {
         self.bytes.money >= MAX_BYTES
     }
 
-    /// From here on it takes no bulky answers, of which a few hundred would fill it.
+    /// From here on an answer is kept without its data. What is left has room for all that a lane can have in flight.
     pub fn is_half_full(&self) -> bool {
         self.bytes.money >= MAX_BYTES / 2
     }

@@ -256,7 +256,7 @@ impl Switch {
         parts: &mut Parts<'_>,
         passage: Passage,
         to: Party,
-        mut proofs: Vec<Proof<'_>>,
+        proofs: Vec<Proof<'_>>,
     ) -> Position {
         let transfer = passage.transfer(to);
         assert!(
@@ -287,15 +287,18 @@ impl Switch {
         let Proof { preimage, data } = proofs[0];
         match passage.upstream {
             Upstream::Peer { link, lane, id, .. } => {
-                if !parts.links[link].affords_answer(cx, proofs.iter().map(|proof| proof.data.len()).sum()) {
-                    proofs.iter_mut().for_each(|proof| proof.data = &[]);
-                }
-                let frame = with_encoded(&Frame::Fulfill(id, passage.taken, proofs), |frame| Rc::from(frame));
+                let encoded =
+                    |proofs| with_encoded(&Frame::Fulfill(id, passage.taken, proofs), |it| Rc::from(it));
+                let bare = || encoded(proofs.iter().map(|proof| Proof { data: &[], ..*proof }).collect());
+                let bytes = proofs.iter().map(|proof| proof.data.len()).sum();
+                let kept = parts.links[link].replies.is_half_full().then(bare);
+                let frame =
+                    if parts.links[link].affords_answer(cx, bytes) { encoded(proofs) } else { bare() };
                 let is_dust =
                     parts.is_dust(&passage, passage.fill.map_or(parts.books[lane].method, |it| it.to));
-                let replies = &mut parts.links[link].replies;
+                let (replies, kept) = (&mut parts.links[link].replies, kept.as_ref().unwrap_or(&frame));
                 let durable_at =
-                    replies.insert(id, &frame, is_dust, cx.now.time, |kept| record(cx, Some(kept)));
+                    replies.insert(id, kept, is_dust, cx.now.time, |kept| record(cx, Some(kept)));
                 parts.gate.hold(durable_at, Held::Fulfill(link, frame));
                 durable_at
             }
