@@ -1,7 +1,7 @@
 //! The swaps that a maker's last run may have relayed.
 //!
-//! They are not journalled one by one, but their stakes are. Until they can no longer be repeated, new swaps leave room
-//! for them, and a peer's repeat counts as one only as far as they go. Any peer can call a bundle re-sent.
+//! They are not journalled one by one, but their stakes are. Until they can no longer be repeated, all that is priced
+//! leaves room for them, and a peer's repeat is asked about only as far as they go. Any peer can call a bundle re-sent.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::WallTime;
 
-use super::{Books, Ending};
+use super::{Books, Ending, Lane, LaneId};
 use crate::frame::BundleId;
 use crate::store::{Pair, Stake};
 
@@ -37,8 +37,9 @@ impl Books {
             let (from, to) = (self[pair.from].method, self[pair.to].method);
             if from != to && stake.taken > Total::ZERO {
                 *last.taken.entry(pair).or_default() += stake.taken;
-                // What a next hop has captured for one already seems a loss.
-                let seeming = || self.in_method(to).map(|lane| lane.loss()).sum::<Total>();
+                // What a next hop has captured for one already seems a loss, but was never noted as drift.
+                let unnoted = |lane: &Lane| lane.loss().saturating_sub(lane.counters.drift);
+                let seeming = || self.in_method(to).map(unnoted).sum::<Total>();
                 last.funds.entry(to).or_insert_with(|| own_money(self, to) + seeming());
                 let sum = sums.entry((from, to)).or_default();
                 *sum = *sum + stake;
@@ -48,31 +49,33 @@ impl Books {
         sums
     }
 
-    /// The most that a repeat can have given, if the last run can have relayed it at all.
-    pub(crate) fn last_swap_funds(&self, pair: Pair, taken: Amount) -> Option<Amount> {
+    /// The most that a repeat can have given. Zero if the last run cannot have relayed it.
+    pub(crate) fn last_swap_funds(&self, pair: Pair, taken: Amount) -> Amount {
         let LastSwaps { taken: left, funds, .. } = &self.last_swaps;
         let is_covered = left.get(&pair).is_some_and(|left| taken.total() <= *left);
-        is_covered.then(|| funds[&self[pair.to].method].saturating_amount())
+        if is_covered { funds[&self[pair.to].method].saturating_amount() } else { Amount::ZERO }
     }
 
-    /// A repeat leaves.
+    /// A question about one leaves.
     pub(crate) fn draw_last_swap(&mut self, id: BundleId, pair: Pair, stake: Stake) {
         let (method, LastSwaps { taken, funds, drawn }) = (self[pair.to].method, &mut self.last_swaps);
-        if let (Some(taken), Some(funds)) = (taken.get_mut(&pair), funds.get_mut(&method))
-            && stake.taken <= *taken
-        {
-            let stake = Stake { given: stake.given.min(*funds), ..stake };
-            (*taken, *funds) = (*taken - stake.taken, *funds - stake.given);
-            drawn.insert(id, stake);
-        }
+        let (taken, funds) = (taken.entry(pair).or_default(), funds.entry(method).or_default());
+        let stake = Stake { taken: stake.taken.min(*taken), given: stake.given.min(*funds) };
+        (*taken, *funds) = (*taken - stake.taken, *funds - stake.given);
+        drawn.insert(id, stake);
     }
 
     /// One that was rejected was no such swap.
     pub(super) fn end_last_swap(&mut self, id: BundleId, pair: Pair, ending: Ending) {
         if let Some(stake) = self.last_swaps.drawn.remove(&id).filter(|_| ending == Ending::Void) {
-            let method = self[pair.to].method;
             *self.last_swaps.taken.entry(pair).or_default() += stake.taken;
-            *self.last_swaps.funds.entry(method).or_default() += stake.given;
+            self.give_back_last_funds(pair.to, stake.given);
         }
+    }
+
+    /// A question offers the best recent rate, and the next hop may have counted less.
+    pub(crate) fn give_back_last_funds(&mut self, to: LaneId, amount: Total) {
+        let method = self[to].method;
+        self.last_swaps.funds.entry(method).and_modify(|funds| *funds += amount);
     }
 }

@@ -178,6 +178,11 @@ impl Prices {
         fill
     }
 
+    /// Whether such a fill is in flight.
+    pub fn has_recalled(&self) -> bool {
+        self.maker.risk.recalled > 0
+    }
+
     /// The most that the position limits let a swap of `taken` give.
     pub fn room_to_give(&self, (from, to): (Method, Method), taken: Amount) -> Amount {
         let Some(settings) = &self.maker.settings else { return Amount::MAX };

@@ -227,7 +227,7 @@ impl Switch {
                         checked => checked?,
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
-                    if bundle.resent && passage.fill.is_some() {
+                    if passage.is_recalled() {
                         parts.books.draw_last_swap(id, pair, stake);
                     }
                 }
@@ -503,22 +503,23 @@ fn convert(
     (to, taken): (Method, Amount),
 ) -> Result<Fill, prices::Refusal> {
     let (from, priced) = (bundle.method, parts.prices.convert(cx.now, bundle.method, to, taken));
-    let lane = match next {
-        Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => *lane,
-        _ => return parts.prices.spare_last_swaps(cx.now.time, priced?),
-    };
-    let mut given = parts.books.most_given(from, lane, taken);
-    // Any peer can call a bundle re-sent, so none gets more than the last run can have given.
-    if let Upstream::Peer { lane: lane_in, .. } = upstream {
-        let Some(funds) = parts.books.last_swap_funds(Pair { from: lane_in, to: lane }, taken) else {
-            return parts.prices.spare_last_swaps(cx.now.time, priced?);
+    priced.and_then(|fill| parts.prices.spare_last_swaps(cx.now.time, fill)).or_else(|refusal| {
+        let lane = match next {
+            Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => *lane,
+            _ => return Err(refusal),
         };
-        given = given.min(funds).min(parts.prices.room_to_give((from, to), taken));
-        if !parts.books.may_have_swapped(cx.now.wall, from, lane, given) {
-            return priced;
+        let mut given = parts.books.most_given(from, lane, taken);
+        // Any peer can call a bundle re-sent, so none gets more than the last run can have given.
+        if let Upstream::Peer { lane: lane_in, .. } = upstream {
+            let funds = parts.books.last_swap_funds(Pair { from: lane_in, to: lane }, taken);
+            let room = funds.min(parts.prices.room_to_give((from, to), taken));
+            // Other questions may give their room back, and the next hop may have counted all of this one.
+            let must_wait = room < given && parts.prices.has_recalled();
+            given = given.min(room);
+            if must_wait || !parts.books.may_have_swapped(cx.now.wall, from, lane, given) {
+                return Err(refusal);
+            }
         }
-    }
-    priced.or_else(|refusal| {
         (given > Amount::ZERO).then(|| parts.prices.recall((from, to), taken, given)).ok_or(refusal)
     })
 }
