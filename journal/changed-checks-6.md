@@ -24,3 +24,5 @@ This reader wrote both strict forms, and nobody else has read them.
 | 995ad956 | The checker's closing payments | The old check was wrong: a customer with no money is rightly refused. Only one with under 10 USD deposits, that deposit is checked as any other, and every probe must still arrive. A balance that is wrongly low still fails `customers_have_what_they_are_due`. | For such a customer, a fault that a new deposit clears. |
 
 New tests and scripts were not judged.
+
+A third reader confirmed c8b39bf as stricter than its parent in both checks, and the flights test of 8077f8a as no less strict: it reads the same event under a new name.

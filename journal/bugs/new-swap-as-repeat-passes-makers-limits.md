@@ -7,4 +7,4 @@
   The first form had four bugs: [a repeat took another's room](unseen-repeat-takes-honest-repeats-room.md), [the last was cut short](price-move-shortens-last-repeat.md), and [a fee](fee-hides-repeat-from-its-budget.md) or [an old loss](old-loss-counts-as-own-money.md) got past it.
 - **Rejected:** To ask only for a ceiling: a neighbour keeps one up with real swaps, and sold 180 of 100. To check the limits without leaving room: new swaps would turn an honest repeat into a loss.
 - **Test:** `peers/new-swap-as-repeat-passes-makers-limits`, also with `--crash` and `--funds`, and `new_swaps_leave_room_for_those_that_a_crash_made_the_maker_forget`.
-- **Cost:** For 15 s after a crash a maker has less room, by a quarter more than it lately had in flight. One that was near its limits refuses new swaps with T04 for that long.
+- **Cost:** For 15 s after a crash a maker has less room, by a quarter more than the sum of what each pair of its lanes lately had in flight at most. One that was near its limits refuses new swaps with T04 for that long.
