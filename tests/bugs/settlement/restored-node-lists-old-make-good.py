@@ -10,7 +10,7 @@ from decimal import Decimal
 
 from frame import run
 from operators import need
-from restores import has_hub, make_good, restore, save, start_accepting_loss
+from restores import has_hub, make_good, restore, save, start_accepting_loss, withdraw_cash
 
 
 def case(net, control):
@@ -30,8 +30,7 @@ def case(net, control):
     save(hub, "hub")
     hub.start()
     need("the hub", lambda: has_hub(a))
-    order = {"key": "cash", "amount": "300"}
-    need("the withdrawal", lambda: a.api("POST", "/v1/accounts/main/withdrawals", order)[1].get("state") == "paid")
+    withdraw_cash(a, "300")
     time.sleep(1)
     if not control:
         restore(hub, "hub")

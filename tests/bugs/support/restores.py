@@ -95,6 +95,11 @@ def payout(node: Node, to: Node, key: str, amount: str = "10") -> Any:
     return node.api("POST", "/v1/accounts/main/payouts", order)[1]
 
 
+def withdraw_cash(node: Node, amount: str) -> None:
+    order = {"key": "cash", "amount": amount}
+    need("the withdrawal", lambda: node.api("POST", "/v1/accounts/main/withdrawals", order)[1].get("state") == "paid")
+
+
 def is_paid(node: Node, to: Node, key: str, seconds: float) -> bool:
     return within(seconds, lambda: payout(node, to, key).get("state") == "paid")
 

@@ -12,6 +12,11 @@ impl Loss {
         if self.is_counting { 0 } else { self.missing }
     }
 
+    /// What the hub's operator is still to take back. What the node lacks is already missing from its balance.
+    pub fn surplus(&self) -> Total {
+        Total(self.listed().min(0).unsigned_abs())
+    }
+
     /// Without `has_basis` the books do not say what the hub had before.
     pub fn begin_count(&mut self, cx: &mut Context<'_>, method: Method, has_basis: bool) {
         self.has_untraced &= self.is_counting || self.missing != 0;

@@ -36,13 +36,24 @@ pub fn note_return(cx: &mut Context<'_>, method: Method, line: &Line) {
     }
 }
 
+/// The line by which the lost books had made `new`, if they had.
+fn find(cx: &mut Context<'_>, new: &Payout) -> Option<LostPayout> {
+    let fits = |it: &LostPayout| {
+        (it.method, it.amount, it.to, it.memo) == (new.method, new.amount, new.to, new.memo)
+    };
+    memo_of(new.method.hub(), key_of(new)).find(cx).filter(fits)
+}
+
 impl Funding {
+    /// Whether the statement shows how `new` ends. Its money has then left the equity already, or has come back.
+    pub fn was_made(&self, cx: &mut Context<'_>, new: &Payout) -> bool {
+        self.has_read_deposits(new.method) && find(cx, new).is_some()
+    }
+
     /// Ends a payout that has just been queued, if the lost books had made it. Gives it as it is then.
     pub(super) fn end_if_made(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, new: Payout) -> Payout {
-        let (Payout { method, amount, to, memo, .. }, key) = (&new, key_of(&new));
-        let client = self.client(method.hub());
-        let fits = |it: &LostPayout| (&it.method, &it.amount, &it.to, &it.memo) == (method, amount, to, memo);
-        let Some(lost) = memo_of(method.hub(), key).find(cx).filter(fits) else { return new };
+        let (client, key) = (self.client(new.method.hub()), key_of(&new));
+        let Some(lost) = find(cx, &new) else { return new };
         let ended = if lost.is_back { new.sent_back() } else { Payout { state: PayoutState::Paid, ..new } };
         if !lost.is_back && !ended.is_capital() {
             // Its line was booked as the node's own money.

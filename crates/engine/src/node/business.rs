@@ -217,7 +217,9 @@ impl Node {
             Some(known) => known,
             None => {
                 self.funding.check_payout(new.account, new.method, new.amount)?;
-                self.check_equity(new.method, new.amount)?;
+                if !self.funding.was_made(cx, &new) {
+                    self.check_equity(new.method, new.amount)?;
+                }
                 let queued =
                     self.with_funding(cx, |funding, cx, parts| funding.queue_payout(cx, parts, new, None));
                 self.recount_own_money();

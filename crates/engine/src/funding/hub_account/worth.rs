@@ -69,7 +69,8 @@ impl HubAccount {
         let Holds { releasable, capturable, debts, .. } = self.holds(books);
         let in_payouts = self.outbox.total() - self.outbox.withdrawing();
         let lost: Total = books.in_method(self.method).map(Lane::likely_loss_beyond_exposure).sum();
-        let owed = accounts.owed_to_customers(self.method) + in_payouts + debts + lost;
+        let owed =
+            accounts.owed_to_customers(self.method) + in_payouts + debts + lost + self.outbox.loss.surplus();
         let at_hub = self.posted.map_or(0, |posted| posted - self.put_into_holds(books));
         // A line that is not read yet does not count if it brings money, and does if it takes some.
         let at_hub = if self.has_heard { at_hub.min(signed(self.balance.available)) } else { at_hub };
