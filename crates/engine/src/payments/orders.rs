@@ -303,6 +303,7 @@ impl Payments {
         state: PaymentState,
     ) {
         let state = if sending.progress.is_charged() { PaymentState::Abandoned } else { state };
+        let is_to_home = sending.progress.outside.is_none() && sending.progress.exit().0 == host.parts.id;
         self.let_go(host, key, &mut sending);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
@@ -328,7 +329,12 @@ impl Payments {
         host.note_return(cx, &payment);
         host.count_row(cx.now.time, &payment);
         Record::PaymentEnded(key).append(cx, Urgency::Now);
+        // One that was abandoned with nothing in doubt has sent no closing.
+        let receipt = payment.id.filter(|_| is_to_home && state == PaymentState::Partial);
         self.publish(cx, host, key, (payment, true), sending.waiters);
+        if let Some(id) = receipt {
+            host.close_receipt(cx, id);
+        }
     }
 
     /// Puts the payment in the history, and answers those who wait for it.

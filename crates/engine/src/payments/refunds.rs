@@ -10,7 +10,7 @@ use super::host::Host;
 use super::orders::KIND;
 use super::prepared::PreparedOrder;
 use crate::address::Address;
-use crate::business::{Id, Review, ReviewState, WayBack};
+use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
 use crate::history::{Activity, OWN_ACCOUNT, Payment, Receipt, has_just_begun, own_account};
 use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
@@ -31,6 +31,10 @@ impl Payments {
         if !receipt.closed && has_just_begun(receipt.at, cx.now.wall) {
             return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
+        // What the same payment added to its receipt could never go back. An outside sender's connection may be used for
+        // other payments, unless it pays an invoice: then its rest gets a receipt of its own.
+        let invoice = receipt.invoice.and_then(|invoice| Invoice::find(cx, account, invoice));
+        let is_one_payment = receipt.taken > Total::ZERO || invoice.is_some_and(|it| it.check_open().is_ok());
         let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
         // A connection that was left open may bring another payment to the same receipt.
         let fixed = Memo::<Total>::new(entry_key("refundable", account, &key));
@@ -46,7 +50,9 @@ impl Payments {
         }
         let order = PreparedOrder { is_remainder: order.amount < amount, ..order.into() };
         self.pay(cx, host, ticket, order, None, wait)?;
-        host.close_refunded(cx, id);
+        if is_one_payment {
+            host.close_receipt(cx, id);
+        }
         Ok(())
     }
 
@@ -148,12 +154,10 @@ struct Series {
 }
 
 impl Host<'_> {
-    /// A Tallow payment brings no more once its refund has begun, or that would not be whole. An outside sender's
-    /// connection stays open, since it may be used for other payments.
-    fn close_refunded(&mut self, cx: &mut Context<'_>, id: Id) {
+    /// Nothing more arrives under this id.
+    pub(super) fn close_receipt(&mut self, cx: &mut Context<'_>, id: Id) {
         if let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes)
             && !receipt.closed
-            && receipt.taken > Total::ZERO
         {
             let is_withheld = receipt.withheld > Total::ZERO;
             self.book_receipt(cx, (id.bytes, Receipt { closed: true, ..receipt }), Amount::ZERO, is_withheld);
