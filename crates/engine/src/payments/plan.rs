@@ -449,8 +449,9 @@ impl Surveyor<'_, '_> {
                     self.prices.shop_around(now, maker).map_err(unfit)?;
                 }
                 amount = self.prices.quote(now, maker, from, to, taken).map_err(unfit)?;
-                let unbegun = shipment.unbegun_cost.or(shipment.unbegun);
-                if let Some(total) = unbegun.filter(|total| *total > value.total() && taken > Amount::ZERO) {
+                // A maker refuses one bundle whole, but only the first packet of an outside plan leaves.
+                let unbegun = shipment.unbegun_cost.or(shipment.unbegun.filter(|all| *all > value.total()));
+                if let Some(total) = unbegun.filter(|total| *total > Total::ZERO && taken > Amount::ZERO) {
                     let total = total.scale(taken.total(), value.total(), Round::Down).unwrap_or(Total::MAX);
                     if !self.has_room(&shipment.want, maker, (from, to), total) {
                         return Err(Unfit::NoRoom);
