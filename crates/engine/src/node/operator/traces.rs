@@ -176,13 +176,19 @@ impl Node {
 
 /// The config's tokens that this instance had replaced before they were put back. A standby cannot journal that.
 pub(super) fn dropped_tokens(file: &SettingsFile, revoked: &[TokenHash]) -> Vec<TokenHash> {
-    let Some(((current, _), earlier)) = file.stamps.used_tokens.split_last() else { return Vec::new() };
-    let was_replaced = |&(role, token): &(usize, TokenHash)| {
-        let mut since = earlier.iter().filter_map(|(tokens, _)| tokens[role]).skip_while(|it| *it != token);
-        !revoked.contains(&token) && since.any(|it| it != token && !revoked.contains(&it))
-    };
-    let current = current.iter().enumerate().filter_map(|(role, token)| Some((role, (*token)?)));
-    current.filter(was_replaced).map(|(_, token)| token).collect()
+    let mut dropped = Vec::new();
+    for role in 0..2 {
+        let mut last = None;
+        for token in file.stamps.used_tokens.iter().filter_map(|(tokens, _)| tokens[role]) {
+            // One that is itself off replaces none.
+            if !revoked.contains(&token) && !dropped.contains(&token) {
+                dropped.extend(last.replace(token).filter(|last| *last != token));
+            }
+        }
+    }
+    let current = file.stamps.used_tokens.last().map(|(tokens, _)| *tokens).unwrap_or_default();
+    dropped.retain(|token| current.contains(&Some(*token)));
+    dropped
 }
 
 /// A restored config's tokens that no instance serves with. Given [`Trace::UnrecordedApiTokens`], they may have been
