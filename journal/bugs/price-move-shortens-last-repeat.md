@@ -3,6 +3,6 @@
 - **Found by:** Independent testing of recent fixes.
 - **Showed as:** After a move of 4% and a short crash, it lost 11.09 of four swaps of 100.
 - **Cause:** Each question reserves the best recent rate, so the last was cut down to the room that the others had left.
-- **Fix:** [It waits for their answers](unseen-repeat-takes-honest-repeats-room.md), which give back what was not counted.
+- **Fix:** At first, it waited for their answers. [The limits were then taken off repeats](crashed-maker-passes-its-limits.md).
 - **Test:** `makers/price-move-shortens-last-repeat`, also with `--funds`.
-- **Cost:** One more round trip.
+- **Cost:** That bug stays open.

@@ -124,7 +124,7 @@ impl Stake {
         Self { taken: self.taken.min(other.taken), given: self.given.min(other.given) }
     }
 
-    fn quarter(self) -> Self {
+    pub(super) fn quarter(self) -> Self {
         Self { taken: Total(self.taken.0 / 4), given: Total(self.given.0 / 4) }
     }
 }

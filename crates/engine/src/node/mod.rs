@@ -398,8 +398,7 @@ impl Machine for Node {
         self.switch.start(cx.now);
         self.books.start(cx);
         self.books.doubt_last_run(cx.now.time);
-        let own_money = |books: &Books, method| self.funding.withdrawable(books, &self.accounts, method);
-        for (methods, sum) in self.books.doubt_last_swaps(cx.now.wall, own_money) {
+        for (methods, sum) in self.books.doubt_last_swaps(cx.now.wall) {
             self.prices.doubt_swaps(methods, (sum.taken, sum.given), cx.now.time + LONGEST_EXPIRY);
         }
         self.with_switch(|switch, parts| switch.revive(cx, parts));

@@ -178,18 +178,6 @@ impl Prices {
         fill
     }
 
-    /// Whether such a fill is in flight.
-    pub fn has_recalled(&self) -> bool {
-        self.maker.risk.recalled > 0
-    }
-
-    /// The most that the position limits let a swap of `taken` give.
-    pub fn room_to_give(&self, (from, to): (Method, Method), taken: Amount) -> Amount {
-        let Some(settings) = &self.maker.settings else { return Amount::MAX };
-        let room = |method: Method| self.maker.risk.room(settings, method.asset());
-        if taken.total() <= room(from).inward { room(to).outward.saturating_amount() } else { Amount::ZERO }
-    }
-
     /// The last run may have made swaps of this much, which can be repeated `until` then.
     pub fn doubt_swaps(&mut self, (from, to): (Method, Method), (taken, given): (Total, Total), until: Time) {
         self.maker.risk.doubted.add((from, to), (taken, given));

@@ -150,8 +150,6 @@ pub(super) struct Risk {
     pub positions: Positions,
     /// Fills that are neither settled nor cancelled.
     pending: Unsettled,
-    /// How many of those are recalled.
-    pub recalled: usize,
     /// What the last run may have had pending.
     pub doubted: Unsettled,
     /// The maker's own money when it last looked, less what fills have paid out since.
@@ -349,12 +347,10 @@ impl Risk {
     }
 
     pub fn reserve(&mut self, fill: &Fill) {
-        self.recalled += usize::from(fill.is_recalled());
         self.pending.add((fill.from, fill.to), (fill.taken.total(), fill.given.total()));
     }
 
     pub fn release(&mut self, fill: &Fill) {
-        self.recalled -= usize::from(fill.is_recalled());
         let Unsettled { assets, paid_out } = &mut self.pending;
         assets.entry(fill.from.asset()).or_default().inward -= fill.taken;
         assets.entry(fill.to.asset()).or_default().outward -= fill.given;

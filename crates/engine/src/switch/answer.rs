@@ -158,9 +158,6 @@ impl Switch {
             && self.is_resuming(flight.since)
             && let Some(first) = parts.books.first_swap(lane, fill, counted)
         {
-            if fill.is_recalled() && matches!(flight.passage.upstream, Upstream::Peer { .. }) {
-                parts.books.give_back_last_funds(lane, fill.given.saturating_sub(first.given).total());
-            }
             parts.prices.cancel(fill);
             parts.prices.reserve(first);
             return Passage { given: first.given, fill: Some(first), ..flight.passage };

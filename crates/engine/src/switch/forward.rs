@@ -228,7 +228,7 @@ impl Switch {
                     }
                     durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
                     if passage.is_recalled() {
-                        parts.books.draw_last_swap(id, pair, stake);
+                        parts.books.draw_last_swap(id, pair, stake.taken);
                     }
                 }
                 let priced = passage.fill.filter(|fill| !fill.is_recalled());
@@ -493,8 +493,8 @@ impl Flight {
     }
 }
 
-/// The last run may have made a swap that this one would refuse. A question begins nothing, so it needs no price,
-/// and the next hop is asked at the rate of that run.
+/// The last run may have made a swap that this one would refuse. A question begins nothing, so it needs no price, funds
+/// or room, and the next hop is asked at the rate of that run. To refuse a true one would lose all of it.
 fn convert(
     cx: &Context<'_>,
     parts: &mut Parts<'_>,
@@ -503,24 +503,22 @@ fn convert(
     (to, taken): (Method, Amount),
 ) -> Result<Fill, prices::Refusal> {
     let (from, priced) = (bundle.method, parts.prices.convert(cx.now, bundle.method, to, taken));
-    priced.and_then(|fill| parts.prices.spare_last_swaps(cx.now.time, fill)).or_else(|refusal| {
-        let lane = match next {
-            Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => *lane,
-            _ => return Err(refusal),
-        };
-        let mut given = parts.books.most_given(from, lane, taken);
+    let lane = match next {
+        Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => *lane,
+        _ => return parts.prices.spare_last_swaps(cx.now.time, priced?),
+    };
+    priced.or_else(|refusal| {
+        let given = parts.books.most_given(from, lane, taken);
         // Any peer can call a bundle re-sent, so none gets more than the last run can have given.
-        if let Upstream::Peer { lane: lane_in, .. } = upstream {
-            let funds = parts.books.last_swap_funds(Pair { from: lane_in, to: lane }, taken);
-            let room = funds.min(parts.prices.room_to_give((from, to), taken));
-            // Other questions may give their room back, and the next hop may have counted all of this one.
-            let must_wait = room < given && parts.prices.has_recalled();
-            given = given.min(room);
-            if must_wait || !parts.books.may_have_swapped(cx.now.wall, from, lane, given) {
-                return Err(refusal);
+        let may_be_true = match upstream {
+            Upstream::Peer { lane: lane_in, .. } => {
+                parts.books.may_have_taken(Pair { from: lane_in, to: lane }, taken)
+                    && parts.books.may_have_swapped(cx.now.wall, from, lane, given)
             }
-        }
-        (given > Amount::ZERO).then(|| parts.prices.recall((from, to), taken, given)).ok_or(refusal)
+            _ => true,
+        };
+        let has_rate = given > Amount::ZERO && may_be_true;
+        has_rate.then(|| parts.prices.recall((from, to), taken, given)).ok_or(refusal)
     })
 }
 
