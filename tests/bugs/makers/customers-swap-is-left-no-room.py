@@ -7,7 +7,6 @@ With --funds the maker's own money is the limit. With --control the maker is not
 
 import signal
 import sys
-import threading
 import time
 from decimal import Decimal
 

@@ -9,7 +9,6 @@ import socket
 import threading
 import time
 from contextlib import suppress
-from decimal import Decimal
 
 from neighbour import lane, link_over_line
 from operators import HOST, Feed, Network, link, listen, need

@@ -8,14 +8,14 @@ import time
 import tomllib
 
 from frame import run
-from operators import HOST, need
+from operators import need
 from pairs import Pair, call
 
 NEW, OWN = "the-new-token-0123456789", "the-standbys-own-0123456789"
 
 
 def case(net, control):
-    pair = Pair(a := net.node("a", net.hub("york", "USD:2"), "100 USD"))
+    pair = Pair(net.node("a", net.hub("york", "USD:2"), "100 USD"))
     primary = pair.primary()
     standby = 1 - primary
 
