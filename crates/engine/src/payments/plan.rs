@@ -55,7 +55,7 @@ pub(super) struct Shipment<'a> {
     pub divisible: bool,
     /// The whole payment, if none of it has left yet. It begins only if the makers have room for it all.
     pub unbegun: Option<Total>,
-    /// What they need room for in its place, if the payment ends once a set sum has reached an outside receiver.
+    /// What they need room for in its place, if the receiver is outside.
     pub unbegun_cost: Option<Total>,
     /// With this, `value` is only an estimate.
     pub exact: Option<Exact>,

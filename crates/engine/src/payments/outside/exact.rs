@@ -65,10 +65,10 @@ impl Progress {
         }
     }
 
-    /// What the makers need room for before the first money goes toward an outside goal. A probe needs none.
+    /// What the makers need room for before the first money goes to an outside receiver. A probe needs none.
     pub(in crate::payments) fn unbegun_cost(&self) -> Option<Total> {
         let is_unbegun = self.payment.sent == Total::ZERO && self.doubt() == Total::ZERO;
-        (is_unbegun && self.outside.is_some() && self.goal().is_some())
+        (is_unbegun && self.outside.is_some())
             .then(|| if self.needs_rate() { Total::ZERO } else { self.expected_cost() })
     }
 
