@@ -203,7 +203,12 @@ impl Switch {
                 if !is_question {
                     parts.links[link].check(cx, from, load)?;
                     self.exits.check(parts, &passage, parts.links[link].node, &bundle)?;
-                    self.check_room(now, parts.books, from, lane, load)?;
+                    if passage.is_recalled() {
+                        // Its first copy had a share, and the best recent rate may only seem to pass that.
+                        parts.books.check_send(lane, from, load)?;
+                    } else {
+                        self.check_room(now, parts.books, from, lane, load)?;
+                    }
                 }
                 // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
                 if matches!(from, Party::Lane(_)) && !bundle.resent {
