@@ -26,3 +26,6 @@ This reader wrote both strict forms, and nobody else has read them.
 New tests and scripts were not judged.
 
 A third reader confirmed c8b39bf as stricter than its parent in both checks, and the flights test of 8077f8a as no less strict: it reads the same event under a new name.
+
+A fourth reader found that `refund-leaves-rest-of-payment-by-url` (e662567) is **not as strict** as its finder's script, which still fails. The finder's demands that one refund returns all. The committed one refunds every receipt, since the rest now gets its own.
+The reader judged that sound, and saw it fail without the fix. The form `--tenths` left `late-answers-shut-honest-link` as it was.

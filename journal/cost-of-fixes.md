@@ -2,11 +2,11 @@
 
 `tallow drill scenarios/one-machine.toml`, with release builds on 32 quiet cores. Three runs of each commit alternated. All delivered every packet, with a clean audit. Nothing was tuned.
 
-| | 4724764 | 098c5f4 |
+| | 4724764 | 859d0f3 |
 |---|---|---|
-| p50, ms | 33.3, 28.7, 26.9 | 34.3, 33.8, 31.0 |
-| p99, ms | 90.1, 71.7, 51.7 | 78.8, 68.6, 63.0 |
-| CPU for each hop, µs | 44.3 to 44.7 | 45.6 to 46.6 |
+| p50, ms | 34.3, 31.0, 29.7 | 39.9, 34.8, 35.8 |
+| p99, ms | 70.7, 62.0, 59.4 | 87.0, 81.9, 90.1 |
+| CPU for each hop, µs | 44.7 to 45.1 | 47.0 to 47.4 |
 | The median node's memory, MiB | 28.7 | 34.5 |
 
 That scenario has no ILP clients, whose packets now wait for one more commit.
