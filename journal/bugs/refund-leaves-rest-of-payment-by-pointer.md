@@ -6,4 +6,4 @@
 - **Shows as:** A payment of 500 stalled for over a minute, and its first 300 were refunded. The rest then arrived, each later refund exited with 0, and the shop kept 200.
 - **Cause:** That of [an invoice's URL](refund-leaves-rest-of-payment-by-url.md). A connection to a pointer is left open by its refund, since it may bring other payments.
 - **Not built:** To close it too. An outside sender's next payment on that connection would then meet a new receipt, whose total begins again.
-- **Test:** `business/refund-leaves-rest-of-payment-by-pointer`, which is expected to fail.
+- **Test:** `business/refund-leaves-rest-of-payment-by-url --pointer`, which is expected to fail.

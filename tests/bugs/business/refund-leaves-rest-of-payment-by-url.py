@@ -1,14 +1,15 @@
 """A refund of a Tallow node's payment to an invoice's URL says `complete`, and the rest that then arrives cannot be refunded.
 
-It is business/refund-leaves-rest-of-payment, with the invoice's URL for the shop's address.
+It is business/refund-leaves-rest-of-payment, with the invoice's URL for the shop's address. With --pointer it is the shop's payment pointer.
 --control raises the ceiling in place of the early refund.
 """
 
+import sys
 import time
 
 from firm import CONTROL, call, must, open_account, run
 from operators import Network, need
-from outside import allow_loopback_pointers
+from outside import allow_loopback_pointers, api_url
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -16,7 +17,10 @@ def case(net: Network) -> tuple[bool, str, str]:
     allow_loopback_pointers(a)
     need("a route", lambda: a.quote(b.address, "1"))
     open_account(b, "shop", ceiling="300", interledger={"spsp": True})
-    url = must(b, "POST", "/v1/accounts/shop/invoices", {"key": "order", "amount": "500"})["url"]
+    if "--pointer" in sys.argv:
+        url = api_url(b) + "/pay/shop"
+    else:
+        url = must(b, "POST", "/v1/accounts/shop/invoices", {"key": "order", "amount": "500"})["url"]
     before = a.balance()
     order = {"key": "order", "to": url, "amount": "500", "mode": "auto", "timeout_s": 600}
     call(a, "POST", "/v1/accounts/main/payments?wait_s=1", order)

@@ -4,19 +4,18 @@ The maker may sell 210 EUR. The neighbour has swapped 100, and an honest swap of
 the shorter, and it marks a new swap of 100 `resent`. With --funds the maker's own money is the limit. With --control the swap is not marked.
 """
 
-import os
 import signal
 import sys
 import threading
 import time
 from decimal import Decimal
 
-from neighbour import FUND, USD, Member, fulfill_frame, lane, link_over_line, on_prepare, said, units
+from neighbour import USD, lane, link_over_line, said
 from operators import Feed, Network, link, need
-from rawlink import Peer, blob, listed, raw
+from swapper import EUR, Swapper
 from wire import CONTROL, run
 
-EUR, FUNDS = "EUR@york", "--funds" in sys.argv
+FUNDS = "--funds" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -31,26 +30,10 @@ def case(net: Network) -> tuple[bool, str, str]:
     maker.put("/v1/maker", terms | {"position_limits": {"USD": "10000", "EUR": "10000" if FUNDS else "210"}})
     link_over_line(net, sender, maker, {USD: {"hold": "1000", "cap": "500", "largest_packet": "100"}}, 0.1)
     link(maker, receiver, "1000 EUR@york")
-    odd = Member(hub, money="1000")
-    limits = {"hold": "1000", "cap": "600", "largest_packet": "600"}
-    maker.put("/v1/peers/odd", {"key": odd.key, "lanes": {USD: limits, EUR: limits}})
-    odd.order(FUND, maker, 1000)
-
-    def connect() -> Peer:
-        peer = Peer(maker, odd.secret)
-        peer.send(b"\x09" + listed([blob(it) + blob(raw(hub.key)) for it in (USD, EUR)]))
-        on_prepare(peer, lambda it: peer.send(fulfill_frame(it.id, it.value, [(it.parts[0][2], b"")])))
-        need("credit", lambda: lane(maker, "odd", USD)["receivable"] > 800 and lane(maker, "odd", EUR)["sendable"] > 90)
-        return peer
-
-    def swap(flags: bytes = b"\0\0") -> str:
-        preimage = os.urandom(32)
-        peer.send(peer.prepare(USD, [(odd.key, EUR)], "g.self", [(units(100), preimage, preimage)], flags=flags))
-        return said(peer.answers.get(timeout=20))
-
-    peer = connect()
+    odd = Swapper(net, maker)
+    odd.connect(800, 90)
     need("a payment", lambda: sender.pay(receiver.address, "1", minimum="0.9").complete)
-    need("a first swap", lambda: swap() == "Fulfill")
+    need("a first swap", lambda: said(odd.swap("100")) == "Fulfill")
     paying = threading.Thread(target=lambda: sender.pay(receiver.address, "100", 12, minimum="75", mode="whole"))
     receiver.process.send_signal(signal.SIGSTOP)  # Only to hold the swap in flight for a moment.
     paying.start()
@@ -63,12 +46,12 @@ def case(net: Network) -> tuple[bool, str, str]:
     maker.stop()
     receiver.process.send_signal(signal.SIGCONT)
     maker.start()
-    peer = connect()
-    answer = swap(b"\0\0" if CONTROL else b"\1\0")
+    odd.connect(800, 90)
+    answer = said(odd.swap("100", resent=not CONTROL))
     paying.join()
     time.sleep(2)
     earned, owed = lane(receiver, "maker")["earned"], lane(maker, "receiver")["owed"]
-    sold = earned + lane(maker, "odd", EUR)["owed"]
+    sold = earned + odd.euros()["owed"]
     return (
         sold <= 210 and earned == owed,
         "at most 210 EUR paid out, and no drift",
