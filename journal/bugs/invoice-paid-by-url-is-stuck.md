@@ -4,5 +4,5 @@
 - **Showed as:** `void` said to refund, and `refund` said that there was no return address.
 - **Cause:** Only the stranger who opens an incoming payment could close it, and a refund took no address.
 - **Fix:** `void` closes a part-paid invoice, and a refund takes `to`.
-- **Test:** `tests/bugs/field/invoice-paid-by-url-is-stuck.py`
+- **Test:** `tests/bugs/business/invoice-paid-by-url-is-stuck.py`
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **Showed as:** 700 had arrived in pieces, and each refund failed with F08.
 - **Cause:** A refund always went whole.
 - **Fix:** It goes in the mode `auto`, as a return does, and a later try pays what is left.
-- **Test:** `tests/bugs/field/large-receipt-cannot-be-refunded.py`
+- **Test:** `tests/bugs/business/large-receipt-cannot-be-refunded.py`
 - **Cost:** A refund can end in part, and is then run again.

@@ -4,5 +4,5 @@
 - **Showed as:** Payments to a void invoice whose node was killed during their closing ended with "the payment was closed before all of it arrived", and wrong advice.
 - **Cause:** That a payment had given up was not journalled, so the answer to its own closing looked like a new refusal.
 - **Fix:** Giving up sets the flag that a stopped payment's record already has.
-- **Test:** `record/restart-hides-why-payment-failed`, which is a race.
+- **Test:** `payments/restart-hides-why-payment-failed`, which is a race.
 - **Cost:** None.

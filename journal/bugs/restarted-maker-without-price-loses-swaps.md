@@ -4,6 +4,6 @@
 - **Showed as:** A restart of 0.1 s cost a maker a swap of 100 EUR, when its next reading came 8 s later.
 - **Cause:** A repeat had to be converted as a new swap before the next hop could be asked about it.
 - **Fix:** A repeat that the maker cannot convert, for whatever reason, goes to the next hop once as a question. Its Fulfill counts [up to the journalled best rate](quick-maker-restart-loses-swap.md). If the next hop never had it, it waits for a conversion as before.
-- **Test:** `record/restarted-maker-without-price-loses-swaps`, and `swaps::a_maker_that_cannot_convert_a_repeat_owes_what_it_first_gave_and_no_more`.
+- **Test:** `makers/restarted-maker-without-price-loses-swaps`, and `swaps::a_maker_that_cannot_convert_a_repeat_owes_what_it_first_gave_and_no_more`.
 - **Cost:** For 15 s after a start, a dishonest next hop and sender together can have one cap converted at a rate of the last 30 s, though the maker is paused or at a limit.
 - **Left:** No swap waits for the rate's record, so a crash within the commit of a lane's very first swap leaves no rate to ask at.

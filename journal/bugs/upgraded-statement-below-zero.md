@@ -4,5 +4,5 @@
 - **Showed as:** 3,000 had arrived in pieces, and 100 was spent meanwhile. The statement went to -100.
 - **Cause:** Of the first release's rows for a receipt, the last stood for all of it.
 - **Fix:** Each stands for what it added to the one before.
-- **Test:** `tests/bugs/known/upgraded-statement-below-zero.py`
+- **Test:** `tests/bugs/business/upgraded-statement-below-zero.py`
 - **Cost:** None.

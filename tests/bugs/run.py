@@ -2,8 +2,9 @@
 """Runs the scripts that each show one bug on real processes.
 
 A NAME is a folder (`peers`) or a script (`peers/refund-charged-again`, or just `refund-charged-again`). With none, all run.
-TALLOW_BIN names the program, and TALLOW_OLD the build of 6e2f396 from which some scripts upgrade.
-Every script must hold, but for those in open.toml. Some of these are races, so they may hold too.
+TALLOW_BIN names the program. Some scripts need a release too: TALLOW_OLD is 6e2f396, TALLOW_OLD_BIN 4724764, and
+TALLOW_PREVIOUS 0873548.
+Every script must hold, but for those in a folder's open.toml. Some of these are races, so they may hold too.
 """
 
 import argparse
@@ -64,7 +65,9 @@ def cases(names: set[str]) -> list[Case]:
 
 
 def expected_to_fail() -> set[str]:
-    bugs: dict[str, list[str]] = tomllib.loads((HERE / "open.toml").read_text())
+    bugs: dict[str, list[str]] = {}
+    for path in HERE.glob("*/open.toml"):
+        bugs |= tomllib.loads(path.read_text())
     readme = (HERE / "../../README.md").read_text()
     if missing := [bug for bug in bugs if f"`{bug}`" not in readme]:
         sys.exit(f"the README's known issues leave out {', '.join(missing)}")
