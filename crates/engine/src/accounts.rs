@@ -49,6 +49,9 @@ pub(crate) struct UnderWay {
     /// Packets from and to the account's own ILP client.
     pub flying_in: Load,
     pub flying_out: Load,
+    /// Its flights that had no answer in time, and that it has not paid for.
+    pub overdue: Total,
+    pub lost: Total,
 }
 
 type Key = (Name, Method);
@@ -82,6 +85,15 @@ impl Balance {
 }
 
 impl UnderWay {
+    pub fn unsettled(&self) -> Total {
+        self.overdue + self.lost
+    }
+
+    /// All that the account may not spend.
+    fn set_aside(&self) -> Total {
+        self.reserved + self.flying_in.value + self.unsettled()
+    }
+
     fn is_idle(&self) -> bool {
         *self == Self::default()
     }
@@ -115,8 +127,7 @@ impl Accounts {
     pub fn available_with(&self, account: Name, method: Method, overdraft: Total) -> Total {
         let (balance, under_way) = (self.balance(account, method), self.under_way(account, method));
         let held = self.reviews.held(account, method);
-        (balance.credited + overdraft)
-            .saturating_sub(balance.debited + held + under_way.reserved + under_way.flying_in.value)
+        (balance.credited + overdraft).saturating_sub(balance.debited + held + under_way.set_aside())
     }
 
     /// How much more the account may receive under its ceiling, which is an amount in its home method. No balance
@@ -262,7 +273,9 @@ impl Accounts {
                 balance: balance.credited.saturating_sub(balance.debited + held),
                 overdrawn: (balance.debited + held).saturating_sub(balance.credited),
                 held,
-                reserved: under_way.reserved + under_way.flying_in.value,
+                reserved: under_way.set_aside(),
+                overdue: under_way.overdue,
+                lost: under_way.lost,
             }
         };
         methods.into_iter().map(view).collect()

@@ -6,17 +6,12 @@
 //! 3. Admit only within the credit that the hub has reported, and the cap ([`Lane::can_admit`]).
 //! 4. Count a Fulfill once, and let nothing that depends on it out before it is durable (`switch`).
 //! 5. Capture up to `earned`; release only what is unused, and journal it first (`Books::release`).
-//! 6. Relay only what the bound of the lane that it came from still covers (`stakes`, `blame`).
+//! 6. Relay only what the bound of the lane that it came from still covers (`stakes`).
 //!
 //! The counters here run ahead of the disk. Whoever acts on one holds the act until
 //! `Journal::flush` has committed.
 
-mod blame;
-mod clients;
 mod earnings;
-mod inquiry;
-mod last_swaps;
-mod rates;
 mod stakes;
 mod unpaid;
 
@@ -30,20 +25,14 @@ use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
-use self::blame::Capture;
-pub use self::blame::Charge;
-use self::inquiry::Inquiry;
-use self::last_swaps::LastSwaps;
-use self::rates::Rates;
-pub(crate) use self::stakes::Ending;
-use self::stakes::{Relayed, Stakes};
+pub use self::stakes::Charge;
+use self::stakes::Stakes;
 pub use self::unpaid::UnpaidPacket;
 use crate::business::{Earnings, Totals};
-use crate::frame::BundleId;
 use crate::settings::Limits;
 use crate::slots::Slots;
-use crate::store::{ClientPacket, Party, Record};
 pub use crate::store::{Counters, LaneId};
+use crate::store::{Pair, Party, Record};
 
 /// Packets in flight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -73,20 +62,12 @@ pub struct Lane {
     pub peak_credit_in: Total,
     pub flying_out: Load,
     pub flying_in: Load,
-    relayed: Relayed,
-    /// How much of its loss and write-offs was known when bundles that left on it were last judged.
-    judged: Total,
-    last_capture: Capture,
-    /// The last that the peer has told of in this run. One of the second release tells of none.
-    announced: Option<Capture>,
-    /// All that it will have lost if the peer has counted the payments' bundles that it has not answered.
-    feared: Total,
-    /// What must be durable before the last answer to the peer's inquiry leaves.
+    /// Flights out on it whose sources no longer wait. Each counts as one packet.
+    pub overdue: Load,
+    /// Of the flights that came in on it, and left on other lanes.
+    stakes: Stakes,
+    /// What must be durable before the last answer to the peer's `Inquiry` leaves.
     pub(crate) answered_at: Position,
-    /// Its loss at the start, while more may only be bundles of the last run that will be sent again and counted.
-    sure_loss: Option<Total>,
-    /// Meanwhile, the most that it has seemed to have lost. Only this is lowered by a repeat, and it is not journalled.
-    seeming_loss: Total,
     counters: Counters,
     changed: bool,
     /// Since the last checkpoint that was replayed.
@@ -119,11 +100,8 @@ pub struct Books {
     shortfalls: Vec<Shortfall>,
     /// Captures that have just been planned, of which the payers are to be told.
     pub(crate) capturing: Vec<(LaneId, Total)>,
-    stakes: Stakes,
-    inquiries: BTreeMap<LaneId, Inquiry>,
-    rates: Rates,
-    last_swaps: LastSwaps,
-    client_packets: BTreeMap<BundleId, ClientPacket>,
+    /// Only of lanes that have been funded, which are never forgotten.
+    pairs: BTreeMap<Pair, Stakes>,
     /// Those that are in no lane's.
     earnings: Totals,
 }
@@ -191,13 +169,18 @@ impl Lane {
 
     /// Credit that this node can still spend.
     pub fn sendable(&self) -> Total {
-        self.counters.hold_out.credit().saturating_sub(self.counters.owed + self.flying_out.value)
+        self.counters.hold_out.credit().saturating_sub(self.counters.owed + self.unsettled())
+    }
+
+    /// What the peer may count or has counted, and `owed` lacks.
+    fn unsettled(&self) -> Total {
+        self.flying_out.value + self.overdue.value + self.counters.lost
     }
 
     /// Rule 2.
     pub fn can_send(&self, load: Load) -> Result<(), Full> {
         let limits = self.open_limits().ok_or(Full::Closed)?;
-        self.flying_out.fits(load, limits.cap, limits.count)?;
+        self.flying_out.fits(load, limits.cap, limits.count.saturating_sub(self.overdue.count))?;
         if load.value <= self.sendable() { Ok(()) } else { Err(Full::Credit) }
     }
 
@@ -217,7 +200,6 @@ impl Lane {
         hold_in.funded.saturating_sub(released + earned + self.flying_in.value)
     }
 
-    /// What comes in is prepaid, but after a crash it is collected only if the peer sends it again.
     pub fn cap_in(&self) -> Total {
         self.limits.map_or(Total::ZERO, |limits| limits.cap_in())
     }
@@ -236,25 +218,20 @@ impl Lane {
 
     /// What the peer is known to have taken beyond what it is owed, or may yet be owed for packets in flight.
     pub fn loss(&self) -> Total {
-        let Counters { hold_out, owed, drift, .. } = self.counters;
+        let Counters { hold_out, owed, drift, lost, .. } = self.counters;
         // What the peer has earned and not yet captured hides a loss, so the most that was seen counts too.
-        let seen = drift.max(self.seeming_loss).min(self.exposure());
+        let seen = drift.max(lost).min(self.exposure());
         hold_out.captured.saturating_sub(owed + self.flying_out.value).max(seen)
     }
 
     /// What a top-up that the hub has yet to report must cover of the loss. The peer may be spending it already.
     pub fn loss_beyond_exposure(&self) -> Total {
-        self.counters.drift.max(self.seeming_loss).min(self.committed()).saturating_sub(self.loss())
+        self.counters.drift.max(self.counters.lost).min(self.committed()).saturating_sub(self.loss())
     }
 
-    /// The same, with what the peer has announced.
-    pub(crate) fn likely_loss_beyond_exposure(&self) -> Total {
-        let announced = (self.loss() + self.foretold_loss()).min(self.committed());
-        self.loss_beyond_exposure().max(announced.saturating_sub(self.exposure()))
-    }
-
-    fn known_loss(&self) -> Total {
-        self.loss().min(self.sure_loss.unwrap_or(Total::MAX))
+    /// What the peer may yet take for overdue flights, beyond what [`Lane::loss`] shows.
+    pub(crate) fn feared_loss(&self) -> Total {
+        (self.overdue.value + self.counters.lost).saturating_sub(self.loss())
     }
 
     /// Whether packets in flight may still add to the loss.
@@ -330,14 +307,9 @@ impl Books {
                 peak_credit_in: Total::ZERO,
                 flying_out: Load::default(),
                 flying_in: Load::default(),
-                relayed: Relayed::default(),
-                judged: Total::ZERO,
-                last_capture: Capture::default(),
-                announced: None,
-                feared: Total::ZERO,
+                overdue: Load::default(),
+                stakes: Stakes::default(),
                 answered_at: Position::default(),
-                sure_loss: None,
-                seeming_loss: Total::ZERO,
                 counters: Counters::default(),
                 changed: false,
                 earnings: Earnings::default(),
@@ -391,7 +363,7 @@ impl Books {
         let sendable = self[lane].can_send(load);
         if sendable == Err(Full::Credit) {
             let (needed, for_customer) =
-                (self[lane].flying_out.value + load.value, !matches!(from, Party::Lane(_)));
+                (self[lane].unsettled() + load.value, !matches!(from, Party::Lane(_)));
             self.shortfalls.push(Shortfall { lane, needed, for_customer });
             self.touch(lane);
         }
@@ -434,19 +406,8 @@ impl Books {
     /// Keeps the lane's loss from being hidden. Returns whether packets in flight may still add to it.
     pub(crate) fn note_loss(&mut self, cx: &mut Context<'_>, id: LaneId) -> bool {
         let loss = self[id].loss() + self[id].loss_beyond_exposure();
-        if self[id].sure_loss.is_some() {
-            self[id].seeming_loss = loss;
-        } else {
-            self[id].seeming_loss = Total::ZERO;
-            self.amend(cx, id, |counters| counters.drift = loss);
-            self.acquit(cx, id);
-        }
+        self.amend(cx, id, |counters| counters.drift = loss);
         self[id].may_hide_loss()
-    }
-
-    /// A bundle of the last run has been counted. If the peer had captured for it, that only looked like a loss.
-    pub(crate) fn note_repeat(&mut self, id: LaneId, amount: Amount) {
-        self[id].seeming_loss = self[id].seeming_loss.saturating_sub(amount.total());
     }
 
     pub(crate) fn note_withheld(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {
@@ -460,7 +421,6 @@ impl Books {
             counters.withheld = counters.withheld.saturating_sub(released);
             counters.hold_out = counters.hold_out.merged(hold);
         });
-        self[id].note_capture();
     }
 
     /// The same for the hold that the peer pays into.
@@ -504,7 +464,6 @@ impl Books {
                 (hold_out, hold_out.funded, Total::ZERO);
             (counters.hold_in, counters.released) = (hold_in, hold_in.released);
         });
-        self[id].place_capture(hold_out.captured);
     }
 
     /// Rule 5: gives up at most `most` of the peer's unused credit, and returns how much.
@@ -518,14 +477,13 @@ impl Books {
     /// comes off the lane's blame.
     pub(crate) fn write_off(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {
         assert!(amount <= self.cost(id), "only a known loss is written off");
-        self.forgive(cx, id, amount.saturating_sub(self[id].known_loss()));
-        let amount = amount.min(self[id].known_loss());
-        self[id].sure_loss = self[id].sure_loss.map(|sure| sure - amount);
-        self[id].seeming_loss = self[id].seeming_loss.saturating_sub(amount);
+        self.forgive(cx, id, amount.saturating_sub(self[id].loss()));
+        let amount = amount.min(self[id].loss());
         self.amend(cx, id, |counters| {
             counters.owed += amount;
             counters.written_off += amount;
             counters.drift = counters.drift.saturating_sub(amount);
+            counters.lost = counters.lost.saturating_sub(amount);
         });
     }
 

@@ -15,7 +15,7 @@ pub const MAX_DATA: usize = tallow_ilp::MAX_DATA_BYTES;
 pub(crate) const BYTES_PER_PACKET: usize = 512;
 const MAX_MESSAGE_BYTES: usize = 8_191;
 
-/// Names a bundle on one link. Its sender derives it, so a bundle that is sent again has the same one.
+/// Names a bundle on one link. Its sender draws a fresh one for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BundleId(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -25,11 +25,10 @@ pub enum Frame<'a> {
     Ping(Time),
     Pong(Time),
     Prepare(#[serde(borrow)] Bundle<'a>),
-    /// With the value that its sender counted. That can differ from the Prepare's, if the Prepare was a duplicate
-    /// that had been converted again at another price.
+    /// With the value that its sender counted. A payer goes by its own record of that.
     Fulfill(BundleId, Amount, #[serde(borrow)] Vec<Proof<'a>>),
     Reject(BundleId, Rejection),
-    /// These Fulfills are on the sender's disk, so it will not ask for them again.
+    /// These answers are on the sender's disk, so it will not ask for them again.
     Forget(Vec<BundleId>),
     /// Asks the peer to release what it does not need of its hold in this method, until `released` reaches this total.
     Release(Method, Total),
@@ -37,13 +36,47 @@ pub enum Frame<'a> {
     Prices(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Every lane that the sender has open on this link, with the key of the hub that it means.
     Lanes(Vec<(Method, PublicKey)>),
-    /// The sender is capturing up to this total, for the Fulfills before this frame and for none after it. The hub will
-    /// show the total, but not where it falls among them.
+    /// Only for a peer without [`Features::OPEN`]: the sender is capturing up to this total, for the Fulfills before this
+    /// frame and for none after it.
     Capturing(Method, Total),
-    /// Asks for a `Capturing` in this method, and then a `Told`.
+    /// Only from such a peer. It asks for a `Capturing` in this method, and then a `Told`.
     Inquiry(Method),
     /// All that the sender had counted when it was asked has come before this frame.
     Told(Method),
+    /// Comes before the Ping that opens a link. The previous release sends none.
+    Hello(Features),
+    Open(Open),
+}
+
+/// What a node can do on a link, as bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Features(pub u64);
+
+impl Features {
+    /// It sends each bundle once, and asks for answers with an [`Open`].
+    pub const OPEN: Self = Self(1);
+    /// All that this release has.
+    pub const OWN: Self = Self::OPEN;
+
+    pub fn has(self, feature: Self) -> bool {
+        self.0 & feature.0 == feature.0
+    }
+}
+
+/// A page of the bundles with money for which the sender has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    pub flights: Vec<(BundleId, Wait)>,
+    /// The sender will ask for no answer that this page and those before it have not named.
+    pub is_last: bool,
+}
+
+/// Whether a payer would still count a Fulfill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    Overdue,
+    /// As a bundle's deadline.
+    Until(Time),
 }
 
 /// ILP Prepares that travel together, and are admitted, fulfilled or rejected together.
@@ -52,7 +85,7 @@ pub struct Bundle<'a> {
     pub id: BundleId,
     /// On the clock of the node that receives this frame, less the time that its answer needs to travel.
     pub deadline: Time,
-    /// It was sent before, on an earlier connection, so the next hop may have it already.
+    /// Only to and from a peer without [`Features::OPEN`]: it asks for the answer to an earlier copy, and begins nothing.
     pub resent: bool,
     pub handover: Handover,
     pub method: Method,
@@ -121,7 +154,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 13;
+    const KINDS: u32 = 15;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {
@@ -175,9 +208,6 @@ impl Bundle<'_> {
     }
 }
 
-/// Every release words it so, and it is too short to be stripped.
-const REPLAY: &str = "a bundle with this id was fulfilled before";
-
 impl Rejection {
     /// Made by this node.
     pub fn new(code: Code, message: impl Into<String>) -> Self {
@@ -188,16 +218,6 @@ impl Rejection {
     pub(crate) fn on_behalf_of(mut self, node: NodeId) -> Self {
         self.reject.triggered_by = format!("{}.{node}", crate::address::PREFIX);
         self
-    }
-
-    pub(crate) fn of_replay() -> Self {
-        Self::new(Code::F00_BAD_REQUEST, REPLAY)
-    }
-
-    /// Whether the peer has refused a Prepare as a replay. That ends no bundle: if the Prepare crossed the Fulfill, it
-    /// has had its answer, and its id may have been used again since.
-    pub fn is_of_replay(&self) -> bool {
-        self.distance == 0 && self.reject.code == Code::F00_BAD_REQUEST && self.reject.message == REPLAY
     }
 
     pub fn is_within_limits(&self) -> bool {

@@ -3,10 +3,11 @@
 use std::rc::Rc;
 
 use tallow_journal::{Context, Position};
+use tallow_money::Amount;
 use tallow_wire::Conn;
 
 use crate::frame::{BundleId, Rejection};
-use crate::link::LinkId;
+use crate::link::{LinkId, Worth};
 use crate::prices;
 use crate::request::{Output, Refusal, Reply, Ticket};
 use crate::routes::Profile;
@@ -15,7 +16,12 @@ use crate::upstream::Upstream;
 /// What must not leave before a record is durable.
 #[derive(Debug)]
 pub(crate) enum Held {
-    Fulfill(LinkId, Rc<[u8]>),
+    /// It holds on any connection.
+    Fulfill(LinkId, Amount, Rc<[u8]>),
+    /// An answer for this connection alone.
+    Answer(LinkId, Conn, Worth, Rc<[u8]>),
+    /// A question about flights, or a page of them, for this connection alone.
+    Question(LinkId, Conn, Box<[u8]>),
     Forget(LinkId, BundleId),
     Frame(LinkId, Box<[u8]>),
     Launch(BundleId),

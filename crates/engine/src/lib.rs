@@ -50,7 +50,7 @@ pub use settings::{
     Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings, SettingsFile, Stamps, Taken,
 };
 pub use store::HistoryRow;
-pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
+pub use switch::{FlightState, FlightView, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{
     AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, PayoutView, PayoutWait,
     PeerView, Status, Traffic,

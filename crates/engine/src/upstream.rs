@@ -7,13 +7,13 @@ use tallow_wire::Conn;
 use crate::frame::BundleId;
 use crate::link::LinkId;
 use crate::request::Ticket;
-use crate::store::{LaneId, Party};
+use crate::store::{LaneId, Party, Source};
 
 /// Where a bundle came from, and so where its answer goes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Upstream {
-    /// `conn` is the connection on which the peer last sent it.
-    Peer { link: LinkId, lane: LaneId, conn: Conn, id: BundleId },
+    /// `conn` is the connection on which the peer sent it, or last asked for it.
+    Peer { link: LinkId, lane: LaneId, conn: Conn, id: BundleId, has_money: bool },
     Client {
         account: Name,
         method: Method,
@@ -35,6 +35,18 @@ impl Upstream {
             Self::Peer { lane, .. } => Party::Lane(lane),
             Self::Client { account, method, .. } | Self::Payment { account, method, .. } => {
                 Party::Account(account, method)
+            }
+        }
+    }
+}
+
+impl From<Upstream> for Source {
+    fn from(upstream: Upstream) -> Self {
+        match upstream {
+            Upstream::Peer { lane, id, .. } => Self::Peer { lane, id },
+            Upstream::Client { account, method, .. } => Self::Client { account, method },
+            Upstream::Payment { account, method, key, number } => {
+                Self::Payment { account, method, key, number }
             }
         }
     }

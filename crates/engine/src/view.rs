@@ -31,6 +31,9 @@ pub struct Status {
     #[serde(default)]
     pub unpaid_packets: usize,
     pub bundles_in_flight: usize,
+    /// Bundles that have passed their deadlines, and that their next hops have yet to answer.
+    #[serde(default)]
+    pub bundles_overdue: usize,
     pub commit_lag_us: u64,
     pub traffic: Traffic,
     pub hub_accounts: Vec<HubAccountView>,
@@ -172,6 +175,9 @@ pub struct LaneView {
     pub unreturned_to_peer: Total,
     pub flying_out: Load,
     pub flying_in: Load,
+    /// Bundles out on it that have passed their deadlines. They keep their credit until the peer answers.
+    #[serde(default)]
+    pub overdue: Load,
     pub counters: Counters,
 }
 
@@ -203,6 +209,12 @@ pub struct BalanceView {
     pub held: Total,
     /// Set aside for payments and packets that have not ended.
     pub reserved: Total,
+    /// The part of `reserved` for packets whose next hop has not answered in time. It is free again if they failed.
+    #[serde(default)]
+    pub overdue: Total,
+    /// The part for packets that were fulfilled too late. The operator charges it or writes it off.
+    #[serde(default)]
+    pub lost: Total,
 }
 
 impl LaneView {
@@ -226,6 +238,7 @@ impl LaneView {
             unreturned_to_peer,
             flying_out: lane.flying_out,
             flying_in: lane.flying_in,
+            overdue: lane.overdue,
             counters: *lane.counters(),
         }
     }

@@ -237,10 +237,6 @@ impl Funding {
         self.account(books[id].method).inspect(|account| account.foretell_capture(books, id));
     }
 
-    pub fn hears_hub(&self, method: Method) -> bool {
-        self.hubs.get(&method.hub()).is_some_and(HubClient::is_up)
-    }
-
     pub fn asked_to_release(&mut self, lane: LaneId, total: Total) {
         self.asked_to_release.push((lane, total));
     }

@@ -1,15 +1,16 @@
 //! One connection to a peer: whether it is alive, and what time it is at the other end.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallow_journal::Context;
+use tallow_journal::{Context, Position};
 use tallow_money::Amount;
 use tallow_wire::{Conn, Time, encode};
 
+use super::asking::Asking;
 use super::window::Window;
-use crate::frame::{BundleId, Frame};
+use crate::frame::Frame;
 
 /// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
 /// unanswered before the link takes no new ones. Two round trips are added to each.
@@ -23,8 +24,23 @@ pub(super) const DEAD: Duration = Duration::from_secs(5);
 const CLOCK_TOLERANCE: u64 = 2_000;
 /// With more of answers waiting, the peer's bundles are refused.
 const MANY_WAITING_BYTES: usize = 1 << 20;
-/// Beyond this the least valuable are dropped. To close the connection would make the others late.
+/// Beyond this, answers to bundles of nothing are dropped. If that is not enough, the connection is closed.
 const MAX_WAITING_BYTES: usize = 8 << 20;
+
+/// What an answer means to the peer, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Worth {
+    /// Its bundle had no money.
+    Nothing,
+    Reject,
+    Fulfill(Amount),
+}
+
+impl Worth {
+    pub fn of_reject(has_money: bool) -> Self {
+        if has_money { Self::Reject } else { Self::Nothing }
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Connection {
@@ -50,11 +66,12 @@ pub(crate) struct Connection {
     held_up: bool,
     /// The last Pong was late: the peer is there, but slow to read.
     pub is_behind: bool,
-    /// Bundles that have ended here, and that the peer may yet answer on this connection.
-    pub barred: HashSet<BundleId>,
+    /// Once this is durable, no standby had replaced this process when the connection began.
+    pub current_at: Position,
+    pub asking: Asking,
     pub(super) window: Window,
     /// Answers for which the window has no room: the most valuable first, and then the oldest.
-    waiting: BTreeMap<(Reverse<Amount>, u64), Vec<u8>>,
+    waiting: BTreeMap<(Reverse<Worth>, u64), Vec<u8>>,
     have_waited: u64,
     waiting_bytes: usize,
 }
@@ -83,7 +100,8 @@ impl Connection {
             round_trip: Duration::ZERO,
             held_up: false,
             is_behind: false,
-            barred: HashSet::new(),
+            current_at: Position::default(),
+            asking: Asking::default(),
             window: Window::default(),
             waiting: BTreeMap::new(),
             have_waited: 0,
@@ -111,18 +129,22 @@ impl Connection {
 
     /// A neighbour can hold thousands of packets of little or no value and answer them all at once, so an answer
     /// waits behind none that moves less.
-    pub fn send_answer(&mut self, cx: &mut Context<'_>, value: Amount, frame: &[u8]) {
-        if self.waiting.is_empty() && self.has_room_for(value) {
+    pub fn send_answer(&mut self, cx: &mut Context<'_>, worth: Worth, frame: &[u8]) {
+        if self.waiting.is_empty() && self.has_room_for(worth) {
             return self.send(cx, frame);
         }
         self.waiting_bytes += frame.len();
         self.have_waited += 1;
-        self.waiting.insert((Reverse(value), self.have_waited), frame.into());
+        self.waiting.insert((Reverse(worth), self.have_waited), frame.into());
         self.send_waiting(cx);
         while self.waiting_bytes > MAX_WAITING_BYTES
-            && let Some((_, frame)) = self.waiting.pop_last()
+            && let Some(((Reverse(worth), _), frame)) = self.waiting.pop_last()
         {
             self.waiting_bytes -= frame.len();
+            // The peer waits for this one, and asks for it on its next connection.
+            if worth > Worth::Nothing {
+                cx.net.close(self.conn);
+            }
         }
     }
 
@@ -132,7 +154,7 @@ impl Connection {
 
     pub fn send_waiting(&mut self, cx: &mut Context<'_>) {
         self.mark(cx);
-        while self.waiting.first_key_value().is_some_and(|((value, _), _)| self.has_room_for(value.0))
+        while self.waiting.first_key_value().is_some_and(|((worth, _), _)| self.has_room_for(worth.0))
             && let Some((_, frame)) = self.waiting.pop_first()
         {
             self.waiting_bytes -= frame.len();
@@ -140,8 +162,8 @@ impl Connection {
         }
     }
 
-    fn has_room_for(&self, value: Amount) -> bool {
-        if value == Amount::ZERO { !self.window.is_full() } else { !self.window.is_overfull() }
+    fn has_room_for(&self, worth: Worth) -> bool {
+        if let Worth::Fulfill(_) = worth { !self.window.is_overfull() } else { !self.window.is_full() }
     }
 
     /// Returns whether that changes the next duty.

@@ -1,5 +1,6 @@
-//! Links: the connection to each peer, and what lets it resume where it broke.
+//! Links: the connection to each peer, and the answers that it may ask for again.
 
+mod asking;
 mod connection;
 mod flood;
 mod reply_cache;
@@ -7,20 +8,22 @@ mod reserve;
 mod window;
 
 use std::ops::{Index, IndexMut};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use rustc_hash::FxHashMap;
 use tallow_ilp::Code;
-use tallow_journal::Context;
-use tallow_money::{Amount, Method, Total};
-use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode, take};
+use tallow_journal::{Context, Position};
+use tallow_money::Method;
+use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
 
+use self::asking::Asking;
+pub(crate) use self::connection::Worth;
 use self::connection::{Connection, DEAD, Duty};
 use self::flood::FloodMeter;
 use self::reply_cache::{KEEP, ReplyCache};
 use crate::books::{LaneId, Load};
-use crate::frame::{BYTES_PER_PACKET, BundleId, Frame, Rejection};
+use crate::frame::{BYTES_PER_PACKET, BundleId, Features, Frame, Rejection};
+use crate::gate::Gate;
 use crate::slots::Slots;
 use crate::store::Party;
 use crate::timers::Timers;
@@ -29,17 +32,24 @@ use crate::timers::Timers;
 const MAX_UNSENT: usize = 512 << 10;
 /// `Forget` rides with any other frame but a Fulfill, and goes by itself only once there is this much to say.
 const FORGET_BATCH: usize = 512;
-/// Beyond this the connection is closed, which ends the wait for its answers.
-const MAX_BARRED: usize = 65_536;
-/// By then a new connection has brought the peer's repeats.
-const SETTLED: Duration = Duration::from_secs(2);
 const ERRANDS: Budget = Budget::new(2_000, 4_000);
 /// An answer that says more than this is bulky, and its bytes come out of the link's budget for such.
 const ORDINARY_ANSWER: usize = 256;
 const BULKY_BYTES: Budget = Budget::new(8 << 20, 1 << 20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LinkId(usize);
+
+/// What the first frames of a connection have shown of the program at its other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Release {
+    /// It has said `Hello`, with [`Features::OPEN`].
+    Current,
+    /// It has not, and has told of a capture or listed its lanes. It asks for answers by sending its Prepares again.
+    Previous,
+    /// It has done none of these yet, and is treated as the previous release.
+    Untold,
+}
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -54,20 +64,16 @@ pub(crate) struct Link {
     /// What the peer has said on this connection that it has open, with each hub's key.
     pub peers_lanes: Vec<(Method, PublicKey)>,
     pub warned_of_hub: bool,
-    /// It has told of a capture in this run, if only on a lane that this node did not have yet.
-    pub tells_captures: bool,
+    pub warned_of_release: bool,
+    /// On the present connection, or else the last.
+    pub release: Release,
     pub replies: ReplyCache,
     /// For work that the peer can ask of this node's receiver without paying.
     pub errands: Budget,
     pub flood: FloodMeter,
     shunned_at: Option<Time>,
-    /// When the peer last spoke. A connection that ends at once may not have brought its repeats, so the first moments
-    /// of one count only if a new bundle comes.
-    heard_at: Time,
-    /// The same, before this connection.
-    pub heard_before: Time,
     /// When it last sent new money, which it does only while its journal commits.
-    paid_at: Time,
+    pub paid_at: Time,
     /// Its last connection was closed for its silence.
     was_hung: bool,
     bulky_bytes: Budget,
@@ -112,17 +118,32 @@ impl Link {
 
     /// It has no connection, and no answer to wait for or to give again.
     pub fn is_unused(&self) -> bool {
-        self.connection.is_none() && self.unanswered == 0 && self.replies.iter().next().is_none()
+        self.connection.is_none() && self.unanswered == 0 && self.replies.is_empty()
+    }
+
+    /// Whether the peer says which answers it still needs. If not, they are swept.
+    pub fn has_open(&self) -> bool {
+        self.release == Release::Current
     }
 
     /// A peer that is away cannot ask for its answers, and one that cannot commit may yet have to. So they age only
     /// while it sends money on one connection.
-    fn sweep_replies(&mut self, now: Time) {
-        if !self.wanted {
-            self.replies.sweep(now);
-        } else if self.open_connection().is_some_and(|it| it.opened_at + KEEP <= self.paid_at) {
+    fn sweep_replies(&mut self) {
+        if !self.has_open() && self.open_connection().is_some_and(|it| it.opened_at + KEEP <= self.paid_at) {
             self.replies.sweep(self.paid_at);
         }
+        self.replies.shrink();
+    }
+
+    /// The position that must be durable before an answer may leave on this connection, unless that has come. The peer
+    /// accepts a process that a standby has replaced, whose answers could contradict what has been counted since.
+    pub fn unproven_until(&self, gate: &Gate) -> Option<Position> {
+        self.open_connection().map(|connection| connection.current_at).filter(|at| !gate.has_passed(*at))
+    }
+
+    /// Only while it has a connection.
+    pub fn asking(&mut self) -> &mut Asking {
+        &mut self.connection.as_mut().expect("the caller has seen it").asking
     }
 
     /// Open, and not silent.
@@ -179,54 +200,29 @@ impl Link {
         self.connection.iter_mut().for_each(|it| it.window.admit(self.promised, from, bytes));
     }
 
-    /// An answer names only an id, and whoever sent the bundle here can use that again. So an id that may still be
-    /// answered takes no other bundle, which that answer would end while the peer went on to fulfil it.
-    pub fn bar(&mut self, cx: &mut Context<'_>, id: BundleId) {
-        let Some(connection) = &mut self.connection else { return };
-        if connection.barred.insert(id) && connection.barred.len() > MAX_BARRED {
-            self.close(cx);
-        }
-    }
-
-    pub fn is_barred(&self, id: BundleId) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.barred.contains(&id))
-    }
-
-    pub fn hear_new_bundle(&mut self, now: Time, value: Total) {
-        self.heard_at = now;
-        if value > Total::ZERO {
-            self.paid_at = now;
-        }
-    }
-
-    /// Nothing follows a Reject, whereas a Fulfill may come twice.
-    pub fn hear_reject(&mut self, id: BundleId) {
-        self.connection.iter_mut().for_each(|connection| _ = connection.barred.remove(&id));
-    }
-
     pub fn on_peer_clock(&self, ours: Time) -> Option<Time> {
         self.open_connection().map(|connection| connection.on_peer_clock(ours))
     }
 
-    /// A frame for a link that is down is dropped: resumption sends again what matters.
+    /// A frame for a link that is down is dropped: the next connection asks for what matters.
     pub fn send(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
         self.send_forget(cx);
         self.send_alone(cx, frame);
     }
 
-    /// For an answer that moves no money, and so must not hold up one that does.
-    pub fn send_when_free(&mut self, cx: &mut Context<'_>, frame: Vec<u8>) {
-        self.send_forget(cx);
-        if let Some(connection) = &mut self.connection {
-            connection.send_answer(cx, Amount::ZERO, &frame);
+    /// No `Forget` rides with a Fulfill. A commit lets out both kinds in turn, so each would name only one bundle.
+    pub fn send_answer(&mut self, cx: &mut Context<'_>, worth: Worth, frame: &[u8]) {
+        if !matches!(worth, Worth::Fulfill(_)) {
+            self.send_forget(cx);
+        }
+        if let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_open()) {
+            connection.send_answer(cx, worth, frame);
         }
     }
 
-    /// No `Forget` rides with it. A commit lets out both kinds in turn, so each would name only one bundle.
-    pub fn send_fulfill(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
-        let (_kind, _id, value): (u32, BundleId, Amount) = take(&mut { frame }).expect("it is a Fulfill");
-        if let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_open()) {
-            connection.send_answer(cx, value, frame);
+    pub fn send_answer_on(&mut self, cx: &mut Context<'_>, conn: Conn, worth: Worth, frame: &[u8]) {
+        if self.conn() == Some(conn) {
+            self.send_answer(cx, worth, frame);
         }
     }
 
@@ -236,7 +232,7 @@ impl Link {
         }
     }
 
-    /// The peer's Fulfill is on our disk, so the peer need not keep it.
+    /// The peer's answer is on our disk, so the peer need not keep it.
     pub fn let_forget(&mut self, cx: &mut Context<'_>, id: BundleId) {
         self.to_forget.push(id);
         if self.to_forget.len() >= FORGET_BATCH {
@@ -289,14 +285,13 @@ impl Links {
                     frozen: false,
                     peers_lanes: Vec::new(),
                     warned_of_hub: false,
-                    tells_captures: false,
+                    warned_of_release: false,
+                    release: Release::Current,
                     replies: ReplyCache::default(),
                     errands: ERRANDS,
                     flood: FloodMeter::default(),
                     shunned_at: None,
-                    heard_at: Time(0),
                     paid_at: Time(0),
-                    heard_before: Time(0),
                     was_hung: false,
                     bulky_bytes: BULKY_BYTES,
                     connection: None,
@@ -312,6 +307,10 @@ impl Links {
 
     pub fn iter(&self) -> impl Iterator<Item = &Link> {
         self.links.iter().map(|(_, link)| link)
+    }
+
+    pub fn ids(&self) -> Vec<LinkId> {
+        self.links.iter().map(|(id, _)| LinkId(id)).collect()
     }
 
     /// Its number is used again, so nothing may still name it.
@@ -334,12 +333,14 @@ impl Links {
         };
         self.by_conn.insert(conn, id);
         let mut connection = Connection::new(conn, cx.now.time);
+        connection.current_at = cx.journal.read_barrier();
         // Or a flooder would only have to dial again.
         let shunned_at = self[id].shunned_at.filter(|at| cx.now.time < *at + DEAD);
         shunned_at.into_iter().for_each(|at| connection.shun(cx, at));
         self[id].connection = Some(connection);
-        self[id].heard_before = self[id].heard_at;
+        self[id].release = Release::Untold;
         if shunned_at.is_none() {
+            cx.net.send(conn, &encode(&Frame::Hello(Features::OWN)));
             self[id].ping(cx);
         }
         self.schedule(id);
@@ -370,12 +371,8 @@ impl Links {
         if connection.is_silent {
             self.turned.push(id);
         }
-        let is_settled = now >= connection.opened_at + SETTLED;
         if connection.heard(now) {
             self.schedule(id);
-        }
-        if is_settled {
-            self[id].heard_at = now;
         }
         Some(id)
     }
@@ -462,7 +459,7 @@ impl Links {
             self.schedule(id);
         }
         if self.sweep_at.is_some_and(|at| at <= now) {
-            self.links.values_mut().for_each(|link| link.sweep_replies(now));
+            self.links.values_mut().for_each(Link::sweep_replies);
             self.sweep_at = Some(now + KEEP);
         }
     }

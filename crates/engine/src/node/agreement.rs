@@ -8,9 +8,9 @@ use tallow_journal::Context;
 use tallow_money::{Method, Total};
 use tallow_wire::{Conn, PublicKey, encode};
 
-use crate::frame::Frame;
+use crate::frame::{Features, Frame};
 use crate::gate::Held;
-use crate::link::LinkId;
+use crate::link::{LinkId, Release};
 use crate::node::Node;
 use crate::settings::Change;
 
@@ -18,8 +18,8 @@ use crate::settings::Change;
 const MAX_HEARD: usize = 256;
 
 impl Node {
-    /// The peer funds on this word, so it waits for the disk. It also counts its holds as its own money again, so it
-    /// first hears what will be captured of them.
+    /// The peer funds on this word, so it waits for the disk. One of the previous release also counts its holds as its own
+    /// money again, so it first hears what will be captured of them.
     pub(super) fn state_lanes(&mut self, cx: &mut Context<'_>, link: LinkId) {
         for (_, id) in self.links[link].lanes.clone() {
             self.with_funding(cx, |funding, _, parts| funding.foretell_capture(parts.books, id));
@@ -27,13 +27,6 @@ impl Node {
         let open = self.links[link].lanes.iter().filter(|(_, id)| self.books[*id].limits.is_some());
         let lanes = open.filter_map(|(method, _)| Some((*method, self.hub_key(*method)?))).collect();
         self.gate.hold(cx.journal.flush(), Held::Frame(link, encode(&Frame::Lanes(lanes)).into()));
-    }
-
-    pub(super) fn send_inquiries(&mut self, cx: &mut Context<'_>) {
-        for id in self.books.take_questions(cx.now.time) {
-            let lane = &self.books[id];
-            self.links.send_to(cx, lane.peer.node_id(), &Frame::Inquiry(lane.method));
-        }
     }
 
     /// An honest peer asks again only once it has the answer, so no flood can fill the gate.
@@ -45,9 +38,27 @@ impl Node {
         self.gate.hold(self.books[id].answered_at, Held::Frame(link, encode(&Frame::Told(method)).into()));
     }
 
-    pub(super) fn hear_capture(&mut self, link: LinkId, method: Method, total: Total) {
-        self.links[link].tells_captures = true;
-        self.links[link].lane(method).into_iter().for_each(|id| self.books[id].date_capture(total));
+    pub(super) fn hear_capture(&mut self, link: LinkId) {
+        if self.links[link].release == Release::Untold {
+            self.links[link].release = Release::Previous;
+        }
+    }
+
+    /// The previous release tells of a capture before it lists a lane. One that does neither that nor says `Hello` is older.
+    pub(super) fn check_release(&mut self, cx: &mut Context<'_>, link: LinkId, has_lanes: bool) -> bool {
+        let link = &mut self.links[link];
+        if link.release != Release::Untold {
+            return true;
+        }
+        if !has_lanes {
+            link.release = Release::Previous;
+            return true;
+        }
+        if !std::mem::replace(&mut link.warned_of_release, true) {
+            tracing::warn!(peer = %link.key, "refused a peer that runs release 4724764: it must upgrade to 0873548 or later");
+        }
+        link.close(cx);
+        false
     }
 
     pub(super) fn hear_lanes(&mut self, link: LinkId, lanes: Vec<(Method, PublicKey)>) {
@@ -87,7 +98,7 @@ impl Node {
             link.lanes.iter().filter(|(_, id)| self.funding.unreturned(&self.books[*id]).0 > Total::ZERO);
         let asks: Vec<_> = owing.map(|(method, _)| Frame::Release(*method, Total::MAX)).collect();
         if !link.lanes.is_empty() {
-            let opening = [Frame::Ping(cx.now.time), Frame::Lanes(Vec::new())];
+            let opening = [Frame::Hello(Features::OWN), Frame::Ping(cx.now.time), Frame::Lanes(Vec::new())];
             opening.iter().chain(&asks).for_each(|frame| cx.net.send(conn, &encode(frame)));
         }
     }
@@ -99,9 +110,6 @@ impl Node {
             let agreed = theirs.is_some() && theirs == ours;
             if std::mem::replace(&mut self.books[id].agreed, agreed) != agreed {
                 self.books.touch(id);
-            }
-            if agreed && link.tells_captures {
-                self.books[id].expect_word();
             }
             if let Some(hub) = theirs.filter(|_| !agreed)
                 && !std::mem::replace(&mut link.warned_of_hub, true)

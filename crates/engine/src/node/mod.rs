@@ -25,16 +25,16 @@ use crate::bookmarks::Bookmarks;
 use crate::books::Books;
 use crate::business::{Auditor, Tokens};
 use crate::event::Event;
-use crate::frame::Frame;
+use crate::frame::{Features, Frame};
 use crate::funding::Funding;
-use crate::link::{LinkId, Links};
+use crate::link::{LinkId, Links, Release, Worth};
 use crate::payments::Payments;
 use crate::prices::Prices;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::routes::Routes;
 use crate::settings::{Settings, SettingsFile};
 use crate::store::{Periods, Record};
-use crate::switch::{LONGEST_EXPIRY, Switch};
+use crate::switch::Switch;
 
 /// What a server or simulator drives: a [`Node`], or something wrapped around one.
 pub trait Engine: Machine {
@@ -55,13 +55,13 @@ pub trait Engine: Machine {
 ///
 /// # A round
 ///
-/// 1. [`Machine::on_net`] and [`Engine::request`] take what has come, in any order. Bundles are forwarded at once.
+/// 1. [`Machine::on_net`] and [`Engine::request`] take what has come, in any order. Bundles are journalled at once.
 /// 2. [`Machine::end_round`] then:
 ///    1. opens the gate for what has become durable;
-///    2. expires bundles, notices silent links, and offers deferred bundles again;
+///    2. expires bundles, and notices silent links;
 ///    3. lets payments try again, polls prices, and hands payments their bundles' outcomes. That comes last of the
 ///       three, so that a Fulfill and its payment's progress commit together;
-///    4. polls routes, judges bundles in doubt, and lets funding act on the books as they now stand;
+///    4. polls routes, and lets funding act on the books as they now stand;
 ///    5. opens the gate again, for what needed no commit.
 /// 3. The caller takes the outputs, starts one commit, and sleeps until [`Machine::deadline`] or more input.
 pub struct Node {
@@ -171,29 +171,38 @@ impl Node {
                 self.end_doubt(link);
                 self.read_clock(cx, link, clock);
             }
+            Frame::Hello(features) => {
+                if self.links[link].conn().is_none() && features.has(Features::OPEN) {
+                    self.links[link].release = Release::Current;
+                }
+            }
             _ if self.links[link].conn().is_none() => {
                 return Err(Malformed("a link opens with a Ping".into()));
             }
-            Frame::Prepare(bundle) => self.on_prepare(cx, link, conn, bundle, bytes),
-            Frame::Fulfill(id, counted, proofs) => {
-                self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Ok((counted, proofs))))
+            Frame::Prepare(bundle) => self.on_prepare(cx, (link, conn), bundle)?,
+            Frame::Open(open) => {
+                let memory = self.memory(cx);
+                self.with_switch(|switch, parts| switch.on_open(cx, parts, (link, conn), open, memory))?
+            }
+            Frame::Fulfill(id, _, proofs) => {
+                self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Ok(proofs)))
             }
             Frame::Reject(id, rejection) => {
                 self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Err(rejection)))
             }
-            Frame::Forget(ids) => {
-                ids.into_iter().for_each(|id| self.links[link].replies.forget(id, &self.gate))
-            }
+            Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].replies.forget(id)),
             Frame::Release(method, total) => self.links[link]
                 .lane(method)
                 .into_iter()
                 .for_each(|lane| self.funding.asked_to_release(lane, total)),
-            Frame::Capturing(method, total) => self.hear_capture(link, method, total),
+            Frame::Capturing(..) => self.hear_capture(link),
             Frame::Inquiry(method) => self.answer_inquiry(cx, link, method),
-            Frame::Told(method) => {
-                self.links[link].lane(method).into_iter().for_each(|lane| self.books.hear_word(cx, lane))
+            Frame::Told(_) => {}
+            Frame::Lanes(lanes) => {
+                if self.check_release(cx, link, !lanes.is_empty()) {
+                    self.hear_lanes(link, lanes);
+                }
             }
-            Frame::Lanes(lanes) => self.hear_lanes(link, lanes),
             Frame::Gossip(bytes) => self.routes.receive(cx.now, peer, bytes)?,
             Frame::Prices(bytes) => self.prices.receive(cx.now, peer, bytes)?,
         }
@@ -203,7 +212,8 @@ impl Node {
     fn read_clock(&mut self, cx: &mut Context<'_>, link: LinkId, clock: Time) {
         if self.links.read_clock(link, cx.now.time, clock) {
             let peer = self.links[link].key;
-            self.with_switch(|switch, parts| switch.resume(cx, parts, link));
+            let memory = self.memory(cx);
+            self.with_switch(|switch, parts| switch.resume(cx, parts, link, memory));
             self.state_lanes(cx, link);
             self.announcer.link_up(cx.now.time);
             self.routes.link_up(cx.now, self.links[link].node);
@@ -225,7 +235,16 @@ impl Node {
     fn release(&mut self, cx: &mut Context<'_>) {
         while let Some(held) = self.gate.release(cx) {
             match held {
-                Held::Fulfill(link, frame) => self.links[link].send_fulfill(cx, &frame),
+                Held::Fulfill(link, value, frame) => {
+                    self.links[link].send_answer(cx, Worth::Fulfill(value), &frame)
+                }
+                Held::Answer(link, conn, worth, frame) => {
+                    self.links[link].send_answer_on(cx, conn, worth, &frame)
+                }
+                Held::Question(link, conn, frame) if self.links[link].conn() == Some(conn) => {
+                    self.links[link].send(cx, &frame)
+                }
+                Held::Question(..) => {}
                 Held::Forget(link, id) => self.links[link].let_forget(cx, id),
                 Held::Frame(link, frame) => self.links[link].send(cx, &frame),
                 Held::Launch(id) => self.with_switch(|switch, parts| switch.let_leave(cx, parts, id)),
@@ -397,10 +416,6 @@ impl Machine for Node {
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
         self.books.start(cx);
-        self.books.doubt_last_run(cx.now.time);
-        for (methods, sum) in self.books.doubt_last_swaps(cx.now.wall) {
-            self.prices.doubt_swaps(methods, (sum.taken, sum.given), cx.now.time + LONGEST_EXPIRY);
-        }
         self.with_switch(|switch, parts| switch.revive(cx, parts));
         if self.announcer.last.is_some() {
             self.routes.note_restart(cx.now);
@@ -413,6 +428,7 @@ impl Machine for Node {
         self.connect_all(cx);
         let barred = self.with_payments(|payments, host| payments.barred_accounts(host));
         self.apply_file(cx, is_of_first_format);
+        self.review_memory(cx);
         self.with_payments(|payments, host| payments.resume(cx, host));
         for (account, cause) in barred {
             self.payments.stop_all(cx, account, cause);
@@ -448,14 +464,12 @@ impl Machine for Node {
         self.with_switch(|switch, parts| switch.expire(cx, parts));
         self.links.fire_timers(cx);
         self.note_silences();
-        self.retry_deferred(cx);
-        self.payments.is_held = !self.funding.awaited_hubs().is_empty();
+        self.judge_closed_lanes(cx);
+        self.review_memory(cx);
         self.with_payments(|payments, host| payments.step(cx, host));
         self.poll_prices(cx);
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
         self.poll_routes(cx);
-        self.books.judge(cx, |method| self.funding.hears_hub(method));
-        self.send_inquiries(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
         self.accounts.end_round(cx, &self.settings.accounts);
         self.audit(cx);
@@ -465,7 +479,6 @@ impl Machine for Node {
             self.gate.pass(Output::Event(event));
         }
         if self.draining.is_some() && self.switch.is_drained() {
-            self.books.lower_ceilings(cx, true);
             for ticket in self.draining.as_mut().map(std::mem::take).unwrap_or_default() {
                 self.gate.reply(cx, ticket, Ok(Reply::Done));
             }
@@ -477,7 +490,6 @@ impl Machine for Node {
     fn deadline(&self) -> Option<Time> {
         earliest([
             self.switch.deadline(),
-            self.books.deadline(),
             self.links.deadline(),
             self.removed.deadline(),
             self.reloads.deadline(),

@@ -268,6 +268,8 @@ impl Node {
         if amount > loss {
             return Err(Refusal::Invalid(format!("the known loss on this lane is only {loss}")));
         }
+        // Or a late Fulfill would count the same loss again.
+        self.with_switch(|switch, parts| switch.judge(cx, parts, lane));
         self.books.write_off(cx, lane, amount);
         memo.inspect(|memo| memo.write(cx, &terms));
         Ok(())

@@ -64,7 +64,9 @@ impl Node {
         // The gate keeps each in its place among the Fulfills.
         for (id, total) in std::mem::take(&mut self.books.capturing) {
             let (link, method) = (self.links.find(self.books[id].peer.node_id()), self.books[id].method);
-            if let Some(link) = link.filter(|link| self.links[*link].conn().is_some()) {
+            if let Some(link) =
+                link.filter(|link| self.links[*link].conn().is_some() && !self.links[*link].has_open())
+            {
                 let frame = encode(&Frame::Capturing(method, total));
                 self.gate.hold(cx.journal.flush(), Held::Frame(link, frame.into()));
             }

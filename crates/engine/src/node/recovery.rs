@@ -7,12 +7,15 @@ use tallow_money::Total;
 
 use crate::node::Node;
 use crate::settings::{Account, Change, OpenAccounts, Settings};
-use crate::store::{Party, Record, pack_accounts};
+use crate::store::{FlightRecord, Party, Record, pack_accounts};
 
 impl Node {
     pub(super) fn replay_record(&mut self, record: Record<'_>) {
         match record {
-            Record::Fulfilled(transfer, kept) => {
+            Record::Fulfilled(transfer, kept, flight) => {
+                if let Some(id) = flight {
+                    self.switch.replay(&mut self.books, FlightRecord::Ended(id));
+                }
                 self.with_switch(|switch, parts| switch.count(parts, &transfer));
                 if let Some(fill) = transfer.fill {
                     self.prices.replay_fill(fill);
@@ -29,7 +32,8 @@ impl Node {
                 number.into_iter().for_each(|id| self.books.add(id, peer, method));
                 self.lane(peer, method);
             }
-            Record::Stake(record) => self.books.replay_stake(record),
+            Record::Flight(record) => self.switch.replay(&mut self.books, record),
+            Record::Stake(record) => self.switch.replay_stake(&mut self.books, record),
             Record::LaneForgotten(lane) => self.forget_lane(lane),
             Record::Counters(lane, counters) => self.books.replay(lane, counters),
             Record::Balance { account, method, credited, debited } => {
@@ -82,7 +86,7 @@ impl Node {
             write(Record::Lane(lane.peer, lane.method, Some(id)));
             write(Record::Counters(id, *lane.counters()));
         }
-        self.books.stake_records().map(Record::Stake).for_each(&mut write);
+        self.books.blame_records().chain(self.switch.checkpoint()).map(Record::Flight).for_each(&mut write);
         let from_nothing = |settings: &Settings| {
             let others = Settings { accounts: OpenAccounts::default(), ..settings.clone() };
             others.changes_since(&Settings::default()).into_iter().map(Cow::Owned)

@@ -3,14 +3,15 @@
 use tallow_ilp::{Code, Prepare};
 use tallow_journal::Context;
 use tallow_money::Name;
-use tallow_wire::{Conn, decode};
+use tallow_wire::{Conn, Malformed};
 
 use super::Node;
-use crate::frame::{Bundle, Frame, Rejection};
+use crate::books::LaneId;
+use crate::frame::{Bundle, Rejection};
 use crate::link::LinkId;
 use crate::payments::{Host, Payments};
 use crate::request::{Refusal, Ticket};
-use crate::switch::{Delivery, Parts, Switch};
+use crate::switch::{Delivery, Memory, Parts, Switch};
 
 impl Node {
     pub(super) fn with_payments<T>(&mut self, act: impl FnOnce(&mut Payments, &mut Host<'_>) -> T) -> T {
@@ -27,19 +28,48 @@ impl Node {
         self.with_payments(|_, host| act(host.switch, &mut host.parts))
     }
 
-    /// `frame` is the encoding of `bundle`.
     pub(super) fn on_prepare(
         &mut self,
         cx: &mut Context<'_>,
-        link: LinkId,
-        conn: Conn,
+        from: (LinkId, Conn),
         bundle: Bundle<'_>,
-        frame: &[u8],
-    ) {
-        if let Some(delivery) =
-            self.with_switch(|switch, parts| switch.on_prepare(cx, parts, link, conn, bundle, frame))
-        {
+    ) -> Result<(), Malformed> {
+        if bundle.resent {
+            let (question, memory) = ((bundle.id, bundle.deadline), self.memory(cx));
+            return self.with_switch(|switch, parts| switch.on_repeat(cx, parts, from, question, memory));
+        }
+        if let Some(delivery) = self.with_switch(|switch, parts| switch.on_prepare(cx, parts, from, bundle)) {
             self.deliver(cx, &delivery);
+        }
+        Ok(())
+    }
+
+    pub(super) fn memory(&self, cx: &Context<'_>) -> Memory {
+        match (self.payments.is_held, cx.journal.has_accepted_loss()) {
+            (true, _) => Memory::MayBeOld,
+            (_, true) => Memory::Lost,
+            _ => Memory::Whole,
+        }
+    }
+
+    /// Once a hub has shown that the books are the latest, the peers may forget what they do not name.
+    pub(super) fn review_memory(&mut self, cx: &mut Context<'_>) {
+        let may_be_old = !self.funding.awaited_hubs().is_empty();
+        if std::mem::replace(&mut self.payments.is_held, may_be_old) && !may_be_old {
+            let memory = self.memory(cx);
+            for link in self.links.ids() {
+                self.with_switch(|switch, parts| switch.finish_asking(cx, parts, link, memory));
+            }
+        }
+    }
+
+    /// Waits until the hub can show what the peer of a closed lane has taken.
+    pub(super) fn judge_closed_lanes(&mut self, cx: &mut Context<'_>) {
+        let is_due = |lane: &LaneId| {
+            self.books[*lane].limits.is_none() && self.funding.knows_all_holds(self.books[*lane].method.hub())
+        };
+        for lane in Vec::from_iter(self.switch.lanes_with_overdue().filter(is_due)) {
+            self.with_switch(|switch, parts| switch.judge(cx, parts, lane));
         }
     }
 
@@ -58,17 +88,6 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn retry_deferred(&mut self, cx: &mut Context<'_>) {
-        for (link, conn, frame) in self.switch.take_deferred(cx.now.time) {
-            // On a new connection the peer sends it again itself.
-            if let Ok(Frame::Prepare(bundle)) = decode(&frame)
-                && self.links[link].conn() == Some(conn)
-            {
-                self.on_prepare(cx, link, conn, bundle, &frame);
-            }
-        }
-    }
-
     fn deliver(&mut self, cx: &mut Context<'_>, delivery: &Delivery<'_>) {
         // Old books would lose the receipt when they are replaced, or deny one that they never had.
         let may_be_old = !self.funding.awaited_hubs().is_empty();
@@ -82,13 +101,7 @@ impl Node {
                 payments.deliver(cx, host, delivery)
             };
             if let Err(rejection) = delivered {
-                host.switch.refuse(
-                    cx,
-                    &mut host.parts,
-                    delivery.passage.upstream,
-                    rejection,
-                    delivery.resent,
-                );
+                host.switch.refuse(cx, &mut host.parts, delivery.passage.upstream, rejection);
             }
         });
     }

@@ -13,6 +13,7 @@ use crate::frame::BundleId;
 use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
+use crate::switch::FlightView;
 use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
 
 const ACCOUNTS_PAGE: usize = 1_000;
@@ -45,6 +46,7 @@ impl Node {
             pending_payouts: self.funding.pending_payouts(),
             unpaid_packets: self.switch.handed.unpaid.count,
             bundles_in_flight: self.switch.in_flight(),
+            bundles_overdue: self.switch.overdue(),
             commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
             traffic: Traffic {
                 payments_complete: self.payments.complete,
@@ -63,7 +65,12 @@ impl Node {
 
     /// The id under which the bundle that `peer` calls `id` goes on, if it is in flight.
     pub fn forwards_as(&self, peer: NodeId, id: BundleId) -> Option<BundleId> {
-        Some(self.switch.outgoing_id(peer.0, id.0)).filter(|outgoing| self.switch.is_flying(*outgoing))
+        self.switch.forwards_as(self.links.find(peer)?, id)
+    }
+
+    /// Oldest first.
+    pub fn flights(&self) -> Vec<FlightView> {
+        self.switch.views()
     }
 
     /// An idle connection is otherwise tested only every 20 or 30 s, which keeps an unwatched node asleep.

@@ -124,15 +124,13 @@ impl Envelope {
         SealedPart { condition: sha256(&self.preimage(&data)), data }
     }
 
-    /// The same sequence is only ever sealed with the same contents, so it can serve as the IV.
     pub fn seal_part(&self, sequence: u64, least: Amount, terms: Option<&Terms>) -> Vec<u8> {
         let frames = std::iter::once(Frame::StreamMoney { stream: 1, shares: 1 })
             .chain(terms.map(|terms| frame(TALLOW_FRAME, terms)))
             .chain(terms.and_then(|terms| terms.stripe).map(|stripe| frame(STRIPE_FRAME, &stripe)))
             .chain(terms.and_then(|terms| terms.particulars.as_ref()).map(|it| frame(PARTICULARS_FRAME, it)))
             .collect();
-        let iv = *u128::from(sequence).to_le_bytes().first_chunk().expect("16 bytes hold 12");
-        self.keys.seal_packet(iv, &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
+        self.seal(&[], &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
 
     pub fn open_part(&self, sealed: &[u8]) -> Option<Packet> {
@@ -143,7 +141,7 @@ impl Envelope {
         self.keys.preimage(sealed)
     }
 
-    /// One sequence may get different replies, so the IV is made from the packet itself. Where payments can share a
+    /// One sequence may be sealed with different contents, so the IV is made from the packet itself. Where payments can share a
     /// secret, `salt` tells their packets apart.
     pub fn seal(&self, salt: &[u8], packet: &Packet) -> Vec<u8> {
         let text = packet.encode();

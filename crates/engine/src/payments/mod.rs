@@ -39,6 +39,7 @@ mod secrets;
 mod sender;
 mod sending;
 mod totals;
+mod unsettled;
 mod volley;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -1,5 +1,6 @@
 //! A payment as its caller sees it: accepted once for each key, reported on, and ended.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -113,10 +114,11 @@ impl Payments {
 
     /// Sets aside what the payment may still spend, and starts its clock.
     fn take_on(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
+        sending.key = key;
+        sending.hold(host);
         let Payment { order, at, .. } = &sending.progress.payment;
-        let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
-        under_way.reserved += sending.progress.reserved();
-        under_way.unbooked += sending.progress.payment.sent;
+        host.parts.accounts.under_way_mut(order.account, order.from).unbooked +=
+            sending.progress.payment.sent;
         *self.pending_by_account.entry(order.account).or_default() += 1;
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
@@ -135,12 +137,17 @@ impl Payments {
     /// Carries on with the payments that the journal left unfinished.
     pub(crate) fn resume(&mut self, cx: &Context<'_>, host: &mut Host<'_>) {
         let keys: Vec<_> = self.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
+        let flights = BTreeMap::from_iter(host.switch.payments_flights());
         for key in keys {
             let mut sending = self.sending.remove(&key).expect("just listed");
-            sending.recover(cx.now.time);
-            sending.rejoin(cx.now.time, host.switch, key);
+            sending.recover_outside(cx.now.time);
+            self.rejoin(cx.now.time, key, &mut sending, &flights);
             self.take_on(cx, host, key, &mut sending);
-            self.park(key, sending, Some(cx.now.time));
+            let look_at = match sending.flights.is_empty() {
+                true => Some(cx.now.time),
+                false => sending.progress.has_packet_out().then_some(sending.packet_expires),
+            };
+            self.park(key, sending, look_at);
         }
     }
 
@@ -191,7 +198,7 @@ impl Payments {
                 message: "the operator abandoned the payment".into(),
             });
         }
-        self.reserve_only_doubt(host, &mut sending.progress);
+        sending.reserve_only_doubt(host);
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
@@ -210,7 +217,9 @@ impl Payments {
             if doubt == Doubt::Charge {
                 self.charge_for_good(cx, host, &mut sending);
             } else {
-                sending.progress.payment.written_off = sending.progress.doubt();
+                let forgiven = sending.progress.doubt().max(sending.unsettled.total());
+                sending.progress.payment.written_off = forgiven;
+                host.switch.claims.cover(cx, host.parts.accounts, entry, forgiven);
                 sending.count_confirmed(cx.now.time);
             }
             self.end(cx, host, entry, sending, PaymentState::Abandoned);
@@ -219,15 +228,6 @@ impl Payments {
             self.sending.insert(entry, sending);
         }
         self.find(cx, account, key).map(Some)
-    }
-
-    /// Marks the payment as abandoned, and gives its account back all that cannot have arrived.
-    pub(super) fn reserve_only_doubt(&mut self, host: &mut Host<'_>, progress: &mut Progress) {
-        let was_reserved = progress.reserved();
-        (progress.payment.state, progress.payment.in_doubt) = (PaymentState::Abandoned, progress.doubt());
-        let order = &progress.payment.order;
-        host.parts.accounts.under_way_mut(order.account, order.from).reserved -=
-            was_reserved - progress.reserved();
     }
 
     pub(super) fn publish_doubt(
@@ -273,7 +273,7 @@ impl Payments {
         }
         self.listed.remove(sending.spot, &PendingCursor(order.account, *at, key));
         let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
-        under_way.reserved -= sending.progress.reserved();
+        under_way.reserved -= sending.held;
         under_way.unbooked -= sending.progress.payment.sent;
         let pending = self.pending_by_account.get_mut(&order.account).expect("it was taken on");
         *pending -= 1;
@@ -305,6 +305,7 @@ impl Payments {
         let state = if sending.progress.is_charged() { PaymentState::Abandoned } else { state };
         let is_to_home = sending.progress.outside.is_none() && sending.progress.exit().0 == host.parts.id;
         self.let_go(host, key, &mut sending);
+        host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
 

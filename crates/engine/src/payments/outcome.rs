@@ -38,6 +38,7 @@ impl Payments {
         else {
             unreachable!("only a bundle in flight has an outcome");
         };
+        sending.hold(host);
         plan.iter().for_each(|plan| host.parts.routes.vacate(&plan.path, &plan.amounts));
         if let (Some(plan), Outcome::Fulfilled(_)) = (&plan, &outcome)
             && attempt.value > Amount::ZERO
@@ -162,9 +163,9 @@ impl Payments {
     pub(super) fn spend(&mut self, host: &mut Host<'_>, sending: &mut Sending, until: Total) -> Total {
         let payment = &mut sending.progress.payment;
         let step = until.saturating_sub(payment.sent);
-        host.parts.accounts.under_way_mut(payment.order.account, payment.order.from).reserved -= step;
         payment.sent = payment.sent.max(until);
         payment.in_doubt = payment.in_doubt.saturating_sub(step);
+        sending.hold(host);
         step
     }
 
@@ -178,12 +179,9 @@ impl Payments {
         sending: &mut Sending,
     ) -> bool {
         let Progress { attempts, told, payment, .. } = &sending.progress;
-        let (is_due, account, method) =
-            (attempts.is_empty() && *told > payment.sent, payment.order.account, payment.order.from);
+        let is_due = attempts.is_empty() && *told > payment.sent;
         if is_due {
-            let uncharged = self.spend(host, sending, *told);
-            host.parts.accounts.charge(cx, account, method, uncharged);
-            host.parts.books.recover(cx, method, uncharged);
+            self.charge_until(cx, host, sending, *told);
         }
         is_due
     }

@@ -36,9 +36,10 @@ pub(super) const SMALLEST_SAMPLE: Amount = Amount(10_000);
 /// A bundle that the switch has.
 #[derive(Debug)]
 pub(super) struct Flight {
+    pub id: crate::frame::BundleId,
     pub number: u32,
     pub since: Time,
-    /// One that was sent again after a restart has none.
+    /// One from before a restart has none.
     pub plan: Option<Plan>,
 }
 

@@ -1,8 +1,7 @@
 //! The sending end of a payment: one try after another, until all has arrived or the receiver has closed it.
 //!
-//! What is in flight never stands for more than the account has reserved. So a bundle that is overdue cannot be sent
-//! again beside itself: a receiver in league with the customer could fulfil both, and the node would pay twice for
-//! what it charged once.
+//! What is in flight or overdue never stands for more than the account has. A receiver in league with the customer could
+//! fulfil both a bundle and its retry, and the node would pay twice for what it charged once.
 
 use std::time::Duration;
 
@@ -24,11 +23,11 @@ use crate::timers::DUE_PER_ROUND;
 
 /// More fetches than these in a row mean that the payment is wandering from maker to maker.
 const FREE_FETCHES: u32 = 3;
-const RECOVERY_RETRY: Duration = Duration::from_millis(50);
 
 impl Payments {
     pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         self.own_parts = 0;
+        self.absorb_late(cx, host);
         self.stop_some(cx);
         self.stopped_in_round = 0;
         for _ in 0..DUE_PER_ROUND {
@@ -38,15 +37,11 @@ impl Payments {
                 continue;
             }
             let mut sending = self.sending.remove(&key).expect("a payment that ends cancels its retry");
-            let is_flying = !sending.flights.is_empty() && !matches!(sending.phase, Phase::Recovering { .. });
+            let is_flying = !sending.flights.is_empty();
             if sending.progress.has_packet_out() && cx.now.time >= sending.packet_expires {
                 let look_at = self.await_next_hop(cx, host, key, &mut sending);
-                if is_flying {
-                    self.park(key, sending, look_at);
-                    continue;
-                }
-            }
-            if is_flying {
+                self.park(key, sending, look_at);
+            } else if is_flying {
                 // Until these bundles expired, every new payment would follow them into the same stall.
                 for plan in sending.flights.iter().filter_map(|flight| flight.plan.as_ref()) {
                     host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
@@ -78,6 +73,7 @@ impl Payments {
 
     /// Also runs before each request: a Fulfill has debited its account, but until now its amount is reserved too.
     pub(crate) fn absorb_waiting(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        self.absorb_late(cx, host);
         while let Some((key, number, outcome)) = host.switch.next_outcome() {
             self.prefetch_outcomes(host.switch);
             // A payment that is written off may leave a bundle of nothing behind.
@@ -187,7 +183,7 @@ impl Payments {
         self.sending.insert(key, sending);
     }
 
-    /// Ends the payment, or sends its next bundle. It has none in flight, unless it is recovering.
+    /// Ends the payment, or sends its next bundle. It has none in flight.
     pub(super) fn advance(
         &mut self,
         cx: &mut Context<'_>,
@@ -196,20 +192,8 @@ impl Payments {
         mut sending: Box<Sending>,
     ) {
         let now = cx.now.time;
-        if let Phase::Recovering { until } = sending.phase {
-            let is_done = self.send_again(cx, host, key, &mut sending, now < until);
-            if !is_done {
-                let pause = sending.pause(now, &key).max(RECOVERY_RETRY);
-                return self.park(key, sending, Some(now + pause));
-            }
-            sending.phase = Phase::Ready;
-            if !sending.flights.is_empty() {
-                let look_at = sending.progress.has_packet_out().then_some(sending.packet_expires);
-                return self.park(key, sending, look_at);
-            }
-            if self.charge_told(cx, host, &mut sending) {
-                sending.record(cx);
-            }
+        if self.charge_told(cx, host, &mut sending) | self.charge_late(cx, host, &mut sending) {
+            sending.record(cx);
         }
         // Nothing more leaves a closed or frozen account. Its payment still asks the receiver what has arrived.
         if now < sending.give_up_at
@@ -231,6 +215,9 @@ impl Payments {
                 return self.turn_away(host, key, *sending);
             }
             return self.end(cx, host, key, sending, state);
+        }
+        if sending.state_by_receiver(now).is_some() {
+            return self.await_overdue(cx, host, key, sending);
         }
         if host.parts.is_draining {
             // One that has nothing to close can still end at its timeout.

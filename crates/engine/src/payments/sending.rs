@@ -23,12 +23,10 @@ use crate::lazy_set::Spot;
 use crate::request::{Minimum, Mode, Ticket};
 use crate::routes::{Outcome, Path, Refusal, Want};
 use crate::store::Record;
-use crate::switch::{MAX_LAG, lesson};
+use crate::switch::{MAX_LAG, Unsettled, lesson};
 use crate::timers::Timer;
 
 const MAX_MESSAGE: usize = 200;
-/// After a restart, how long the bundle that was in flight waits for its first link.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(8);
 /// The first retries take another route at once. Later ones wait, each twice as long.
 pub(super) const PROMPT_RETRIES: u32 = 2;
 /// A bundle or a packet shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
@@ -41,6 +39,11 @@ pub(super) struct Sending {
     recorded: bool,
     pub phase: Phase,
     pub flights: Vec<Flight>,
+    /// Set when it is taken on.
+    pub key: EntryKey,
+    /// What it has set aside of its account. The switch holds `unsettled` besides.
+    pub held: Total,
+    pub unsettled: Unsettled,
     /// The ILP address and the keys, once something has been sent.
     pub envelope: Option<Box<(String, Envelope)>>,
     pub waiters: Vec<(Timer, Ticket)>,
@@ -121,10 +124,6 @@ pub(super) enum Bottleneck {
 #[derive(Debug)]
 pub(super) enum Phase {
     Ready,
-    /// The journalled attempts may have been in flight at the crash.
-    Recovering {
-        until: Time,
-    },
     /// It waits for this maker's snapshot.
     Unpriced(NodeId, Path),
     /// Its route is in doubt, and the probe with this key is testing it.
@@ -139,6 +138,9 @@ impl Sending {
             recorded: false,
             phase: Phase::Ready,
             flights: Vec::new(),
+            key: EntryKey::default(),
+            held: Total::ZERO,
+            unsettled: Unsettled::default(),
             envelope: None,
             waiters: Vec::new(),
             retry_at: None,
@@ -183,11 +185,6 @@ impl Sending {
 
     pub fn replayed(progress: Progress) -> Self {
         Self { recorded: true, ..Self::new(progress) }
-    }
-
-    pub fn recover(&mut self, now: Time) {
-        self.recover_outside(now);
-        self.phase = Phase::Recovering { until: now + RECOVERY_PATIENCE };
     }
 
     pub fn record(&mut self, cx: &mut Context<'_>) -> Position {
@@ -325,8 +322,14 @@ impl Sending {
             || self.progress.remaining() == Total::ZERO
     }
 
-    /// How the payment has ended, if its account is exact.
+    /// How the payment has ended, if its account is exact. It has not fallen short while a flight may yet be fulfilled.
     pub fn final_state(&self, now: Time) -> Option<PaymentState> {
+        self.state_by_receiver(now)
+            .filter(|state| *state == PaymentState::Complete || self.unsettled.overdue == Total::ZERO)
+    }
+
+    /// How it has ended, by all but its overdue flights.
+    pub fn state_by_receiver(&self, now: Time) -> Option<PaymentState> {
         let Progress { payment, told, reached, outside, .. } = &self.progress;
         if self.progress.has_unfinished_business() || !self.progress.attempts.is_empty() {
             return None;
@@ -346,7 +349,7 @@ impl Sending {
 
     /// How long to wait before the next step.
     pub fn pause(&self, now: Time, key: &EntryKey) -> Duration {
-        if self.setbacks <= PROMPT_RETRIES || self.final_state(now).is_some() {
+        if self.setbacks <= PROMPT_RETRIES || self.state_by_receiver(now).is_some() {
             return Duration::ZERO;
         }
 

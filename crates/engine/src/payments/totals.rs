@@ -58,6 +58,12 @@ impl Progress {
         self.payment.delivered = self.payment.delivered.max(proven);
     }
 
+    /// The same for this much of bundles whose Fulfills came too late, and whose attempts are forgotten.
+    pub(super) fn count_late(&mut self, value: Total) {
+        let proven = self.least_after(value, self.payment.sent + value, Round::Down);
+        self.payment.delivered = self.payment.delivered.max(proven);
+    }
+
     /// A whole payment of a set amount is one bundle, of which no part can be taken.
     pub(super) fn could_have_taken(&self, taken: Total) -> bool {
         let order = &self.payment.order;

@@ -3,9 +3,11 @@
 //! More stripes may join while any is in flight. The next try begins when all have ended. Stripes cut the tail of remittances, which would otherwise cross the
 //! mesh once for each piece: see `journal/stripes.md`.
 
+use std::collections::BTreeMap;
+
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Method, Ppm, Total};
+use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::Time;
 
 use super::Payments;
@@ -14,12 +16,10 @@ use super::host::Host;
 use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
 use super::sending::{Phase, Sending};
-use crate::books::LaneId;
 use crate::business::Id;
-use crate::frame::{Bundle, BundleId, Hop, Part, Rejection};
+use crate::frame::{Bundle, BundleId, Part, Rejection};
 use crate::gate::Held;
 use crate::prices;
-use crate::switch::Switch;
 use crate::upstream::Upstream;
 
 /// In flight together. With 1, pieces go one after another.
@@ -67,7 +67,7 @@ impl Payments {
         if is_striped {
             self.add_stripes(cx, host, key, sending);
         }
-        launch(cx, host, key, sending, 0);
+        launch(cx, host, sending, 0);
         Ok(())
     }
 
@@ -95,7 +95,7 @@ impl Payments {
         }
         let has_grown = sending.flights.len() > flying;
         if has_grown {
-            launch(cx, host, key, sending, flying);
+            launch(cx, host, sending, flying);
         }
         has_grown
     }
@@ -128,55 +128,27 @@ impl Payments {
         }
     }
 
-    /// After a restart. Returns false if an attempt still waits for its first link, which it does only while `patient`,
-    /// or if only the next hop can answer for it.
-    pub(super) fn send_again(
+    /// At a start. An attempt whose flight the switch has not brought back had ended, or had no money.
+    pub(super) fn rejoin(
         &mut self,
-        cx: &mut Context<'_>,
-        host: &mut Host<'_>,
+        now: Time,
         key: EntryKey,
         sending: &mut Sending,
-        patient: bool,
-    ) -> bool {
-        for attempt in sending.progress.attempts.clone() {
-            if sending.flights.iter().any(|flight| flight.number == attempt.number) {
-                continue;
-            }
-            let may_arrive = attempt.value == Amount::ZERO || sending.may_still_pay(cx.now.time, host);
-            if attempt.route.is_empty() && !may_arrive {
-                sending.progress.attempts.retain(|kept| kept.number != attempt.number);
-                continue;
-            }
-            match self.send(cx, host, key, sending, &attempt, None) {
-                Ok(may_be_taken) => {
-                    let progress = &mut sending.progress;
-                    // Its first copy may have been declined, and so never counted.
-                    if may_be_taken && progress.stays_home(&attempt) {
-                        progress.reached = progress.reached.max(progress.payment.sent + attempt.value);
-                    }
-                    let id = bundle_id(host.switch, key, attempt.number);
-                    if !may_arrive {
-                        host.switch.only_ask(id);
-                    }
-                    host.parts.gate.hold(sending.record(cx), Held::Launch(id));
-                }
-                Err(refused) if patient && refused.reject.code.is_temporary() => {}
-                Err(refused) if sending.progress.has_packet_out() && host.first_lane(&attempt).is_some() => {
-                    sending.set_back_unlogged(cx.now.time, None, &refused);
-                }
-                Err(_) => {
-                    host.fear_first_copy(cx, sending.progress.payment.order.from, &attempt);
-                    sending.progress.attempts.retain(|kept| kept.number != attempt.number);
-                }
-            }
+        flights: &BTreeMap<(EntryKey, u32), BundleId>,
+    ) {
+        sending.progress.attempts.retain(|&Attempt { number, .. }| {
+            let flight = flights.get(&(key, number)).map(|&id| Flight { id, number, since: now, plan: None });
+            flight.map(|flight| sending.flights.push(flight)).is_some()
+        });
+        if !sending.flights.is_empty() {
+            sending.envelope = self.envelope_of(&sending.progress, &key).map(Box::new);
         }
-        sending.flights.len() == sending.progress.attempts.len()
     }
 
     /// The operator settles a packet that the next hop has yet to answer for.
     pub(super) fn stop_asking(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
         let Some(mut sending) = self.sending.remove(&key) else { return };
-        sending.stop_asking(cx, host, key);
+        sending.stop_asking(cx, host);
         while let Some((_, number, outcome)) = host.switch.next_outcome() {
             self.absorb(cx, host, &mut sending, number, outcome);
         }
@@ -225,6 +197,7 @@ impl Payments {
         (plan, lowest_fee): (Plan, Option<Ppm>),
         is_stripe: bool,
     ) -> Result<(), Stuck> {
+        sending.check_spare(host, plan.value).map_err(Stuck::ForNow)?;
         let progress = &mut sending.progress;
         let (to, _) = progress.exit();
         let announced = || Some(host.parts.routes.node(to)?.exchange_key);
@@ -235,13 +208,14 @@ impl Payments {
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
         progress.address_offer(&attempt, progress.is_offering() && host.has_old_exit(progress));
-        let may_be_taken = self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
+        let may_be_taken = self.send(cx, host, key, sending, &attempt, plan).map_err(|rejection| {
             sending.progress.address_offer(&attempt, false);
             Stuck::AtFirstLane(attempt.value, None, rejection)
         })?;
         let (reached, is_void) =
             (sending.progress.reached, !may_be_taken && sending.progress.stays_home(&attempt));
         sending.progress.launched(attempt);
+        sending.hold(host);
         // No hop has a copy that could arrive later.
         if is_void {
             sending.progress.reached = reached;
@@ -268,15 +242,13 @@ impl Payments {
         key: EntryKey,
         sending: &mut Sending,
         attempt: &Attempt,
-        plan: Option<Plan>,
+        plan: Plan,
     ) -> Result<bool, Rejection> {
-        let (now, number) = (cx.now.time, attempt.number);
-        let nonce = || host.switch.outgoing_id(key, !cx.now.wall.0).0;
-        let deadline = sending
-            .begin_packet(now, attempt, plan.is_none(), nonce)
-            .unwrap_or(now + expiry(attempt.route.len()));
+        let (now, number, id) = (cx.now.time, attempt.number, host.switch.fresh_id());
+        let nonce = || host.switch.fresh_id().0;
+        let deadline = sending.begin_packet(now, attempt, nonce).unwrap_or(now + expiry(attempt.route.len()));
         let progress = &mut sending.progress;
-        plan.iter().for_each(|plan| progress.expect(plan, attempt));
+        progress.expect(&plan, attempt);
         let mut sealed_ahead = Vec::new();
         if let Some((_, sealing)) = self.sealing.take_if(|(of, _)| *of == key) {
             assert_eq!(number, 0, "a payment is prepared only for its first bundle");
@@ -301,9 +273,9 @@ impl Payments {
         let (handover, order) =
             (progress.handover(host.switch, &mut parts[0]).ok_or_else(no_key)?, &progress.payment.order);
         let bundle = Bundle {
-            id: bundle_id(host.switch, key, number),
+            id,
             deadline,
-            resent: plan.is_none(),
+            resent: false,
             handover,
             method: order.from,
             route: attempt.route.clone(),
@@ -319,60 +291,19 @@ impl Payments {
         (sending.tried_value, sending.hops) = (attempt.value, attempt.route.len() as u8);
         sending.began_at.get_or_insert(now);
         sending.largest_piece = sending.largest_piece.max(attempt.value);
-        plan.iter().for_each(|plan| host.parts.routes.occupy(&plan.path, &plan.amounts));
+        host.parts.routes.occupy(&plan.path, &plan.amounts);
         // Most payments have one bundle, and a vector's first growth is to four.
         sending.flights.reserve_exact(1);
-        sending.flights.push(Flight { number, since: now, plan });
+        sending.flights.push(Flight { id, number, since: now, plan: Some(plan) });
         Ok(may_be_taken)
     }
 }
 
 impl Sending {
-    /// A question in flight gets an outcome, and one that has not left is forgotten.
-    pub(super) fn stop_asking(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
-        if self.progress.has_packet_out() {
-            self.progress
-                .attempts
-                .retain(|attempt| self.flights.iter().any(|it| it.number == attempt.number));
-        }
-        for flight in &self.flights {
-            host.switch.stop_asking(cx, &mut host.parts, bundle_id(host.switch, key, flight.number));
-        }
+    /// A packet that waits for its next hop gets an outcome.
+    pub(super) fn stop_asking(&self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        self.flights.iter().for_each(|flight| host.switch.stop_asking(cx, &mut host.parts, flight.id));
     }
-
-    /// Whether a repeat may bring money that its first copy did not. That copy may have ended long ago, and an outside
-    /// receiver would take both.
-    fn may_still_pay(&self, now: Time, host: &Host<'_>) -> bool {
-        !self.is_closing(now)
-            && host.parts.obstacle_to_paying(self.progress.payment.order.account).is_none()
-            && self.progress.outside.is_none()
-    }
-}
-
-impl Host<'_> {
-    /// If it is still open.
-    fn first_lane(&self, attempt: &Attempt) -> Option<LaneId> {
-        let lane = |hop: &Hop| self.parts.links[self.parts.links.find(hop.node)?].lane(hop.method);
-        attempt.route.first().and_then(lane).filter(|lane| self.parts.books[*lane].limits.is_some())
-    }
-
-    /// The attempt cannot be sent again, but the next hop may have counted it in the last run.
-    fn fear_first_copy(&mut self, cx: &mut Context<'_>, from: Method, attempt: &Attempt) {
-        let Some(lane) = self.first_lane(attempt) else { return };
-        let books = &mut *self.parts.books;
-        let given = if books[lane].method == from {
-            attempt.value
-        } else {
-            books.most_given(from, lane, attempt.value)
-        };
-        if given > Amount::ZERO {
-            books.fear(cx, lane, given, true);
-        }
-    }
-}
-
-fn bundle_id(switch: &Switch, key: EntryKey, number: u32) -> BundleId {
-    switch.outgoing_id(key, number.into())
 }
 
 fn may_add_stripe(sending: &Sending) -> bool {
@@ -382,9 +313,9 @@ fn may_add_stripe(sending: &Sending) -> bool {
 }
 
 /// Lets the flights from `first` on leave, once the payment's record is durable.
-fn launch(cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending, first: usize) {
+fn launch(cx: &mut Context<'_>, host: &mut Host<'_>, sending: &mut Sending, first: usize) {
     let durable_at = sending.record(cx);
     for flight in &sending.flights[first..] {
-        host.parts.gate.hold(durable_at, Held::Launch(bundle_id(host.switch, key, flight.number)));
+        host.parts.gate.hold(durable_at, Held::Launch(flight.id));
     }
 }

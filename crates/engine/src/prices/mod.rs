@@ -53,20 +53,12 @@ pub struct Prices {
     exchange: Exchange,
     /// The operator's subscriptions, beside the makers that are followed.
     watched: BTreeSet<NodeId>,
-    /// Until then, new swaps leave room for the last run's.
-    doubted_until: Time,
 }
 
 impl Prices {
     pub fn new(key: &SecretKey) -> Self {
         let id = key.public().node_id();
-        Self {
-            id,
-            maker: Maker::new(key),
-            exchange: Exchange::new(id),
-            watched: BTreeSet::new(),
-            doubted_until: Time(0),
-        }
+        Self { id, maker: Maker::new(key), exchange: Exchange::new(id), watched: BTreeSet::new() }
     }
 
     /// Makes this node a maker, or stops it being one. The settings have passed [`MakerSettings::check`].
@@ -167,31 +159,6 @@ impl Prices {
         }
         let fill = self.maker.convert(now, from, to, amount);
         fill.inspect_err(|why| *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1)
-    }
-
-    /// A fill for a swap that the last run may have made, whatever the ladders and limits now say. It ends as any other.
-    pub fn recall(&mut self, (from, to): (Method, Method), taken: Amount, given: Amount) -> Fill {
-        let value = self.maker.risk.mark(from.asset()).map(|mark| risk::worth(taken.total(), mark));
-        let value = value.unwrap_or_default().saturating_amount();
-        let fill = Fill { from, to, taken, given, value, sequence: 0, spread: Amount::ZERO };
-        self.reserve(fill);
-        fill
-    }
-
-    /// The last run may have made swaps of this much, which can be repeated `until` then.
-    pub fn doubt_swaps(&mut self, (from, to): (Method, Method), (taken, given): (Total, Total), until: Time) {
-        self.maker.risk.doubted.add((from, to), (taken, given));
-        self.doubted_until = until;
-    }
-
-    /// Cancels a fill that leaves those no room.
-    pub fn spare_last_swaps(&mut self, now: Time, fill: Fill) -> Result<Fill, Refusal> {
-        let settings = self.maker.settings.as_ref().filter(|_| now < self.doubted_until);
-        let spared = settings.map_or(Ok(()), |settings| self.maker.risk.spares_doubted(settings, &fill));
-        spared.map(|()| fill).inspect_err(|why| {
-            self.maker.cancel(&fill);
-            *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1;
-        })
     }
 
     /// For a fill of an earlier run that is still in flight.

@@ -29,13 +29,6 @@ pub struct Fill {
     pub spread: Amount,
 }
 
-impl Fill {
-    /// Whether it only stands for one that the last run may have made. See [`super::Prices::recall`].
-    pub fn is_recalled(&self) -> bool {
-        self.sequence == 0 && self.taken > Amount::ZERO
-    }
-}
-
 /// An operator's word that stops a maker, or lets a stopped one go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -150,8 +143,6 @@ pub(super) struct Risk {
     pub positions: Positions,
     /// Fills that are neither settled nor cancelled.
     pending: Unsettled,
-    /// What the last run may have had pending.
-    pub doubted: Unsettled,
     /// The maker's own money when it last looked, less what fills have paid out since.
     pub funds: BTreeMap<Method, Total>,
     /// Whether `positions` has changed in a way that replaying fills would not repeat.
@@ -333,17 +324,6 @@ impl Risk {
         let fits = fill.taken.total() <= self.room(settings, from).inward
             && fill.given.total() <= self.room(settings, to).outward;
         if fits { Ok(()) } else { Err(Refusal::PositionLimit) }
-    }
-
-    /// For a fill that is reserved.
-    pub fn spares_doubted(&self, settings: &MakerSettings, fill: &Fill) -> Result<(), Refusal> {
-        let (from, to) = (fill.from.asset(), fill.to.asset());
-        if self.room(settings, from).inward < self.doubted.of(from).inward
-            || self.room(settings, to).outward < self.doubted.of(to).outward
-        {
-            return Err(Refusal::PositionLimit);
-        }
-        if self.payable(fill.to) < self.doubted.paid_out(fill.to) { Err(Refusal::NoFunds) } else { Ok(()) }
     }
 
     pub fn reserve(&mut self, fill: &Fill) {

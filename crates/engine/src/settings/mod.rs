@@ -97,6 +97,10 @@ pub struct Account {
     #[serde(default)]
     #[schema(value_type = Interledger)]
     pub interledger: Arc<Interledger>,
+    /// How far beyond its balance in `method` a payment may go to try again beside an overdue flight. If both are
+    /// fulfilled, the account can cost the node this much more.
+    #[serde(default)]
+    pub retry_allowance: Total,
 }
 
 /// What an account needs to work with other Interledger software, beyond sending packets and using BTP.
@@ -221,6 +225,7 @@ impl Account {
             largest_packet: Self::default_largest_packet(),
             count: default_count(),
             interledger: Arc::default(),
+            retry_allowance: Total::ZERO,
         }
     }
 

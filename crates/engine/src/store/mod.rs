@@ -6,6 +6,7 @@
 #[macro_use]
 mod codec;
 mod closed;
+mod flights;
 mod handed;
 mod invoices;
 mod layouts;
@@ -24,17 +25,18 @@ mod trail;
 mod unpaid;
 
 pub(crate) use self::closed::ClosedAccounts;
+pub(crate) use self::flights::{Claim, Departure, FlightRecord, Pair};
 pub(crate) use self::handed::{Fate, Handed, Source};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
 pub(crate) use self::record::{
-    Attempt, DoubtedLines, FundingRecord, HubProgress, KeptFulfill, Loss, LowFee, Party, Periods, Progress,
+    Attempt, DoubtedLines, FundingRecord, HubProgress, KeptAnswer, Loss, LowFee, Party, Periods, Progress,
     Record, Spill, Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
-pub(crate) use self::stakes::{ClientPacket, Listed, Pair, PairCounters, Stake, StakeRecord};
+pub(crate) use self::stakes::{ClientPacket, Listed, PairCounters, Stake, StakeRecord};
 pub(crate) use self::trail::{LostLine, LostPayout, Step, TrailPage, UntracedOf};
 pub(crate) use self::unpaid::{Unpaid, UnpaidList};

@@ -10,7 +10,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
-use super::{Handed, Outside, StakeRecord, UnpaidList};
+use super::{FlightRecord, Handed, Outside, StakeRecord, UnpaidList};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
@@ -24,10 +24,10 @@ use crate::settings::{Account, Change};
     reason = "a record lives on the stack only until it is written or replayed"
 )]
 pub(crate) enum Record<'a> {
-    /// Rule 4: one record counts both sides of a bundle, and keeps the answer for a peer that asks again.
-    Fulfilled(Transfer, Option<KeptFulfill<'a>>),
-    /// Only in checkpoints: an answer whose money is already in the counters.
-    Kept(PublicKey, KeptFulfill<'a>),
+    /// Rule 4: one record counts both sides of a bundle, keeps the answer for a peer that asks again, and ends the flight.
+    Fulfilled(Transfer, Option<KeptAnswer<'a>>, Option<BundleId>),
+    /// An answer that moves no counter: a Reject, or in a checkpoint a Fulfill.
+    Kept(PublicKey, KeptAnswer<'a>),
     /// Only in checkpoints, where it fixes the lane's number. Without one, the lane takes the next.
     Lane(PublicKey, Method, Option<LaneId>),
     /// A removed peer's lane that was never funded. Its number is free again.
@@ -66,6 +66,7 @@ pub(crate) enum Record<'a> {
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),
     LowFee(LowFee),
+    Flight(FlightRecord),
     Stake(StakeRecord),
     /// Packets that were paid for: by version 2, or since while its packets are `Inherited`.
     Carried(Vec<PacketId>),
@@ -109,7 +110,7 @@ pub(crate) struct LowFee {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LaneId(pub(crate) u32);
 
-/// What is journalled of a lane. It outlives the link, and every field but the last three only grows.
+/// What is journalled of a lane. It outlives the link, and every field up to `ordered` only grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
     /// Fulfilled packets that this node sent, and what its operator has written off.
@@ -134,6 +135,9 @@ pub struct Counters {
     /// What an accepted loss, the hub's or this node's, has taken off `hold_in`. Nothing else lowers a hold's counters.
     #[serde(skip)]
     pub lost_in: Total,
+    /// Flights that the peer fulfilled too late to count, less what has been written off.
+    #[serde(default)]
+    pub lost: Total,
 }
 
 /// Money that one fulfilled bundle moved through this node.
@@ -153,7 +157,7 @@ pub(crate) enum Party {
 }
 
 #[derive(Debug)]
-pub(crate) struct KeptFulfill<'a> {
+pub(crate) struct KeptAnswer<'a> {
     pub id: BundleId,
     pub frame: &'a [u8],
     /// Earlier ones for the same peer that are no longer kept.
@@ -166,7 +170,7 @@ pub(crate) struct Progress {
     pub payment: Payment,
     /// Kept, so that the payment can go on after a restart before any announcement has come.
     pub receiver: Option<ExchangeKey>,
-    /// The bundles in flight. After a restart they are sent again exactly as they were.
+    /// The bundles in flight.
     pub attempts: Vec<Attempt>,
     /// The most that the receiver can have taken.
     pub reached: Total,

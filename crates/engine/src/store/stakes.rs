@@ -1,18 +1,11 @@
-//! What is stored of bundles that this node has sent on for others, and may have paid for in vain.
+//! What version 3 stored of bundles that it had sent on for others. It is only read, at the first start after it.
 
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::WallTime;
 
-use super::LaneId;
+use super::{LaneId, Pair};
 use crate::frame::BundleId;
 use crate::prices::Fill;
-
-/// The lane that bundles come in on, and the lane that they leave on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Pair {
-    pub from: LaneId,
-    pub to: LaneId,
-}
 
 /// What relayed bundles are worth on each lane of their pair.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,31 +1,28 @@
-//! How a bundle ends: fulfilled and counted (rule 4), rejected, or expired.
+//! How a bundle ends: fulfilled and counted (rule 4), or rejected.
 
 use std::rc::Rc;
 
 use tallow_ilp::{Code, Fulfill, Reject};
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::{Amount, Ppm};
-use tallow_wire::{Conn, encode, with_encoded};
+use tallow_money::Ppm;
+use tallow_wire::{encode, with_encoded};
 
+use super::flights::State;
 use super::handed::leaves_unknown;
 use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch};
 use crate::address::PREFIX;
-use crate::books::Ending;
-use crate::frame::{BundleId, Frame, Proof, Rejection};
+use crate::frame::{BYTES_PER_PACKET, BundleId, Frame, Proof, Rejection};
 use crate::gate::Held;
-use crate::link::LinkId;
-use crate::upstream::Upstream;
-
+use crate::link::{LinkId, Release, Worth};
 use crate::request::{Output, Reply};
 use crate::routes;
-use crate::store::{Fate, KeptFulfill, Party, Record, Transfer};
-use crate::timers::DUE_PER_ROUND;
+use crate::store::{Fate, FlightRecord, KeptAnswer, Party, Record, Transfer};
+use crate::upstream::Upstream;
 
-/// The value that the next hop counted and its proofs, or why it refused.
-type Answer<'a> = Result<(Amount, Vec<Proof<'a>>), Rejection>;
+type Answer<'a> = Result<Vec<Proof<'a>>, Rejection>;
 
 impl Switch {
-    /// A peer's answer. One for a bundle that is not in flight to that peer is late or a replay, and is dropped.
+    /// A peer's answer. One for a bundle that is not in flight to that peer is a repeat, and is dropped.
     pub(crate) fn on_answer(
         &mut self,
         cx: &mut Context<'_>,
@@ -34,95 +31,41 @@ impl Switch {
         id: BundleId,
         answer: Answer<'_>,
     ) {
-        if answer.as_ref().is_err_and(Rejection::is_of_replay) {
+        let is_due = |it: &Flight| it.awaits(link) && !matches!(it.state, State::Proved(_));
+        let Some(mut flight) = self.flights.remove_if(id, is_due) else {
+            if let Some(overdue) = self.flights.get(id).filter(|flight| is_due(flight)) {
+                let is_met = |proofs: Vec<_>| {
+                    self.conditions.are_met(overdue.conditions, overdue.passage.parts, &proofs)
+                };
+                self.hear_late(cx, parts, id, answer.is_ok_and(is_met));
+            }
             return;
-        }
-        let awaited = |flight: &Flight| flight.awaits(link);
-        if answer.is_err() {
-            parts.links[link].hear_reject(id);
-        }
-        if let Some(mut flight) = self.flights.remove_if(id, awaited) {
-            if let (Some(frame), Err(rejection)) = (self.deferred.end_asking(id), &answer)
-                && match rejection.reject.code {
-                    Code::R00_TRANSFER_TIMED_OUT => rejection.distance == 0 || flight.passage.is_recalled(),
-                    code => code == Code::R02_INSUFFICIENT_TIMEOUT && flight.passage.is_recalled(),
-                }
-            {
-                return self.wait_for_room(cx, parts, id, flight, &frame);
+        };
+        flight.prolong(cx.now.time, &self.looks, parts.books);
+        match self.check_answer(parts, &flight, answer) {
+            Ok(proofs) if matches!(flight.state, State::Revived) => {
+                flight.prove(id, proofs);
+                self.flights.insert(id, flight);
             }
-            flight.prolong(cx.now.time, &self.looks, parts.books);
-            // The peer may have sent its Fulfill unasked, and will send it again for the repeat.
-            if flight.is_repeat && answer.is_ok() {
-                parts.links[link].bar(cx, id);
+            // The timer may not have fired yet, after a pause.
+            Ok(proofs) if cx.now.time > flight.deadline => {
+                flight.prove(id, proofs);
+                self.end_wait(cx, parts, id, flight);
             }
-            self.conclude(cx, parts, id, flight, answer);
-        } else {
-            let lanes = parts.links[link].lanes.iter().map(|(_, lane)| *lane);
-            parts.books.hear_late(cx, id, lanes, answer.is_ok());
+            answer => self.conclude(cx, parts, id, flight, answer),
         }
     }
 
-    pub(super) fn conclude(
+    /// The proofs if they fit, or else what the source is to be told.
+    pub(super) fn check_answer<'a>(
         &mut self,
-        cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
-        id: BundleId,
-        flight: Flight,
-        answer: Answer<'_>,
-    ) {
-        let ending = match answer {
-            Ok(_) if cx.now.time > flight.deadline => Ending::Late,
-            // With other preimages, it may be the answer to another bundle that had this id.
-            Ok(_) => Ending::Unknown,
-            Err(_) => Ending::Void,
-        };
-        let rejection = match answer {
-            // The timer may not have fired yet, after a pause.
-            _ if cx.now.time > flight.deadline => self.counted(expired()),
-            Ok((counted, proofs))
-                if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) =>
-            {
-                self.land(parts, cx.now.time, &flight);
-                // A probe moves no counter, so a relay has nothing to commit for it.
-                if let (
-                    Upstream::Peer { link: from, conn, id: theirs, .. },
-                    Downstream::Peer { link: to, .. },
-                ) = (flight.passage.upstream, flight.downstream)
-                    && flight.passage.taken == Amount::ZERO
-                    && proofs.iter().all(|proof| proof.data.is_empty())
-                {
-                    // It is not kept, so on another connection it could be taken for a new bundle's answer.
-                    if parts.links[from].conn() == Some(conn) {
-                        parts.links[from]
-                            .send_when_free(cx, encode(&Frame::Fulfill(theirs, Amount::ZERO, proofs)));
-                    }
-                    return parts.links[to].let_forget(cx, id);
-                }
-                let passage = self.as_counted(parts, &flight, counted);
-                if let Downstream::Client { account, method } = flight.downstream {
-                    parts.accounts.note_packet(cx.now.time, account, method);
-                    self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
-                }
-                parts.books.end_packet(cx, id);
-                let durable_at = self.fulfill(cx, parts, passage, flight.downstream.party(), proofs);
-                flight.end_stake(cx, parts, id, Ending::Counted(durable_at));
-                if let Downstream::Peer { link, lane } = flight.downstream {
-                    if flight.is_repeat {
-                        parts.books[lane].backdate(passage.given);
-                    }
-                    if flight.is_repeat && flight.bundle().resent {
-                        parts.books.note_repeat(lane, passage.given);
-                    }
-                    parts.books[lane].packets_sent += flight.passage.parts as u64;
-                    parts.gate.hold(durable_at, Held::Forget(link, id));
-                }
-                self.exits.note_fulfill(parts, &flight);
-                if let Some(path) = &flight.path {
-                    let took = cx.now.time.since(flight.since);
-                    parts.routes.report(cx.now, path, routes::Outcome::Delivered { shortfall: Ppm(0), took });
-                }
-                self.traffic.packets_sent += flight.passage.parts as u64;
-                return;
+        flight: &Flight,
+        answer: Answer<'a>,
+    ) -> Answer<'a> {
+        Err(match answer {
+            Ok(proofs) if self.conditions.are_met(flight.conditions, flight.passage.parts, &proofs) => {
+                return Ok(proofs);
             }
             Ok(_) => {
                 self.counted(Rejection::new(Code::F05_WRONG_CONDITION, "the next hop gave a wrong preimage"))
@@ -139,67 +82,64 @@ impl Switch {
                 {
                     parts.books.starve(lane);
                 }
-                // Any other code would say that no copy had arrived. Only the receiver knows that.
-                if flight.is_repeat && rejection.reject.code != Code::F99_APPLICATION_ERROR {
+                // Any other code would say that it had not arrived, which only the receiver can then know.
+                let was_asked = flight.question.as_ref().is_some_and(|question| question.was_asked);
+                if was_asked && rejection.reject.code != Code::F99_APPLICATION_ERROR {
                     (rejection.reject.code, rejection.reject.data) =
                         (Code::R00_TRANSFER_TIMED_OUT, Vec::new());
                 }
                 Rejection { distance: rejection.distance.saturating_add(1), ..rejection }
             }
-        };
-        flight.end_stake(cx, parts, id, ending);
-        self.fail(cx, parts, id, flight, rejection);
+        })
     }
 
-    /// The next hop's word can only lower what it is owed, unless the last run may have given it a better price.
-    fn as_counted(&self, parts: &mut Parts<'_>, flight: &Flight, counted: Amount) -> Passage {
-        if let (Some(fill), Downstream::Peer { lane, .. }) = (flight.passage.fill, flight.downstream)
-            && flight.is_repeat
-            && self.is_resuming(flight.since)
-            && let Some(first) = parts.books.first_swap(lane, fill, counted)
-        {
-            parts.prices.cancel(fill);
-            parts.prices.reserve(first);
-            return Passage { given: first.given, fill: Some(first), ..flight.passage };
-        }
-        Passage { given: flight.passage.given.min(counted), ..flight.passage }
-    }
-
-    /// Ends the flights that are due. Of the others, it sends again those that were waiting for room.
-    pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
-        self.forget_late(cx);
-        self.handed.sweep(cx);
-        self.exits.sweep(cx.now.time);
-        for _ in 0..DUE_PER_ROUND {
-            let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) else { break };
-            if flight.prolong(cx.now.time, &self.looks, parts.books) {
-                self.flights.insert(id, flight);
-            } else {
-                self.end_unanswered(cx, parts, id, flight);
-            }
-        }
-        self.list_some(cx, parts);
-        self.looks.note(cx.now.time, self.flights.deadline());
-        for link in Vec::from_iter(self.backlogs.keys().copied()) {
-            self.send_backlog(cx, parts, link);
-        }
-    }
-
-    pub(super) fn end_unanswered(
+    /// For a flight that has been removed, and an answer that has been checked.
+    pub(super) fn conclude(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         id: BundleId,
         flight: Flight,
+        answer: Answer<'_>,
     ) {
-        if let Downstream::Peer { link, .. } = flight.downstream
-            && !flight.held
-        {
-            parts.links[link].bar(cx, id);
+        let (downstream, has_money) = (flight.downstream, flight.has_money());
+        match answer {
+            Ok(proofs) => self.count_flight(cx, parts, id, flight, proofs),
+            Err(rejection) => self.fail(cx, parts, id, flight, rejection),
         }
-        flight.end_stake(cx, parts, id, if flight.held { Ending::Void } else { Ending::Unknown });
-        let rejection = self.counted(expired());
-        self.fail(cx, parts, id, flight, rejection);
+        if let (Downstream::Peer { link, .. }, true) = (downstream, has_money) {
+            parts.gate.hold(cx.journal.flush(), Held::Forget(link, id));
+        }
+    }
+
+    /// Only the amounts that were recorded count, whatever the Fulfill says.
+    fn count_flight(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        flight: Flight,
+        proofs: Vec<Proof<'_>>,
+    ) {
+        let passage = flight.passage;
+        self.land(parts, cx.now.time, &flight);
+        match flight.downstream {
+            Downstream::Client { account, method } => {
+                parts.accounts.note_packet(cx.now.time, account, method);
+                self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
+            }
+            Downstream::Peer { lane, .. } => parts.books[lane].packets_sent += passage.parts as u64,
+        }
+        let recorded = flight.next_lane().filter(|_| flight.has_money()).map(|_| id);
+        self.fulfill(cx, parts, passage, (flight.downstream.party(), recorded), proofs);
+        if !flight.is_of_last_run() {
+            self.exits.note_fulfill(parts, &flight);
+        }
+        if let Some(path) = &flight.path {
+            let took = cx.now.time.since(flight.since);
+            parts.routes.report(cx.now, path, routes::Outcome::Delivered { shortfall: Ppm(0), took });
+        }
+        self.traffic.packets_sent += passage.parts as u64;
     }
 
     /// Takes the receiver's answer. On `Err` nothing has changed, and the upstream party has yet to be told.
@@ -221,7 +161,7 @@ impl Switch {
                 let mut proofs: Vec<_> =
                     preimages.into_iter().map(|preimage| Proof { preimage, data: &[] }).collect();
                 proofs[0].data = &data;
-                self.fulfill(cx, parts, passage, Party::Account(to.account, to.method), proofs);
+                self.fulfill(cx, parts, passage, (Party::Account(to.account, to.method), None), proofs);
                 self.traffic.packets_received += passage.parts as u64;
             }
             Reception::Declined(reject) => {
@@ -233,31 +173,27 @@ impl Switch {
         Ok(())
     }
 
-    /// Answers a bundle that went no further than this node. `resent` is as in a [`Delivery`].
+    /// Answers a bundle that went no further than this node.
     pub(crate) fn refuse(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         upstream: Upstream,
         rejection: Rejection,
-        resent: Option<&[u8]>,
     ) {
-        if let Upstream::Peer { link, conn, id, .. } = upstream {
-            return self.refuse_peer(cx, parts, (link, conn, id), rejection, resent);
-        }
         self.count_rejection(&rejection);
         self.reject(cx, parts, upstream, rejection);
     }
 
-    /// Rule 4. Counts both sides in one record, and answers upstream once that is durable.
+    /// Rule 4. One record counts both sides and ends the `flight`, and the answer goes upstream once that is durable.
     pub(super) fn fulfill(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         passage: Passage,
-        to: Party,
+        (to, flight): (Party, Option<BundleId>),
         proofs: Vec<Proof<'_>>,
-    ) -> Position {
+    ) {
         let transfer = passage.transfer(to);
         assert!(
             transfer.fill.is_some() || transfer.given <= transfer.taken,
@@ -276,8 +212,8 @@ impl Switch {
         if let Some(fill) = transfer.fill {
             parts.prices.settle(fill);
         }
-        let record = |cx: &mut Context<'_>, kept: Option<KeptFulfill<'_>>| {
-            let record = Record::Fulfilled(transfer, kept);
+        let record = |cx: &mut Context<'_>, kept: Option<KeptAnswer<'_>>| {
+            let record = Record::Fulfilled(transfer, kept, flight);
             // A payment's progress, or a receipt, must commit with the money that it moved.
             match (transfer.from, transfer.to) {
                 (Party::Lane(_), Party::Lane(_)) => record.append_alone(cx, Urgency::Now),
@@ -286,7 +222,7 @@ impl Switch {
         };
         let Proof { preimage, data } = proofs[0];
         match passage.upstream {
-            Upstream::Peer { link, lane, id, .. } => {
+            Upstream::Peer { link, conn, id, has_money, .. } => {
                 let encoded =
                     |proofs| with_encoded(&Frame::Fulfill(id, passage.taken, proofs), |it| Rc::from(it));
                 let bare = || encoded(proofs.iter().map(|proof| Proof { data: &[], ..*proof }).collect());
@@ -294,16 +230,19 @@ impl Switch {
                 let kept = parts.links[link].replies.is_half_full().then(bare);
                 let frame =
                     if parts.links[link].affords_answer(cx, bytes) { encoded(proofs) } else { bare() };
-                let is_dust =
-                    parts.is_dust(&passage, passage.fill.map_or(parts.books[lane].method, |it| it.to));
-                let (replies, kept) = (&mut parts.links[link].replies, kept.as_ref().unwrap_or(&frame));
-                let durable_at =
-                    replies.insert(id, kept, is_dust, cx.now.time, |kept| record(cx, Some(kept)));
-                parts.gate.hold(durable_at, Held::Fulfill(link, frame));
-                durable_at
+                if has_money {
+                    let (replies, kept) = (&mut parts.links[link].replies, kept.as_ref().unwrap_or(&frame));
+                    let durable_at = replies.insert(id, kept, cx.now.time, |kept| record(cx, Some(kept)));
+                    parts.gate.hold(durable_at, Held::Fulfill(link, passage.taken, frame));
+                } else if let Party::Lane(_) = to {
+                    parts.links[link].send_answer_on(cx, conn, Worth::Nothing, &frame);
+                } else {
+                    // It moves no counter, but its data may tell of what this node's receiver has taken.
+                    parts.gate.hold(cx.journal.flush(), Held::Answer(link, conn, Worth::Nothing, frame));
+                }
             }
             Upstream::Client { ticket, .. } => {
-                let durable_at = record(cx, None);
+                record(cx, None);
                 if let Some(ticket) = ticket {
                     parts.gate.reply(
                         cx,
@@ -311,11 +250,10 @@ impl Switch {
                         Ok(Reply::Packet(Ok(Fulfill { preimage, data: data.into() }))),
                     );
                 }
-                durable_at
             }
             Upstream::Payment { key, number, .. } => {
                 self.outcomes.push_back((key, number, Outcome::Fulfilled(data.into())));
-                record(cx, None)
+                record(cx, None);
             }
         }
     }
@@ -345,30 +283,91 @@ impl Switch {
         flight: Flight,
         rejection: Rejection,
     ) {
+        let (upstream, has_left) = (flight.passage.upstream, !flight.is_held());
         self.land(parts, cx.now.time, &flight);
-        self.exits.note_reject(cx.now.time, parts, &flight, &rejection);
-        let Flight { passage, path, downstream, held, deadline, .. } = flight;
-        if let Some(path) = path
-            && let Some(lesson) = self.exits.lesson(cx.now.time, passage.upstream, &path, &rejection)
-        {
-            parts.routes.report(cx.now, &path, lesson);
-        }
-        if let Some(fill) = passage.fill {
+        self.learn(cx, parts, &flight, &rejection);
+        if let Some(fill) = flight.passage.fill {
             parts.prices.cancel(fill);
         }
-        if let Downstream::Client { .. } = downstream {
+        if has_left {
+            self.keep_reject(cx, parts, upstream, &rejection);
+        }
+        if let Downstream::Client { .. } = flight.downstream {
             let is_unknown = leaves_unknown(rejection.reject.code);
-            let fate = (!held).then_some(if is_unknown { Fate::Unknown } else { Fate::Rejected });
+            let fate = has_left.then_some(if is_unknown { Fate::Unknown } else { Fate::Rejected });
             // Until then a restart would bring the flight back, and could charge for what was rejected.
-            if let Some(durable_at) = self.handed.end(cx, id, fate).filter(|_| cx.now.time < deadline) {
-                return parts.gate.hold(durable_at, Held::Reject(Box::new((passage.upstream, rejection))));
+            if let Some(durable_at) = self.handed.end(cx, id, fate).filter(|_| cx.now.time < flight.deadline)
+            {
+                return parts.gate.hold(durable_at, Held::Reject(Box::new((upstream, rejection))));
+            }
+        } else if flight.has_money() {
+            let durable_at = FlightRecord::Ended(id).append(cx);
+            if has_left {
+                return self.reject_after(cx, parts, durable_at, upstream, rejection);
             }
         }
-        // Until then a restart would ask again, and could charge for what the client was told had failed.
-        if let Some(durable_at) = parts.books.end_packet(cx, id).filter(|_| !held) {
-            return parts.gate.hold(durable_at, Held::Reject(Box::new((passage.upstream, rejection))));
+        self.reject(cx, parts, upstream, rejection);
+    }
+
+    /// What a Reject teaches of the route that this node picked.
+    pub(super) fn learn(
+        &mut self,
+        cx: &Context<'_>,
+        parts: &mut Parts<'_>,
+        flight: &Flight,
+        rejection: &Rejection,
+    ) {
+        if !flight.is_of_last_run() {
+            self.exits.note_reject(cx.now.time, parts, flight, rejection);
         }
-        self.reject(cx, parts, passage.upstream, rejection);
+        if let Some(path) = &flight.path
+            && let Some(lesson) = self.exits.lesson(cx.now.time, flight.passage.upstream, path, rejection)
+        {
+            parts.routes.report(cx.now, path, lesson);
+        }
+    }
+
+    /// A peer that asked again would otherwise hear that its bundle did not arrive. The previous release believes no
+    /// such answer, and would never let this one be forgotten.
+    pub(super) fn keep_reject(
+        &self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        upstream: Upstream,
+        rejection: &Rejection,
+    ) {
+        if let Upstream::Peer { link, id, has_money: true, .. } = upstream
+            && leaves_unknown(rejection.reject.code)
+            && parts.links[link].release != Release::Previous
+        {
+            let bare = Rejection {
+                distance: rejection.distance,
+                reject: Reject::new(rejection.reject.code, "", ""),
+            };
+            let (frame, link) =
+                (encode(&Frame::Reject(id, self.signed(parts, bare))).into(), &mut parts.links[link]);
+            link.replies.insert(id, &frame, cx.now.time, |kept| {
+                Record::Kept(link.key, kept).append(cx, Urgency::Now)
+            });
+        }
+    }
+
+    /// The flight's end is durable at `ended_at`. Until then a restart would bring it back, and could charge a client
+    /// for what it was told had failed. A peer or a payment would say that it no longer waits.
+    pub(super) fn reject_after(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        ended_at: Position,
+        upstream: Upstream,
+        rejection: Rejection,
+    ) {
+        match upstream {
+            Upstream::Client { .. } => {
+                parts.gate.hold(ended_at, Held::Reject(Box::new((upstream, rejection))))
+            }
+            _ => self.reject(cx, parts, upstream, rejection),
+        }
     }
 
     pub(crate) fn reject(
@@ -382,7 +381,18 @@ impl Switch {
             self.traffic.own_rejected.add(rejection.reject.code.to_string());
         }
         match upstream {
-            Upstream::Peer { link, conn, id, .. } => self.reject_peer(cx, parts, link, conn, id, rejection),
+            // On another connection the peer asks for it.
+            Upstream::Peer { link, conn, .. } if parts.links[link].conn() != Some(conn) => {}
+            Upstream::Peer { link, conn, id, has_money, .. } => {
+                let (worth, frame) =
+                    (Worth::of_reject(has_money), self.reject_frame(cx, parts, link, id, rejection));
+                match parts.links[link].unproven_until(parts.gate) {
+                    Some(proven_at) => {
+                        parts.gate.hold(proven_at, Held::Answer(link, conn, worth, frame.into()))
+                    }
+                    None => parts.links[link].send_answer(cx, worth, &frame),
+                }
+            }
             Upstream::Client { ticket: None, .. } => {}
             Upstream::Client { ticket: Some(ticket), .. } => {
                 let reject = self.signed(parts, rejection).reject;
@@ -394,28 +404,22 @@ impl Switch {
         }
     }
 
-    /// A Reject goes only on the connection that brought the Prepare. On a newer one it could cross with the
-    /// Prepare being sent again, and the peer would give up on a bundle that then gets fulfilled.
-    pub(super) fn reject_peer(
-        &mut self,
-        cx: &mut Context<'_>,
+    pub(super) fn reject_frame(
+        &self,
+        cx: &Context<'_>,
         parts: &mut Parts<'_>,
         link: LinkId,
-        conn: Conn,
         id: BundleId,
         mut rejection: Rejection,
-    ) {
-        if parts.links[link].conn() == Some(conn) {
-            let Reject { code, triggered_by, message, data } = &rejection.reject;
-            if !parts.links[link].affords_answer(cx, triggered_by.len() + message.len() + data.len()) {
-                rejection.reject = Reject::new(*code, "", "");
-            }
-            let frame = encode(&Frame::Reject(id, self.signed(parts, rejection)));
-            parts.links[link].send_when_free(cx, frame);
+    ) -> Vec<u8> {
+        let Reject { code, triggered_by, message, data } = &rejection.reject;
+        if !parts.links[link].affords_answer(cx, triggered_by.len() + message.len() + data.len()) {
+            rejection.reject = Reject::new(*code, "", "");
         }
+        encode(&Frame::Reject(id, self.signed(parts, rejection)))
     }
 
-    fn signed(&self, parts: &Parts<'_>, mut rejection: Rejection) -> Rejection {
+    pub(super) fn signed(&self, parts: &Parts<'_>, mut rejection: Rejection) -> Rejection {
         if rejection.distance == 0 {
             rejection.reject.triggered_by = format!("{PREFIX}.{}", parts.id);
         }
@@ -426,12 +430,23 @@ impl Switch {
         *self.traffic.rejected.entry(rejection.reject.code.to_string()).or_default() += 1;
     }
 
-    fn counted(&mut self, rejection: Rejection) -> Rejection {
+    pub(super) fn counted(&mut self, rejection: Rejection) -> Rejection {
         self.count_rejection(&rejection);
         rejection
     }
 }
 
-fn expired() -> Rejection {
+impl Flight {
+    /// Keeps a Fulfill that cannot be counted now. Its data stays only if it takes no more room than the Prepare had.
+    fn prove(&mut self, id: BundleId, mut proofs: Vec<Proof<'_>>) {
+        if proofs.iter().map(|proof| proof.data.len()).sum::<usize>() > self.passage.weight * BYTES_PER_PACKET
+        {
+            proofs.iter_mut().for_each(|proof| proof.data = &[]);
+        }
+        self.state = State::Proved(encode(&Frame::Fulfill(id, self.passage.given, proofs)));
+    }
+}
+
+pub(super) fn expired() -> Rejection {
     Rejection::new(Code::R00_TRANSFER_TIMED_OUT, "the next hop did not answer in time")
 }

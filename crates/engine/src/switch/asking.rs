@@ -1,134 +1,205 @@
-//! Customers' packets that were out on lanes when the last run ended, or that expired while this node stood still.
-//!
-//! A customer may be its packet's receiver too, so only the next hop can say what came of it. Until then it stays in
-//! flight, and keeps its amount reserved. That does not end with the packet's expiry, which its sender chose, nor with
-//! the next hop's silence. Only the operator ends it.
+//! On each connection the payer names the flights that have no answer, and the payee answers for each id.
 
+use std::rc::Rc;
+
+use tallow_ilp::Code;
 use tallow_journal::{Context, Position};
-use tallow_money::Amount;
-use tallow_wire::{Time, decode, encode};
+use tallow_wire::{Conn, Malformed, Time, encode};
 
-use super::forward::PASSED;
-use super::looks::Looks;
-use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Passage, Switch};
-use crate::books::{Books, LaneId};
-use crate::frame::{Bundle, BundleId, Frame, Handover, Part};
-use crate::store::ClientPacket;
+use super::flights::State;
+use super::{Flight, MARGIN, Parts, Switch, previous};
+use crate::frame::{BundleId, Frame, Open, Rejection, Wait};
+use crate::gate::Held;
+use crate::link::{LinkId, Worth};
 use crate::upstream::Upstream;
 
-/// If the bundle is a client's packet with money, it may leave only once the returned position is durable.
-pub(super) fn record_client_packet(
-    cx: &mut Context<'_>,
-    books: &mut Books,
-    &Passage { upstream, taken, fill, .. }: &Passage,
-    lane: LaneId,
-    bundle: &Bundle<'_>,
-) -> Option<Position> {
-    let (Upstream::Client { account, method, .. }, true) = (upstream, taken > Amount::ZERO) else {
-        return None;
-    };
-    let parts = vec![Part { data: &[], ..bundle.parts[0] }];
-    let question =
-        encode(&Frame::Prepare(Bundle { deadline: PASSED, resent: true, parts, ..bundle.clone() }));
-    Some(books.open_packet(cx, bundle.id, ClientPacket { account, method, taken, fill, lane, question }))
+const IDS_PER_PAGE: usize = 8_192;
+
+/// How far a node can trust its own books to say what it never had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Memory {
+    Whole,
+    /// They may have gone back, and later ones may yet take their place.
+    MayBeOld,
+    /// They have gone back, and the operator has accepted that.
+    Lost,
 }
 
-impl Passage {
-    /// With money. The node at the end of any other bundle of a payment says what it took, by any route.
-    pub(super) fn is_customers_packet(&self, handover: Handover) -> bool {
-        let is_packet = match self.upstream {
-            Upstream::Peer { .. } => false,
-            Upstream::Client { .. } => true,
-            Upstream::Payment { .. } => handover == Handover::Once,
+impl Switch {
+    /// A link has opened.
+    pub(crate) fn resume(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        link: LinkId,
+        memory: Memory,
+    ) {
+        for id in self.flights.ids(|flight| flight.awaits(link)) {
+            let flight = self.flights.get_mut(id).expect("it was just found");
+            flight.question.iter_mut().for_each(|question| question.was_asked = true);
+            // The peer keeps no answer to a bundle of nothing, and its sender loses nothing by sending another.
+            if let Some(flight) = self.flights.remove_if(id, |flight| !flight.has_money()) {
+                let rejection = self.counted(cut_off());
+                self.fail(cx, parts, id, flight, rejection);
+            }
+        }
+        self.ask(cx, parts, link, memory);
+    }
+
+    /// For a link that opened while the books might have been old, and so has not had its last page.
+    pub(crate) fn finish_asking(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        link: LinkId,
+        memory: Memory,
+    ) {
+        if parts.links[link].has_open()
+            && parts.links[link].conn().is_some()
+            && !parts.links[link].asking().was_told_all
+        {
+            self.ask(cx, parts, link, memory);
+        }
+    }
+
+    /// It waits for the disk, since the peer forgets every answer that it does not name.
+    fn ask(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: LinkId, memory: Memory) {
+        let (link, now) = (&parts.links[id], cx.now.time);
+        let Some(conn) = link.conn() else { return };
+        let ids = self.flights.ids(|flight| flight.is_bound_for(id) && flight.has_money());
+        let flights = ids.iter().map(|id| (*id, self.flights.get(*id).expect("it was just found")));
+        let frames: Vec<_> = if link.has_open() {
+            let on_peer_clock = |until| link.on_peer_clock(until).expect("the link is open");
+            let wait = |flight: &Flight| {
+                flight.waits_until(now).map(on_peer_clock).map_or(Wait::Overdue, Wait::Until)
+            };
+            let mut pages = Vec::from_iter(flights.map(|(id, flight)| (id, wait(flight))))
+                .chunks(IDS_PER_PAGE)
+                .map(|page| Open { flights: page.to_vec(), is_last: false })
+                .collect::<Vec<_>>();
+            // The books that replace old ones may need the other answers.
+            if memory != Memory::MayBeOld {
+                pages.push(Open { flights: Vec::new(), is_last: true });
+            }
+            pages.into_iter().map(|page| encode(&Frame::Open(page))).collect()
+        } else {
+            flights.filter_map(|(_, flight)| flight.repeat()).collect()
         };
-        is_packet && self.taken > Amount::ZERO
+        parts.links[id].asking().was_told_all = memory != Memory::MayBeOld;
+        let barrier = cx.journal.read_barrier();
+        frames.into_iter().for_each(|frame| parts.gate.hold(barrier, Held::Question(id, conn, frame.into())));
+    }
+
+    pub(crate) fn on_open(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        (link, conn): (LinkId, Conn),
+        Open { flights, is_last }: Open,
+        memory: Memory,
+    ) -> Result<(), Malformed> {
+        let barrier = cx.journal.read_barrier();
+        parts.links[link].asking().admit(parts.gate, barrier, flights.len())?;
+        for question in flights {
+            if self.answer_for(cx, parts, (link, conn), question, (barrier, memory)) {
+                parts.links[link].asking().named.insert(question.0);
+            }
+        }
+        if is_last {
+            let named = parts.links[link].asking().finish()?;
+            let is_unnamed = |flight: &Flight| matches!(flight.passage.upstream, Upstream::Peer { link: from, id, .. } if from == link && !named.contains(&id));
+            for id in self.flights.ids(is_unnamed) {
+                self.hear_source(cx, parts, id, Wait::Overdue);
+            }
+            parts.links[link].replies.keep_only(|id| named.contains(&id));
+        }
+        Ok(())
+    }
+
+    /// The previous release asks by sending a Prepare again.
+    pub(crate) fn on_repeat(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        (link, conn): (LinkId, Conn),
+        (id, deadline): (BundleId, Time),
+        memory: Memory,
+    ) -> Result<(), Malformed> {
+        let (barrier, wait) = (cx.journal.read_barrier(), previous::wait_of(deadline, cx.now.time));
+        parts.links[link].asking().admit(parts.gate, barrier, 1)?;
+        self.answer_for(cx, parts, (link, conn), (id, wait), (barrier, memory));
+        Ok(())
+    }
+
+    /// Returns whether the node knows the id.
+    fn answer_for(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        (link, conn): (LinkId, Conn),
+        (id, wait): (BundleId, Wait),
+        (barrier, memory): (Position, Memory),
+    ) -> bool {
+        if let Some(outgoing) = self.forwards_as(link, id) {
+            let flight = self.flights.get_mut(outgoing).expect("only flights have sources");
+            if let Upstream::Peer { conn: asked_on, .. } = &mut flight.passage.upstream {
+                *asked_on = conn;
+            }
+            self.hear_source(cx, parts, outgoing, wait);
+            return true;
+        }
+        let kept = parts.links[link].replies.get(id).cloned();
+        let is_known = kept.is_some();
+        let frame = kept.unwrap_or_else(|| {
+            let rejection = match memory {
+                Memory::Whole => Rejection::new(Code::T01_PEER_UNREACHABLE, "the bundle did not arrive"),
+                _ => Rejection::new(Code::R00_TRANSFER_TIMED_OUT, "the node's books may lack the bundle"),
+            };
+            Rc::from(encode(&Frame::Reject(id, self.signed(parts, rejection))))
+        });
+        let worth = match Frame::read(&frame) {
+            Ok(Some(Frame::Fulfill(_, value, _))) => Worth::Fulfill(value),
+            _ => Worth::Reject,
+        };
+        parts.gate.hold(barrier, Held::Answer(link, conn, worth, frame));
+        is_known
+    }
+
+    /// A flight that a start has brought back gets a deadline again, or learns that its source has given it up.
+    fn hear_source(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId, wait: Wait) {
+        let is_revived = |flight: &Flight| matches!(flight.state, State::Revived | State::Proved(_));
+        let Some(mut flight) = self.flights.remove_if(id, is_revived) else { return };
+        let now = cx.now.time;
+        flight.deadline = match wait {
+            Wait::Until(until) => (until - MARGIN - cx.journal.round_trip()).min(now + flight.life),
+            Wait::Overdue => now,
+        };
+        if flight.deadline <= now {
+            return self.end_wait(cx, parts, id, flight);
+        }
+        match std::mem::replace(&mut flight.state, State::Flying) {
+            State::Proved(fulfill) => {
+                let Ok(Some(Frame::Fulfill(_, _, proofs))) = Frame::read(&fulfill) else {
+                    unreachable!("this node encoded it")
+                };
+                self.conclude(cx, parts, id, flight, Ok(proofs));
+            }
+            _ => self.flights.insert(id, flight),
+        }
     }
 }
 
 impl Flight {
-    /// Gives a question more time while its lane is open, and returns whether it did. See [`Switch::look_at`].
-    pub(super) fn prolong(&mut self, now: Time, looks: &Looks, books: &Books) -> bool {
-        let (Upstream::Client { .. } | Upstream::Payment { .. }, Downstream::Peer { lane, .. }) =
-            (self.passage.upstream, self.downstream)
-        else {
-            return false;
-        };
-        // A node that runs looks at a flight shortly before it is due, and ends it on time. So no next hop can bring
-        // this about.
-        let (looked_at, seen_at) = looks.around(self.deadline, now);
-        let missed_look = seen_at >= self.deadline && looked_at + MARGIN < self.deadline;
-        let stood_still = missed_look || seen_at > self.deadline + MARGIN;
-        if stood_still && !self.is_question && !self.held && self.needs_answer() {
-            self.only_ask();
+    /// Until when a Fulfill could still be counted, as far as this node can promise.
+    fn waits_until(&self, now: Time) -> Option<Time> {
+        match self.state {
+            State::Overdue => None,
+            State::Asking => Some(now + self.life),
+            _ => Some(self.deadline),
         }
-        let waits = self.is_question && books[lane].limits.is_some();
-        if waits {
-            self.deadline = now + LONGEST_EXPIRY;
-        }
-        waits
-    }
-
-    fn needs_answer(&self) -> bool {
-        matches!(self.downstream, Downstream::Peer { .. })
-            && self.passage.is_customers_packet(self.bundle().handover)
-    }
-
-    /// A peer looks for a bundle's id before it looks at the deadline, so with one that has passed it can answer for
-    /// the first copy, and can begin nothing.
-    fn only_ask(&mut self) {
-        self.is_question = self.needs_answer();
-        self.frame = encode(&Frame::Prepare(Bundle { deadline: PASSED, ..self.bundle() }));
     }
 }
 
-impl Switch {
-    /// For a payment's repeat that has not left.
-    pub(crate) fn only_ask(&mut self, id: BundleId) {
-        self.flights.get_mut(id).expect("it was just forwarded").only_ask();
-    }
-
-    /// Ends a question as unanswered. Any other flight goes on.
-    pub(crate) fn stop_asking(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
-        if let Some(flight) = self.flights.remove_if(id, |flight| flight.is_question) {
-            self.end_unanswered(cx, parts, id, flight);
-        }
-    }
-
-    /// The node wakes a margin before any flight is due. A pause shows by that,
-    /// however soon after the deadline it ends.
-    pub(super) fn look_at(&self) -> Option<Time> {
-        let due = self.flights.deadline()?;
-        (self.looks.last() + MARGIN < due).then(|| due - MARGIN)
-    }
-
-    /// Nothing is in flight but questions, which the next run would ask again.
-    pub(crate) fn is_drained(&self) -> bool {
-        self.flights.iter().all(|(_, flight)| flight.is_question)
-    }
-
-    /// The questions leave when their links open.
-    pub(super) fn ask_about_client_packets(&mut self, cx: &Context<'_>, parts: &mut Parts<'_>) {
-        for (id, packet) in Vec::from_iter(parts.books.client_packets()) {
-            let ClientPacket { account, method, taken, fill, lane, question } = packet;
-            let Ok(Frame::Prepare(bundle)) = decode(&question) else { unreachable!("this node encoded it") };
-            let (upstream, given) =
-                (Upstream::Client { account, method, ticket: None }, bundle.parts[0].amount);
-            fill.into_iter().for_each(|fill| parts.prices.reserve(fill));
-            let flight = Flight {
-                passage: Passage { upstream, taken, given, parts: 1, weight: 1, fill },
-                downstream: Downstream::Peer { link: parts.links.find_or_add(parts.books[lane].peer), lane },
-                since: cx.now.time,
-                deadline: cx.now.time + LONGEST_EXPIRY,
-                held: false,
-                is_repeat: true,
-                is_question: true,
-                delivery: None,
-                conditions: self.conditions.of(&bundle),
-                frame: question,
-                conn: None,
-                path: None,
-            };
-            self.take_off(parts, id, flight);
-        }
-    }
+pub(super) fn cut_off() -> Rejection {
+    Rejection::new(Code::T01_PEER_UNREACHABLE, "the link to the next hop broke")
 }

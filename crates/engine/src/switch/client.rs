@@ -34,7 +34,7 @@ impl Switch {
         let method = parts.account(name)?.method;
         let upstream = Upstream::Client { account: name, method, ticket: Some(ticket) };
         Ok(self.admit_client(cx, parts, upstream, name, prepare).unwrap_or_else(|rejection| {
-            self.refuse(cx, parts, upstream, rejection, None);
+            self.refuse(cx, parts, upstream, rejection);
             None
         }))
     }
@@ -57,7 +57,11 @@ impl Switch {
             Some(_) => (Total::ZERO, "an account with a fee sends money in payments, and not in packets"),
             None => (
                 parts.accounts.available_with(name, method, account.overdraft),
-                "the account's balance is too low",
+                if parts.accounts.under_way(name, method).unsettled() > Total::ZERO {
+                    "the account's balance is too low: packets that had no answer in time stay reserved"
+                } else {
+                    "the account's balance is too low"
+                },
             ),
         };
         let flying_in = parts.accounts.under_way(name, method).flying_in;
@@ -246,9 +250,10 @@ impl Switch {
         let flight =
             self.flights.remove_if(id, |flight| cx.now.time <= flight.deadline).ok_or_else(not_awaited)?;
         let answer = match answer {
-            Ok(fulfill) => Ok((Amount::MAX, vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }])),
+            Ok(fulfill) => Ok(vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]),
             Err(reject) => Err(reject.clone().into()),
         };
+        let answer = self.check_answer(parts, &flight, answer);
         self.conclude(cx, parts, id, flight, answer);
         Ok(())
     }

@@ -10,7 +10,7 @@ use crate::frame::{Bundle, MAX_DATA, Proof};
 /// Stands for a bundle's conditions: their number, order and values. It never leaves the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(test, derive(Default))]
-pub(super) struct Fingerprint(u128);
+pub(super) struct Fingerprint(pub u128);
 
 /// Keyed, so that a peer can only guess at other preimages with the same fingerprint, one guess for each bundle.
 #[derive(Debug)]

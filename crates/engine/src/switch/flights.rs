@@ -1,15 +1,146 @@
-//! The bundles in flight, and when they expire.
+//! A flight and its states, and the table of them all.
 //!
 //! Nearly all are answered seconds before their deadlines, so their timers are lazy.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tallow_wire::Time;
+use tallow_money::{Amount, Method, Name};
+use tallow_wire::{Conn, Time};
 
-use super::Flight;
-use crate::frame::BundleId;
+use super::conditions::Fingerprint;
+use super::previous::{Question, bundle_in};
+use super::{Downstream, Passage};
+use crate::frame::{Bundle, BundleId};
+use crate::link::LinkId;
+use crate::routes::Path;
+use crate::store::{LaneId, Party};
 use crate::timers::{LazyTimers, Timer};
+
+/// A flight ends with its answer. One to an ILP client is only ever held or flying.
+#[derive(Debug)]
+pub(super) enum State {
+    /// Its record is not yet durable. It may leave only on the connection by whose clock its deadline was set.
+    Held(Option<Conn>),
+    /// It has left, and its source waits until its deadline.
+    Flying,
+    /// A start has brought it back, and the peer that sent it has yet to say whether it still waits.
+    Revived,
+    /// The same, and this Fulfill has come meanwhile.
+    Proved(Vec<u8>),
+    /// A customer's packet that a start or a pause has outlasted. It has no deadline while its lane is open.
+    Asking,
+    /// Its source no longer waits. A Reject clears it, and a Fulfill makes it a loss.
+    Overdue,
+}
+
+/// A bundle that this node has passed on, and for which it has no answer.
+#[derive(Debug)]
+pub(super) struct Flight {
+    pub passage: Passage,
+    pub downstream: Downstream,
+    pub state: State,
+    pub since: Time,
+    pub deadline: Time,
+    /// The time that it had at first. A start gives it no more.
+    pub life: Duration,
+    /// A customer's ILP packet, of which only the next hop can say whether it arrived.
+    pub is_packet: bool,
+    pub conditions: Fingerprint,
+    /// Only if it left for a peer that has no `Open`.
+    pub question: Option<Box<Question>>,
+    /// The id under which a client was given it.
+    pub delivery: Option<BundleId>,
+    /// The outgoing Prepare. A flight from before a start has none.
+    pub frame: Vec<u8>,
+    /// The route that this node picked for a client's packet, to learn from its answer.
+    pub path: Option<Path>,
+}
+
+/// A flight, for a checker that recounts the books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlightView {
+    pub id: BundleId,
+    pub state: FlightState,
+    /// The lane that it came in on, or else the balance that pays for it.
+    pub source: Result<LaneId, (Name, Method)>,
+    /// `None` if an ILP client has it.
+    pub next_lane: Option<LaneId>,
+    pub taken: Amount,
+    pub given: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlightState {
+    Open,
+    Overdue,
+}
+
+impl Flight {
+    pub fn new(
+        passage: Passage,
+        downstream: Downstream,
+        (since, deadline): (Time, Time),
+        conditions: Fingerprint,
+    ) -> Self {
+        Self {
+            passage,
+            downstream,
+            state: State::Flying,
+            since,
+            deadline,
+            life: deadline.since(since),
+            is_packet: false,
+            conditions,
+            question: None,
+            delivery: None,
+            frame: Vec::new(),
+            path: None,
+        }
+    }
+
+    /// One without is not journalled, and ends at its deadline.
+    pub fn has_money(&self) -> bool {
+        self.passage.given > Amount::ZERO
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.state, State::Held(_))
+    }
+
+    pub fn is_of_last_run(&self) -> bool {
+        self.frame.is_empty()
+    }
+
+    pub fn next_lane(&self) -> Option<LaneId> {
+        if let Downstream::Peer { lane, .. } = self.downstream { Some(lane) } else { None }
+    }
+
+    pub fn is_bound_for(&self, link: LinkId) -> bool {
+        matches!(self.downstream, Downstream::Peer { link: to, .. } if to == link)
+    }
+
+    /// Whether it has left for this peer.
+    pub fn awaits(&self, link: LinkId) -> bool {
+        !self.is_held() && self.is_bound_for(link)
+    }
+
+    pub fn bundle(&self) -> Bundle<'_> {
+        bundle_in(&self.frame)
+    }
+
+    pub fn view(&self, id: BundleId) -> FlightView {
+        let Passage { upstream, taken, given, .. } = self.passage;
+        let source = match upstream.party() {
+            Party::Lane(lane) => Ok(lane),
+            Party::Account(account, method) => Err((account, method)),
+        };
+        let state = if let State::Overdue = self.state { FlightState::Overdue } else { FlightState::Open };
+        FlightView { id, state, source, next_lane: self.next_lane(), taken, given }
+    }
+}
 
 /// Also the least time between two surveys of the flights.
 const NEARLY_DUE_MS: u64 = 500;
@@ -18,8 +149,9 @@ const NEARLY_DUE_MS: u64 = 500;
 pub(super) struct Flights {
     /// By outgoing id, which is a keyed hash already. Boxed, so that a busy node's table fits in the processor's cache.
     by_id: FxHashMap<BundleId, Box<(Flight, Timer)>>,
-    /// Those that have failed, and wait to be ended. They have no timer, and no answer reaches them.
+    /// Those without a timer: the overdue, and clients' packets that have failed and wait to be listed.
     parked: FxHashMap<BundleId, Box<Flight>>,
+    overdue: BTreeSet<(LaneId, BundleId)>,
     expiries: LazyTimers<BundleId, NEARLY_DUE_MS>,
 }
 
@@ -38,9 +170,47 @@ impl Flights {
     }
 
     /// In no order.
-    pub fn iter(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
+    fn iter(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
         let parked = self.parked.iter().map(|(id, flight)| (*id, flight.as_ref()));
         self.by_id.iter().map(|(id, timed)| (*id, &timed.0)).chain(parked)
+    }
+
+    /// Those whose sources wait, in no order.
+    pub fn open(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
+        self.iter().filter(|(_, flight)| !matches!(flight.state, State::Overdue))
+    }
+
+    /// Oldest first.
+    pub fn ids(&self, is_wanted: impl Fn(&Flight) -> bool) -> Vec<BundleId> {
+        let mut found =
+            Vec::from_iter(self.iter().filter(|(_, it)| is_wanted(it)).map(|(id, it)| (it.since, id)));
+        found.sort_unstable();
+        found.into_iter().map(|(_, id)| id).collect()
+    }
+
+    pub fn overdue(&self) -> usize {
+        self.overdue.len()
+    }
+
+    pub fn overdue_on(&self, lane: LaneId) -> Vec<BundleId> {
+        self.overdue.range((lane, BundleId(0))..=(lane, BundleId(u64::MAX))).map(|(_, id)| *id).collect()
+    }
+
+    pub fn lanes_with_overdue(&self) -> impl Iterator<Item = LaneId> {
+        let after =
+            |lane: &LaneId| self.overdue.range((LaneId(lane.0 + 1), BundleId(0))..).next().map(|it| it.0);
+        std::iter::successors(self.overdue.first().map(|it| it.0), after)
+    }
+
+    pub fn insert_overdue(&mut self, id: BundleId, lane: LaneId, flight: Flight) {
+        self.overdue.insert((lane, id));
+        self.park(id, flight);
+    }
+
+    pub fn remove_overdue(&mut self, id: BundleId) -> Flight {
+        let flight = self.unpark(id);
+        assert!(flight.next_lane().is_some_and(|lane| self.overdue.remove(&(lane, id))), "it was overdue");
+        flight
     }
 
     pub fn insert(&mut self, id: BundleId, flight: Flight) {
@@ -75,38 +245,20 @@ impl Flights {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tallow_money::Amount;
-
     use super::*;
-    use crate::switch::conditions::Fingerprint;
-    use crate::switch::{Downstream, Passage, Upstream};
+    use crate::upstream::Upstream;
 
     fn flight(since: Time, deadline: Time) -> Flight {
         let (account, method) = ("amina".parse().unwrap(), "USD@hub".parse().unwrap());
         let upstream = Upstream::Payment { account, method, key: Default::default(), number: 0 };
-        Flight {
-            passage: Passage {
-                upstream,
-                taken: Amount(1),
-                given: Amount(1),
-                parts: 1,
-                weight: 1,
-                fill: None,
-            },
-            downstream: Downstream::Client { account, method },
-            since,
-            deadline,
-            held: false,
-            is_repeat: false,
-            is_question: false,
-            delivery: None,
-            conditions: Fingerprint::default(),
-            frame: Vec::new(),
-            conn: None,
-            path: None,
-        }
+        let passage =
+            Passage { upstream, taken: Amount(1), given: Amount(1), parts: 1, weight: 1, fill: None };
+        Flight::new(
+            passage,
+            Downstream::Client { account, method },
+            (since, deadline),
+            Fingerprint::default(),
+        )
     }
 
     #[test]

@@ -1,17 +1,16 @@
 //! An admitted bundle: where does it go next, for how much, and does rule 2 let it leave?
 
-use std::time::Duration;
-
 use tallow_ilp::{Code, Reject};
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Round, Total};
-use tallow_wire::{Time, decode, encode};
+use tallow_wire::{Time, encode};
 
-use super::admit::{Lack, no_lane};
-use super::asking::record_client_packet;
+use super::admit::no_lane;
+use super::asking::cut_off;
 use super::client::{RATE_PROBE, passable};
+use super::flights::State;
 use super::owed::Debt;
-use super::staking::check_stake;
+use super::previous::Question;
 use super::{
     Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Parts, Passage, Switch,
 };
@@ -20,17 +19,10 @@ use crate::books::{Books, Full, LaneId, Load};
 use crate::frame::{Bundle, BundleId, Frame, Handover, Rejection};
 use crate::gate::Held;
 use crate::link::{LinkId, Links};
-use crate::prices::{self, Fill};
 use crate::routes::Path;
-use crate::upstream::Upstream;
-
 use crate::settings::Gateway;
-use crate::store::{Pair, Party};
-
-/// A deadline that has passed on any clock.
-pub(super) const PASSED: Time = Time(0);
-/// So has this, but no relay passes on a question that has it.
-const PASSED_FOR_RELAYS: Time = Time(1);
+use crate::store::Party;
+use crate::upstream::Upstream;
 
 enum Next {
     Away(Downstream),
@@ -71,47 +63,27 @@ impl Switch {
         mut bundle: Bundle<'b>,
         taken: Amount,
     ) -> Result<Option<Delivery<'b>>, Rejection> {
-        let is_question = bundle.is_question_for_next_hop();
-        if is_question {
-            // It names no time, and a next hop that has the first copy in flight answers only when that ends.
-            // Each relay waits a margin longer than the next.
-            bundle.deadline = self.deferred.resuming_until + MARGIN * (bundle.route.len() as u32 + 3);
-        }
         let (next, method, least) = self.next_stop(cx, parts, upstream, &mut bundle)?;
         let relays =
             matches!((upstream, &next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
-        let offered = taken;
-        let taken = match upstream {
-            Upstream::Peer { lane, .. } if relays && bundle.resent && offered > Amount::ZERO => {
-                parts.books.match_first_copy(cx, bundle.id, lane, offered.total()).saturating_amount()
-            }
-            _ => offered,
-        };
         let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };
         // A bundle of nothing carries only data, and needs no price.
         let converts = method != bundle.method && net > Amount::ZERO;
-        let fill =
-            converts.then(|| convert(cx, parts, &bundle, (upstream, &next), (method, net))).transpose()?;
+        let fill = converts.then(|| parts.prices.convert(cx.now, bundle.method, method, net)).transpose()?;
         let given = fill.map_or(net, |fill| fill.given);
 
         let passage =
             Passage { upstream, taken, given, parts: bundle.parts.len(), weight: bundle.weight(), fill };
         let largest_in = bundle.largest_part();
-        bundle.convert(method, offered, given);
+        bundle.convert(method, taken, given);
         let checked = check_amount(&passage, least).and_then(|()| match next {
             Next::Away(to) => self.check_packet_size(parts, to, largest_in, bundle.largest_part()),
             Next::Local(_) | Next::Owed(_) => Ok(()),
         });
-        // The next hop may have taken it at the price of the last run, so it is asked all the same.
-        let is_repriced =
-            bundle.resent && given < least && matches!(next, Next::Away(Downstream::Peer { .. }));
-        let only_asks = is_question || is_repriced || taken < offered || passage.is_recalled();
-        let passed = if only_asks { Ok(()) } else { checked }.and_then(|()| match next {
-            Next::Local(to) => Ok(Some(Delivery { passage, to, bundle, resent: None })),
+        let passed = checked.and_then(|()| match next {
+            Next::Local(to) => Ok(Some(Delivery { passage, to, bundle })),
             Next::Owed(debt) => self.pay_debt(cx, parts, passage, *debt).map(|()| None),
-            Next::Away(downstream) => {
-                self.launch(cx, parts, passage, downstream, bundle, only_asks).map(|()| None)
-            }
+            Next::Away(downstream) => self.launch(cx, parts, passage, downstream, bundle).map(|()| None),
         });
         if let (Err(_), Some(fill)) = (&passed, fill) {
             parts.prices.cancel(fill);
@@ -174,118 +146,71 @@ impl Switch {
         passage: Passage,
         downstream: Downstream,
         mut bundle: Bundle<'_>,
-        only_asks: bool,
     ) -> Result<(), Rejection> {
         let (now, id) = (cx.now.time, bundle.id);
         let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
         // The Fulfill must commit before it goes on, and a far mirror makes that slower.
         let deadline = (bundle.deadline - MARGIN - cx.journal.round_trip()).min(now + longest);
-        // A next hop that has fulfilled a re-sent bundle already needs no time to say so again.
-        let next_margin = if bundle.resent { Duration::ZERO } else { MARGIN };
-        if deadline <= now + next_margin {
+        if deadline <= now + MARGIN {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
         }
         if self.flights.get(id).is_some() {
             return Err(Rejection::new(Code::T00_INTERNAL_ERROR, "two bundles drew the same id"));
         }
 
-        let mut held = matches!(passage.upstream, Upstream::Payment { .. });
-        let (conditions, is_repeat) = (self.conditions.of(&bundle), bundle.resent);
-        let frame = match downstream {
+        let mut flight = Flight::new(passage, downstream, (now, deadline), self.conditions.of(&bundle));
+        let (durable_at, conn) = match downstream {
             Downstream::Peer { link, lane } => {
-                if parts.links[link].is_barred(id) {
-                    let cause = "the next hop may yet answer an earlier bundle with this id";
-                    return Err(Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
-                }
-                let (from, load) = (passage.upstream.party(), passage.load_out());
-                // It had its room in the last run, and the next hop keeps its answer only for a while.
-                let is_question = bundle.resent && passage.is_customers_packet(bundle.handover);
-                if !is_question {
-                    parts.links[link].check(cx, from, load)?;
-                    self.exits.check(parts, &passage, parts.links[link].node, &bundle)?;
-                    if passage.is_recalled() {
-                        // Its first copy had a share, and the best recent rate may only seem to pass that.
-                        parts.books.check_send(lane, from, load)?;
-                    } else {
-                        self.check_room(now, parts.books, from, lane, load)?;
-                    }
-                }
-                // The next hop may have counted a re-sent bundle already, so no reserve may turn it away.
-                if matches!(from, Party::Lane(_)) && !bundle.resent {
-                    parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
-                }
-                let mut durable_at = record_client_packet(cx, parts.books, &passage, lane, &bundle);
-                let mut passed = (only_asks || is_question).then_some(PASSED);
-                if let Some((pair, stake)) = passage.stake(downstream) {
-                    match check_stake(cx, parts.books, &bundle, (pair, stake)) {
-                        Err(_)
-                            if bundle.resent
-                                && parts.books.may_ask(id, pair, stake)
-                                && self.deferred.begin_asking(id, Lack::Room) =>
-                        {
-                            passed = Some(PASSED_FOR_RELAYS)
-                        }
-                        // The next hop knew nothing of it when asked, so it waits until it can be converted.
-                        Ok(()) if passage.is_recalled() && !self.deferred.begin_asking(id, Lack::Price) => {
-                            return Err(prices::Refusal::Stale.into());
-                        }
-                        checked => checked?,
-                    }
-                    durable_at = parts.books.put_at_stake(cx, &bundle, pair, stake);
-                    if passage.is_recalled() {
-                        parts.books.draw_last_swap(id, pair, stake.taken);
-                    }
-                }
-                let priced = passage.fill.filter(|fill| !fill.is_recalled());
-                priced.into_iter().for_each(|fill| parts.books.note_swap(cx, lane, fill));
-                bundle.deadline =
-                    passed.or(parts.links[link].on_peer_clock(deadline)).expect("the link is alive");
-                let frame = encode(&Frame::Prepare(bundle));
-                parts.links[link].admit(from, frame.len());
-                if let Some(durable_at) = durable_at {
-                    parts.gate.hold(durable_at, Held::Launch(id));
-                    parts.links[link].promised += frame.len();
-                    held = true;
-                } else if !held {
-                    parts.links[link].send(cx, &frame);
-                }
-                frame
+                self.check_lane_out(cx, parts, &passage, (link, lane), &bundle)?;
+                let link = &mut parts.links[link];
+                flight.is_packet = match passage.upstream {
+                    Upstream::Peer { .. } => false,
+                    Upstream::Client { .. } => true,
+                    // The node at the end of any other bundle of a payment says what it took, by any route.
+                    Upstream::Payment { .. } => bundle.handover == Handover::Once,
+                };
+                flight.question =
+                    (flight.has_money() && !link.has_open()).then(|| Question::about(&bundle).into());
+                bundle.deadline = link.on_peer_clock(deadline).expect("the link is alive");
+                flight.frame = encode(&Frame::Prepare(bundle));
+                link.admit(passage.upstream.party(), flight.frame.len());
+                link.promised += flight.promised();
+                (flight.has_money().then(|| flight.record(cx, id, lane)), link.conn())
             }
             Downstream::Client { account, .. } => {
-                // A payment lets its bundle leave after a later record of its own.
-                if let Some(durable_at) =
-                    self.record_packet(cx, parts, &passage, account, &bundle, deadline)?.filter(|_| !held)
-                {
-                    parts.gate.hold(durable_at, Held::Launch(id));
-                    held = true;
-                }
-                encode(&Frame::Prepare(bundle))
+                let durable_at = self.record_packet(cx, parts, &passage, account, &bundle, deadline)?;
+                flight.frame = encode(&Frame::Prepare(bundle));
+                (durable_at, None)
             }
         };
-        let conn =
-            if let Downstream::Peer { link, .. } = downstream { parts.links[link].conn() } else { None };
-        self.take_off(
-            parts,
-            id,
-            Flight {
-                passage,
-                downstream,
-                since: now,
-                deadline,
-                held,
-                is_repeat,
-                is_question: false,
-                delivery: None,
-                conditions,
-                frame,
-                conn,
-                path: None,
-            },
-        );
-        if !held && matches!(downstream, Downstream::Client { .. }) {
-            self.send_prepare(cx, parts, id, false);
+        self.take_off(parts, id, Flight { state: State::Held(conn), ..flight });
+        match (passage.upstream, durable_at) {
+            // A payment lets its bundle leave after a later record of its own.
+            (Upstream::Payment { .. }, _) => {}
+            (_, Some(durable_at)) => parts.gate.hold(durable_at, Held::Launch(id)),
+            (_, None) => self.let_leave(cx, parts, id),
         }
         Ok(())
+    }
+
+    /// Rules 2 and 6, and the room that must be left for others.
+    fn check_lane_out(
+        &mut self,
+        cx: &Context<'_>,
+        parts: &mut Parts<'_>,
+        passage: &Passage,
+        (link, lane): (LinkId, LaneId),
+        bundle: &Bundle<'_>,
+    ) -> Result<(), Rejection> {
+        let (from, load) = (passage.upstream.party(), passage.load_out());
+        parts.links[link].check(cx, from, load)?;
+        self.exits.check(parts, passage, parts.links[link].node, bundle)?;
+        self.check_room(cx.now.time, parts.books, from, lane, load)?;
+        if let Party::Lane(_) = from {
+            parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
+        }
+        let pair = passage.pair(Downstream::Peer { link, lane });
+        pair.map_or(Ok(()), |pair| passage.check_stake(parts.books, pair, bundle))
     }
 
     /// A refusal gives the limit in the method that the bundle came in.
@@ -325,6 +250,12 @@ impl Switch {
             flying.add(passage.load_in());
         }
         Self::flying_out(parts, *downstream).add(passage.load_out());
+        if let Upstream::Peer { link, id: theirs, .. } = passage.upstream {
+            self.sources.insert((link, theirs), id);
+        }
+        if let Some(pair) = passage.pair(*downstream) {
+            parts.books.restake(pair, |stakes| stakes.open += passage.taken);
+        }
         match *downstream {
             Downstream::Peer { link, lane } => {
                 self.shares.take(flight.since, (passage.upstream.party(), lane), passage.load_out());
@@ -344,12 +275,22 @@ impl Switch {
             flying.remove(passage.load_in());
         }
         Self::flying_out(parts, *downstream).remove(passage.load_out());
-        flight.end_hold(parts);
+        if let Upstream::Peer { link, id, .. } = passage.upstream {
+            self.sources.remove(&(link, id));
+        }
+        if let Some(pair) = passage.pair(*downstream) {
+            parts.books.restake(pair, |stakes| stakes.open -= passage.taken.total());
+        }
         flight.delivery.inspect(|delivery| _ = self.deliveries.remove(delivery));
         match *downstream {
             Downstream::Peer { link, lane } => {
                 let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
-                self.shares.give_back(now, key, limits, passage.load_out(), flight.since);
+                // It is not the source's fault that one from the last run has lingered.
+                let since = if flight.is_of_last_run() { now } else { flight.since };
+                self.shares.give_back(now, key, limits, passage.load_out(), since);
+                if flight.is_held() {
+                    parts.links[link].promised -= flight.promised();
+                }
                 parts.links.answered(link);
             }
             Downstream::Client { account, .. } => {
@@ -380,56 +321,31 @@ impl Switch {
 
     /// What is journalled of this bundle is durable, so it may leave.
     pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
-        if let Some(flight) = self.flights.get_mut(id).filter(|it| it.held && cx.now.time < it.deadline) {
-            flight.end_hold(parts);
-            flight.held = false;
-            self.send_prepare(cx, parts, id, false);
-        }
-    }
-
-    /// Sends again, oldest first, all that the peer has not answered.
-    pub(crate) fn resume(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
-        let mut unanswered: Vec<_> = (self.flights.iter())
-            .filter(|(_, flight)| flight.awaits(link))
-            .map(|(id, flight)| (flight.since, id))
-            .collect();
-        unanswered.sort_unstable();
-        self.backlogs.insert(link, unanswered.into_iter().map(|(_, id)| id).collect());
-        self.send_backlog(cx, parts, link);
-    }
-
-    /// As much of it as the line has room for. Each Pong makes more.
-    pub(super) fn send_backlog(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
-        let mut backlog = self.backlogs.remove(&link).unwrap_or_default();
-        while let Some(&id) = backlog.front() {
-            if self.flights.get(id).is_some_and(|it| it.awaits(link) && it.conn != parts.links[link].conn()) {
-                if parts.links[link].is_window_full() {
-                    self.backlogs.insert(link, backlog);
-                    return;
-                }
-                self.send_prepare(cx, parts, id, true);
+        let Some(flight) = self.flights.get_mut(id).filter(|it| cx.now.time < it.deadline) else { return };
+        let State::Held(conn) = flight.state else { return };
+        match flight.downstream {
+            Downstream::Client { account, .. } => {
+                flight.state = State::Flying;
+                self.give_to_client(cx, parts, account, id);
             }
-            backlog.pop_front();
+            Downstream::Peer { link, .. } if parts.links[link].conn() == conn => {
+                flight.state = State::Flying;
+                parts.links[link].promised -= flight.promised();
+                parts.links[link].send(cx, &flight.frame);
+            }
+            Downstream::Peer { .. } => {
+                let flight = self.flights.remove_if(id, |_| true).expect("it was just found");
+                let rejection = self.counted(cut_off());
+                self.fail(cx, parts, id, flight, rejection);
+            }
         }
     }
+}
 
-    fn send_prepare(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId, again: bool) {
-        let flight = self.flights.get_mut(id).expect("the caller found it");
-        flight.is_repeat |= again;
-        if let Downstream::Client { account, .. } = flight.downstream {
-            self.give_to_client(cx, parts, account, id);
-        } else if let Downstream::Peer { link, .. } = flight.downstream
-            && let Some(deadline) = parts.links[link].on_peer_clock(flight.deadline)
-        {
-            let conn = parts.links[link].conn();
-            if std::mem::replace(&mut flight.conn, conn) == conn {
-                return parts.links[link].send(cx, &flight.frame);
-            }
-            let bundle = flight.bundle();
-            let deadline = if bundle.deadline <= PASSED_FOR_RELAYS { bundle.deadline } else { deadline };
-            let frame = Frame::Prepare(Bundle { deadline, resent: again || bundle.resent, ..bundle });
-            parts.links[link].send(cx, &encode(&frame));
-        }
+impl Flight {
+    /// The room that it has in its link's window while it is held. A payment paces itself.
+    fn promised(&self) -> usize {
+        if let Upstream::Payment { .. } = self.passage.upstream { 0 } else { self.frame.len() }
     }
 }
 
@@ -461,7 +377,7 @@ impl Switch {
         books.check_send(id, from, load)?;
         let limits = books[id].open_limits().ok_or(Full::Closed)?;
         let flights =
-            self.flights.iter().filter_map(|(_, Flight { passage, downstream, .. })| match downstream {
+            self.flights.open().filter_map(|(_, Flight { passage, downstream, .. })| match downstream {
                 Downstream::Peer { lane, .. } => {
                     Some(((passage.upstream.party(), *lane), passage.load_out()))
                 }
@@ -474,62 +390,6 @@ impl Switch {
             ));
         }
         Ok(())
-    }
-}
-
-impl Bundle<'_> {
-    /// A repeat that only asks, at a relay that has restarted and so cannot answer it.
-    pub(super) fn is_question_for_next_hop(&self) -> bool {
-        self.resent && self.deadline == PASSED && !self.route.is_empty()
-    }
-}
-
-impl Flight {
-    /// Whether it has left for this peer.
-    pub(super) fn awaits(&self, link: LinkId) -> bool {
-        !self.held && matches!(self.downstream, Downstream::Peer { link: to, .. } if to == link)
-    }
-
-    pub(super) fn bundle(&self) -> Bundle<'_> {
-        match decode(&self.frame) {
-            Ok(Frame::Prepare(bundle)) => bundle,
-            _ => unreachable!("a flight holds the Prepare that this node encoded"),
-        }
-    }
-}
-
-/// The last run may have made a swap that this one would refuse. A question begins nothing, so it needs no price, funds
-/// or room, and the next hop is asked at the rate of that run. To refuse a true one would lose all of it.
-fn convert(
-    cx: &Context<'_>,
-    parts: &mut Parts<'_>,
-    bundle: &Bundle<'_>,
-    (upstream, next): (Upstream, &Next),
-    (to, taken): (Method, Amount),
-) -> Result<Fill, prices::Refusal> {
-    let (from, priced) = (bundle.method, parts.prices.convert(cx.now, bundle.method, to, taken));
-    let lane = match next {
-        Next::Away(Downstream::Peer { lane, .. }) if bundle.resent => *lane,
-        _ => return parts.prices.spare_last_swaps(cx.now.time, priced?),
-    };
-    priced.or_else(|refusal| {
-        let given = parts.books.most_given(from, lane, taken);
-        // Any peer can call a bundle re-sent, so none gets more than the last run can have given.
-        let may_be_true = match upstream {
-            Upstream::Peer { lane: lane_in, .. } => {
-                parts.books.may_have_taken(Pair { from: lane_in, to: lane }, taken)
-                    && parts.books.may_have_swapped(cx.now.wall, from, lane, given)
-            }
-            _ => true,
-        };
-        let has_rate = given > Amount::ZERO && may_be_true;
-        has_rate.then(|| parts.prices.recall((from, to), taken, given)).ok_or(refusal)
-    })
-}
-
-impl Passage {
-    pub(super) fn is_recalled(&self) -> bool {
-        self.fill.is_some_and(|fill| fill.is_recalled())
     }
 }
 

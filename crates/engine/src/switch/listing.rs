@@ -66,7 +66,7 @@ impl Switch {
         rejection: Rejection,
     ) {
         if let Downstream::Client { account, .. } = flight.downstream
-            && !flight.held
+            && !flight.is_held()
             && flight.passage.given > Amount::ZERO
             && leaves_unknown(rejection.reject.code)
         {

@@ -1,8 +1,7 @@
 //! The switch: takes a bundle from one party, passes it to another, and counts both when it is fulfilled.
 //!
-//! A bundle in flight lives in memory only. After a crash its upstream peer sends it again, it gets the same
-//! outgoing id, and the downstream peer answers it as a duplicate. Only Fulfills reach the journal,
-//! packets to and from ILP clients, which neither tell nor send a duplicate, and what rule 6 must know of relayed ones.
+//! A bundle with money is journalled before it leaves, is sent once, and is kept until the next hop answers for its id.
+//! [`flights::State`] has the stages of that *flight*.
 //!
 //! It never calls the payments above it. A bundle for this node's receiver is returned as a [`Delivery`], and the
 //! answer to a payment's bundle waits as an [`Outcome`].
@@ -10,6 +9,7 @@
 mod admit;
 mod answer;
 mod asking;
+mod claims;
 mod client;
 mod conditions;
 mod exits;
@@ -21,28 +21,34 @@ mod late;
 mod listing;
 mod looks;
 mod outcome;
+mod overdue;
 mod owed;
 mod parts;
+mod previous;
 mod refusals;
+mod revival;
 mod shares;
 mod staking;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 use tallow_ilp::Reject;
 use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name};
-use tallow_wire::{Conn, Now, SecretKey, Time, earliest};
+use tallow_wire::{Now, SecretKey, Time, earliest};
 
-use self::admit::Deferred;
-
+pub(crate) use self::asking::Memory;
+use self::claims::Claims;
+pub(crate) use self::claims::Unsettled;
 pub use self::client::MAX_POSTS;
-use self::conditions::{Conditions, Fingerprint};
+use self::conditions::Conditions;
 use self::exits::Exits;
-use self::flights::Flights;
+use self::flights::{Flight, Flights};
+pub use self::flights::{FlightState, FlightView};
 use self::handed::HandedPackets;
 use self::late::Late;
 use self::listing::Listing;
@@ -50,6 +56,8 @@ use self::looks::Looks;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::owed::owed_data;
 pub(crate) use self::parts::Parts;
+use self::previous::OldCharges;
+use self::revival::Replayed;
 use self::shares::Shares;
 pub(crate) use self::shares::largest_bundle;
 use crate::address::Address;
@@ -57,7 +65,6 @@ use crate::books::{LaneId, Load};
 use crate::frame::{Bundle, BundleId};
 use crate::link::LinkId;
 use crate::prices::Fill;
-use crate::routes::Path;
 use crate::store::{Party, Transfer};
 use crate::upstream::Upstream;
 use crate::view::Traffic;
@@ -99,8 +106,6 @@ pub(crate) struct Delivery<'a> {
     pub passage: Passage,
     pub to: Address,
     pub bundle: Bundle<'a>,
-    /// Its frame, if a peer sent it again after this node's crash.
-    pub resent: Option<&'a [u8]>,
 }
 
 /// What the receiver makes of a [`Delivery`].
@@ -117,40 +122,19 @@ pub(crate) enum Reception {
 }
 
 #[derive(Debug)]
-struct Flight {
-    passage: Passage,
-    downstream: Downstream,
-    since: Time,
-    deadline: Time,
-    /// Its payment's record or its own is not yet durable, so the bundle has not left.
-    held: bool,
-    /// An earlier copy may have left on another connection, or in another run.
-    is_repeat: bool,
-    /// A customer's packet that this node was not there to end. It lasts until the next hop answers.
-    is_question: bool,
-    /// The id under which a client was given it.
-    delivery: Option<BundleId>,
-    conditions: Fingerprint,
-    /// The outgoing Prepare, to send again. A flight from before a restart has none.
-    frame: Vec<u8>,
-    /// The connection on which it last left, or by whose clock the frame's deadline is set.
-    conn: Option<Conn>,
-    /// The route that this node picked for a client's packet, to learn from its answer.
-    path: Option<Path>,
-}
-
-#[derive(Debug)]
 pub(crate) struct Switch {
     flights: Flights,
+    /// The outgoing id of each flight that a peer waits for, by the id that the peer gave it.
+    sources: HashMap<(LinkId, BundleId), BundleId>,
+    pub claims: Claims,
+    replayed: BTreeMap<BundleId, Replayed>,
+    old_charges: OldCharges,
     looks: Looks,
     /// The flight of each packet that a client has. A peer can use an id again, so each delivery has a fresh one.
     deliveries: FxHashMap<BundleId, BundleId>,
     conditions: Conditions,
     shares: Shares,
     exits: Exits,
-    deferred: Deferred,
-    /// What each link has yet to send again on its new connection, oldest first.
-    backlogs: BTreeMap<LinkId, VecDeque<BundleId>>,
     late: Late,
     listing: Listing,
     pub handed: HandedPackets,
@@ -162,19 +146,22 @@ pub(crate) struct Switch {
     /// Makes fresh ids differ from those of every other run.
     run: u128,
     fresh_ids: u64,
+    started_at: Time,
 }
 
 impl Switch {
     pub fn new(key: &SecretKey) -> Self {
         Self {
             flights: Flights::default(),
+            sources: HashMap::default(),
+            claims: Claims::default(),
+            replayed: BTreeMap::new(),
+            old_charges: OldCharges::default(),
             looks: Looks::default(),
             deliveries: FxHashMap::default(),
             conditions: Conditions::new(key),
             shares: Shares::default(),
             exits: Exits::default(),
-            deferred: Deferred::default(),
-            backlogs: BTreeMap::new(),
             late: Late::default(),
             listing: Listing::default(),
             handed: HandedPackets::default(),
@@ -184,43 +171,45 @@ impl Switch {
             ids: SipHasher13::new_with_key(key.derive("bundle ids").first_chunk().expect("32 bytes hold 16")),
             run: 0,
             fresh_ids: 0,
+            started_at: Time(0),
         }
     }
 
     pub fn start(&mut self, now: Now) {
-        self.deferred.start(now.time);
+        self.started_at = now.time;
         self.run = u128::from(now.wall.0) << 64 | u128::from(now.time.0);
     }
 
-    /// The same `source` and `number` give the same outgoing id, after a restart too.
-    pub fn outgoing_id(&self, source: [u8; 16], number: u64) -> BundleId {
-        let mut text = [0; 24];
-        text[..16].copy_from_slice(&source);
-        text[16..].copy_from_slice(&number.to_le_bytes());
-        BundleId(self.ids.hash(&text))
-    }
-
-    /// For a bundle that is never sent again.
+    /// No run gives the same one twice, nor one of another run's.
     pub fn fresh_id(&mut self) -> BundleId {
         self.fresh_ids += 1;
-        self.outgoing_id(self.run.to_le_bytes(), self.fresh_ids)
+        let mut text = [0; 24];
+        text[..16].copy_from_slice(&self.run.to_le_bytes());
+        text[16..].copy_from_slice(&self.fresh_ids.to_le_bytes());
+        BundleId(self.ids.hash(&text))
     }
 
     /// Whether bundles from before this start may still be in flight.
     pub fn is_resuming(&self, now: Time) -> bool {
-        now < self.deferred.resuming_until
+        now < self.started_at + LONGEST_EXPIRY
     }
 
-    pub fn has_deferred(&self) -> bool {
-        self.deferred.retry_at().is_some()
-    }
-
-    pub fn is_flying(&self, id: BundleId) -> bool {
-        self.flights.get(id).is_some()
+    /// The id under which the bundle that the peer calls `id` has gone on, while the peer waits for it.
+    pub fn forwards_as(&self, link: LinkId, id: BundleId) -> Option<BundleId> {
+        self.sources.get(&(link, id)).copied()
     }
 
     pub fn in_flight(&self) -> usize {
-        self.flights.len()
+        self.flights.len() - self.overdue()
+    }
+
+    pub fn overdue(&self) -> usize {
+        self.flights.overdue()
+    }
+
+    pub fn views(&self) -> Vec<FlightView> {
+        let view = |id| self.flights.get(id).expect("it was just found").view(id);
+        self.flights.ids(|_| true).into_iter().map(view).collect()
     }
 
     /// Of a payment's bundle, with the key and number that it was sent under.
@@ -239,11 +228,10 @@ impl Switch {
 
     pub fn deadline(&self) -> Option<Time> {
         earliest([
-            self.outcomes.front().map(|_| Time(0)),
+            (!self.outcomes.is_empty() || self.claims.has_news()).then_some(Time(0)),
             self.flights.deadline(),
             self.listing.deadline(),
             self.look_at(),
-            self.deferred.retry_at(),
         ])
     }
 }

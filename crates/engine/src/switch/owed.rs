@@ -166,7 +166,7 @@ impl Switch {
             cx,
             parts,
             passage,
-            Party::Account(account, method),
+            (Party::Account(account, method), None),
             vec![Proof { preimage, data: &[] }],
         );
         parts.accounts.note_packet(cx.now.time, account, method);

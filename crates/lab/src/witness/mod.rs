@@ -204,7 +204,6 @@ impl Witness {
             }
             Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
             Ok(Frame::Fulfill(id, counted, proofs)) => self.bundles.fulfil(key(back, id), counted, &proofs),
-            Ok(Frame::Reject(_, rejection)) if way == Way::In && rejection.is_of_replay() => {}
             Ok(Frame::Reject(id, _)) => self.bundles.reject(key(back, id)),
             Ok(Frame::Prices(message)) if way == Way::In => {
                 self.bundles.prices.offer(message, !self.peers[peer].honest);

@@ -312,9 +312,8 @@ impl HubAccount {
     fn payable(&mut self, now: Time, parts: &Parts<'_>) -> Payable {
         let own_money = self.own_money(parts.books, parts.accounts, Total::ZERO);
         let own_money = own_money.saturating_sub((parts.promised)(self.method));
-        // Only a request to release what is doubted can show whether it is there. A withdrawal never counts on it.
-        let Holds { releasable, doubted, .. } = self.holds(parts.books);
-        self.outbox.payable(now, self.balance.available + releasable + doubted, own_money)
+        let Holds { releasable, .. } = self.holds(parts.books);
+        self.outbox.payable(now, self.balance.available + releasable, own_money)
     }
 
     /// Only while the hub is known to have paid none of the pending withdrawals. One that lacks no more than peers

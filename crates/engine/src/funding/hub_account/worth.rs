@@ -1,6 +1,6 @@
 //! Where the node's money in one method is, and how much of it is the node's own.
 //!
-//! All of it follows from what is journalled and from what connected peers have said, so a restart changes no answer.
+//! All of it follows from what is journalled and from which peers are connected, so a restart changes no answer.
 
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Round, Total};
@@ -24,8 +24,6 @@ pub struct Holds {
     pub releasable: Total,
     /// The same for `uncaptured`.
     pub capturable: Total,
-    /// What `releasable` leaves out for good, because a peer that cannot be asked may have counted it.
-    pub doubted: Total,
     /// What the peers that are not connected could release.
     pub absent: Total,
     /// What open lanes could release in all, if their peers were there and willing.
@@ -43,9 +41,6 @@ impl HubAccount {
             holds.debts += lane.debt();
             let unclaimed = movable(prepaid.saturating_sub(lane.feared_loss()));
             *(if lane.agreed { &mut holds.releasable } else { &mut holds.absent }) += unclaimed;
-            if lane.agreed && !lane.can_be_asked() {
-                holds.doubted += movable(prepaid) - unclaimed;
-            }
             holds.capturable += capturable;
             let unspent = lane.exposure() - lane.loss();
             if lane.limits.is_some() {
@@ -68,7 +63,7 @@ impl HubAccount {
         }
         let Holds { releasable, capturable, debts, .. } = self.holds(books);
         let in_payouts = self.outbox.total() - self.outbox.withdrawing();
-        let lost: Total = books.in_method(self.method).map(Lane::likely_loss_beyond_exposure).sum();
+        let lost: Total = books.in_method(self.method).map(Lane::loss_beyond_exposure).sum();
         let owed =
             accounts.owed_to_customers(self.method) + in_payouts + debts + lost + self.outbox.loss.surplus();
         let at_hub = self.posted.map_or(0, |posted| posted - self.put_into_holds(books));

@@ -70,7 +70,7 @@ impl Node {
     fn try_to_close(&mut self, cx: &mut Context<'_>, id: LinkId, parting: &mut Parting) -> bool {
         let link = &self.links[id];
         let mut lanes = link.lanes.iter().map(|(_, id)| &self.books[*id]);
-        let is_busy = link.replies.iter().next().is_some()
+        let is_busy = !link.replies.is_empty()
             || lanes.any(|lane| {
                 lane.flying_in.count + lane.flying_out.count > 0
                     || self.funding.unreturned(lane).0 > Total::ZERO
@@ -106,7 +106,7 @@ impl Node {
                 && cx.now.time >= parting.began_at + TOP_UP_CROSSES
                 && self.funding.knows_all_holds(lane.method.hub())
         };
-        if !link.is_unused() || !blank.iter().all(is_unused) || self.switch.has_deferred() {
+        if !link.is_unused() || !blank.iter().all(is_unused) {
             return false;
         }
         if !self.has_passed_gate(cx, parting) {

@@ -19,14 +19,12 @@ use crate::frame::Rejection;
 use crate::history::{Failure, Payment};
 use crate::payments::Payments;
 use crate::payments::Progress;
-use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
-use crate::payments::plan::Flight;
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::request::Refusal;
 use crate::store::{Outside, Stage};
-use crate::switch::{LONGEST_EXPIRY, MARGIN, Switch};
+use crate::switch::{LONGEST_EXPIRY, MARGIN};
 
 /// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
 const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
@@ -125,7 +123,7 @@ enum Finding {
 }
 
 impl Sending {
-    /// An attempt in the journal may have been in flight at the crash. Only one with money is worth repeating.
+    /// An attempt in the journal may have been in flight at the crash. Only one with money is waited for.
     pub(in crate::payments) fn recover_outside(&mut self, now: Time) {
         // No clock says how long ago the last run sent it.
         self.packet_expires = now + LONGEST_EXPIRY + MARGIN;
@@ -147,20 +145,6 @@ impl Sending {
             // Version 2 expected nothing, and sent every reimbursement in the clear.
             Stage::Reimbursing(_) => outside.is_offer_open |= outside.expected == Amount::ZERO,
             _ => outside.stage = Stage::Asking,
-        }
-    }
-
-    /// At a start. The switch has brought back the flight of a packet that one of this node's own clients has.
-    pub(in crate::payments) fn rejoin(&mut self, now: Time, switch: &Switch, key: EntryKey) {
-        let Progress { outside: Some(outside), attempts, .. } = &self.progress else { return };
-        for &Attempt { number, .. } in attempts {
-            if switch.is_flying(switch.outgoing_id(key, number.into())) {
-                self.envelope = Some(Box::new((
-                    outside.details.destination.clone(),
-                    Envelope::new(outside.details.secret),
-                )));
-                self.flights.push(Flight { number, since: now, plan: None });
-            }
         }
     }
 
@@ -300,7 +284,7 @@ impl Payments {
     ) -> Option<Time> {
         // Nothing fulfils a probe.
         if sending.progress.needs_rate() {
-            sending.stop_asking(cx, host, key);
+            sending.stop_asking(cx, host);
             return Some(cx.now.time + MARGIN);
         }
         self.give_up_place(sending);
@@ -322,7 +306,7 @@ impl Payments {
         if !sending.progress.is_abandoned() {
             sending.progress.payment.failure = None;
             sending.set_back(cx.now.time, None, &Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
-            self.reserve_only_doubt(host, &mut sending.progress);
+            sending.reserve_only_doubt(host);
             self.publish_doubt(cx, host, key, sending);
         }
     }
@@ -370,6 +354,24 @@ impl Payments {
         sending.record(cx);
     }
 
+    /// A packet of this much was fulfilled too late to count, so it has arrived and its carrier has been paid.
+    pub(in crate::payments) fn settle_late_packet(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+        value: Total,
+    ) {
+        let (until, stage) = (sending.progress.payment.sent + value, sending.outside().stage);
+        self.charge_until(cx, host, sending, until);
+        match stage {
+            // It was one piece of a reimbursement.
+            _ if sending.progress.doubt() > Total::ZERO => {}
+            Stage::Reimbursing(arrived) => self.settle_arrival(cx, host, sending, arrived),
+            _ => sending.count_packet(cx.now.time, None, None),
+        }
+    }
+
     /// The operator charges what nobody is to be offered. What the receiver has confirmed counts as delivered.
     pub(in crate::payments) fn charge_for_good(
         &mut self,
@@ -387,11 +389,8 @@ impl Payments {
     pub(super) fn dismiss_doubt(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, sending: &mut Sending) {
         sending.outside().stage = Stage::Paying;
         let progress = &mut sending.progress;
-        let was_reserved = progress.reserved();
         (progress.reached, progress.payment.in_doubt) = (progress.payment.sent, Total::ZERO);
-        let order = &progress.payment.order;
-        host.parts.accounts.under_way_mut(order.account, order.from).reserved -=
-            was_reserved - progress.reserved();
+        sending.hold(host);
         sending.record(cx);
     }
 
@@ -402,10 +401,7 @@ impl Payments {
         host: &mut Host<'_>,
         sending: &mut Sending,
     ) {
-        let amount = self.spend(host, sending, sending.progress.reached);
-        let order = &sending.progress.payment.order;
-        host.parts.accounts.charge(cx, order.account, order.from, amount);
-        host.parts.books.recover(cx, order.from, amount);
+        self.charge_until(cx, host, sending, sending.progress.reached);
     }
 }
 

@@ -24,8 +24,6 @@ const STREAM: u64 = 1;
 const MAX_FIRST_SEQUENCE: u64 = 1 << 30;
 /// A payment that is paid does not wait long to say so.
 const CLOSE_EXPIRY: Duration = Duration::from_secs(4);
-/// Time enough for the next hop to repeat its Fulfill.
-const REPEAT_EXPIRY: Duration = MARGIN.saturating_mul(3);
 
 impl Outside {
     pub(in crate::payments) fn seal(
@@ -142,18 +140,14 @@ impl Progress {
 }
 
 impl Sending {
-    /// Readies an outside payment for a new attempt or a repeated one, and says how long to wait for its answer.
+    /// Readies an outside payment for an attempt, and says how long to wait for its answer.
     pub(in crate::payments) fn begin_packet(
         &mut self,
         now: Time,
         attempt: &Attempt,
-        is_repeat: bool,
         nonce: impl FnOnce() -> u64,
     ) -> Option<Time> {
         let (outside, from) = (self.progress.outside.as_mut()?, self.progress.payment.order.from);
-        if is_repeat {
-            return Some(self.packet_expires.max(now + REPEAT_EXPIRY));
-        }
         outside.nonce.get_or_insert_with(nonce);
         // Each connector of another network takes about a second, so the packet gets all the time there is.
         let mut methods = attempt.route.iter().map(|hop| hop.method).chain([outside.exit.1]);

@@ -29,6 +29,8 @@ layout!(
         withheld: Total,
         #[since(3, Total::ZERO)]
         lost_in: Total,
+        #[since(4, Total::ZERO)]
+        lost: Total,
     }
 );
 layout!(
@@ -42,8 +44,8 @@ layout!(
 );
 layout!(enum Party { 0 => Lane(lane: LaneId), 1 => Account(account: Name, method: Method) });
 
-/// `frame` is a `Frame::Fulfill` as it is sent, so that frame's encoding is a stored format too.
-impl<'a> Stored<'a> for KeptFulfill<'a> {
+/// `frame` is a Fulfill or a Reject as it is sent, so their encodings are stored formats too.
+impl<'a> Stored<'a> for KeptAnswer<'a> {
     fn write(&self, out: &mut Vec<u8>) {
         let Self { id, frame, dropped } = self;
         id.write(out);

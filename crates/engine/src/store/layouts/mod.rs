@@ -6,6 +6,7 @@
 
 mod books;
 mod business;
+mod flights;
 mod funding;
 mod handed;
 mod history;
@@ -22,8 +23,8 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{
-    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Party, Periods, Progress, Record,
-    StakeRecord, Transfer, UnpaidList,
+    Counters, FlightRecord, FundingRecord, Handed, KeptAnswer, LaneId, LowFee, Party, Periods, Progress,
+    Record, StakeRecord, Transfer, UnpaidList,
 };
 use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
@@ -44,8 +45,8 @@ impl Stored<'_> for Total {
 }
 
 layout!(enum<'a> Record<'a> {
-    0 => Fulfilled(transfer: Transfer, kept: Option<KeptFulfill<'a>>),
-    1 => Kept(peer: PublicKey, kept: KeptFulfill<'a>),
+    0 => Fulfilled(transfer: Transfer, kept: Option<KeptAnswer<'a>>, #[since(4, None)] flight: Option<BundleId>),
+    1 => Kept(peer: PublicKey, kept: KeptAnswer<'a>),
     2 => Lane(peer: PublicKey, method: Method, #[since(2, None)] number: Option<LaneId>),
     3 => Counters(lane: LaneId, counters: Counters),
     4 => Balance { account: Name, method: Method, credited: u128, debited: u128 },
@@ -73,6 +74,7 @@ layout!(enum<'a> Record<'a> {
     42 => Inherited(until: Option<WallTime>),
     43 => LostInOutages(from: Party, account: Name, value: Total),
     50 => Stake(record: StakeRecord),
+    60 => Flight(record: FlightRecord),
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),

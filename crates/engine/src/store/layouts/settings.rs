@@ -53,6 +53,8 @@ layout!(
         largest_packet: Amount,
         count: u32,
         interledger: Arc<Interledger>,
+        #[since(4, Total::ZERO)]
+        retry_allowance: Total,
     }
 );
 layout!(

@@ -3,12 +3,6 @@ use crate::prices::Fill;
 use crate::store::{ClientPacket, Listed, Pair, PairCounters, Stake};
 
 layout!(
-    struct Pair {
-        from: LaneId,
-        to: LaneId,
-    }
-);
-layout!(
     struct Stake {
         taken: Total,
         given: Total,

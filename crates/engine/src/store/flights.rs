@@ -1,0 +1,62 @@
+//! What is stored of the bundles with money that have left on lanes, and of what they have cost.
+
+use tallow_journal::{Context, EntryKey, Position, Urgency};
+use tallow_money::{Amount, Method, Name, Total};
+
+use super::{LaneId, Record, Source};
+use crate::frame::BundleId;
+use crate::prices::Fill;
+
+/// The lane that bundles come in on, and the lane that they leave on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Pair {
+    pub from: LaneId,
+    pub to: LaneId,
+}
+
+/// All that a later run needs to count a bundle's answer. Its packets are not stored.
+#[derive(Clone, Debug)]
+pub(crate) struct Departure {
+    pub source: Source,
+    pub lane: LaneId,
+    pub taken: Amount,
+    pub given: Amount,
+    pub fill: Option<Fill>,
+    pub parts: usize,
+    pub weight: usize,
+    /// The fingerprint of its conditions.
+    pub conditions: u128,
+    pub life_ms: u32,
+    /// A customer's ILP packet, of which only the next hop can say whether it arrived.
+    pub is_packet: bool,
+    /// For a peer that has no `Open`: the Prepare that asks for its answer.
+    pub question: Option<Vec<u8>>,
+}
+
+/// What is left of one payment's bundles that had no answer in time, in the method that it pays from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Claim {
+    /// What the account has paid for its overdue flights already, on the receiver's word or the operator's.
+    pub covered: Total,
+    /// What was fulfilled too late, and the account has not paid for.
+    pub lost: Total,
+}
+
+/// Flights go by their outgoing ids. One that is counted ends in its [`Record::Fulfilled`].
+#[derive(Debug)]
+pub(crate) enum FlightRecord {
+    Left(BundleId, Departure),
+    Overdue(BundleId),
+    Ended(BundleId),
+    /// What the pair's lost flights would have earned, less write-offs.
+    Blamed(Pair, Total),
+    /// What an account's lost flights have cost, until the operator settles it.
+    Lost(Name, Method, Total),
+    Claim(EntryKey, Name, Method, Claim),
+}
+
+impl FlightRecord {
+    pub fn append(self, cx: &mut Context<'_>) -> Position {
+        Record::Flight(self).append(cx, Urgency::Now)
+    }
+}

@@ -1,0 +1,39 @@
+use super::*;
+use crate::prices::Fill;
+use crate::store::{Claim, Departure, Pair, Source};
+
+layout!(
+    struct Pair {
+        from: LaneId,
+        to: LaneId,
+    }
+);
+layout!(
+    struct Departure {
+        source: Source,
+        lane: LaneId,
+        taken: Amount,
+        given: Amount,
+        fill: Option<Fill>,
+        parts: usize,
+        weight: usize,
+        conditions: u128,
+        life_ms: u32,
+        is_packet: bool,
+        question: Option<Vec<u8>>,
+    }
+);
+layout!(
+    struct Claim {
+        covered: Total,
+        lost: Total,
+    }
+);
+layout!(enum FlightRecord {
+    0 => Left(id: BundleId, departure: Departure),
+    1 => Overdue(id: BundleId),
+    2 => Ended(id: BundleId),
+    3 => Blamed(pair: Pair, taken: Total),
+    4 => Lost(account: Name, method: Method, taken: Total),
+    5 => Claim(payment: EntryKey, account: Name, method: Method, claim: Claim),
+});

@@ -1,0 +1,189 @@
+//! What overdue and lost flights hold of the accounts that sent them.
+//!
+//! A customer may be its own receiver, so such a flight stays reserved against its account. A payment's may have been
+//! paid for already, on the receiver's word, and is then not held a second time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Method, Name, Total};
+
+use crate::accounts::Accounts;
+use crate::store::{Claim, FlightRecord, Party};
+use crate::upstream::Upstream;
+
+type Balance = (Name, Method);
+
+#[derive(Debug, Default)]
+pub(crate) struct Claims {
+    payments: BTreeMap<EntryKey, Entry>,
+    /// Of clients' packets and of payments that have ended. Only the operator settles it.
+    lost: BTreeMap<Balance, Total>,
+    /// The payments that have had a late answer, until they are told.
+    news: VecDeque<EntryKey>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    balance: Balance,
+    overdue: Total,
+    claim: Claim,
+}
+
+/// The flights of one payment that its account has not paid for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Unsettled {
+    pub overdue: Total,
+    pub lost: Total,
+}
+
+impl Unsettled {
+    pub fn total(self) -> Total {
+        self.overdue + self.lost
+    }
+}
+
+impl Entry {
+    fn unsettled(&self) -> Unsettled {
+        Unsettled { overdue: self.overdue.saturating_sub(self.claim.covered), lost: self.claim.lost }
+    }
+}
+
+fn balance_of(source: Upstream) -> Balance {
+    let Party::Account(account, method) = source.party() else { unreachable!("a peer's flight has a pair") };
+    (account, method)
+}
+
+impl Claims {
+    pub fn of(&self, payment: &EntryKey) -> Unsettled {
+        self.payments.get(payment).map(Entry::unsettled).unwrap_or_default()
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
+    }
+
+    pub fn next_news(&mut self) -> Option<EntryKey> {
+        self.news.pop_front()
+    }
+
+    /// A flight has become overdue.
+    pub(super) fn add(
+        &mut self,
+        cx: &mut Context<'_>,
+        accounts: &mut Accounts,
+        source: Upstream,
+        taken: Total,
+    ) {
+        let balance @ (account, method) = balance_of(source);
+        let Upstream::Payment { key, .. } = source else {
+            return accounts.under_way_mut(account, method).overdue += taken;
+        };
+        self.payments.entry(key).or_insert(Entry { balance, overdue: Total::ZERO, claim: Claim::default() });
+        self.amend(cx, accounts, key, |entry| entry.overdue += taken);
+    }
+
+    /// An overdue flight has ended, and this much of what it had taken is lost.
+    pub(super) fn end(
+        &mut self,
+        cx: &mut Context<'_>,
+        accounts: &mut Accounts,
+        source: Upstream,
+        (taken, lost): (Total, Total),
+    ) {
+        let balance @ (account, method) = balance_of(source);
+        if let Upstream::Payment { key, .. } = source {
+            self.news.push_back(key);
+            return self.amend(cx, accounts, key, |entry| {
+                entry.overdue -= taken;
+                entry.claim.lost += lost;
+            });
+        }
+        accounts.under_way_mut(account, method).overdue -= taken;
+        self.set_lost(cx, accounts, balance, self.lost(balance) + lost);
+    }
+
+    /// The payment's account has paid this much that no counted Fulfill took, or the operator has forgiven it.
+    pub fn cover(&mut self, cx: &mut Context<'_>, accounts: &mut Accounts, payment: EntryKey, amount: Total) {
+        self.amend(cx, accounts, payment, |entry| entry.claim.covered += amount);
+    }
+
+    /// The payment has ended, and can no longer pay for what it has lost.
+    pub fn hand_over(&mut self, cx: &mut Context<'_>, accounts: &mut Accounts, payment: EntryKey) {
+        if let Some(&Entry { balance, claim, .. }) = self.payments.get(&payment) {
+            self.amend(cx, accounts, payment, |entry| entry.claim.lost = Total::ZERO);
+            self.set_lost(cx, accounts, balance, self.lost(balance) + claim.lost);
+        }
+    }
+
+    /// What the operator may settle.
+    pub fn lost(&self, balance: Balance) -> Total {
+        self.lost.get(&balance).copied().unwrap_or_default()
+    }
+
+    pub fn set_lost(&mut self, cx: &mut Context<'_>, accounts: &mut Accounts, balance: Balance, lost: Total) {
+        let ((account, method), before) = (balance, self.lost(balance));
+        if lost != before {
+            let under_way = accounts.under_way_mut(account, method);
+            under_way.lost = under_way.lost + lost - before;
+            self.replay_lost(balance, lost);
+            FlightRecord::Lost(account, method, lost).append(cx);
+        }
+    }
+
+    fn amend(
+        &mut self,
+        cx: &mut Context<'_>,
+        accounts: &mut Accounts,
+        key: EntryKey,
+        change: impl FnOnce(&mut Entry),
+    ) {
+        let Some(entry) = self.payments.get_mut(&key) else { return };
+        let (before, (account, method)) = (*entry, entry.balance);
+        change(entry);
+        let Claim { covered, lost } = entry.claim;
+        let covered = if entry.overdue == Total::ZERO { covered.min(lost) } else { covered };
+        entry.claim = Claim { covered: covered.saturating_sub(lost), lost: lost.saturating_sub(covered) };
+        let (under_way, old, new) =
+            (accounts.under_way_mut(account, method), before.unsettled(), entry.unsettled());
+        under_way.overdue = under_way.overdue + new.overdue - old.overdue;
+        under_way.lost = under_way.lost + new.lost - old.lost;
+        if entry.claim != before.claim {
+            FlightRecord::Claim(key, account, method, entry.claim).append(cx);
+        }
+        if entry.overdue + entry.claim.lost == Total::ZERO {
+            self.payments.remove(&key);
+        }
+    }
+
+    pub(super) fn replay(&mut self, key: EntryKey, balance: Balance, claim: Claim) {
+        if claim == Claim::default() {
+            self.payments.remove(&key);
+        } else {
+            self.payments.insert(key, Entry { balance, overdue: Total::ZERO, claim });
+        }
+    }
+
+    pub(super) fn replay_lost(&mut self, balance: Balance, lost: Total) {
+        if lost == Total::ZERO {
+            self.lost.remove(&balance);
+        } else {
+            self.lost.insert(balance, lost);
+        }
+    }
+
+    /// What is overdue is added with its flights.
+    pub(super) fn start(&self, accounts: &mut Accounts) {
+        let of_payments = self.payments.values().map(|entry| (&entry.balance, &entry.claim.lost));
+        for (&(account, method), lost) in self.lost.iter().chain(of_payments) {
+            accounts.under_way_mut(account, method).lost += *lost;
+        }
+    }
+
+    pub(super) fn checkpoint(&self) -> impl Iterator<Item = FlightRecord> {
+        let lost =
+            self.lost.iter().map(|(&(account, method), lost)| FlightRecord::Lost(account, method, *lost));
+        let claims = self.payments.iter().filter(|(_, entry)| entry.claim != Claim::default());
+        lost.chain(claims.map(|(key, it)| FlightRecord::Claim(*key, it.balance.0, it.balance.1, it.claim)))
+    }
+}

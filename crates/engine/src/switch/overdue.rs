@@ -1,0 +1,190 @@
+//! A deadline ends only the source's wait. The flight is then overdue, until the next hop rejects it or it is lost.
+
+use std::time::Duration;
+
+use tallow_ilp::Code;
+use tallow_journal::Context;
+use tallow_money::{Round, Total};
+use tallow_wire::Time;
+
+use super::answer::expired;
+use super::flights::State;
+use super::looks::Looks;
+use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
+use crate::books::{Books, LaneId, Load};
+use crate::frame::{BundleId, Rejection};
+use crate::gate::Held;
+use crate::store::FlightRecord;
+use crate::timers::DUE_PER_ROUND;
+use crate::upstream::Upstream;
+
+/// After a start or a pause, how long a payment to a Tallow address waits for its first link.
+pub(super) const PATIENCE: Duration = Duration::from_secs(8);
+
+impl Flight {
+    /// A customer does not lose by this node's own absence. Returns whether its flight has got more time.
+    pub(super) fn prolong(&mut self, now: Time, looks: &Looks, books: &Books) -> bool {
+        let is_customers = !matches!(self.passage.upstream, Upstream::Peer { .. });
+        let Some(lane) = self.next_lane().filter(|_| is_customers && self.has_money()) else { return false };
+        // A node that runs looks at a flight shortly before it is due, and ends it on time. So no next hop can bring
+        // this about.
+        let (looked_at, seen_at) = looks.around(self.deadline, now);
+        let missed_look = seen_at >= self.deadline && looked_at + MARGIN < self.deadline;
+        let stood_still = missed_look || seen_at > self.deadline + MARGIN;
+        if stood_still && self.is_packet && matches!(self.state, State::Flying) {
+            self.state = State::Asking;
+        }
+        self.deadline = match self.state {
+            State::Asking if books[lane].limits.is_some() => now + LONGEST_EXPIRY,
+            State::Flying if stood_still => now + PATIENCE,
+            _ => return false,
+        };
+        true
+    }
+}
+
+impl Switch {
+    pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        self.forget_late(cx);
+        self.handed.sweep(cx);
+        self.exits.sweep(cx.now.time);
+        for _ in 0..DUE_PER_ROUND {
+            let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) else { break };
+            if flight.prolong(cx.now.time, &self.looks, parts.books) {
+                self.flights.insert(id, flight);
+            } else {
+                self.end_wait(cx, parts, id, flight);
+            }
+        }
+        self.list_some(cx, parts);
+        self.looks.note(cx.now.time, self.flights.deadline());
+    }
+
+    /// The node wakes a margin before any flight is due. A pause shows by that, however soon after the deadline it ends.
+    pub(super) fn look_at(&self) -> Option<Time> {
+        let due = self.flights.deadline()?;
+        (self.looks.last() + MARGIN < due).then(|| due - MARGIN)
+    }
+
+    /// The operator settles a payment whose packet waits for the next hop. Any other flight goes on.
+    pub(crate) fn stop_asking(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
+        if let Some(flight) = self.flights.remove_if(id, |flight| matches!(flight.state, State::Asking)) {
+            self.end_wait(cx, parts, id, flight);
+        }
+    }
+
+    /// Tells the source of a flight that has been removed that its time is up.
+    pub(super) fn end_wait(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        flight: Flight,
+    ) {
+        if flight.is_held() || !flight.has_money() || flight.next_lane().is_none() {
+            let rejection = self.counted(expired());
+            return self.fail(cx, parts, id, flight, rejection);
+        }
+        let (upstream, is_fulfilled) = (flight.passage.upstream, matches!(flight.state, State::Proved(_)));
+        let rejection = self.counted(match upstream {
+            Upstream::Client { .. } => Rejection::new(
+                Code::R00_TRANSFER_TIMED_OUT,
+                "the next hop did not answer in time: the amount stays reserved until it says that the packet failed",
+            ),
+            _ => expired(),
+        });
+        self.land(parts, cx.now.time, &flight);
+        self.learn(cx, parts, &flight, &rejection);
+        let durable_at = FlightRecord::Overdue(id).append(cx);
+        self.keep_reject(cx, parts, upstream, &rejection);
+        self.keep_overdue(cx, parts, id, flight);
+        self.reject_after(cx, parts, durable_at, upstream, rejection);
+        if is_fulfilled {
+            self.hear_late(cx, parts, id, true);
+        }
+    }
+
+    pub(super) fn keep_overdue(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        flight: Flight,
+    ) {
+        let (passage, lane) =
+            (flight.passage, flight.next_lane().expect("only a flight on a lane is overdue"));
+        parts.books[lane].overdue.add(Load::of(passage.given, 1));
+        match passage.pair(flight.downstream) {
+            Some(pair) => parts.books.restake(pair, |stakes| stakes.overdue += passage.taken),
+            None => self.claims.add(cx, parts.accounts, passage.upstream, passage.taken.total()),
+        }
+        self.flights.insert_overdue(
+            id,
+            lane,
+            Flight { state: State::Overdue, frame: Vec::new(), path: None, ..flight },
+        );
+    }
+
+    /// The next hop has answered an overdue flight.
+    pub(super) fn hear_late(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        is_fulfilled: bool,
+    ) {
+        self.end_overdue(cx, parts, id, if is_fulfilled { Total::MAX } else { Total::ZERO });
+    }
+
+    /// Up to `most_lost` of what it gave is lost, which is returned.
+    fn end_overdue(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        most_lost: Total,
+    ) -> Total {
+        let Flight { passage, downstream, .. } = self.flights.remove_overdue(id);
+        let Downstream::Peer { link, lane } = downstream else {
+            unreachable!("only a flight on a lane is overdue")
+        };
+        let (taken, lost) = (passage.taken.total(), passage.given.total().min(most_lost));
+        let unearned = taken.share(lost, passage.given.total(), Round::Up);
+        FlightRecord::Ended(id).append(cx);
+        passage.fill.into_iter().for_each(|fill| parts.prices.cancel(fill));
+        parts.books[lane].overdue.remove(Load::of(passage.given, 1));
+        parts.books.touch(lane);
+        let pair = passage.pair(downstream);
+        match pair {
+            Some(pair) => parts.books.restake(pair, |stakes| stakes.overdue -= taken),
+            None => self.claims.end(cx, parts.accounts, passage.upstream, (taken, unearned)),
+        }
+        if lost > Total::ZERO {
+            parts.books.lose(cx, (lane, lost), pair.map(|pair| (pair.from, unearned)));
+        }
+        parts.gate.hold(cx.journal.flush(), Held::Forget(link, id));
+        lost
+    }
+
+    /// The operator has stopped waiting for the lane's peer. Its overdue flights are lost as far as the hub shows a
+    /// loss that no other flight explains. On a closed lane the rest are cleared.
+    pub(crate) fn judge(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, lane: LaneId) {
+        let mut unexplained = parts.books[lane].loss().saturating_sub(parts.books[lane].counters().lost);
+        for id in self.flights.overdue_on(lane) {
+            if unexplained > Total::ZERO || parts.books[lane].limits.is_none() {
+                unexplained -= self.end_overdue(cx, parts, id, unexplained);
+            }
+        }
+    }
+
+    pub(crate) fn lanes_with_overdue(&self) -> impl Iterator<Item = LaneId> {
+        self.flights.lanes_with_overdue()
+    }
+
+    /// Nothing is in flight but what the next run would wait for just as well.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.flights
+            .open()
+            .all(|(_, it)| matches!(it.state, State::Asking | State::Revived | State::Proved(_)))
+    }
+}

@@ -1,0 +1,144 @@
+//! From the journal to the flights on lanes, and back as a checkpoint.
+
+use std::time::Duration;
+
+use tallow_journal::{Context, EntryKey, Position, Urgency};
+use tallow_wire::Conn;
+
+use super::conditions::Fingerprint;
+use super::flights::State;
+use super::overdue::PATIENCE;
+use super::previous::Question;
+use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
+use crate::books::{Books, LaneId};
+use crate::frame::BundleId;
+use crate::store::{Departure, FlightRecord, Record, Source};
+use crate::upstream::Upstream;
+
+/// Until the peer asks for the flight.
+const NO_CONN: Conn = Conn(u64::MAX);
+
+/// A flight that was read from the journal, until the node starts.
+#[derive(Debug)]
+pub(super) struct Replayed {
+    departure: Departure,
+    is_overdue: bool,
+}
+
+impl Flight {
+    fn departure(&self, lane: LaneId) -> Departure {
+        let Passage { upstream, taken, given, parts, weight, fill } = self.passage;
+        Departure {
+            source: upstream.into(),
+            lane,
+            taken,
+            given,
+            fill,
+            parts,
+            weight,
+            conditions: self.conditions.0,
+            life_ms: self.life.as_millis() as u32,
+            is_packet: self.is_packet,
+            question: self.question.as_ref().map(|question| question.prepare.clone()),
+        }
+    }
+
+    /// The bundle may leave once the returned position is durable.
+    pub(super) fn record(&self, cx: &mut Context<'_>, id: BundleId, lane: LaneId) -> Position {
+        let record = Record::Flight(FlightRecord::Left(id, self.departure(lane)));
+        match self.passage.upstream {
+            // It must commit with its payment's progress.
+            Upstream::Payment { .. } => record.append(cx, Urgency::Now),
+            _ => record.append_alone(cx, Urgency::Now),
+        }
+    }
+}
+
+impl Parts<'_> {
+    /// Nobody waits for a client's answer after a start.
+    pub(super) fn upstream_of(&mut self, source: Source) -> Upstream {
+        match source {
+            Source::Peer { lane, id } => {
+                let link = self.links.find_or_add(self.books[lane].peer);
+                Upstream::Peer { link, lane, conn: NO_CONN, id, has_money: true }
+            }
+            Source::Client { account, method } => Upstream::Client { account, method, ticket: None },
+            Source::Payment { account, method, key, number } => {
+                Upstream::Payment { account, method, key, number }
+            }
+        }
+    }
+}
+
+impl Switch {
+    pub(crate) fn replay(&mut self, books: &mut Books, record: FlightRecord) {
+        match record {
+            FlightRecord::Left(id, departure) => {
+                _ = self.replayed.insert(id, Replayed { departure, is_overdue: false })
+            }
+            FlightRecord::Overdue(id) => self.replayed.get_mut(&id).expect("it has left").is_overdue = true,
+            FlightRecord::Ended(id) => _ = self.replayed.remove(&id),
+            FlightRecord::Blamed(pair, taken) => books.replay_blame(pair, taken),
+            FlightRecord::Lost(account, method, taken) => self.claims.replay_lost((account, method), taken),
+            FlightRecord::Claim(key, account, method, claim) => {
+                self.claims.replay(key, (account, method), claim)
+            }
+        }
+    }
+
+    pub(crate) fn checkpoint(&self) -> impl Iterator<Item = FlightRecord> {
+        let replayed = self.replayed.iter().map(|(id, it)| (*id, it.departure.clone(), it.is_overdue));
+        let live = self.flights.ids(Flight::has_money).into_iter().filter_map(|id| {
+            let flight = self.flights.get(id)?;
+            Some((id, flight.departure(flight.next_lane()?), matches!(flight.state, State::Overdue)))
+        });
+        let flights = replayed.chain(live).flat_map(|(id, departure, is_overdue)| {
+            [FlightRecord::Left(id, departure)]
+                .into_iter()
+                .chain(is_overdue.then_some(FlightRecord::Overdue(id)))
+        });
+        flights.chain(self.claims.checkpoint())
+    }
+
+    /// Comes before anything else can use the credit, the caps and the positions that the last run's flights hold.
+    pub(crate) fn revive(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        let now = cx.now.time;
+        self.old_charges = Default::default();
+        self.claims.start(parts.accounts);
+        for (id, Replayed { departure, is_overdue }) in std::mem::take(&mut self.replayed) {
+            let Departure { source, lane, taken, given, fill, parts: count, weight, is_packet, .. } =
+                departure;
+            // No clock says how long the node was down.
+            let (state, wait) = match source {
+                Source::Peer { .. } => (State::Revived, LONGEST_EXPIRY),
+                _ if is_packet => (State::Asking, LONGEST_EXPIRY),
+                _ => (State::Flying, PATIENCE),
+            };
+            fill.into_iter().for_each(|fill| parts.prices.reserve(fill));
+            let passage =
+                Passage { upstream: parts.upstream_of(source), taken, given, parts: count, weight, fill };
+            let downstream = Downstream::Peer { link: parts.links.find_or_add(parts.books[lane].peer), lane };
+            let flight = Flight {
+                state,
+                life: Duration::from_millis(departure.life_ms.into()),
+                is_packet,
+                question: departure.question.map(|prepare| Question { prepare, was_asked: true }.into()),
+                ..Flight::new(passage, downstream, (now, now + wait), Fingerprint(departure.conditions))
+            };
+            if is_overdue {
+                self.keep_overdue(cx, parts, id, flight);
+            } else {
+                self.take_off(parts, id, flight);
+            }
+        }
+        self.revive_handed(cx, parts);
+    }
+
+    /// The bundles that payments still wait for, by their keys and numbers.
+    pub(crate) fn payments_flights(&self) -> impl Iterator<Item = ((EntryKey, u32), BundleId)> {
+        self.flights.open().filter_map(|(id, flight)| match flight.passage.upstream {
+            Upstream::Payment { key, number, .. } => Some(((key, number), id)),
+            _ => None,
+        })
+    }
+}
