@@ -14,6 +14,7 @@ mod interledger;
 mod logs;
 mod memory;
 mod runtime;
+pub mod signed;
 pub mod statements;
 pub mod storage;
 pub mod web;

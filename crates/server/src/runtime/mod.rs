@@ -26,6 +26,7 @@ use tallow_wire::{Now, SecretKey};
 use crate::api::{Monitor, Vitals};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::memory;
+use crate::signed::{Order, Orders};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex, OperatorFile};
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
@@ -78,7 +79,9 @@ fn serve_hub(
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(listener);
-    let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), || serving)?;
+    let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
+    let work = async || tokio::try_join!(serving, hearing).map(drop);
+    let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), work)?;
     let mut process =
         journalled(Hub::new(hub)?.named(config.name).sealing(&key), key, &config, data.history()?);
     process.machine_mut().set_operator(named.name(operator));
@@ -98,6 +101,11 @@ fn serve_hub(
                 }
             }
             None => {}
+        }
+        for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
+            match order {
+                Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+            }
         }
         // A takeover reads the config as any start does, and may come in any round.
         if may_take_over

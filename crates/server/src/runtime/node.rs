@@ -28,6 +28,7 @@ use crate::api::ApiSettings;
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
 use crate::inline::Inline;
+use crate::signed::{Order, Orders};
 use crate::storage::DataFolder;
 
 /// A node that is told to stop waits no longer than this for its packets, by when all have expired.
@@ -85,12 +86,14 @@ fn serve_node<E: Engine>(
         to_file,
     };
     let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
+    let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let side = Side::<NodeConfig>::spawn(path, fixed, driver.waker(), move || async move {
         let reloads = filing.run(configs, access.node.clone());
         let feed = poll_feeds(feed, access.node.clone());
         let first_answer = hear_hubs(first_answer, access.journal.clone(), access.status.clone());
         let open = open_after(first_answer, access.node.clone(), webhooks);
-        tokio::try_join!(open, reloads, feed, crate::api::serve(listener, api, key, access)).map(drop)
+        tokio::try_join!(open, reloads, feed, hearing, crate::api::serve(listener, api, key, access))
+            .map(drop)
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
@@ -126,6 +129,11 @@ fn serve_node<E: Engine>(
                 reloader.reload(&mut dispatcher, config);
             }
             None => {}
+        }
+        for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
+            match order {
+                Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+            }
         }
         if driver.was_called() && dispatcher.is_asked_to_hand_over() && drain.is_none() {
             tracing::info!("draining, to hand over");
