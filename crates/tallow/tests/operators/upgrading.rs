@@ -11,8 +11,11 @@ use tallow_money::{Signed, Total};
 use crate::world::{World, eventually, four_free_ports};
 
 const OPERATORS: [&str; 5] = ["hub", "alice", "bob", "carol", "dora"];
+/// Since version 3. Erin and Hugo pay Gail through Fred, and all were killed with money in flight.
+const LINE: [&str; 4] = ["erin", "fred", "gail", "hugo"];
 /// Each process, or a process and its mirrors, was recorded on the ports from one of these.
-const FIRST_PORTS: [u16; 8] = [19700, 19710, 19720, 19730, 19740, 19750, 19760, 19770];
+const FIRST_PORTS: [u16; 13] =
+    [19700, 19710, 19720, 19730, 19740, 19750, 19760, 19770, 19780, 19790, 19800, 19810, 19820];
 
 /// The folders, moved to free ports, and what the released version showed before it was killed.
 fn unpack(version: u8) -> (World, Value) {
@@ -27,7 +30,7 @@ fn unpack(version: u8) -> (World, Value) {
             config.replace(&format!("127.0.0.1:{old}"), &format!("127.0.0.1:{new}"))
         })
     };
-    for operator in OPERATORS {
+    for operator in OPERATORS.into_iter().chain(LINE) {
         let configs = ["", "mirror-1/", "mirror-2/", "spare/", "standby/"]
             .map(|folder| format!("{operator}/{folder}tallow.toml"));
         configs.iter().filter(|file| world.path(file).exists()).for_each(|file| world.edit(file, relocate));
@@ -46,17 +49,29 @@ fn start(world: &mut World, operator: &str) {
     world.start(operator, if operator == "hub" { "tallow hub" } else { "tallow node" });
 }
 
-/// Asks until the node answers.
+/// With no hub to ask, a node whose mirrors restart with it waits for its operator's word that no disk went back.
+fn start_alone(world: &mut World, operator: &str) {
+    let data = world.path(operator).join("data");
+    fs::create_dir_all(&data).unwrap();
+    fs::write(data.join("not-restored"), "").unwrap();
+    start(world, operator);
+}
+
+/// Asks with the admin token until the node answers.
 fn get(world: &World, operator: &str, path: &str) -> Value {
+    get_with(world, operator, path, None, "200")
+}
+
+fn get_with(world: &World, operator: &str, path: &str, token: Option<&str>, status: &str) -> Value {
     let config = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
     let config: toml::Table = config.parse().unwrap();
-    let [listen, token] = ["listen", "admin_token"].map(|key| config["api"][key].as_str().unwrap());
-    let mut answer = String::new();
-    eventually(&format!("{operator} answers {path}"), || {
+    let [listen, admin] = ["listen", "admin_token"].map(|key| config["api"][key].as_str().unwrap());
+    let (token, mut answer) = (token.unwrap_or(admin), String::new());
+    eventually(&format!("{operator} answers {path} with {status}"), || {
         let Ok(mut stream) = TcpStream::connect(listen) else { return false };
         answer.clear();
         write!(stream, "GET /v1{path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-        stream.read_to_string(&mut answer).is_ok() && answer.split(' ').nth(1) == Some("200")
+        stream.read_to_string(&mut answer).is_ok() && answer.split(' ').nth(1) == Some(status)
     });
     serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
@@ -155,12 +170,53 @@ fn what_version_2_stored_opens_with_the_same_balances_history_and_settings() {
     opens_the_same(2);
 }
 
+#[test]
+fn what_version_3_stored_opens_with_the_same_balances_history_and_settings() {
+    opens_the_same(3);
+}
+
+#[test]
+fn tokens_that_version_3_stored_or_revoked_stay_so() {
+    let (mut world, shown) = unpack(3);
+    start_alone(&mut world, "dora");
+    for (kind, status) in [("working", "200"), ("revoked", "401")] {
+        for token in shown["tokens"][kind].as_array().unwrap() {
+            get_with(&world, "dora", "/status", token.as_str(), status);
+        }
+    }
+}
+
+#[test]
+fn losses_and_unpaid_packets_that_version_3_stored_stay_and_what_was_in_flight_arrives_once() {
+    let (mut world, shown) = unpack(3);
+    let before = |operator: &str| dollars(&shown["nodes"][operator]["accounts"]["main"]["balances"]);
+    for operator in ["hub", "fred", "gail", "hugo"] {
+        start(&mut world, operator);
+    }
+    let loss = |peers: &Value, peer: usize| peers[peer]["lanes"][0]["loss"].as_str().unwrap().to_owned();
+    let (new, old) = (get(&world, "fred", "/peers"), &shown["nodes"]["fred"]["peers"]);
+    assert_eq!([loss(&new, 0), loss(&new, 1)], [loss(old, 0), loss(old, 1)]);
+    let unpaid = &shown["nodes"]["gail"]["unpaid"]["packets"][0];
+    assert!(covers(&get(&world, "gail", "/unpaid-packets")["packets"][0], unpaid));
+
+    let payment = || get(&world, "hugo", "/accounts/main/payments/open");
+    eventually("the payment that was in flight has ended", || payment()["state"] != "pending");
+    let [sent, delivered]: [Total; 2] =
+        ["sent", "delivered"].map(|it| payment()[it].as_str().unwrap().parse().unwrap());
+    let balance = |operator| dollars(&get(&world, operator, "/accounts/main")["balances"]);
+    assert_eq!([balance("hugo"), balance("gail")], [before("hugo") - sent, before("gail") + delivered]);
+}
+
 fn opens_the_same(version: u8) {
     let (mut world, shown) = unpack(version);
     for operator in shown["nodes"].as_object().unwrap().keys() {
         // The second start reads what the first one added to the old records.
         for _ in 0..2 {
-            start(&mut world, operator);
+            if version < 3 {
+                start(&mut world, operator)
+            } else {
+                start_alone(&mut world, operator)
+            }
             assert_shows_the_same(&world, operator, &shown);
             if operator == "bob" {
                 let risk = &get(&world, operator, "/prices")["risk"];
@@ -173,10 +229,14 @@ fn opens_the_same(version: u8) {
 
 #[test]
 fn a_lost_folder_comes_back_from_mirrors_that_a_released_version_wrote() {
-    for (version, operator) in [(1, "alice"), (2, "alice"), (2, "dora")] {
+    for (version, operator) in [(1, "alice"), (2, "alice"), (2, "dora"), (3, "alice"), (3, "dora")] {
         let (mut world, shown) = unpack(version);
         fs::remove_dir_all(world.path(operator).join("data")).unwrap();
-        start(&mut world, operator);
+        if version < 3 {
+            start(&mut world, operator)
+        } else {
+            start_alone(&mut world, operator)
+        }
         assert_shows_the_same(&world, operator, &shown);
     }
 }
@@ -189,6 +249,11 @@ fn after_an_upgrade_from_version_1_old_keys_pay_nothing_twice_and_what_was_pendi
 #[test]
 fn after_an_upgrade_from_version_2_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
     goes_on(2, [22_921, 159]);
+}
+
+#[test]
+fn after_an_upgrade_from_version_3_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
+    goes_on(3, [38_921, 159]);
 }
 
 /// `at_hub` is all the dollars that are deposited there and withdrawn, in the end.
