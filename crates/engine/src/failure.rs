@@ -1,12 +1,10 @@
 //! Why a payment fell short, what it tried, and what its owner can do next.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use tallow_money::Method;
 use tallow_wire::{NodeId, WallTime};
 use utoipa::ToSchema;
 use utoipa::openapi::{RefOr, Schema};
-
-use crate::history::{Payment, PaymentState};
 
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
 
@@ -19,13 +17,13 @@ pub struct Failure {
 
 /// The advice follows from the rest, so it is not stored.
 #[derive(Serialize, ToSchema)]
-struct AdvisedFailure {
+pub(crate) struct AdvisedFailure {
     /// An ILP code: F08 for too large, F04 for under the minimum, F02 for no route.
-    code: String,
+    pub code: String,
     /// In the words of the node that refused.
-    message: String,
+    pub message: String,
     /// What to do next, in this node's words.
-    advice: &'static str,
+    pub advice: &'static str,
 }
 
 /// One or more tries that went the same way and ended alike.
@@ -86,45 +84,6 @@ impl Failure {
             code if code.starts_with(['T', 'R']) => "Pay again later, under a new key.",
             _ => "Show this payment to the node's operator.",
         }
-    }
-}
-
-impl Payment {
-    /// What to do next. That of its failure is right only if nothing has arrived, and nothing may.
-    pub fn advice(&self) -> Option<&'static str> {
-        match self.state {
-            PaymentState::Partial | PaymentState::Failed if self.order.is_way_back() => Some(
-                "Ask for it again, with a minimum or another address if need be. Only what is left goes.",
-            ),
-            PaymentState::Complete => None,
-            PaymentState::Pending => Some("Do not pay again: it may still arrive."),
-            PaymentState::Abandoned => Some("Do not pay again until the receiver has said how much arrived."),
-            PaymentState::Partial => Some("Part has arrived, so pay only the rest, under a new key."),
-            PaymentState::Failed => self.failure.as_ref().map(Failure::advice),
-        }
-    }
-}
-
-impl Serialize for Payment {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        #[derive(Serialize)]
-        struct Advised<'a> {
-            #[serde(flatten, with = "Payment")]
-            payment: &'a Payment,
-            failure: AdvisedFailure,
-        }
-
-        let Some(Failure { code, message }) = self.failure.clone() else {
-            return Self::serialize(self, serializer);
-        };
-        let failure = AdvisedFailure { code, message, advice: self.advice().unwrap_or_default() };
-        Advised { payment: self, failure }.serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Payment {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::deserialize(deserializer)
     }
 }
 

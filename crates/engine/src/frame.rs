@@ -2,11 +2,15 @@
 //!
 //! A later release may add kinds of frame, and fields at the end of any frame. A node ignores both.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallow_ilp::{Code, Reject, address};
 use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{Malformed, NodeId, PublicKey, Time, take};
 
+/// No bundle stays in flight for longer, whatever its sender asks.
+pub const LONGEST_EXPIRY: Duration = Duration::from_secs(15);
 pub const MAX_PARTS: usize = 256;
 pub const MAX_HOPS: usize = 12;
 /// ILP's own limit for one packet. Here it covers all the parts of a bundle together.

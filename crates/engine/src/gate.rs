@@ -6,11 +6,10 @@ use tallow_journal::{Context, Position};
 use tallow_wire::Conn;
 
 use crate::frame::{BundleId, Rejection};
-use crate::link::LinkId;
 use crate::prices;
 use crate::request::{Output, Refusal, Reply, Ticket};
 use crate::routes::Profile;
-use crate::upstream::Upstream;
+use crate::upstream::{LinkId, Upstream};
 
 /// What must not leave before a record is durable.
 #[derive(Debug)]

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod address;
+mod advice;
 mod allowance;
 mod announcer;
 mod bookmarks;
@@ -23,6 +24,7 @@ mod order;
 mod payee;
 mod payments;
 pub mod prices;
+mod refusal;
 mod request;
 pub mod routes;
 mod settings;

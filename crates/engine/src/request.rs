@@ -22,11 +22,11 @@ pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
 use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
+pub use crate::refusal::{LONGEST_KEY, LONGEST_MEMO, Refusal};
+pub(crate) use crate::refusal::{check_key, check_new_key};
 use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings, SettingsFile, Taken};
 use crate::view::{AccountView, CreditView, PayoutView, PeerView, Status};
 
-pub const LONGEST_KEY: usize = 128;
-pub const LONGEST_MEMO: usize = 256;
 /// Each packet costs the node work, and costs the customer nothing.
 const MAX_PACKETS_ORDERED: u64 = 100_000;
 
@@ -263,35 +263,6 @@ pub struct QuotedHop {
     pub amount: Total,
 }
 
-/// The request changed nothing, and its key is still free.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error("{0}")]
-    Invalid(String),
-    #[error("{0}")]
-    NotFound(String),
-    #[error("the key {0:?} was already used for a different request")]
-    KeyReused(String),
-    #[error("the account has {available} {method} available, and needs {needed}")]
-    Insufficient { method: Method, available: Total, needed: Total },
-    #[error(
-        "only {available} {method} is the operator's own and free, not {needed}: the rest backs customers' balances"
-    )]
-    NoEquity { method: Method, available: Total, needed: Total },
-    #[error("the account {0} is frozen: ask the node's operator")]
-    Frozen(Name),
-    /// A quote found no route or no price.
-    #[error("{0}")]
-    Unreachable(String),
-    /// Worth trying again shortly.
-    #[error("{0}")]
-    Busy(&'static str),
-}
-
-impl Refusal {
-    pub const AWAITS_HUB: Self = Self::Busy("the hub has yet to say whether it keeps that asset");
-}
-
 /// Nothing comes out before the records that it depends on are durable.
 #[derive(Clone, Debug)]
 pub enum Output {
@@ -393,26 +364,5 @@ impl Order {
             return Ok(());
         };
         Err(Refusal::Invalid(cause))
-    }
-}
-
-pub(crate) fn check_key(key: &str) -> Result<(), Refusal> {
-    if key.is_empty() || key.len() > LONGEST_KEY {
-        return Err(Refusal::Invalid(format!("an idempotency key has 1 to {LONGEST_KEY} bytes")));
-    }
-    Ok(())
-}
-
-/// For a key that a URL must be able to name. A repeat is spared this, since earlier releases took such keys.
-pub(crate) fn check_new_key(key: &str) -> Result<(), Refusal> {
-    if matches!(key, "." | "..") {
-        return Err(Refusal::Invalid("a key cannot be . or .., which no URL can name".into()));
-    }
-    Ok(())
-}
-
-impl Refusal {
-    pub(crate) fn no_account(name: Name) -> Self {
-        Self::NotFound(format!("there is no account named {name}"))
     }
 }

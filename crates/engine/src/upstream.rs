@@ -5,9 +5,11 @@ use tallow_money::{Method, Name};
 use tallow_wire::Conn;
 
 use crate::frame::BundleId;
-use crate::link::LinkId;
 use crate::request::Ticket;
 use crate::store::{LaneId, Party};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LinkId(pub usize);
 
 /// Where a bundle came from, and so where its answer goes.
 #[derive(Clone, Copy, Debug)]

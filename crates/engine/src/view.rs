@@ -71,8 +71,7 @@ pub struct HubAccountView {
 impl HubAccountView {
     /// In words, unless there is nothing to make good.
     pub fn loss(&self) -> Option<String> {
-        (self.to_make_good != Signed::ZERO)
-            .then(|| crate::funding::describe_loss(self.method, self.to_make_good.0))
+        (self.to_make_good != Signed::ZERO).then(|| describe_loss(self.method, self.to_make_good.0))
     }
 }
 
@@ -229,4 +228,13 @@ impl LaneView {
             counters: *lane.counters(),
         }
     }
+}
+
+/// For the operator.
+pub(crate) fn describe_loss(method: Method, missing: i128) -> String {
+    let (amount, less) = (Total(missing.unsigned_abs()), if missing > 0 { "less" } else { "more" });
+    format!(
+        "by the lines that its hub lost, the node has {amount} {method} {less} there than its books, until they are \
+         made again or the hub's operator makes that good, under a key that begins with `make-good:`"
+    )
 }

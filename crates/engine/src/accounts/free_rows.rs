@@ -11,7 +11,7 @@ use tallow_money::Name;
 use tallow_wire::{Budget, Time};
 
 use crate::allowance::Allowance;
-use crate::request::Refusal;
+use crate::refusal::Refusal;
 
 /// The new requests of an account that is over its limit.
 const TRICKLE: Budget = Budget::new(1, 64);

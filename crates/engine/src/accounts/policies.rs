@@ -4,7 +4,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::Name;
 
 use crate::business::{FeeSchedule, Policy};
-use crate::request::Refusal;
+use crate::refusal::Refusal;
 use crate::snapshot::{OrdMap, snapshot};
 use crate::store::Record;
 

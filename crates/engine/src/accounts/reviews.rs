@@ -11,7 +11,7 @@ use tallow_wire::PublicKey;
 use super::{Accounts, Key};
 use crate::business::{Id, Review, ReviewCursor, ReviewState};
 use crate::history::{Activity, Payout};
-use crate::request::Refusal;
+use crate::refusal::Refusal;
 use crate::settings::Account;
 use crate::snapshot::{OrdMap, snapshot};
 use crate::statement::Booking;

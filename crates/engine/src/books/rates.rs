@@ -11,9 +11,9 @@ use tallow_wire::WallTime;
 
 use super::stakes::write;
 use super::{Books, LaneId};
+use crate::frame::LONGEST_EXPIRY;
 use crate::prices::Fill;
 use crate::store::{Stake, StakeRecord};
-use crate::switch::LONGEST_EXPIRY;
 
 #[derive(Debug, Default)]
 pub(super) struct Rates {

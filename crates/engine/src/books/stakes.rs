@@ -20,9 +20,9 @@ use tallow_wire::{Time, WallTime};
 
 use super::blame::{TIME_TO_CAPTURE, Trial};
 use super::{Books, Lane, LaneId};
+use crate::frame::LONGEST_EXPIRY;
 use crate::frame::{Bundle, BundleId};
 use crate::store::{Listed, Pair, PairCounters, Record, Stake, StakeRecord};
-use crate::switch::LONGEST_EXPIRY;
 
 /// A ceiling comes down to the most that it has covered in this time.
 const CEILING_KEPT: Duration = Duration::from_secs(10);

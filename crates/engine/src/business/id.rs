@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use tallow_money::Name;
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
@@ -28,3 +29,8 @@ impl FromStr for Id {
 }
 
 serde_as_text!(Id);
+
+/// Names what a statement line led to, in the node's history.
+pub(crate) fn key_of_line(hub: Name, rewinds: u32, line: u64) -> String {
+    if rewinds == 0 { format!("{hub}/{line}") } else { format!("{hub}/{rewinds}/{line}") }
+}

@@ -45,6 +45,7 @@ use utoipa::ToSchema;
 
 pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
+pub(crate) use self::id::key_of_line;
 pub(crate) use self::income::Totals;
 pub use self::income::{Earnings, Income, IncomeStatement};
 pub(crate) use self::invoice::Unpayable;

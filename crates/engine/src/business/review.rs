@@ -5,9 +5,8 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
-use super::{Id, Payer};
+use super::{Id, Payer, key_of_line};
 use crate::address::Address;
-use crate::funding::key_of_line;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Review {

@@ -63,12 +63,3 @@ impl Loss {
         Record::Loss(method, *self).append(cx, Urgency::Soon);
     }
 }
-
-/// For the operator.
-pub fn describe_loss(method: Method, missing: i128) -> String {
-    let (amount, less) = (Total(missing.unsigned_abs()), if missing > 0 { "less" } else { "more" });
-    format!(
-        "by the lines that its hub lost, the node has {amount} {method} {less} there than its books, until they are \
-         made again or the hub's operator makes that good, under a key that begins with `make-good:`"
-    )
-}

@@ -9,7 +9,8 @@ use tallow_ledger::{Line, MovementKey, Posting, Trace};
 use tallow_money::{Name, Total};
 use tallow_wire::PublicKey;
 
-use super::refunds::{Row, key_of_line};
+use super::refunds::Row;
+use crate::business::key_of_line;
 use crate::history::own_account;
 use crate::store::{DoubtedLines, entry_key};
 

@@ -39,18 +39,16 @@ use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest}
 
 use self::hub_account::HubAccount;
 use self::hub_client::{HubClient, Identity};
-pub(crate) use self::loss::describe_loss;
-pub(crate) use self::refunds::key_of_line;
 use crate::accounts::{Accounts, Free};
 use crate::books::{Books, Counters, Lane, LaneId};
 use crate::event::Event;
+use crate::frame::LONGEST_EXPIRY;
 use crate::gate::Gate;
 use crate::history::{Activity, Payout, PayoutState, own_account};
 use crate::request::{Refusal, check_key};
 use crate::settings::OpenAccounts;
 use crate::statement::Booking;
 use crate::store::{FundingRecord as Record, Memo, entry_key};
-use crate::switch::LONGEST_EXPIRY;
 use crate::view::{HubAccountView, PayoutWait};
 
 /// The node's own money on a hub's statement.

@@ -14,6 +14,7 @@ use tallow_wire::PublicKey;
 
 use super::Funding;
 use crate::accounts::Accounts;
+use crate::business::key_of_line;
 use crate::business::{HubDeposit, Review};
 use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
@@ -55,11 +56,6 @@ pub struct Refunds {
     total: Total,
     in_outbox: usize,
     last_served: Option<PublicKey>,
-}
-
-/// Names what a statement line led to, in the node's history.
-pub fn key_of_line(hub: Name, rewinds: u32, line: u64) -> String {
-    if rewinds == 0 { format!("{hub}/{line}") } else { format!("{hub}/{rewinds}/{line}") }
 }
 
 impl Payout {

@@ -11,7 +11,7 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::WallTime;
 
 use super::Record;
-use super::refunds::key_of_line;
+use crate::business::key_of_line;
 use crate::business::{Id, Review, ReviewState};
 use crate::history::{Activity, Payout};
 use crate::store::{HubProgress, LostLine, Step, TrailPage, UntracedOf, entry_key};

@@ -14,7 +14,7 @@ use super::reserve::Reserve;
 use super::targets::{Demand, Turn};
 use crate::books::{Lane, Shortfall};
 use crate::event::Event;
-use crate::switch::LONGEST_EXPIRY;
+use crate::frame::LONGEST_EXPIRY;
 
 /// With this half-life, a steady outflow adds up to a second's worth: several top-ups, even across the world.
 const OUTFLOW_HALF_LIFE: Duration = Duration::from_millis(700);

@@ -24,6 +24,7 @@ use crate::frame::{BYTES_PER_PACKET, BundleId, Frame, Rejection};
 use crate::slots::Slots;
 use crate::store::Party;
 use crate::timers::Timers;
+pub(crate) use crate::upstream::LinkId;
 
 /// A link with more than this waiting in its socket takes no new bundles, so that answers are not held up.
 const MAX_UNSENT: usize = 512 << 10;
@@ -37,9 +38,6 @@ const ERRANDS: Budget = Budget::new(2_000, 4_000);
 /// An answer that says more than this is bulky, and its bytes come out of the link's budget for such.
 const ORDINARY_ANSWER: usize = 256;
 const BULKY_BYTES: Budget = Budget::new(8 << 20, 1 << 20);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct LinkId(usize);
 
 #[derive(Debug)]
 pub(crate) struct Link {

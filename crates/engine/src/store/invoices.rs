@@ -9,7 +9,7 @@ use super::rows::entry_key;
 use crate::address::Address;
 use crate::business::{Id, Invoice, InvoiceState, Review, ReviewState, Unpayable};
 use crate::history::Activity;
-use crate::request::{LONGEST_MEMO, Refusal, check_key};
+use crate::refusal::{LONGEST_MEMO, Refusal, check_key};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(366 * 86_400);
 

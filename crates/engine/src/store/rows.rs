@@ -10,7 +10,7 @@ use super::codec::{is_version_1, read_whole, with_written};
 use crate::address::Address;
 use crate::business::{Action, Id};
 use crate::history::{Activity, Payout, Receipt};
-use crate::request::Refusal;
+use crate::refusal::Refusal;
 use crate::statement::Booking;
 
 pub struct HistoryRow<'a> {

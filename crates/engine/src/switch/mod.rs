@@ -54,6 +54,7 @@ use self::shares::Shares;
 pub(crate) use self::shares::largest_bundle;
 use crate::address::Address;
 use crate::books::{LaneId, Load};
+pub use crate::frame::LONGEST_EXPIRY;
 use crate::frame::{Bundle, BundleId};
 use crate::link::LinkId;
 use crate::prices::Fill;
@@ -64,8 +65,6 @@ use crate::view::Traffic;
 
 /// Each hop gives the next this much less time, in which to commit a Fulfill and send it on.
 pub const MARGIN: Duration = Duration::from_millis(500);
-/// No bundle stays in flight for longer, whatever its sender asks.
-pub const LONGEST_EXPIRY: Duration = Duration::from_secs(15);
 /// A bundle that converts is a free option to whoever holds it.
 pub const LONGEST_SWAP_EXPIRY: Duration = Duration::from_millis(6_500);
 /// With commits slower than this, a Fulfill at the last instant could miss its deadline upstream.

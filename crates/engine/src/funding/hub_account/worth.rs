@@ -8,8 +8,9 @@ use tallow_money::{Round, Total};
 use super::HubAccount;
 use crate::accounts::Accounts;
 use crate::books::{Books, Lane};
-use crate::funding::{Record, describe_loss};
+use crate::funding::Record;
 use crate::store::Loss;
+use crate::view::describe_loss;
 
 /// Sums over a method's lanes. The first four are the balance sheet's.
 #[derive(Default)]

@@ -1,0 +1,54 @@
+//! Why a node turns a request down, and the limits that every kind of request shares.
+
+use tallow_money::{Method, Name, Total};
+
+pub const LONGEST_KEY: usize = 128;
+pub const LONGEST_MEMO: usize = 256;
+
+/// The request changed nothing, and its key is still free.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("the key {0:?} was already used for a different request")]
+    KeyReused(String),
+    #[error("the account has {available} {method} available, and needs {needed}")]
+    Insufficient { method: Method, available: Total, needed: Total },
+    #[error(
+        "only {available} {method} is the operator's own and free, not {needed}: the rest backs customers' balances"
+    )]
+    NoEquity { method: Method, available: Total, needed: Total },
+    #[error("the account {0} is frozen: ask the node's operator")]
+    Frozen(Name),
+    /// A quote found no route or no price.
+    #[error("{0}")]
+    Unreachable(String),
+    /// Worth trying again shortly.
+    #[error("{0}")]
+    Busy(&'static str),
+}
+
+impl Refusal {
+    pub const AWAITS_HUB: Self = Self::Busy("the hub has yet to say whether it keeps that asset");
+
+    pub(crate) fn no_account(name: Name) -> Self {
+        Self::NotFound(format!("there is no account named {name}"))
+    }
+}
+
+pub(crate) fn check_key(key: &str) -> Result<(), Refusal> {
+    if key.is_empty() || key.len() > LONGEST_KEY {
+        return Err(Refusal::Invalid(format!("an idempotency key has 1 to {LONGEST_KEY} bytes")));
+    }
+    Ok(())
+}
+
+/// For a key that a URL must be able to name. A repeat is spared this, since earlier releases took such keys.
+pub(crate) fn check_new_key(key: &str) -> Result<(), Refusal> {
+    if matches!(key, "." | "..") {
+        return Err(Refusal::Invalid("a key cannot be . or .., which no URL can name".into()));
+    }
+    Ok(())
+}
