@@ -11,6 +11,7 @@ mod log;
 mod machine;
 pub mod memory;
 mod mirror;
+pub mod pacing;
 mod parcel;
 mod process;
 mod protocol;

@@ -1,12 +1,10 @@
-//! Scenarios, the simulator, drills, hostile peers and the audit.
+//! Scenarios, the simulator, hostile peers and the audit.
 
 pub mod audit;
-pub mod drill;
 pub mod hostile;
 mod kind;
 pub mod layer;
 pub mod market;
-pub mod mesh;
 pub mod plan;
 pub mod report;
 pub mod scenario;

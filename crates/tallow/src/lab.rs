@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use tallow_lab::drill::{self, Record};
-use tallow_lab::mesh::{self, Folder, Listing, Site};
+use tallow_drill::drill::{self, Record};
+use tallow_drill::mesh::{self, Folder, Listing, Site};
 use tallow_lab::report::Report;
 use tallow_lab::scenario::{self, Scenario};
 use tallow_wire::WallTime;
@@ -291,7 +291,7 @@ impl ReportFiles {
         if let Some(path) = &self.report {
             write(path, serde_json::to_string_pretty(report)? + "\n")?;
         }
-        self.html.as_deref().map_or(Ok(()), |path| write(path, report.to_html(title)))
+        self.html.as_deref().map_or(Ok(()), |path| write(path, tallow_drill::report_page(report, title)))
     }
 }
 

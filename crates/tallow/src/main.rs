@@ -79,7 +79,7 @@ impl Command {
             tallow_server::defer_reloads()?;
         }
         #[cfg(feature = "lab")]
-        tallow_lab::mesh::tether()?;
+        tallow_drill::mesh::tether()?;
         #[cfg(all(target_os = "linux", target_env = "gnu", target_arch = "x86_64"))]
         if !matches!(self, Self::Operate(_) | Self::Ledger(_)) {
             huge_pages::map_code();

@@ -31,7 +31,7 @@ pub use flows::{Flow, Flows, profile};
 pub use instances::Instance;
 pub use lanes::Lane;
 pub use placement::Placement;
-pub(crate) use placement::deal;
+pub use placement::deal;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 pub use schedule::Schedule;

@@ -1,7 +1,6 @@
 //! The report of a drill or a simulation. What was not measured is `None`, and `null` in JSON: never zero.
 
 mod histogram;
-mod page;
 mod takeovers;
 mod tally;
 

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Settings};
 use tallow_journal::memory::MemoryHistory;
+use tallow_journal::pacing::{LONGEST_ROUND_MS, MIRROR_ROUND};
 use tallow_journal::{GatewaySettings, JournalSettings, Machine, Mirror, Process, Service, StandbySettings};
 use tallow_ledger::Hub;
-use tallow_server::config::ProcessConfig;
-use tallow_server::pacing::MIRROR_ROUND;
 use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
 use super::hardware::Hardware;
@@ -51,9 +50,7 @@ impl Program {
 
     pub fn longest_round(&self) -> Duration {
         match self.role {
-            Role::Node { .. } | Role::Hub(_) => {
-                Duration::from_millis(ProcessConfig::default_longest_round_ms().into())
-            }
+            Role::Node { .. } | Role::Hub(_) => Duration::from_millis(LONGEST_ROUND_MS.into()),
             Role::Mirror { .. } => MIRROR_ROUND,
             Role::Operator { .. } => Duration::ZERO,
         }

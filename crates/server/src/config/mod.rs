@@ -191,8 +191,8 @@ impl ProcessConfig {
         "first-start".into()
     }
 
-    pub const fn default_longest_round_ms() -> u8 {
-        40
+    const fn default_longest_round_ms() -> u8 {
+        tallow_journal::pacing::LONGEST_ROUND_MS
     }
 }
 

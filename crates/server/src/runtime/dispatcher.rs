@@ -8,12 +8,12 @@ use std::vec;
 
 use rustc_hash::FxHashMap;
 use tallow_engine::{Engine, Node, Output, Refusal, Reply, Request, Status, Ticket};
+use tallow_journal::pacing::Intake;
 use tallow_journal::{JournalStatus, Process, Service};
 use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
-use super::pacing::Intake;
 use super::permit::NOT_RESTORED;
 use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};

@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tallow_journal::pacing::Pace;
 use tallow_journal::{Io, Service};
 use tallow_net::{Sockets, Transport, Woken};
 use tallow_wire::{Now, SecretKey, Time, earliest};
 
-use super::pacing::Pace;
 use super::{Harness, cpus};
 use crate::clock::{since_boot, wall_time};
 use crate::storage::{DataFolder, ThreadedDisk};

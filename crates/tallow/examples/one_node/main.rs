@@ -15,8 +15,8 @@ use anyhow::{Context, ensure};
 use clap::Parser;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
+use tallow_drill::mesh::Listing;
 use tallow_engine::Status;
-use tallow_lab::mesh::Listing;
 use tallow_server::api::Client;
 use tokio::time::sleep;
 

@@ -2,7 +2,7 @@ use std::fs;
 use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tallow_lab::mesh::{Folder, Listing};
+use tallow_drill::mesh::{Folder, Listing};
 
 use crate::{Launcher, processes_in, refusal, run, turn, wait_for};
 

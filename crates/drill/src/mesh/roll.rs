@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tallow_lab::plan::Instance;
 use tallow_server::config::random_bytes;
 use tallow_wire::{WallTime, decode, encode, sha256};
 
 use super::{RunClock, Site, wall_time};
-use crate::plan::Instance;
 
 const VERSION: u8 = 2;
 const PERIOD: Duration = Duration::from_millis(200);

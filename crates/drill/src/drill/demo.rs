@@ -2,14 +2,14 @@
 
 use anyhow::{Context, ensure};
 use tallow_engine::{Address, Minimum, Order, PaymentState, Quote, QuotedHop};
+use tallow_lab::plan::{Plan, Process, WARM_UP, customer};
+use tallow_lab::report::Report;
+use tallow_lab::traffic::Payment;
 use tallow_money::{Method, Total};
 use tallow_server::api::Destination;
 
 use super::{Record, conduct};
 use crate::mesh::{Mesh, Site};
-use crate::plan::{Plan, Process, WARM_UP, customer};
-use crate::report::Report;
-use crate::traffic::Payment;
 
 const SCENARIO: &str = r#"
 [network]

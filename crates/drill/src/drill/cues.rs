@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallow_lab::plan::{Condition, Episode};
+
 use super::notes::Notes;
 use crate::mesh::RunClock;
-use crate::plan::{Condition, Episode};
 
 /// How often a process that has faults to come looks for the run's start.
 const LOOK_FOR_START: Duration = Duration::from_millis(250);

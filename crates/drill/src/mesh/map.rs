@@ -13,6 +13,7 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_engine::{LaneView, PeerView};
+use tallow_lab::plan::Process;
 use tallow_money::{Method, Name, Total};
 use tallow_server::api::{Health, bearer};
 use tallow_server::{asset, web};
@@ -21,7 +22,6 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use super::Mesh;
-use crate::plan::Process;
 
 const ASKED_AT_ONCE: usize = 64;
 /// A paused node must not stop the whole map.

@@ -10,15 +10,15 @@ use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tallow_engine::Address;
+use tallow_lab::plan::{Process, customer};
+use tallow_lab::scenario::{Scenario, Standbys};
+use tallow_lab::treasury::Treasury;
 use tallow_money::{Method, Name};
 use tallow_server::HubError;
 use tallow_server::config::write_private;
 use tallow_wire::{NodeId, PublicKey};
 
 use super::{Folder, Mesh, ProcessFolder, Site, carry_out, runtime, until_interrupted};
-use crate::plan::{Process, customer};
-use crate::scenario::{Scenario, Standbys};
-use crate::treasury::Treasury;
 
 const SCENARIO: &str = "scenario.toml";
 const WATCH: Duration = Duration::from_millis(500);

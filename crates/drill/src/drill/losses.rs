@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallow_lab::plan::Plan;
+
 use super::cast;
 use crate::mesh::{Mesh, Site};
-use crate::plan::Plan;
 
 const LOOK_FOR_STARTS: Duration = Duration::from_millis(500);
 

@@ -14,6 +14,12 @@ use std::{fs, io, thread};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{FileId, Write};
+use tallow_lab::hostile::{self, Brief};
+use tallow_lab::layer::Layered;
+use tallow_lab::plan::{Condition, Episode, Instance, Plan, Process};
+use tallow_lab::scenario::Disk;
+use tallow_lab::shortage::{self, Split, Terms};
+use tallow_lab::witness::Witness;
 use tallow_net::{Sockets, Transport};
 use tallow_server::config::{Config, NodeConfig, read_key};
 use tallow_server::storage::{Device, Files};
@@ -24,13 +30,7 @@ use super::cues::Cues;
 use super::distance::Distant;
 use super::meter::Metered;
 use super::notes::Notes;
-use crate::hostile::{self, Brief};
-use crate::layer::Layered;
 use crate::mesh::{Mesh, ProcessFolder, wall_time};
-use crate::plan::{Condition, Episode, Instance, Plan, Process};
-use crate::scenario::Disk;
-use crate::shortage::{self, Split, Terms};
-use crate::witness::Witness;
 
 /// Before a kill that loses unsynced writes, the disk stops syncing for this long.
 const LAST_WRITES: Duration = Duration::from_millis(20);

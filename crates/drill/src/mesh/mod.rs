@@ -22,6 +22,9 @@ pub use layout::{Layout, Site};
 use rayon::prelude::*;
 pub use roll::{LastWords, Roll, Stage};
 use tallow_engine::AccountView;
+use tallow_lab::audit::Payouts;
+use tallow_lab::market::Market;
+use tallow_lab::plan::{Instance, Plan, Process, customer};
 use tallow_ledger::Order;
 use tallow_money::Total;
 use tallow_server::HubClient;
@@ -30,10 +33,6 @@ use tallow_server::config::write_key;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 pub use up::{Listing, down, up};
-
-use crate::audit::Payouts;
-use crate::market::Market;
-use crate::plan::{Instance, Plan, Process, customer};
 
 /// A paused or overloaded process is asked again later.
 const SLOWEST_ANSWER: Duration = Duration::from_secs(5);

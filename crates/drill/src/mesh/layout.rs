@@ -6,10 +6,9 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
+use tallow_lab::plan::{Instance, Plan, Process};
+use tallow_lab::scenario::Scenario;
 use tallow_wire::WallTime;
-
-use crate::plan::{Instance, Plan, Process};
-use crate::scenario::Scenario;
 
 /// With several machines, each one's ports count up from here unless it is told otherwise.
 const FIRST_PORT: u16 = 7000;

@@ -9,12 +9,12 @@ use anyhow::{Context, ensure};
 use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
+use tallow_lab::audit::{Evidence, conclude};
+use tallow_lab::plan::{Instance, Plan, Process};
+use tallow_lab::report::{Cpu, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers};
 use tallow_wire::{WallTime, decode, encode};
 
-use crate::audit::{Evidence, conclude};
 use crate::mesh::LastWords;
-use crate::plan::{Instance, Plan, Process};
-use crate::report::{Cpu, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers};
 
 const HEADER: &[u8] = b"tallow drill record 4\n";
 const COMPRESSION: u8 = 6;

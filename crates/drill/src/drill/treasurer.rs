@@ -6,12 +6,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Context;
+use tallow_lab::audit::{CashBook, Evidence, Ledger};
+use tallow_lab::treasury::{READING_PERIOD, Treasury};
 use tallow_ledger::{Order, Refusal};
 use tallow_server::{HubClient, HubError};
 
-use crate::audit::{CashBook, Evidence, Ledger};
 use crate::mesh::{Mesh, carry_out};
-use crate::treasury::{READING_PERIOD, Treasury};
 
 const PAUSE: Duration = Duration::from_millis(20);
 /// After the traffic, payouts may be waiting for money.

@@ -26,12 +26,12 @@ pub use cast::run_drilled;
 pub use demo::demo;
 pub use record::{Record, merge};
 use tallow_engine::Account;
+use tallow_lab::plan::{HEALING, Process, WARM_UP, customer};
+use tallow_lab::report::Report;
 use tallow_wire::WallTime;
 use tokio::time::sleep;
 
 use crate::mesh::{Folder, Mesh, Site, Stage, runtime, until_interrupted, wall_time};
-use crate::plan::{HEALING, Process, WARM_UP, customer};
-use crate::report::Report;
 use cast::Script;
 use faults::Faults;
 use notes::Notes;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use data_encoding::HEXLOWER;
 use tallow_journal::GatewaySettings;
+use tallow_lab::plan::{Instance, Plan, Process};
 use tallow_server::Permit;
 use tallow_server::config::{
     ApiConfig, Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, Token, write_key, write_private,
@@ -15,7 +16,6 @@ use tallow_server::config::{
 use tallow_wire::hmac;
 
 use super::Layout;
-use crate::plan::{Instance, Plan, Process};
 
 /// Holds the id of the process that uses the folder, and marks the folder as Tallow's.
 const LOCK: &str = "launcher.lock";

@@ -10,10 +10,10 @@ use std::{fs, io};
 use anyhow::Context;
 use rustix::process::Signal;
 use tallow_journal::FileId;
+use tallow_lab::plan::{Instance, Target};
+use tallow_lab::scenario::{Disk, Fault};
 
 use crate::mesh::{Mesh, ProcessFolder};
-use crate::plan::{Instance, Target};
-use crate::scenario::{Disk, Fault};
 
 /// How much older than its kill an `old` disk is.
 const OLD: Duration = Duration::from_secs(10);

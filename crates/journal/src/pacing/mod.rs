@@ -17,6 +17,8 @@ pub use intake::Intake;
 use rate::Rate;
 use tallow_wire::Time;
 
+/// How far a node's or hub's round may be stretched, unless its config says otherwise.
+pub const LONGEST_ROUND_MS: u8 = 40;
 /// A mirror's delay adds to every commit, so its rounds are held back no further than this.
 pub const MIRROR_ROUND: Duration = Duration::from_millis(1);
 /// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.

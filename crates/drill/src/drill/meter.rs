@@ -9,9 +9,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tallow_engine::{Engine, Output, Request};
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_wire::{Conn, NetEvent, Now, Time, WallTime};
 
-use crate::layer::{Layer, Verdict, Wire};
 use crate::mesh::wall_time;
 
 /// A longer call waited for a core, and counts for this long.

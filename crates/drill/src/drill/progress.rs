@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::PaymentState;
+use tallow_lab::audit::Evidence;
+use tallow_lab::plan::Process;
+use tallow_lab::report::{Answer, Tally};
+use tallow_lab::traffic::Payment;
 
-use crate::audit::Evidence;
 use crate::mesh::Mesh;
-use crate::plan::Process;
-use crate::report::{Answer, Tally};
-use crate::traffic::Payment;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Progress {

@@ -8,18 +8,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
 use tallow_engine::{Payout, PeerView, Status};
+use tallow_lab::audit::Evidence;
+use tallow_lab::hostile::Brief;
+use tallow_lab::plan::{PlannedMethod, Process, customer};
+use tallow_lab::treasury::surplus;
+use tallow_lab::witness::Witness;
 use tallow_money::{Round, Total};
 use tallow_server::api::NewPayout;
 use tallow_server::config::{Config, NodeConfig};
 use tokio::time::sleep;
 
 use super::cast::{split_file, witness_file};
-use crate::audit::Evidence;
-use crate::hostile::Brief;
 use crate::mesh::Mesh;
-use crate::plan::{PlannedMethod, Process, customer};
-use crate::treasury::surplus;
-use crate::witness::Witness;
 
 const AT_ONCE: usize = 16;
 const PAUSE: Duration = Duration::from_millis(200);

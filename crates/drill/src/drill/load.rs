@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tallow_engine::PaymentState;
+use tallow_lab::plan::{Process, customer, deal};
+use tallow_lab::traffic::{Payment, Traffic, payments_per_s};
 use tallow_server::api::{Cause, Client, ClientError, NewPayment, Outcome};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_blocking, spawn_local};
@@ -20,8 +22,6 @@ use tokio::time::sleep;
 use super::notes::Notes;
 use super::progress::Progress;
 use crate::mesh::{Mesh, runtime};
-use crate::plan::{Process, customer, deal};
-use crate::traffic::{Payment, Traffic, payments_per_s};
 
 /// One thread is given about this many payments a second.
 const THREAD_RATE: f64 = 12_000.0;

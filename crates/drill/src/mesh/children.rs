@@ -11,8 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, Signal, getppid, kill_process};
-
-use crate::plan::Instance;
+use tallow_lab::plan::Instance;
 
 /// Gives a child the id of its launcher.
 const LAUNCHER: &str = "TALLOW_LAUNCHER";

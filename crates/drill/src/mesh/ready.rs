@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use futures_util::{StreamExt, stream};
 use tallow_engine::Status;
+use tallow_lab::plan::customer;
 use tallow_server::api::Destination;
 use tallow_wire::WallTime;
 
 use super::{Mesh, Stage};
-use crate::plan::customer;
 
 const PAUSE: Duration = Duration::from_millis(100);
 const AT_ONCE: usize = 8;
