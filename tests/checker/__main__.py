@@ -13,7 +13,7 @@ from pathlib import Path
 from doctor import catches_doctored_records
 from evidence import Evidence
 from machine import Machine
-from plan import DOOMED, PLAIN, STANDBYS, TRIALS, UPGRADE, Plan
+from plan import DOOMED, PLAIN, STANDBYS, TRIALS, Plan
 from programs import Programs
 from record import Record, read_events
 from run import BUSY_S, QUIET_S, Load, Run
@@ -29,8 +29,8 @@ def _parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="drive a network; on one machine, check it too")
     run.add_argument("--tallow", type=Path, default=Path("target/release/tallow"))
+    run.add_argument("--upgrade-from", type=Path, help="the previous release, from which each process moves in turn")
     forms = run.add_mutually_exclusive_group()
-    forms.add_argument("--upgrade-from", type=Path, help="an older program to begin with")
     forms.add_argument("--standbys", action="store_true", help="give every hub and honest node a standby")
     forms.add_argument("--doomed", action="store_true", help="the same, and lose the last of --hosts for good")
     run.add_argument(
@@ -80,7 +80,7 @@ def _hosts(options: argparse.Namespace) -> list[str]:
 
 def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     record = Record(path)
-    form = UPGRADE if options.upgrade_from else STANDBYS if options.standbys else DOOMED if options.doomed else PLAIN
+    form = STANDBYS if options.standbys else DOOMED if options.doomed else PLAIN
     network = {"seed": options.seed, "nodes": options.nodes, "hosts": _hosts(options), "form": form}
     if any(not network.items() <= start.items() for start in record.earlier_of("start")):
         sys.exit(f"{path} is the record of another run")
@@ -88,7 +88,7 @@ def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
         sys.exit(f"{root} holds the books of another run")
     record.add("start", index=options.index, **network)
     programs = Programs(options.tallow.resolve())
-    if form == UPGRADE and not record.earlier_of("upgrade"):
+    if options.upgrade_from and not record.earlier_of("upgrade"):
         programs.old = options.upgrade_from.resolve()
     machine = Machine(Plan(**network), options.index, programs, root, record)
     asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap, options.quiet)).run())
@@ -130,6 +130,8 @@ def main() -> bool:
         sys.exit("--hosts needs --dir")
     if options.quiet and options.seconds < BUSY_S + QUIET_S:
         sys.exit(f"--quiet needs {BUSY_S + QUIET_S} --seconds or more")
+    if options.quiet and options.upgrade_from:
+        sys.exit("--upgrade-from needs steady traffic, so it does not go with --quiet")
     if options.machines and (options.hosts or options.record):
         sys.exit("--machines takes neither --hosts nor --record")
     if options.doomed and (options.machines or len((options.hosts or "").split(","))) < 2:

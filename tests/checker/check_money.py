@@ -13,7 +13,6 @@ from plan import (
     CLIENTS,
     METHODS,
     STEADY,
-    UPGRADE,
     USD_PRICE,
     Node,
     asset_of,
@@ -203,8 +202,7 @@ def nodes_lose_only_on_their_lanes(evidence: Evidence) -> Iterator[str]:
                 yield f"{node.name} lost {-result} dollars by converting"
         elif any(margin < 0 for margin in margins.values()):
             yield f"{node.name} paid for more than it was paid for: {margins}"
-        # The first release kept no income.
-        for method in METHODS if evidence.plan.form != UPGRADE else []:
+        for method in METHODS:
             rows = [row for row in evidence.books[node.name]["income"] if row["method"] == method]
             gains = sum(total(rows, part) for part in ("forwarding_fees", "spread", "recovered", "bought"))
             if margins[method] != gains - total(rows, "sold"):

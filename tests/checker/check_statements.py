@@ -7,7 +7,7 @@ from decimal import Decimal
 from check_money import balance, total
 from customers import state_of
 from evidence import ZERO, Evidence
-from plan import ACCOUNTS, CLIENTS, METHODS, TILL, UPGRADE, Node, hub_of
+from plan import ACCOUNTS, CLIENTS, METHODS, TILL, Node, hub_of
 from record import Event
 
 # Its kind, reference and amount.
@@ -15,24 +15,17 @@ Line = tuple[str, str, Decimal]
 
 
 def _due(evidence: Evidence, node: Node, account: str, method: str) -> Counter[Line]:
-    """The lines that the history calls for. The first release's receipts have no id, and count as one."""
+    """The lines that the history calls for."""
 
     def entries(kind: str) -> list[Event]:
         found = (entry.get("order", {}) | entry for entry in evidence.history(node.name, kind, account))
         return [entry for entry in found if entry.get("method", node.home) == method]
 
     due = [(kind, entry["key"], Decimal(entry["amount"])) for kind in ("credit", "fee") for entry in entries(kind)]
-    receipts, is_upgrade = entries("received"), evidence.plan.form == UPGRADE
-    due += [("received", it["id"], Decimal(it["delivered"])) for it in receipts if it["id"] or not is_upgrade]
-    due.append(("received", "", total((it for it in receipts if is_upgrade and not it["id"]), "delivered")))
+    due += [("received", it["id"], Decimal(it["delivered"])) for it in entries("received")]
     due += [("sent", payment["key"], -Decimal(payment["sent"])) for payment in entries("sent")]
-    lines = evidence.account(node.name, account)["statements"][method]["lines"]
-    shown = {line["reference"] for line in lines if line["kind"] == "payout"}
     for payout in entries("payout"):
         signs = (-1, 1) if state_of(payout) == "returned" else (-1,)
-        # The first release kept only how a payout ended, and one that came back has then moved nothing.
-        if len(signs) > 1 and payout["at"] / 1000 < evidence.upgraded_at and payout["key"] not in shown:
-            continue
         due += [("payout", payout["key"], sign * Decimal(payout["amount"])) for sign in signs]
     return Counter(line for line in due if line[2])
 

@@ -162,8 +162,6 @@ class Customers:
 
     async def _cancel(self, order: Event) -> None:
         await asyncio.sleep(self._rng.uniform(0, CANCEL_WITHIN_S))
-        if not self._machine.upgraded:
-            return
         self._machine.record.add("cancelling", id=order["id"])
         await self._machine.record.sync()
         asked, account = time.time(), order["account"]

@@ -38,7 +38,6 @@ from plan import (
     STANDBYS,
     STORE,
     TILL,
-    UPGRADE,
     WALLET,
     Node,
     Process,
@@ -770,8 +769,6 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_driver_that_failed_after_the_books_were_read,
     a_billionth_that_was_held_with_a_returned_payout,
     a_payout_that_was_held_just_after_its_account_had_opened,
-]
-OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     holds_just_over_the_capital,
     commits_that_waited_for_their_gateway,
     a_billionth_that_a_makers_spread_covered,
@@ -782,7 +779,6 @@ OF_THIS_RELEASE: list[Callable[[Evidence], Check]] = [
     a_part_that_was_a_billionth_short_just_before_its_invoice_was_paid,
 ]
 OF_STANDBYS: list[Callable[[Evidence], Check]] = [
-    *OF_THIS_RELEASE,
     a_standby_that_stayed_one,
     a_standby_that_only_waited,
     a_standby_that_waited_with_no_cause,
@@ -795,7 +791,6 @@ OF_STANDBYS: list[Callable[[Evidence], Check]] = [
 ]
 OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
     PLAIN: [
-        *OF_THIS_RELEASE,
         a_swap_on_the_word_of_one_maker,
         dust_just_over_the_allowance,
         a_start_on_two_old_copies,
@@ -806,7 +801,6 @@ OF_FORM: dict[str, list[Callable[[Evidence], Check]]] = {
     ],
     STANDBYS: OF_STANDBYS,
     DOOMED: [*OF_STANDBYS, a_node_that_went_with_its_machine],
-    UPGRADE: [],
 }
 
 

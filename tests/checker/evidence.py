@@ -14,7 +14,6 @@ from plan import (
     FIXED_FEE,
     SCREENED,
     SHOP,
-    UPGRADE_STEP,
     Node,
     Plan,
     Process,
@@ -90,7 +89,7 @@ class Evidence:
         self.ledgers = {event["hub"]: event for event in self.of("ledger")}
         self.reviews = [it | {"node": name} for name in self.books for it in self.history(name, "review", SCREENED)]
         # Until then an older release may have answered.
-        self.upgraded_at = max((step["t"] for step in self.of("step") if step["name"] == UPGRADE_STEP), default=0)
+        self.upgraded_at = max((event["t"] for event in self.of("upgraded")), default=0)
         self.cases = self._cases()
         self.unclaimed = self._share_out_shop_receipts()
 

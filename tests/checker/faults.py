@@ -55,7 +55,7 @@ class Faults:
         self._busy: set[Process] = set()
         self._spoilt: set[Family] = set()
         self._family = {process: family for family in machine.plan.families for process in family.fragile}
-        self._takeovers = Takeovers(machine, self._alone)
+        self._takeovers = Takeovers(machine, self.alone)
         self._undealt: list[Card] = []
         self._cards = self._deck(Hostile(machine, market))
 
@@ -126,14 +126,14 @@ class Faults:
         disk, mirror = self._rng.choice(DISKS), first.mirrors[0]
 
         async def spoil() -> None:
-            async with self._alone([mirror]):
+            async with self.alone([mirror]):
                 self._machine.record.add(
                     "fault", fault=f"{disk} disk mirror in a takeover", target=mirror.name, seconds=0
                 )
                 await self._bad_disk(disk, mirror, self._rng.random())
                 self._machine.record.add("fault over", target=mirror.name)
 
-        async with self._alone(first.pair), asyncio.TaskGroup() as group:
+        async with self.alone(first.pair), asyncio.TaskGroup() as group:
             group.create_task(spoil())
             # An old disk is put back only once it has aged.
             await asyncio.sleep(self._rng.random() + (OLD_S - 0.5 if disk == "old" else 0))
@@ -182,7 +182,7 @@ class Faults:
         return play()
 
     @contextlib.asynccontextmanager
-    async def _alone(self, processes: list[Process]) -> AsyncIterator[None]:
+    async def alone(self, processes: list[Process]) -> AsyncIterator[None]:
         while self._busy.intersection(processes):
             await asyncio.sleep(RETRY_S)
         self._busy.update(processes)

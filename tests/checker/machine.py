@@ -28,11 +28,6 @@ class Machine:
         self.proxies = Proxies(self.draws("noise"))
         self.ledger = Ledger(programs, root)
 
-    @property
-    def upgraded(self) -> bool:
-        """Whether clients may use what only this release has."""
-        return self.programs.old is None
-
     def draws(self, purpose: str) -> random.Random:
         return random.Random(f"{self.plan.seed} {self.life} {purpose}")
 

@@ -53,9 +53,7 @@ class Orders:
     def _account(self, node: Node, weights: dict[str, int]) -> str:
         if node.hostile:
             return ACCOUNT
-        # The old release did not hold payments and deposits to these accounts' terms.
-        names = [name for name in weights if self._machine.upgraded or name not in (CAPPED, LEAVER)]
-        return self._rng.choices(names, [weights[name] for name in names])[0]
+        return self._rng.choices(list(weights), list(weights.values()))[0]
 
     def draw(self) -> list[Event]:
         """One order, or the payments of one batch."""
@@ -67,7 +65,7 @@ class Orders:
             to = NO_ACCOUNT if self._rng.random() < 0.1 else node.wallet
             amount = worth(self._dollars(1, 200), node.home)
             return [self.payout(node, account, amount, node.home, to)]
-        if kind < 0.1 and self._machine.upgraded and not node.hostile:
+        if kind < 0.1 and not node.hostile:
             return [self.payout_to_a_node(node, account, self._account(node, MEMOS))]
         lines = self._rng.randint(2, 12) if kind > 0.93 else 1
         return [self._payment(node, account) for _ in range(lines)]
@@ -164,10 +162,9 @@ class Orders:
         if kind < 0.25:
             dollars = self._dollars(1, 400)
             return dollars, {"mode": "streamed", "packet": worth(dollars / self._rng.randint(2, 40), node.home)}
-        pieces = "auto" if self._machine.upgraded else "streamed"
         if kind < 0.3:
-            return self._dollars(300, 3_000), {"mode": pieces}
-        return self._dollars(0.05, 120), {"mode": pieces} if kind < 0.55 else {}
+            return self._dollars(300, 3_000), {"mode": "auto"}
+        return self._dollars(0.05, 120), {"mode": "auto"} if kind < 0.55 else {}
 
     def _minimum(self, amount: Decimal, source: str, into: str) -> Event:
         """A slippage, or a stated minimum that is easy or lies close to what can be had."""

@@ -34,8 +34,7 @@ CLIENTS = ASKER, ANSWERER, WALLET = "asker", "answerer", "wallet"
 ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL, STORE, SCREENED, *CLIENTS)
 SINK = "sink"
 NOBODY = "nobody"
-PLAIN, UPGRADE, STANDBYS, DOOMED, TRIALS = "plain", "upgrade", "standbys", "doomed", "trials"
-UPGRADE_STEP = "the upgrade"
+PLAIN, STANDBYS, DOOMED, TRIALS = "plain", "standbys", "doomed", "trials"
 
 # In dollars. Holds are small beside the traffic, so that lanes are topped up all the time.
 HOLD, CAP, LARGEST_PACKET = 2_000, 500, 100
@@ -172,13 +171,12 @@ class Plan:
         self.hostile = [self._node(f"hostile{i}", nodes + i, METHODS, hostile=True) for i in range(1 + nodes // 12)]
         self.nodes = self.honest + self.hostile
         self._link_nodes()
-        is_new = form not in (UPGRADE, TRIALS)
-        if is_new:
+        if form != TRIALS:
             self._set_capitals()
         self.families = self._families()
         mirrored = [*self.hubs.values(), *self.honest]
         standbys = [self._standby(process) for process in mirrored if self.has_standbys]
-        self.gateways = self._gateways(mirrored) if is_new else []
+        self.gateways = self._gateways(mirrored) if form != TRIALS else []
         mirrors = dict.fromkeys(mirror for process in mirrored for mirror in process.mirrors + process.spares)
         self.processes: list[Process] = [*mirrors, *self.gateways, *self.hubs.values(), *self.nodes, *standbys]
         self.proxy_ports = {

@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from decimal import ROUND_DOWN, Decimal
-from typing import Any
 
 import doomed
 import observer
@@ -21,7 +20,7 @@ from machine import Machine
 from market import Market
 from merchants import Merchants, finish_refunds
 from orders import Orders, order_id
-from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, UPGRADE, UPGRADE_STEP, Node, worth
+from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, Node, worth
 from steps import Steps
 from upgrade import upgrade
 from web import RETRY_S, get, path_of
@@ -35,8 +34,6 @@ REPLAYS = 300
 STEPS_BEFORE_TRAFFIC = 2
 # Dollars that cover a node's two probes and their fees.
 PROBES_COST = 10
-# How long the old release runs, beside the new one.
-OLD_SHARE = 0.5
 # With quiet spells: how long traffic runs and rests, and how many times rarer faults are at rest.
 BUSY_S, QUIET_S, RARER = 15, 55, 10
 
@@ -99,11 +96,9 @@ class Run:
 
     async def _take_steps(self) -> None:
         machine = self._machine
-        upgrading = {"traffic on the old release": self._old_traffic, UPGRADE_STEP: self._upgrade}
         steps = {
             "opening": self._open,
             "filling the caps": self._fill_caps,
-            **(upgrading if machine.plan.form == UPGRADE else {}),
             "traffic": self._traffic,
             "the last answers": self._last_answers,
             "payments after the faults": self._probe,
@@ -113,7 +108,7 @@ class Run:
         for name, step in list(steps.items())[self._steps.done :]:
             await machine.within(ABSENCE_S, "another machine", self._steps.wait_for_all())
             print(time.strftime("%H:%M:%S"), name, flush=True)
-            extra = self._load.seconds if name.startswith("traffic") else 0
+            extra = self._load.seconds if name == "traffic" else 0
             await machine.within(STEP_S + extra, name, step())
             await self._steps.advance(name)
         if len(machine.plan.hosts) > 1:
@@ -161,23 +156,7 @@ class Run:
         machine = self._machine
         await _each(machine.honest, lambda n: observer.try_wrong_tokens(machine, n))
         await _each(machine.honest, lambda node: overfill(machine, node))
-        await _each(machine.honest if machine.upgraded else [], screening.screen)
-
-    async def _under_load(self, work: Coroutine[Any, Any, None]) -> None:
-        async with asyncio.TaskGroup() as group:
-            task = group.create_task(work)
-            while not task.done():
-                await asyncio.gather(self._customers.offer(self._load.rate, time.time() + 1), asyncio.sleep(1))
-
-    async def _deal_faults(self, until: float) -> None:
-        await Faults(self._machine, self._market).deal(self._gap_s, until)
-
-    async def _old_traffic(self) -> None:
-        await self._under_load(self._deal_faults(time.time() + self._load.seconds * OLD_SHARE))
-
-    async def _upgrade(self) -> None:
-        await self._under_load(upgrade(self._machine))
-        await _each(self._machine.honest, screening.screen)
+        await _each(machine.honest, screening.screen)
 
     async def _traffic(self) -> None:
         machine, orders = self._machine, self._orders
@@ -195,7 +174,9 @@ class Run:
         if self._load.quiet:
             await self._trade_in_spells(merchants, until)
         else:
-            await self._changing_terms(asyncio.gather(self._trade(merchants, until), self._deal_faults(until)))
+            faults = Faults(machine, self._market)
+            work = self._trade(merchants, until), faults.deal(self._gap_s, until), upgrade(machine, faults, until)
+            await self._changing_terms(asyncio.gather(*work))
         self._market.stalling = self._webhooks.moody = False
         machine.record.add("commit bytes", **{way: machine.proxies.bytes_to[way] for way in ("gateway", "mirror")})
 

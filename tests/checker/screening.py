@@ -22,7 +22,7 @@ async def review(machine: Machine, node: Node) -> None:
     seen = {event["id"] for event in machine.record.earlier_of("held")}
     while True:
         await asyncio.sleep(REVIEW_EVERY_S)
-        reviews = (await get(node, "/v1/reviews"))["reviews"] if machine.upgraded else []
+        reviews = (await get(node, "/v1/reviews"))["reviews"]
         await asyncio.gather(*(_decide(machine, node, review, review["id"] not in seen) for review in reviews))
         seen.update(review["id"] for review in reviews)
 

@@ -96,9 +96,7 @@ SHOWN = 5
 
 
 def applies(check: Check, evidence: Evidence) -> bool:
-    """Only the plain form has trials, and the old release has no capital and no gateway."""
-    if check is check_lanes.all_peers_together_can_never_take_more_than_the_capital:
-        return any(node.capital for node in evidence.plan.honest)
+    """Only the plain form has trials."""
     if check in (check_outages.a_standby_takes_over, check_streams.a_webhook_goes_on_after_a_takeover):
         return evidence.plan.has_standbys
     if check is check_outages.commits_outlast_their_gateway:
