@@ -66,6 +66,8 @@ async fn on_each<T>(
 ) -> (BTreeMap<usize, T>, BTreeMap<usize, anyhow::Error>) {
     let (mut results, deadline) = (BTreeMap::new(), Instant::now() + PATIENCE);
     loop {
+        // A few nodes that hang can use up all the patience in one pass, which must not be the others' last.
+        let is_last = Instant::now() > deadline;
         let mut tries = stream::iter(nodes).map(async |node| (node, step(node).await)).buffered(AT_ONCE);
         let mut errors = BTreeMap::new();
         while let Some((node, tried)) = tries.next().await {
@@ -74,7 +76,7 @@ async fn on_each<T>(
                 Err(error) => drop(errors.insert(node, error)),
             }
         }
-        if errors.is_empty() || Instant::now() > deadline {
+        if errors.is_empty() || is_last {
             return (results, errors);
         }
         nodes = errors.into_keys().collect();

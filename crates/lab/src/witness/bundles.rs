@@ -47,7 +47,7 @@ pub struct Bundles {
     pub lanes: Vec<Lane>,
     pub record: Record,
     pub prices: PriceWatch,
-    fee: Ppm,
+    first_fee: Ppm,
     /// Honest peers pass on a hostile node's replays, so with one anywhere, no `Forget` can be believed.
     expects_replays: bool,
     received: FxHashMap<Key, Received>,
@@ -172,7 +172,7 @@ impl Bundles {
             record: Record::new(lanes.len()),
             lanes,
             prices,
-            fee,
+            first_fee: fee,
             expects_replays,
             received: FxHashMap::default(),
             sent: FxHashMap::default(),
@@ -298,7 +298,7 @@ impl Bundles {
         self.record.set_mark(key, may_be_swap.then_some(Mark::Sent { most }));
         if let Some((from, taken)) = cause
             && self.lanes[from].method == self.lanes[lane].method
-            && value != self.fee.take_from(taken)
+            && !self.keeps_fee(taken, value)
         {
             self.record.tally_mut(lane).wrong_fee += 1;
         }
@@ -308,11 +308,34 @@ impl Bundles {
         self.check_room(now, lane, cause.map(|(lane, _)| lane));
     }
 
+    /// The fee that the node was last seen to keep, and then those that were ordered since. A crash may undo an order.
+    fn fees(&self) -> &[Ppm] {
+        if self.record.fees().is_empty() { std::slice::from_ref(&self.first_fee) } else { self.record.fees() }
+    }
+
+    pub fn order_fee(&mut self, fee: Ppm) {
+        self.record.set_fees([self.fees(), &[fee]].concat());
+    }
+
+    fn fee_between(&self, taken: Amount, given: Amount) -> Option<usize> {
+        self.fees().iter().position(|fee| fee.take_from(taken) == given)
+    }
+
+    /// Once it has kept a newer fee, it may not go back to an older one.
+    fn keeps_fee(&mut self, taken: Amount, given: Amount) -> bool {
+        let kept = self.fee_between(taken, given);
+        if let Some(place @ 1..) = kept {
+            self.record.set_fees(self.fees()[place..].to_vec());
+        }
+        kept.is_some()
+    }
+
     /// The value of another copy of `received`, if that is the one for which the node would give `given` on `lane`.
     fn earlier_copy(&self, key: &Key, received: &Received, lane: usize, given: Amount) -> Option<Amount> {
         let Some(Mark::Received { least, most }) = self.record.mark(key) else { return None };
         let is_relayed = self.lanes[received.lane].method == self.lanes[lane].method;
-        let taken = [received.value, least, most].into_iter().find(|it| self.fee.take_from(*it) == given);
+        let taken =
+            [received.value, least, most].into_iter().find(|it| self.fee_between(*it, given).is_some());
         taken.filter(|taken| is_relayed && *taken != received.value)
     }
 
@@ -550,6 +573,17 @@ mod tests {
             bundles.fulfil(out, Amount(counted), &[Proof { preimage: PREIMAGE, data: &[] }]);
             assert_eq!(bundles.record.prices.stale_swaps, stale_swaps, "{priced:?}, {counted}");
         }
+    }
+
+    #[test]
+    fn a_relay_may_keep_a_new_fee_only_once_it_is_ordered_and_never_goes_back() {
+        let (mut bundles, taken, lessened) = (between(["USD@hub"; 2]), Amount(1000), Amount(999));
+        assert!(!bundles.keeps_fee(taken, lessened));
+        bundles.order_fee(Ppm(1000));
+        assert_eq!(
+            [taken, lessened, taken].map(|given| bundles.keeps_fee(taken, given)),
+            [true, true, false]
+        );
     }
 
     #[test]

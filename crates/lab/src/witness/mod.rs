@@ -19,7 +19,7 @@ use prices::PriceWatch;
 use record::{Key, Way};
 pub use record::{LaneTally, PriceTally};
 use tallow_engine::frame::{Bundle, Frame};
-use tallow_engine::{Engine, Request, Settings};
+use tallow_engine::{Change, Engine, Request, Settings};
 use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime};
@@ -299,8 +299,10 @@ impl Layer for Witness {
     }
 
     fn request(&mut self, wire: &mut Wire<'_>, request: &mut Request) {
-        if let Request::Feed(reading) = request {
-            self.bundles.prices.feed(wire.now, reading);
+        match request {
+            Request::Feed(reading) => self.bundles.prices.feed(wire.now, reading),
+            Request::Change(Change::Fee(fee)) => self.bundles.order_fee(*fee),
+            _ => {}
         }
     }
 

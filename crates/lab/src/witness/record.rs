@@ -13,13 +13,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::BundleId;
-use tallow_money::{Amount, Total};
+use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::{NodeId, WallTime, decode, encode_into};
 
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
 const SLACK_BYTES: usize = 256 * 1024;
 
@@ -99,6 +99,8 @@ pub struct Record {
     /// Bundles that are in a tally, and may yet be sent again.
     marks: FxHashMap<Key, Mark>,
     pub prices: PriceTally,
+    /// The fee that the node was last seen to keep, and those that its operator has ordered since. Empty until an order.
+    fees: Vec<Ppm>,
     /// The highest that the node could have used from each maker.
     sequences: BTreeMap<NodeId, u64>,
     /// What fulfilled conversions brought in, less what they paid out.
@@ -122,6 +124,7 @@ struct Changes {
     tallies: Vec<(usize, LaneTally)>,
     marks: Vec<(Key, Option<Mark>)>,
     prices: Option<PriceTally>,
+    fees: Option<Vec<Ppm>>,
     sequences: Vec<(NodeId, u64)>,
     swapped: Vec<(Slot, i128)>,
     lags_ms: Histogram,
@@ -147,6 +150,7 @@ impl Record {
             }
             changes.marks.into_iter().for_each(|(key, mark)| _ = apply(&mut self.marks, key, mark));
             self.prices = changes.prices.unwrap_or(self.prices);
+            changes.fees.into_iter().for_each(|fees| self.fees = fees);
             self.sequences.extend(changes.sequences);
             self.swapped.extend(changes.swapped);
             self.lags_ms.merge(&changes.lags_ms);
@@ -163,9 +167,12 @@ impl Record {
         let mut buffer = vec![VERSION];
         let sequences = self.sequences.clone().into_iter().collect();
         let swapped = self.swapped.clone().into_iter().collect();
-        let prices = Some(self.prices);
+        let (prices, fees) = (Some(self.prices), Some(self.fees.clone()));
         let (lags_ms, tries) = (self.lags_ms.clone(), self.tries.clone());
-        push_entry(&mut buffer, &Changes { tallies, marks, prices, sequences, swapped, lags_ms, tries });
+        push_entry(
+            &mut buffer,
+            &Changes { tallies, marks, prices, fees, sequences, swapped, lags_ms, tries },
+        );
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
         file.write_all(&buffer)?;
@@ -178,7 +185,11 @@ impl Record {
     pub fn write(&mut self) -> io::Result<()> {
         let Some(Log { path, file, room, unwritten, buffer }) = &mut self.log else { return Ok(()) };
         // Forgotten bundles can wait: remembering one for too long is harmless. So can sequence numbers.
-        if unwritten.tallies.is_empty() && unwritten.prices.is_none() && unwritten.tries.is_empty() {
+        if unwritten.tallies.is_empty()
+            && unwritten.prices.is_none()
+            && unwritten.fees.is_none()
+            && unwritten.tries.is_empty()
+        {
             return Ok(());
         }
         unwritten.tallies.iter_mut().for_each(|(lane, tally)| *tally = self.tallies[*lane]);
@@ -186,7 +197,7 @@ impl Record {
         push_entry(buffer, unwritten);
         unwritten.tallies.clear();
         unwritten.marks.clear();
-        unwritten.prices = None;
+        (unwritten.prices, unwritten.fees) = (None, None);
         unwritten.sequences.clear();
         unwritten.swapped.clear();
         unwritten.tries.clear();
@@ -228,6 +239,17 @@ impl Record {
         if let Some(log) = &mut self.log {
             log.unwritten.prices = Some(self.prices);
         }
+    }
+
+    pub fn fees(&self) -> &[Ppm] {
+        &self.fees
+    }
+
+    pub fn set_fees(&mut self, fees: Vec<Ppm>) {
+        if let Some(log) = &mut self.log {
+            log.unwritten.fees = Some(fees.clone());
+        }
+        self.fees = fees;
     }
 
     pub fn sequence(&self, maker: NodeId) -> Option<u64> {
