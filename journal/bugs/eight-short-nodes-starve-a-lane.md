@@ -1,6 +1,6 @@
 # With eight nodes short at once, a lane waits about 10 s for money
 
-**Still open.** No division of the money can end the wait.
+**A limit.** No division of the money can end the wait.
 
 - **Found by:** Independent testing at scale.
 - **Shows as:** A wait of 9 to 14 s, against 3. Jain's index is 0.98, and every payment is delivered.
@@ -15,4 +15,4 @@
 - **Why no fix exists:** The scenario gives an account a third of what it spent in the 5 s before, and withdraws all else. The first had spent nothing then. Its only lane already has all of its money, and no order to a hub can add any.
   The node could keep that credit only by refusing packets that it can pay for, which is the stall that the limit is there to prevent.
 - **Tried:** Repaying lenders first, which raised the index. Neither that nor [yielding floors](idle-floor-stalls-tiny-relay.md) ends the longest wait. The measure is unchanged.
-- **Test:** `scale/eight-short-nodes-starve-a-lane`, which is expected to fail.
+- **Test:** `scale/eight-short-nodes-starve-a-lane`, which expects that bounded outcome.

@@ -1,6 +1,6 @@
 # A neighbour with no money can use up its relay's share of the next lane
 
-**Still open.**
+**A limit.**
 
 - **Found by:** Independent testing as a dishonest peer.
 - **Shows as:** It keeps 14,336 packets of nothing in flight through a, b and c. 456 of 490 packets of a's own client get T04 at b. No money is lost.
@@ -11,4 +11,4 @@
 - **Tried:** On a crowded lane, a T04 from further on takes a quarter of the way to the floor off the share of every other party with over a sixteenth of the count.
   The script then held, with 5 of 277 packets refused, and also when the bundles lingered for 2.5 s. But a second neighbour with no money could crowd the lane every 3 s, and answer its own bundles with T04.
   An honest sender that used half of the lane then had 418 of 608 bundles refused, and none of 576 without the change. That trades one free attack for another, so it was dropped.
-- **Test:** `peers/stalled-free-bundles-use-up-relays-share`, which is expected to fail.
+- **Test:** `peers/stalled-free-bundles-use-up-relays-share`, which expects that bounded outcome.

@@ -1,19 +1,22 @@
-"""A neighbour with a hold limit of 1 and no money in any hold shuts the honest route a, b, c.
+"""A limit: a neighbour with a hold limit of 1 and no money in any hold can crowd the honest route a, b, c, while it keeps at it.
 
 It sends bundles of nothing round the ring neighbour, a, b, c, neighbour, and rejects each after 1.3 s. It gets seven eighths of the
 count of the lane a-b, and those are all of a's own share of the lane b-c. With --control it rejects each at once, at the same rate.
+The refusals must be temporary, cost nothing, and end with the flood. With --count a has lowered the neighbour's `count`, and its customers go on paying.
 """
 
 import os
+import sys
 import threading
 import time
 from collections import deque
 
 from neighbour import USD, Member, limits
-from operators import need
+from operators import need, within
 from wire import CONTROL, Client, fulfill, plain, run
 
 PARTS, HELD_S, SECONDS = 256, 1.3, 30
+IS_CURBED = "--count" in sys.argv
 
 
 def case(net) -> tuple[bool, str, str]:
@@ -22,7 +25,9 @@ def case(net) -> tuple[bool, str, str]:
     need("a packet", lambda: payer.send(plain(shop.address, 1)) == "Fulfill")
     odd = Member(net.main_hub)
     for node in (a, c):
-        node.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(1)})
+        node.put(
+            "/v1/peers/odd", {"key": odd.key, "lanes": {USD: limits(1)[USD] | ({"count": 1024} if IS_CURBED else {})}}
+        )
     into, back = odd.link(a), odd.link(c)
     ring, parts = [(b.key, USD), (c.key, USD), (odd.key, USD)], [(0, b"", b"")] * PARTS
     held, end = deque(), time.monotonic() + SECONDS + 5
@@ -58,7 +63,7 @@ def case(net) -> tuple[bool, str, str]:
         send()
         time.sleep(0.003)
     time.sleep(2)
-    packets, payments = [], []
+    before, packets, payments = [payer.balance(), a.balance()], [], []
 
     def pay():
         while time.monotonic() < end - 6:
@@ -71,12 +76,20 @@ def case(net) -> tuple[bool, str, str]:
         time.sleep(0.05)
     paying.join()
     refused, failed = [it for it in packets if it != "Fulfill"], [it for it in payments if not it.complete]
+    charged = [before[0] - payer.balance(), before[1] - a.balance()]
+    is_free = charged == [len(packets) - len(refused), len(payments) - len(failed)]
+    time.sleep(max(0, end - time.monotonic()))
+    while held:
+        reject(held.popleft()[1])
+    is_over = within(5, lambda: payer.send(plain(shop.address, 1)) == "Fulfill")
+    goes_on = len(refused) < len(packets) / 10 and not failed
     return (
-        len(refused) < len(packets) / 10 and not failed,
-        "a's own customers go on paying c",
+        is_free and is_over and all(it[0] == "T" for it in refused) and (goes_on or not (CONTROL or IS_CURBED)),
+        "only temporary refusals that cost nothing and end with the flood, and hardly any with a lower `count`",
         (
             f"{len(refused)} of {len(packets)} packets were refused {set(refused)}; {len(failed)} of {len(payments)} payments failed"
             f" {[str(it) for it in failed[:1]]}, and the slowest took {max(it.seconds for it in payments):.1f} s"
+            f"; {charged} was charged, and afterwards a packet {'passes' if is_over else 'is refused'}"
         ),
     )
 

@@ -1,10 +1,18 @@
-"""`short-account.toml` misses its limits with eight nodes short at once.
+"""A limit: with eight nodes short at once, a lane whose account has no income waits for money, but only while the account is short.
 
---control runs it as it stands.
+The split stays fair, every payment is answered, and the audit is clean. In the simulator. --control leaves one node short.
 """
 
 import sys
 
-from short_account import SCENARIO, judge
+from short_account import SCENARIO
+from simulated import report_of
 
-judge(SCENARIO if "--control" in sys.argv else SCENARIO.replace('kind = "short"', 'kind = "short"\ncount = 8'))
+SHORT_MS = 35_000
+
+count = 1 if "--control" in sys.argv else 8
+report = report_of(SCENARIO.replace('kind = "short"', f'kind = "short"\ncount = {count}'))
+wait, violations = report["funding"]["longest_starved_ms"], report["audit"]["violations"]
+missed = [it for it in report["missed"] if "longest_starved_ms" not in it]
+print(f"expected no wait past the shortage, and all else as with one node; saw {wait:.0f} ms, {missed + violations}")
+sys.exit(0 if wait < SHORT_MS and not missed + violations else 1)

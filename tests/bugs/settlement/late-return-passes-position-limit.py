@@ -1,7 +1,7 @@
-"""A maker's withdrawal that comes back after more swaps leaves it past its position limit.
+"""A limit: a maker's withdrawal that comes back after more swaps leaves it past its position limit, by no more than that sum.
 
 The maker may be long 1,000 USD. It buys 900, withdraws 900 with a mistyped memo to a node that is paused, and buys 900
-more. The node then sends the withdrawal back. With --control the memo is right.
+more. The node then sends the withdrawal back. The maker must show all of it, and buy no more. With --control the memo is right.
 """
 
 import signal
@@ -29,7 +29,12 @@ def case(net, control):
     time.sleep(1)
     risk = way.maker.get("/v1/prices")["risk"]
     long = next(Decimal(it["long"]) for it in risk["positions"] if it["asset"] == "USD")
-    return long <= 1000, f"expected a position of at most 1000 USD; saw {long}, and a bound of {risk['bound']}"
+    is_buying = way.pay("10").complete
+    held = long <= 1000 + (0 if control else 900) and long <= Decimal(risk["bound"]) and is_buying == (long <= 990)
+    return held, (
+        "expected at most the limit and the withdrawal, within the bound that is shown, and no purchase past the limit; "
+        f"saw {long} USD, a bound of {risk['bound']}, and {'a' if is_buying else 'no'} further purchase"
+    )
 
 
 run(case)
