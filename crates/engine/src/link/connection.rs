@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_journal::{Context, Position};
-use tallow_money::Amount;
 use tallow_wire::{Conn, Time, encode};
 
 use super::asking::Asking;
 use super::window::Window;
-use crate::frame::Frame;
+use crate::frame::{Frame, Worth};
 
 /// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
 /// unanswered before the link takes no new ones. Two round trips are added to each.
@@ -26,21 +25,6 @@ const CLOCK_TOLERANCE: u64 = 2_000;
 const MANY_WAITING_BYTES: usize = 1 << 20;
 /// Beyond this, answers to bundles of nothing are dropped. If that is not enough, the connection is closed.
 const MAX_WAITING_BYTES: usize = 8 << 20;
-
-/// What an answer means to the peer, from the least to the most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Worth {
-    /// Its bundle had no money.
-    Nothing,
-    Reject,
-    Fulfill(Amount),
-}
-
-impl Worth {
-    pub fn of_reject(has_money: bool) -> Self {
-        if has_money { Self::Reject } else { Self::Nothing }
-    }
-}
 
 #[derive(Debug)]
 pub(crate) struct Connection {

@@ -17,16 +17,16 @@ use tallow_money::Method;
 use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
 
 use self::asking::Asking;
-pub(crate) use self::connection::Worth;
 use self::connection::{Connection, DEAD, Duty};
 use self::flood::FloodMeter;
 use self::reply_cache::{KEEP, ReplyCache};
 use crate::books::{LaneId, Load};
-use crate::frame::{BYTES_PER_PACKET, BundleId, Features, Frame, Rejection};
+use crate::frame::{BYTES_PER_PACKET, BundleId, Features, Frame, Rejection, Worth};
 use crate::gate::Gate;
 use crate::slots::Slots;
 use crate::store::Party;
 use crate::timers::Timers;
+pub(crate) use crate::upstream::LinkId;
 
 /// A link with more than this waiting in its socket takes no new bundles, so that answers are not held up.
 const MAX_UNSENT: usize = 512 << 10;
@@ -36,9 +36,6 @@ const ERRANDS: Budget = Budget::new(2_000, 4_000);
 /// An answer that says more than this is bulky, and its bytes come out of the link's budget for such.
 const ORDINARY_ANSWER: usize = 256;
 const BULKY_BYTES: Budget = Budget::new(8 << 20, 1 << 20);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct LinkId(usize);
 
 /// What the first frames of a connection have shown of the program at its other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,8 +7,8 @@ use tallow_wire::Conn;
 
 use super::{Delivery, MARGIN, MAX_LAG, Parts, Switch};
 use crate::books::{Full, LaneId, Load};
-use crate::frame::{Bundle, Rejection};
-use crate::link::{LinkId, Worth};
+use crate::frame::{Bundle, Rejection, Worth};
+use crate::link::LinkId;
 use crate::upstream::Upstream;
 
 impl Switch {

@@ -8,9 +8,9 @@ use tallow_wire::{Conn, Malformed, Time, encode};
 
 use super::flights::State;
 use super::{Flight, MARGIN, Parts, Switch, previous};
-use crate::frame::{BundleId, Frame, Open, Rejection, Wait};
+use crate::frame::{BundleId, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
-use crate::link::{LinkId, Worth};
+use crate::link::LinkId;
 use crate::upstream::Upstream;
 
 const IDS_PER_PAGE: usize = 8_192;

@@ -45,6 +45,8 @@ pub struct AccountTerms {
     pub largest_packet: Option<Amount>,
     /// How many of the account's own ILP packets may be in flight, each way.
     pub count: Option<u32>,
+    /// How far beyond the balance a payment may go to try again beside an overdue flight. Defaults to 0.
+    pub retry_allowance: Option<Total>,
     #[serde(default)]
     pub interledger: Interledger,
     /// Needed if a closed account has this name. Its owner gets back its balances and history.
@@ -109,6 +111,7 @@ impl AccountTerms {
             ceiling: None,
             largest_packet: None,
             count: None,
+            retry_allowance: None,
             interledger: Interledger::default(),
             reopen: false,
         }
@@ -125,6 +128,7 @@ impl AccountTerms {
             ceiling: self.ceiling,
             largest_packet: self.largest_packet.unwrap_or(usual.largest_packet),
             count: self.count.unwrap_or(usual.count),
+            retry_allowance: self.retry_allowance.unwrap_or(usual.retry_allowance),
             interledger: self.interledger.into(),
             ..usual
         };

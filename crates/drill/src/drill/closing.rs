@@ -8,18 +8,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
 use tallow_engine::{Payout, PeerView, Status};
+use tallow_lab::audit::Evidence;
+use tallow_lab::hostile::Brief;
+use tallow_lab::plan::{PlannedMethod, Process, customer};
+use tallow_lab::treasury::surplus;
+use tallow_lab::witness::Witness;
 use tallow_money::{Round, Total};
 use tallow_server::api::NewPayout;
 use tallow_server::config::{Config, NodeConfig};
 use tokio::time::sleep;
 
 use super::cast::{split_file, witness_file};
-use crate::audit::Evidence;
-use crate::hostile::Brief;
 use crate::mesh::Mesh;
-use crate::plan::{PlannedMethod, Process, customer};
-use crate::treasury::surplus;
-use crate::witness::Witness;
 
 const AT_ONCE: usize = 16;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -66,6 +66,8 @@ async fn on_each<T>(
 ) -> (BTreeMap<usize, T>, BTreeMap<usize, anyhow::Error>) {
     let (mut results, deadline) = (BTreeMap::new(), Instant::now() + PATIENCE);
     loop {
+        // A few nodes that hang can use up all the patience in one pass, which must not be the others' last.
+        let is_last = Instant::now() > deadline;
         let mut tries = stream::iter(nodes).map(async |node| (node, step(node).await)).buffered(AT_ONCE);
         let mut errors = BTreeMap::new();
         while let Some((node, tried)) = tries.next().await {
@@ -74,7 +76,7 @@ async fn on_each<T>(
                 Err(error) => drop(errors.insert(node, error)),
             }
         }
-        if errors.is_empty() || Instant::now() > deadline {
+        if errors.is_empty() || is_last {
             return (results, errors);
         }
         nodes = errors.into_keys().collect();
