@@ -80,7 +80,7 @@ impl Payments {
     ) -> bool {
         let progress = &mut sending.progress;
         let value = sending.unsettled.lost.min(progress.principal().saturating_sub(progress.payment.sent));
-        if value == Total::ZERO {
+        if value == Total::ZERO || progress.awaits_total() {
             return false;
         }
         let until = progress.payment.sent + value;

@@ -123,12 +123,15 @@ impl Switch {
     ) {
         let passage = flight.passage;
         self.land(parts, cx.now.time, &flight);
+        let is_relayed_probe = !flight.has_money()
+            && matches!((passage.upstream, flight.next_lane()), (Upstream::Peer { .. }, Some(_)));
+        let packets = if is_relayed_probe { 0 } else { passage.parts as u64 };
         match flight.downstream {
             Downstream::Client { account, method } => {
                 parts.accounts.note_packet(cx.now.time, account, method);
                 self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
             }
-            Downstream::Peer { lane, .. } => parts.books[lane].packets_sent += passage.parts as u64,
+            Downstream::Peer { lane, .. } => parts.books[lane].packets_sent += packets,
         }
         let recorded = flight.next_lane().filter(|_| flight.has_money()).map(|_| id);
         self.fulfill(cx, parts, passage, (flight.downstream.party(), recorded), proofs);
@@ -139,7 +142,7 @@ impl Switch {
             let took = cx.now.time.since(flight.since);
             parts.routes.report(cx.now, path, routes::Outcome::Delivered { shortfall: Ppm(0), took });
         }
-        self.traffic.packets_sent += passage.parts as u64;
+        self.traffic.packets_sent += packets;
     }
 
     /// Takes the receiver's answer. On `Err` nothing has changed, and the upstream party has yet to be told.

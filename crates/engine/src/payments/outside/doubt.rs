@@ -406,6 +406,13 @@ impl Payments {
 }
 
 impl Progress {
+    /// Whether an outside receiver is being asked what the last packet brought, and may say.
+    pub(in crate::payments) fn awaits_total(&self) -> bool {
+        self.outside
+            .as_ref()
+            .is_some_and(|it| matches!(it.stage, Stage::Asking | Stage::AskingByName) && it.total.is_some())
+    }
+
     /// Whether it has money out on a lane for an outside receiver, who may be the customer itself.
     pub(in crate::payments) fn has_packet_out(&self) -> bool {
         self.outside.as_ref().is_some_and(|it| !matches!(it.stage, Stage::Reimbursing(_)))
