@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallow_engine::frame::{BundleId, Frame};
+use tallow_engine::frame::{BundleId, Frame, Wait};
 use tallow_engine::{Limits, Output, PaymentState, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
@@ -18,7 +18,7 @@ const RELAY: Process = Process::Node(1);
 const MOMENT: Duration = Duration::from_millis(100);
 const CAP: Total = Total::whole(40);
 
-/// A peer that never sends a bundle again, and releases nothing.
+/// A peer that says of every bundle that it no longer waits for it, and releases nothing.
 struct Cheat;
 
 impl Layer for Cheat {
@@ -27,13 +27,16 @@ impl Layer for Cheat {
         if matches!(decode(bytes), Ok(Frame::Release(..))) { Verdict::Drop } else { Verdict::Pass }
     }
 
-    fn outbound(&mut self, _: &mut Wire<'_>, _: Conn, bytes: &[u8]) -> Verdict {
-        if matches!(decode(bytes), Ok(Frame::Prepare(it)) if it.resent) {
-            Verdict::Drop
-        } else {
-            Verdict::Pass
-        }
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        Tamper(gives_up).outbound(wire, conn, bytes)
     }
+}
+
+fn gives_up(frame: &mut Frame<'_>) -> bool {
+    if let Frame::Open(open) = frame {
+        open.flights.iter_mut().for_each(|(_, wait)| *wait = Wait::Overdue);
+    }
+    true
 }
 
 /// Node 0 pays node 2 through node 1, which gives it a bound of 120.
@@ -89,7 +92,7 @@ fn crashes_do_not_add_up_past_the_bound_however_they_are_spaced() {
 }
 
 #[test]
-fn packets_that_leave_with_no_record_of_their_own_are_charged_too() {
+fn a_few_small_packets_at_each_crash_are_charged_too() {
     let mut rig = cheat_and_relay(3);
     for _ in 0..20 {
         fill(&mut rig, units(1), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
@@ -103,7 +106,7 @@ fn packets_that_leave_with_no_record_of_their_own_are_charged_too() {
 }
 
 #[test]
-fn crashes_before_a_ceiling_is_on_disk_do_not_add_up_past_the_bound() {
+fn crashes_before_a_flight_is_on_disk_do_not_add_up_past_the_bound() {
     let mut layout = Rig::line(3).layer(0, || Cheat);
     layout.apart = Some(1);
     *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
@@ -123,33 +126,21 @@ fn crashes_before_a_ceiling_is_on_disk_do_not_add_up_past_the_bound() {
     assert_eq!(fill(&mut rig, units(5), 4).len(), 4);
 }
 
-/// The fee leaves nothing of a billionth, and a repeat that only asks is passed on all the same.
-fn asks_for_billionths(frame: &mut Frame<'_>) -> bool {
-    match frame {
-        Frame::Prepare(bundle) if bundle.resent => return false,
-        Frame::Prepare(bundle) if bundle.parts[0].amount == Amount(1) => {
-            (bundle.resent, bundle.deadline) = (true, Time(0));
-        }
-        _ => {}
-    }
-    true
-}
-
 /// It needs no credit, so it can leave on a lane that was never funded, which is forgotten with its peer.
 #[test]
 fn a_bundle_that_gives_nothing_is_never_in_doubt() {
     let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
-    let mut rig = Rig::line(3).layer(0, || Tamper(asks_for_billionths)).layer(2, never_answers).start(19);
-    fill(&mut rig, Amount(1), 1);
+    let mut rig = Rig::line(3).layer(2, never_answers).start(19);
+    fill(&mut rig, Amount::ZERO, 1);
     rig.run_until(|rig| status(rig, 1).traffic.rejected.contains_key("R00"));
     assert_eq!(status(&mut rig, 1).traffic.rejected["R00"], 1);
-    assert_eq!(rig.lane(1, 0).charges, []);
+    assert_eq!((rig.lane(1, 0).charges, status(&mut rig, 1).bundles_overdue), (Vec::new(), 0));
 }
 
 #[test]
-fn a_bundle_that_gives_nothing_does_not_make_its_pairs_ceiling_worthless() {
-    let mut rig = Rig::line(3).layer(0, || Tamper(asks_for_billionths)).start(18);
-    let held = [units(4), units(1), Amount(1)].map(|size| fill(&mut rig, size, 1)).concat();
+fn a_bundle_that_gives_nothing_hides_no_loss_of_those_beside_it() {
+    let mut rig = Rig::line(3).layer(0, || Cheat).start(18);
+    let held = [units(4), units(1), Amount(1), Amount::ZERO].map(|size| fill(&mut rig, size, 1)).concat();
     restart_relay(&mut rig);
     held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
     rig.run(SECOND * 40);
@@ -236,6 +227,11 @@ fn late_fulfills_do_not_add_up_past_the_bound_until_the_blame_is_written_off() {
     assert_eq!(fill(&mut rig, units(5), 7).len(), 7);
 }
 
+/// A flight that its next hop never answers stays overdue, and is charged as a lost one is.
+fn charged(rig: &mut Rig) -> Total {
+    rig.lane(1, 0).charges.iter().map(|charge| charge.in_doubt + charge.blamed).sum()
+}
+
 /// Node 0 reaches nodes 2 and 3 through node 1. Node 2 has this hold, takes every packet and never says so.
 fn with_a_thieving_next_hop(hold: Total) -> Rig {
     let keeps_fulfills = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
@@ -253,7 +249,7 @@ fn with_a_thieving_next_hop(hold: Total) -> Rig {
 #[test]
 fn one_dishonest_next_hop_cannot_shut_an_honest_peers_other_routes() {
     let mut rig = with_a_thieving_next_hop(Total::whole(100_000));
-    assert!(rig.lane(1, 0).loss > Total::whole(999), "it has done all that it can");
+    assert!(charged(&mut rig) > Total::whole(999), "it has done all that it can");
     assert_eq!(fill(&mut rig, units(20), 1), []);
 
     let largest = send(&mut rig, 0, 3, units(100));
@@ -275,7 +271,7 @@ fn one_next_hop_cannot_fill_the_room_that_a_blamed_peer_has_left() {
             fill(&mut rig, units(100), packets).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
             rig.run(SECOND * 90);
         }
-        assert_eq!(rig.lane(1, 0).loss, Total::whole(loss));
+        assert_eq!(charged(&mut rig), Total::whole(loss));
 
         // It need not be the next hop that brought the blame.
         (0..offered).for_each(|_| _ = send(&mut rig, 0, 4, units(10)));
@@ -298,21 +294,27 @@ fn a_next_hop_that_dies_with_packets_leaves_the_whole_cap_for_other_routes() {
 #[test]
 fn a_next_hop_gets_a_peer_blamed_for_no_more_than_its_own_hold() {
     let mut rig = with_a_thieving_next_hop(Total::whole(100));
-    let (blamed, lost) = (rig.lane(1, 0).loss, rig.lane(1, 2).loss);
+    let (blamed, lost) = (charged(&mut rig), rig.lane(1, 2).loss);
     assert!(lost > Total::whole(50) && blamed <= Total::whole(100), "{blamed}, {lost}");
 }
 
+/// Sends with each Fulfill a claim to everything.
+struct Overstates;
+
+impl Layer for Overstates {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        if wire.conns().get(&conn) == Some(&Rig::endpoint(RELAY).key)
+            && matches!(decode(bytes), Ok(Frame::Fulfill(..)))
+        {
+            wire.net.send(conn, &encode(&Frame::Capturing(Rig::method(), Total::MAX)));
+        }
+        Verdict::Pass
+    }
+}
+
 #[test]
-fn a_false_total_of_captures_gets_a_peer_blamed_for_no_more_than_the_liar_could_take() {
-    let overstates = || {
-        Tamper(|frame| {
-            if let Frame::Capturing(_, total) = frame {
-                *total = Total::MAX;
-            }
-            true
-        })
-    };
-    let mut layout = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer(2, overstates);
+fn a_false_total_of_captures_gets_nobody_blamed() {
+    let mut layout = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer(2, || Overstates);
     *limits(&mut layout, 1, 2) = Limits::for_hold(Total::whole(100));
     let mut rig = layout.start(15);
     for _ in 0..12 {
@@ -321,16 +323,14 @@ fn a_false_total_of_captures_gets_a_peer_blamed_for_no_more_than_the_liar_could_
         restart_relay(&mut rig);
         rig.run(SECOND * 40);
     }
-    let blamed = rig.lane(1, 0).loss;
-    assert!(blamed > Total::ZERO && blamed <= Total::whole(101), "{blamed}");
+    assert_eq!(charged(&mut rig), Total::ZERO);
     assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
 }
 
 #[test]
-fn a_next_hop_that_keeps_putting_off_its_trial_leaves_the_whole_cap_for_other_routes() {
+fn a_next_hop_that_never_answers_leaves_the_whole_cap_for_other_routes() {
     let never_answers = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..) | Frame::Reject(..)));
     let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer(2, never_answers).start(16);
-    // Each packet that expires begins the trial anew.
     for _ in 0..80 {
         fill(&mut rig, units(5), 1);
         rig.run(SECOND * 3);
@@ -348,7 +348,7 @@ fn room_that_blame_has_narrowed_a_little_still_carries_other_routes_in_pieces() 
         fill(&mut rig, units(100), 3).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
         rig.run(SECOND * 90);
     }
-    assert_eq!(rig.lane(1, 0).loss, Total::whole(600));
+    assert_eq!(charged(&mut rig), Total::whole(600));
     (0..43).for_each(|_| _ = send(&mut rig, 0, 4, units(10)));
     assert_eq!(fill(&mut rig, units(10), 0).len(), 40);
     let order =
@@ -357,7 +357,7 @@ fn room_that_blame_has_narrowed_a_little_still_carries_other_routes_in_pieces() 
 }
 
 #[test]
-fn a_bundle_that_is_sent_again_erases_no_known_loss() {
+fn a_flight_that_outlasts_a_restart_erases_no_known_loss() {
     for restarted in [Process::Node(2), RELAY] {
         let mut rig = cheat_and_relay(11);
         let held = fill(&mut rig, units(5), 2);
@@ -406,10 +406,10 @@ fn a_restart_blames_nobody_for_an_older_loss_of_the_relays_own() {
     pause(&mut rig, 2);
     let ticket = rig.begin(1, order);
     rig.run(MOMENT);
-    pause(&mut rig, 1);
-    rig.heal(Process::Node(2));
+    // It takes the bundle in time, and its Fulfill is slow.
+    rig.mesh.set_condition(Process::Node(2), Condition { mute: true, ..Condition::default() });
     rig.run(SECOND * 6);
-    rig.heal(RELAY);
+    rig.heal(Process::Node(2));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
     rig.run(SECOND * 20);
     assert_eq!(rig.lane(1, 2).loss, Total::whole(100));
@@ -421,10 +421,9 @@ fn a_restart_blames_nobody_for_an_older_loss_of_the_relays_own() {
 }
 
 #[test]
-fn a_ceiling_that_a_next_hop_keeps_from_being_judged_leaves_the_whole_cap_for_other_routes() {
+fn a_crash_beside_a_dead_next_hop_leaves_the_whole_cap_for_other_routes() {
     let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).start(21);
-    fill(&mut rig, units(50), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-    rig.run(SECOND);
+    assert_eq!(fill(&mut rig, units(50), 5).len(), 5);
     rig.kill(Process::Node(2), Disk::Kept);
     restart_relay(&mut rig);
     rig.run(SECOND * 40);
@@ -448,7 +447,7 @@ fn repeats_briefly(frame: &mut Frame<'_>) -> bool {
 }
 
 #[test]
-fn questions_about_new_bundles_do_not_add_up_past_the_bound() {
+fn questions_about_new_bundles_put_nothing_at_risk() {
     let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
     for tamper in [only_asks, repeats_briefly] {
         let mut layout = Rig::line(3).layer(0, move || Tamper(tamper)).layer(2, never_answers);
@@ -456,17 +455,17 @@ fn questions_about_new_bundles_do_not_add_up_past_the_bound() {
         let mut rig = layout.start(22);
         restart_relay(&mut rig);
         for _ in 0..5 {
-            fill(&mut rig, units(5), 8);
+            assert_eq!(fill(&mut rig, units(5), 8), []);
             rig.run(SECOND * 2);
         }
-        let (lane, share_of_one_hop) = (rig.lane(1, 0), CAP + CAP);
+        let lane = rig.lane(1, 0);
         let risked = lane.flying_in.value + lane.charges.iter().map(|it| it.in_doubt).sum::<Total>();
-        assert!(risked >= CAP && risked <= share_of_one_hop, "{lane:?}");
+        assert_eq!(risked, Total::ZERO, "{lane:?}");
     }
 }
 
 #[test]
-fn a_question_is_not_cleared_while_the_next_hop_may_yet_pass_it_on() {
+fn a_question_is_not_passed_on_by_relays_that_have_restarted() {
     // To node 2 it is as if node 3 fulfilled a question about a bundle that it never had.
     let gives_time = || {
         Tamper(|frame| {
@@ -486,11 +485,9 @@ fn a_question_is_not_cleared_while_the_next_hop_may_yet_pass_it_on() {
     send(&mut rig, 0, 3, units(50));
     rig.run(SECOND * 10);
     rig.heal(Process::Node(3));
-    let (id, _) = delivery(&mut rig);
-    fulfill(&mut rig, 3, id, PREIMAGE);
+    assert_eq!(fill(&mut rig, units(50), 0), []);
     rig.run(SECOND * 40);
-    let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
-    assert!(lost > Total::whole(49) && shown >= lost, "{shown} of {lost}");
+    assert_eq!((fill(&mut rig, units(50), 0), drift(&mut rig, 1, 2)), (Vec::new(), Total::ZERO));
 }
 
 /// Releases nothing, and tampers with what it sends.
@@ -517,9 +514,8 @@ fn a_repeat_with_no_room_goes_no_further_than_the_next_hop() {
     // It gives up what was in flight, and calls each small bundle a repeat.
     let renames = || {
         Tamper(|frame| match frame {
-            Frame::Prepare(bundle) if bundle.resent => false,
             Frame::Prepare(bundle) if bundle.parts[0].amount == units(4) => only_asks(frame),
-            _ => true,
+            _ => gives_up(frame),
         })
     };
     let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
@@ -547,7 +543,6 @@ fn two_relays_that_crash_together_with_a_full_lane_lose_nothing() {
         let held = fill(&mut rig, units(1), 0);
         assert_eq!(held.len(), count);
         restart_both_relays(&mut rig);
-        // Those that are listed are still out, and keep their room.
         let (first, rest) = held.split_at(count / 2);
         first.iter().for_each(|id| fulfill(&mut rig, 3, *id, PREIMAGE));
         rig.run(SECOND * 5);
@@ -584,7 +579,6 @@ fn a_replay_while_its_fulfill_commits_puts_nothing_in_doubt() {
     layout.apart = Some(1);
     let mut rig = layout.start(24);
     rig.run(SECOND * 20);
-    // The others leave a ceiling under which the copy need not wait.
     let mut held = fill(&mut rig, units(5), 4);
     let last = held.pop().unwrap();
     held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));

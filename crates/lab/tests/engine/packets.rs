@@ -456,7 +456,7 @@ fn a_next_hops_late_reject_does_not_end_a_later_bundle_with_the_same_id() {
     assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
 }
 
-/// Stands for an earlier Prepare with the same id, which crossed a Fulfill and whose refusal is still on its way.
+/// Refuses each Prepare as the previous release refuses a replay, and carries it all the same.
 struct StaleRefusals;
 
 impl Layer for StaleRefusals {
@@ -473,14 +473,15 @@ impl Layer for StaleRefusals {
 }
 
 #[test]
-fn a_next_hops_refusal_of_a_replay_does_not_end_a_later_bundle_with_the_same_id() {
+fn a_next_hop_that_refuses_a_bundle_and_takes_it_uses_only_its_own_hold() {
     let mut rig = Rig::line(3).layer(2, || StaleRefusals).start(20);
     let ticket = send(&mut rig, 0, 2, units(10));
     let (id, _) = delivery(&mut rig);
     fulfill(&mut rig, 2, id, PREIMAGE);
-    rig.run(SECOND);
-    assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
-    assert!(answer(&mut rig, ticket).is_ok());
+    rig.run(SECOND * 5);
+    assert!(answer(&mut rig, ticket).is_err());
+    assert!(rig.lane(1, 2).loss + Total::unit(2) > drift(&mut rig, 1, 2));
+    assert_eq!((gain(&mut rig, 0), rig.lane(1, 0).loss), (0, Total::ZERO));
 }
 
 fn restart(rig: &mut Rig, node: usize) {

@@ -264,7 +264,8 @@ fn a_replay_is_not_counted_on_the_next_lane_by_its_payer_alone() {
     rig.pay(0, 2, units(10));
     rig.run(SECOND);
     assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
-    assert!(status(&mut rig, 2).traffic.rejected.contains_key("F00"));
+    assert_eq!(gain(&mut rig, 2), rig.lane(1, 2).counters.owed.0 as i128);
+    assert!(gain(&mut rig, 2) < units(20).0.into(), "each payment arrived once");
 }
 
 #[test]

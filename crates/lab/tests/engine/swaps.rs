@@ -269,7 +269,7 @@ fn new_swaps_leave_room_for_those_that_a_crash_made_the_maker_forget() {
 }
 
 #[test]
-fn a_repeat_that_had_never_left_a_maker_waits_for_its_price() {
+fn a_swap_that_had_never_left_a_maker_waits_for_its_price() {
     let mut rig = market(6);
     price_the_euro(&mut rig, "1.249");
     let order = in_euros(&mut rig, 2, units(1));
@@ -286,7 +286,7 @@ fn a_repeat_that_had_never_left_a_maker_waits_for_its_price() {
     assert_eq!(counters(&mut rig, 1, 2).owed, before);
     price_the_euro(&mut rig, "1.25");
     let payment = rig.payment(ticket);
-    assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 1), "{payment:?}");
+    assert_eq!(payment.state, PaymentState::Complete, "{payment:?}");
     assert!(payment.delivered < "79.95".parse().unwrap(), "it went at the old price: {payment:?}");
 }
 
