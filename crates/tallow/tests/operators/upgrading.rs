@@ -199,6 +199,11 @@ fn losses_and_unpaid_packets_that_version_3_stored_stay_and_what_was_in_flight_a
     let unpaid = &shown["nodes"]["gail"]["unpaid"]["packets"][0];
     assert!(covers(&get(&world, "gail", "/unpaid-packets")["packets"][0], unpaid));
 
+    // Their journals have the ports on which Fred was recorded.
+    let fred = world.run("fred", "tallow invite");
+    for operator in ["gail", "hugo"] {
+        world.run(operator, &format!("tallow peer add {} --hold '1000 USD'", fred.trim()));
+    }
     let payment = || get(&world, "hugo", "/accounts/main/payments/open");
     eventually("the payment that was in flight has ended", || payment()["state"] != "pending");
     let [sent, delivered]: [Total; 2] =
