@@ -3,15 +3,16 @@
 
 The faults are patched into a copy of the tree under target/broken-rules, so no build of the product has them.
 All of them go into one build, and the variable TALLOW_BREAK chooses one. Name faults to run only those.
-With --check it builds nothing, and only makes sure that every patch still applies.
+With --check it only makes sure that every patch still applies, and with --build it only builds.
 """
 
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 from faults import FAULTS, PATCHES, PRELUDES
-from runs import COPY, ROOT, Run
+from runs import COPY, ROOT, Run, drill, drill_less_one_record
 
 # The engine's files are named from its src folder, and all others from the root.
 ENGINE = "crates/engine/src/"
@@ -47,7 +48,8 @@ def build() -> None:
         if not copy.exists() or copy.read_bytes() != content:
             copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_bytes(content)
-    subprocess.run(["cargo", "build", "--quiet", "-p", "tallow", "--target-dir", "target"], cwd=COPY, check=True)
+    command = ["cargo", "build", "--quiet", "--release", "-p", "tallow", "--target-dir", "target"]
+    subprocess.run(command, cwd=COPY, check=True)
 
 
 def findings(fault: str, run: Run) -> list[str]:
@@ -59,16 +61,26 @@ def main() -> int:
     check()
     if sys.argv[1:] == ["--check"]:
         return 0
+    if sys.argv[1:] == ["--build"]:
+        build()
+        return 0
     names = sys.argv[1:] or list(FAULTS)
     if unknown := [name for name in names if name not in FAULTS]:
         sys.exit(f"there is no fault {unknown[0]!r}: choose from {', '.join(FAULTS)}")
     build()
-    for run, name in {FAULTS[name].run: name for name in names}.items():
-        if false_alarms := findings("", run):
+    controls = {FAULTS[name].run: name for name in names}
+    trials = [("", run) for run in controls] + [(name, FAULTS[name].run) for name in names]
+    # Drills run on the real clock, so they go first, one at a time.
+    said = {trial: findings(*trial) for trial in trials if trial[1] in (drill, drill_less_one_record)}
+    simulations = [trial for trial in trials if trial not in said]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        said |= zip(simulations, pool.map(lambda trial: findings(*trial), simulations), strict=True)
+    for run, name in controls.items():
+        if false_alarms := said["", run]:
             sys.exit(f"with nothing broken, the run for {name} says: {false_alarms[0]}")
     missed = 0
     for name in names:
-        found = [line for line in findings(name, FAULTS[name].run) if FAULTS[name].verdict in line]
+        found = [line for line in said[name, FAULTS[name].run] if FAULTS[name].verdict in line]
         print(f"caught {name} ({len(found)}): {found[0]}" if found else f"MISSED {name}", flush=True)
         missed += not found
     return 1 if missed else 0

@@ -11,7 +11,7 @@ from tempfile import TemporaryDirectory
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 COPY = ROOT / "target" / "broken-rules"
-TALLOW = str(COPY / "target" / "debug" / "tallow")
+TALLOW = str(COPY / "target" / "release" / "tallow")
 CALM = str(HERE / "calm.toml")
 # A launcher claims a block of ports by listening on the first.
 PORT_BLOCKS = range(12_000, 32_000, 64)

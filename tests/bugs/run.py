@@ -10,6 +10,7 @@ Every script must hold, but for those in a folder's open.toml. Some of these are
 import argparse
 import os
 import re
+import select
 import signal
 import subprocess
 import sys
@@ -18,13 +19,16 @@ import time
 import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from queue import Queue
 
 HERE = Path(__file__).resolve().parent
-FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 28
+FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 60
+# The seconds and the CPU seconds of the slow cases. `--record` writes it again.
+TIMES = HERE / "times.tsv"
+SLOW_S, HEAVY_CPU_S = 30, 8
 PATIENCE_S = 420
 # These run last, alone, with all the ports.
 LARGE = {"journal/standby-ready-before-its-index", "scale/idle-peers-of-200-starve-core"}
@@ -64,6 +68,11 @@ def cases(names: set[str]) -> list[Case]:
     return found
 
 
+def recorded_times() -> dict[str, tuple[float, float]]:
+    rows = [line.split("\t") for line in TIMES.read_text().splitlines()]
+    return {case: (float(wall), float(cpu)) for case, wall, cpu in rows}
+
+
 def expected_to_fail() -> set[str]:
     bugs: dict[str, list[str]] = {}
     for path in HERE.glob("*/open.toml"):
@@ -74,8 +83,8 @@ def expected_to_fail() -> set[str]:
     return {script for scripts in bugs.values() for script in scripts}
 
 
-def run(case: Case, control: bool, ports: range) -> tuple[str, str]:
-    """The verdict, and what the script printed."""
+def run(case: Case, control: bool, ports: range) -> tuple[str, str, float]:
+    """The verdict, what the script printed, and the CPU seconds that it took with its children."""
     environment = os.environ | {
         "TALLOW_BIN": os.path.abspath(os.environ.get("TALLOW_BIN", "target/release/tallow")),
         "TALLOW_PORTS": f"{ports[0]}-{ports[-1]}",
@@ -86,42 +95,61 @@ def run(case: Case, control: bool, ports: range) -> tuple[str, str]:
     with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryDirectory() as folder:
         environment["TMPDIR"] = folder
         process = subprocess.Popen(command, env=environment, stdout=output, stderr=output, start_new_session=True)
-        with suppress(subprocess.TimeoutExpired):
-            process.wait(PATIENCE_S)
-        with suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)  # Whatever the script left running.
-        verdict = VERDICTS.get(process.wait(), "NOT RUN")
+        with open(os.pidfd_open(process.pid)) as ended:
+            poller = select.poll()
+            poller.register(ended)
+            poller.poll(PATIENCE_S * 1000)
+        os.killpg(process.pid, signal.SIGKILL)  # Whatever the script left running.
+        _, status, usage = os.wait4(process.pid, 0)
+        process.returncode = os.waitstatus_to_exitcode(status)
         output.seek(0)
-        return verdict, output.read().strip() or "no output"
+        verdict = VERDICTS.get(process.returncode, "NOT RUN")
+        return verdict, output.read().strip() or "no output", usage.ru_utime + usage.ru_stime
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="NAME")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all must hold")
-    parser.add_argument("--jobs", type=int, default=min(MOST_JOBS, max(1, len(os.sched_getaffinity(0)) // 3)))
+    cores = len(os.sched_getaffinity(0))
+    parser.add_argument("--jobs", type=int, default=min(MOST_JOBS, 4 * cores), help="the most cases at a time")
+    parser.add_argument("--size", choices=["usual", "large"], help="only the cases that run side by side, or alone")
+    parser.add_argument("--record", action="store_true", help="update the times by which cases are scheduled")
     arguments = parser.parse_args()
     if not 1 <= arguments.jobs <= MOST_JOBS:
         parser.error(f"--jobs is from 1 to {MOST_JOBS}")
     excused = set() if arguments.control else expected_to_fail()
     ports = range(FIRST_PORT, FIRST_PORT + PORTS_EACH * MOST_JOBS)
     free: Queue[range] = Queue()
-    for start in range(0, len(ports), PORTS_EACH):
+    for start in range(0, PORTS_EACH * arguments.jobs, PORTS_EACH):
         free.put(ports[start : start + PORTS_EACH])
+
+    times = recorded_times()
 
     def judge(case: Case) -> str:
         own, began = free.get(), time.monotonic()
-        verdict, output = run(case, arguments.control, ports if case.script in LARGE else own)
+        verdict, output, cpu = run(case, arguments.control, ports if case.script in LARGE else own)
         free.put(own)
+        times[str(case)] = (time.monotonic() - began, cpu)
         outcome = "open" if {case.script, str(case)} & excused else "passed" if verdict == "holds" else "FAILED"
         said = output if outcome == "FAILED" else output.splitlines()[-1]
         print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s): {said}", flush=True)
         return outcome
 
-    chosen = cases(set(arguments.names))
-    with ThreadPoolExecutor(arguments.jobs) as pool:
-        counts = Counter(pool.map(judge, [case for case in chosen if case.script not in LARGE]))
-    counts.update(judge(case) for case in chosen if case.script in LARGE)
+    chosen = sorted(cases(set(arguments.names)), key=lambda case: times.get(str(case), (0, 0)), reverse=True)
+    usual = [case for case in chosen if case.script not in LARGE and arguments.size != "large"]
+    heavy = [case for case in usual if times.get(str(case), (0, 0))[1] >= HEAVY_CPU_S]
+    # Most cases only wait. Each of those that compute has a core, and a third of the cores is left to the rest.
+    workers = max(1, cores * 2 // 3)
+    others = max(1, arguments.jobs - min(workers, len(heavy), arguments.jobs // 2))
+    with ThreadPoolExecutor(workers) as computing, ThreadPoolExecutor(others) as waiting:
+        outcomes = [computing.map(judge, heavy), waiting.map(judge, [case for case in usual if case not in heavy])]
+    counts = Counter(chain(*outcomes))
+    counts.update(judge(case) for case in chosen if case.script in LARGE and arguments.size != "usual")
+    if arguments.record:
+        kept = [(case, *times[case]) for case in map(str, cases(set())) if case in times]
+        slow = [(case, wall, cpu) for case, wall, cpu in kept if wall >= SLOW_S or cpu >= HEAVY_CPU_S]
+        TIMES.write_text("".join(f"{case}\t{wall:.0f}\t{cpu:.0f}\n" for case, wall, cpu in slow))
     print(f"{counts['passed']} passed, {counts['FAILED']} failed, {counts['open']} expected to fail")
     return int(counts["FAILED"] > 0)
 

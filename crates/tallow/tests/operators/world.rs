@@ -203,13 +203,16 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// Below the range from which the system picks, so that no outgoing connection takes one in the meantime.
+/// Below the range from which the system picks, so that no outgoing connection takes one in the meantime. A fifth
+/// stays open until this process ends, so that the processes of other tests keep off.
 pub fn four_free_ports() -> u16 {
     static TRIED: AtomicU32 = AtomicU32::new(0);
     loop {
-        let block = (std::process::id() % 100 * 30 + TRIED.fetch_add(1, Ordering::Relaxed)) % 3000;
-        let first = 20_000 + 4 * block as u16;
+        let block = (std::process::id() % 100 * 30 + TRIED.fetch_add(1, Ordering::Relaxed)) % 2400;
+        let first = 20_000 + 5 * block as u16;
+        let Ok(claim) = TcpListener::bind(("127.0.0.1", first + 4)) else { continue };
         if (first..first + 4).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
+            std::mem::forget(claim);
             return first;
         }
     }
