@@ -75,9 +75,9 @@ pub enum Handover {
     Repeatable,
     /// Never gives it twice. The sender will ask the receiver whether it arrived.
     Once,
-    /// Pays the client that carried `packet`, if it is still owed. `preimage` is either that, or the sender's
-    /// exchange key, from which the last node derives it.
-    Owed { preimage: [u8; 32], packet: PacketId },
+    /// Pays the client that carried `packet`, if it is still owed. The last node derives the preimage from the
+    /// `sender`'s exchange key.
+    Owed { sender: [u8; 32], packet: PacketId },
 }
 
 /// The start of a packet's condition.

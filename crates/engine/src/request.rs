@@ -125,7 +125,11 @@ pub enum Request {
         id: BundleId,
         answer: Result<Fulfill, Reject>,
     },
-
+    /// The client may have acted on an [`Output::Deliver`], and no answer can come. The sender is told `reject`.
+    BrokenAnswer {
+        id: BundleId,
+        reject: Reject,
+    },
     /// A Fulfill that answers no open delivery, and may answer one from before a restart. Refused if it cannot.
     LateFulfill {
         account: Name,

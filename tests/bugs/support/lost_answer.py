@@ -1,11 +1,9 @@
 """Set-ups in which a connector's answer is lost."""
 
-import os
 import time
-from pathlib import Path
 from typing import Any
 
-from operators import Network, Node, SetupError, need
+from operators import Network, Node, need
 from wire import CONTROL, Client, Receiver, pay, route
 
 
@@ -33,16 +31,3 @@ def lose_answer(net: Network, minimum: str) -> tuple[Node, Node, Client, Receive
     time.sleep(2)
     is_down.clear()
     return payer, last, connector, receiver, order
-
-
-def half_upgraded_line(net: Network, count: int = 2) -> tuple[Node, Node]:
-    """The ends of a line made by the last release. The first is upgraded, and with --control the last too."""
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
-    a, *_, b = net.line(count)
-    net.binary = new
-    for node in (a, b) if CONTROL else (a,):
-        node.restart()
-    need("a payment", lambda: a.pay(b.address, "1").complete)
-    return a, b

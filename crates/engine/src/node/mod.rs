@@ -283,6 +283,9 @@ impl Engine for Node {
                 let met = self.with_switch(|switch, parts| switch.on_client_answer(cx, parts, id, &answer));
                 return self.gate.output(cx, Output::Reply(ticket, met.map(|()| Reply::Done)));
             }
+            Request::BrokenAnswer { id, reject } => {
+                self.with_switch(|switch, parts| switch.on_broken_answer(cx, parts, id, reject)).map(done)
+            }
             Request::LateFulfill { account, fulfill } => self
                 .with_switch(|switch, parts| switch.on_late_fulfill(cx, parts, account, fulfill))
                 .map(done),

@@ -49,8 +49,7 @@ impl Node {
             Record::Review(review) => self.accounts.reviews.replay(review),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
-            Record::Carried(packets) => self.switch.handed.inherited.replay_paid(packets),
-            Record::Inherited(until) => self.switch.handed.inherited.replay(until),
+            Record::Carried(_) | Record::Inherited(_) => {}
             Record::RouteOrigin(prefix, is_learned) => self.replay_origin(prefix, is_learned),
             Record::LostInOutages(from, account, value) => {
                 self.switch.handed.replay_lost((from, account), value)

@@ -41,8 +41,11 @@ impl Node {
 
     /// It is paid from the operator's own money, as any credit is. A later reimbursement then stays with the node.
     pub(super) fn settle_packet(&mut self, cx: &mut Context<'_>, id: Id, pays: bool) -> Result<(), Refusal> {
-        let unknown =
-            || Refusal::NotFound(format!("no packet with the id {id} is unpaid: it may have been settled"));
+        let unknown = || {
+            Refusal::NotFound(format!(
+                "no packet with the id {id} is unpaid: it was settled, or is listed again with another copy"
+            ))
+        };
         let (mut row, key) = (Unpaid::find(cx, id).ok_or_else(unknown)?, format!("packet-{id}"));
         if !row.is_listed() {
             let is_repeat = pays && Activity::find(cx, &entry_key("credit", row.account, &key)).is_some();

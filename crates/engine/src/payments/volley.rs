@@ -47,6 +47,7 @@ impl Payments {
             self.plan_piece(cx, host, sending, lowest_fee)
         };
         let (proven, plan) = (sending.proven.take(), planned?);
+        host.check_exit(&sending.progress)?;
         let is_proven = proven.is_some_and(|path| path == plan.path);
         if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
             let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());
@@ -234,11 +235,9 @@ impl Payments {
         let attempt = progress
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
-        progress.address_offer(&attempt, progress.is_offering() && host.has_old_exit(progress));
-        let may_be_taken = self.send(cx, host, key, sending, &attempt, Some(plan)).map_err(|rejection| {
-            sending.progress.address_offer(&attempt, false);
-            Stuck::AtFirstLane(attempt.value, None, rejection)
-        })?;
+        let may_be_taken = self
+            .send(cx, host, key, sending, &attempt, Some(plan))
+            .map_err(|rejection| Stuck::AtFirstLane(attempt.value, None, rejection))?;
         let (reached, is_void) =
             (sending.progress.reached, !may_be_taken && sending.progress.stays_home(&attempt));
         sending.progress.launched(attempt);

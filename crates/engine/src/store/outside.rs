@@ -30,7 +30,7 @@ pub(crate) struct Outside {
     pub last_packet: PacketId,
     /// What the last bundle with money should bring to `exit`. Zero if that is not known.
     pub expected: Amount,
-    /// The last node keeps no record of the packet, and may have taken the reimbursement that it was last offered.
+    /// Only version 3 went by this.
     pub is_offer_open: bool,
     /// The last packet is to be smaller than the one that showed the rate, so it is first sent as a probe.
     pub needs_probe: bool,

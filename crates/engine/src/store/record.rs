@@ -67,14 +67,14 @@ pub(crate) enum Record<'a> {
     ClosedUntil(WallTime),
     LowFee(LowFee),
     Stake(StakeRecord),
-    /// Packets that were paid for: by version 2, or since while its packets are `Inherited`.
+    /// Only versions 2 and 3 went by this.
     Carried(Vec<PacketId>),
     /// A packet for an ILP client, by its outgoing id. `None` once it is paid, or cannot come again.
     Handed(BundleId, Option<Cow<'a, Handed>>),
     Unpaid(UnpaidList),
     /// The sender's part of what is listed for the account because of this node's own outages.
     LostInOutages(Party, Name, Total),
-    /// Until when a packet with no record may be one that version 2 gave to a client.
+    /// Only version 3 went by this.
     Inherited(Option<WallTime>),
     /// Whether the route for this prefix was learned from a connector. `None` once there is no route.
     RouteOrigin(String, Option<bool>),

@@ -4,7 +4,7 @@
 //! that wait for the operator are linked in a list.
 
 use tallow_journal::{Context, Entry, EntryKey, Urgency};
-use tallow_money::{Amount, Method, Name, Round, Total};
+use tallow_money::{Amount, Method, Name, Round};
 use tallow_wire::{WallTime, sha256, with_encoded};
 
 use super::codec::{read_whole, with_written};
@@ -18,7 +18,7 @@ pub(crate) struct Unpaid {
     pub id: Id,
     pub account: Name,
     pub method: Method,
-    /// What the client was given. Zero if only its sender knows.
+    /// What the client was given.
     pub amount: Amount,
     /// What the client has yet to be paid, if it took the packet.
     pub due: Amount,
@@ -27,8 +27,8 @@ pub(crate) struct Unpaid {
     pub condition: [u8; 32],
     pub destination: String,
     pub expires: WallTime,
-    /// If an outage of this node lost it: the lane or account that it came from, and what that would have paid.
-    pub outage: Option<(Party, Amount)>,
+    /// Each lane or account whose copy an outage of this node lost, and what it would have paid.
+    pub outages: Vec<(Party, Amount)>,
     /// Its client has said that it did not take it. So it is owed only what a sender brings, and is not listed.
     pub is_rejected: bool,
     /// Its neighbours in the list, or those that it last had.
@@ -64,7 +64,7 @@ impl Unpaid {
             condition,
             destination,
             expires,
-            outage: None,
+            outages: Vec::new(),
             is_rejected: false,
             older,
             newer,
@@ -80,17 +80,27 @@ impl Unpaid {
         cx.journal.find(&key_of(id)).map(|value| read_whole(&value).expect("the history holds what we wrote"))
     }
 
-    /// The largest copy that came without the mark of a packet that is given only once.
+    /// The copies that came without the mark of a packet that is given only once.
     pub fn find_unmarked(cx: &mut Context<'_>, packet: PacketId, destination: &str) -> Option<Self> {
-        let id = largest_unmarked(packet, destination).find(cx)?;
+        let id = row_of_unmarked(packet, destination).find(cx)?;
         Self::find(cx, id)
     }
 
-    /// Lets its sender find it, unless a larger copy has that place.
+    /// Lets its sender find it.
     pub fn note_unmarked(&self, cx: &mut Context<'_>) {
-        let packet = PacketId::of(&self.condition);
-        if Self::find_unmarked(cx, packet, &self.destination).is_none_or(|old| old.amount < self.amount) {
-            largest_unmarked(packet, &self.destination).write(cx, &self.id);
+        row_of_unmarked(PacketId::of(&self.condition), &self.destination).write(cx, &self.id);
+    }
+
+    /// Takes over what is left of an earlier copy's row. This one must be new.
+    pub fn add(&mut self, old: &Self) {
+        let sum = |a: Amount, b: Amount| (a.total() + b).saturating_amount();
+        (self.amount, self.due, self.advanced) =
+            (sum(self.amount, old.due), sum(self.due, old.due), old.advanced);
+        for &(from, _) in old.outages.iter().filter(|_| old.due > Amount::ZERO) {
+            match self.outages.iter_mut().find(|(party, _)| *party == from) {
+                Some((_, taken)) => *taken = sum(*taken, old.lost_in_outage(from)),
+                None => self.outages.push((from, old.lost_in_outage(from))),
+            }
         }
     }
 
@@ -98,9 +108,10 @@ impl Unpaid {
         self.due > Amount::ZERO && !self.is_rejected
     }
 
-    /// What is still unpaid of that, in its sender's method.
-    pub fn lost_in_outage(&self) -> Total {
-        self.outage.map_or(Total::ZERO, |(_, taken)| taken.share(self.due, self.amount, Round::Up).total())
+    /// What is still unpaid of the sender's part in [`Self::outages`], in its own method.
+    pub fn lost_in_outage(&self, from: Party) -> Amount {
+        let own = self.outages.iter().find(|(party, _)| *party == from);
+        own.map_or(Amount::ZERO, |(_, taken)| taken.share(self.due, self.amount, Round::Up))
     }
 
     fn write(&self, cx: &mut Context<'_>) {
@@ -153,7 +164,7 @@ fn hashed(name: &impl serde::Serialize) -> Id {
     Id { bytes: *with_encoded(name, sha256).first_chunk().expect("32 bytes hold 16") }
 }
 
-fn largest_unmarked(packet: PacketId, destination: &str) -> Memo<Id> {
+fn row_of_unmarked(packet: PacketId, destination: &str) -> Memo<Id> {
     Memo::new(key_of(hashed(&("unmarked", packet, destination))))
 }
 

@@ -7,7 +7,6 @@ use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Amount, Ppm};
 use tallow_wire::{Conn, encode, with_encoded};
 
-use super::handed::leaves_unknown;
 use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch};
 use crate::address::PREFIX;
 use crate::books::Ending;
@@ -357,10 +356,10 @@ impl Switch {
             parts.prices.cancel(fill);
         }
         if let Downstream::Client { .. } = downstream {
-            let is_unknown = leaves_unknown(rejection.reject.code);
-            let fate = (!held).then_some(if is_unknown { Fate::Unknown } else { Fate::Rejected });
+            self.handed.end(cx, id, (!held).then_some(Fate::Unknown));
             // Until then a restart would bring the flight back, and could charge for what was rejected.
-            if let Some(durable_at) = self.handed.end(cx, id, fate).filter(|_| cx.now.time < deadline) {
+            if passage.given > Amount::ZERO && cx.now.time < deadline {
+                let durable_at = cx.journal.flush();
                 return parts.gate.hold(durable_at, Held::Reject(Box::new((passage.upstream, rejection))));
             }
         }

@@ -5,7 +5,7 @@ use tallow_journal::{Context, Position};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
-use super::{Delivery, MARGIN, Parts, Passage, Switch};
+use super::{Delivery, Flight, MARGIN, Parts, Passage, Switch};
 use crate::address::Address;
 use crate::books::{Full, Load};
 use crate::frame::{Bundle, BundleId, Handover, Hop, PacketId, Part, Proof, Rejection};
@@ -236,6 +236,20 @@ impl Switch {
         self.conclude_for_client(cx, parts, id, answer)
     }
 
+    /// The client may have taken the packet, so it is listed.
+    pub(crate) fn on_broken_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        delivery: BundleId,
+        reject: Reject,
+    ) -> Result<(), Refusal> {
+        let id = *self.deliveries.get(&delivery).ok_or_else(not_awaited)?;
+        let flight = self.take_awaited(cx, id)?;
+        self.conclude(cx, parts, id, flight, Err(reject.into()));
+        Ok(())
+    }
+
     pub(super) fn conclude_for_client(
         &mut self,
         cx: &mut Context<'_>,
@@ -243,14 +257,21 @@ impl Switch {
         id: BundleId,
         answer: &Answer,
     ) -> Result<(), Refusal> {
-        let flight =
-            self.flights.remove_if(id, |flight| cx.now.time <= flight.deadline).ok_or_else(not_awaited)?;
+        let flight = self.take_awaited(cx, id)?;
         let answer = match answer {
             Ok(fulfill) => Ok((Amount::MAX, vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }])),
-            Err(reject) => Err(reject.clone().into()),
+            // Whatever its code. Any stranger's receiver can make a connector say R00, and a row takes disk for good.
+            Err(reject) => {
+                self.handed.end(cx, id, Some(Fate::Rejected));
+                Err(reject.clone().into())
+            }
         };
         self.conclude(cx, parts, id, flight, answer);
         Ok(())
+    }
+
+    fn take_awaited(&mut self, cx: &Context<'_>, id: BundleId) -> Result<Flight, Refusal> {
+        self.flights.remove_if(id, |flight| cx.now.time <= flight.deadline).ok_or_else(not_awaited)
     }
 }
 
@@ -276,27 +297,11 @@ impl Switch {
     ) -> Result<Option<Position>, Rejection> {
         let Passage { upstream, taken, given, fill, .. } = *passage;
         let (condition, destination) = (bundle.parts[0].condition, bundle.destination);
-        let (packet, expires) = (PacketId::of(&condition), cx.now.wall + deadline.since(cx.now.time));
-        let handed = || Handed {
-            account,
-            method: bundle.method,
-            amount: given,
-            condition,
-            destination: destination.into(),
-            expires,
-            is_once: bundle.handover == Handover::Once,
-            fate: Fate::Open { source: upstream.into(), taken, fill },
-        };
-        let is_known = self.handed.knows(cx, bundle.id, account, (packet, destination));
-        // A packet of nothing has no record, nor has one that an earlier release gave.
+        let (packet, is_once) = (PacketId::of(&condition), bundle.handover == Handover::Once);
+        let is_known = self.handed.knows(cx, bundle.id, account, (packet, destination))
+            || (is_once && self.handed.has_unmarked(cx, packet, destination));
+        // A packet of nothing has no record.
         if is_known || bundle.resent {
-            let is_inherited =
-                !is_known && given > Amount::ZERO && self.handed.inherited.may_be_in_flight(packet);
-            if is_inherited && check_is_packet(bundle).is_ok() {
-                self.afford_listing(cx, upstream, account)?;
-                self.handed.open(cx, bundle.id, handed());
-                self.handed.end(cx, bundle.id, Some(Fate::Unknown));
-            }
             let cause = "the packet may have been delivered before";
             return Err(Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
         }
@@ -317,7 +322,17 @@ impl Switch {
             return Err(Rejection::new(Code::T05_RATE_LIMITED, cause));
         }
         self.afford_listing(cx, upstream, account)?;
-        Ok(Some(self.handed.open(cx, bundle.id, handed())))
+        let handed = Handed {
+            account,
+            method: bundle.method,
+            amount: given,
+            condition,
+            destination: destination.into(),
+            expires: cx.now.wall + deadline.since(cx.now.time),
+            is_once,
+            fate: Fate::Open { source: upstream.into(), taken, fill },
+        };
+        Ok(Some(self.handed.open(cx, bundle.id, handed)))
     }
 
     /// Whether the sender's limit still covers what outages have left unpaid, if the next one loses all that is in flight.

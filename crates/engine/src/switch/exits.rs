@@ -8,7 +8,7 @@ use tallow_ilp::Code;
 use tallow_money::{Amount, Name};
 use tallow_wire::{NodeId, Time};
 
-use super::handed::{FREE_UNPAID_PACKETS, leaves_unknown};
+use super::handed::FREE_UNPAID_PACKETS;
 use super::refusals::Refusals;
 use super::{Downstream, Flight, Parts, Passage, lesson};
 use crate::frame::{Bundle, Handover, Rejection};
@@ -83,6 +83,11 @@ impl Unclear {
             self.last_forgiven.into_iter().for_each(|account| self.forgive(account));
         }
     }
+}
+
+/// Whether the last node may have listed a packet that has ended with this code.
+fn leaves_unknown(code: Code) -> bool {
+    matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR | Code::F05_WRONG_CONDITION)
 }
 
 /// Too large, too small or too late.

@@ -133,12 +133,8 @@ impl Switch {
             let lane = parts.links[link].lane(hop.method).ok_or_else(no_lane)?;
             return Ok((Next::Away(Downstream::Peer { link, lane }), hop.method, hop.least));
         }
-        if let Handover::Owed { preimage: key, packet } = bundle.handover {
-            let client = match Self::recipient(parts, bundle.destination) {
-                Ok((Next::Away(Downstream::Client { account, method }), _)) => Some((account, method)),
-                _ => None,
-            };
-            let debt = self.find_debt(cx, parts, upstream, bundle, (key, packet), client)?;
+        if let Handover::Owed { sender, packet } = bundle.handover {
+            let debt = self.find_debt(cx, parts, upstream, bundle, (sender, packet))?;
             let (method, least) = (debt.packet.method, debt.least);
             return Ok((Next::Owed(debt.into()), method, least));
         }

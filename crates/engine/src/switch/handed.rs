@@ -8,12 +8,10 @@ use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tallow_ilp::Code;
 use tallow_journal::{Context, Position, Urgency};
 use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Budget, Time, WallTime};
 
-use super::inherited::Inherited;
 use super::{LONGEST_EXPIRY, MAX_LAG};
 use crate::allowance::Allowance;
 use crate::frame::{BundleId, PacketId};
@@ -47,7 +45,6 @@ pub(crate) struct HandedPackets {
     lost: BTreeMap<Party, Lost>,
     /// Those that clients had when the last run ended, or that expired while it stood still. Their answers may be lost.
     missed: BTreeSet<BundleId>,
-    pub inherited: Inherited,
 }
 
 /// The value of the listed packets that this node's own outages lost.
@@ -64,11 +61,6 @@ struct Paid {
     newer: HashSet<(PacketId, Name)>,
     older: HashSet<(PacketId, Name)>,
     turns_at: Time,
-}
-
-/// Whether a client may have carried a packet that has ended with this code.
-pub(super) fn leaves_unknown(code: Code) -> bool {
-    matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR | Code::F05_WRONG_CONDITION)
 }
 
 fn all_of(packet: PacketId) -> RangeInclusive<(PacketId, BundleId)> {
@@ -92,6 +84,18 @@ impl HandedPackets {
             || self.copies(packet).any(|(_, it)| it.account == account || it.destination == destination)
             || [&self.paid.newer, &self.paid.older].iter().any(|paid| paid.contains(&(packet, account)))
             || Unpaid::find(cx, Unpaid::id_of(packet, destination)).is_some()
+    }
+
+    /// Whether a copy without the mark is in flight, or has been listed. A relay can take the mark off and add copies of
+    /// its own, and a marked one would then draw the reimbursement to itself.
+    pub(super) fn has_unmarked(&self, cx: &mut Context<'_>, packet: PacketId, destination: &str) -> bool {
+        self.out_unmarked(packet, destination).is_some()
+            || Unpaid::find_unmarked(cx, packet, destination).is_some()
+    }
+
+    /// Whether its client has yet to be paid for it, or to reject it.
+    pub(super) fn is_open(&self, id: BundleId) -> bool {
+        self.by_id.get(&id).is_some_and(|handed| matches!(handed.fate, Fate::Open { .. }))
     }
 
     /// The packet that a sender offers to pay for, whichever account had it, if it is still in memory.
@@ -134,9 +138,7 @@ impl HandedPackets {
     pub(super) fn pay(&mut self, cx: &mut Context<'_>, id: BundleId, is_dust: bool) {
         let Some(handed) = self.by_id.get(&id).cloned() else { return };
         if handed.is_once {
-            let packet = PacketId::of(&handed.condition);
-            self.paid.insert(cx.now.time, (packet, handed.account));
-            self.inherited.note_paid(cx, packet);
+            self.paid.insert(cx.now.time, (PacketId::of(&handed.condition), handed.account));
         }
         self.earn(&handed, if is_dust { 1 } else { 2 });
         self.write(cx, id, None);
@@ -149,21 +151,22 @@ impl HandedPackets {
         }
     }
 
-    /// Its flight has ended unpaid. `None` if the client was never given it.
-    pub(super) fn end(&mut self, cx: &mut Context<'_>, id: BundleId, fate: Option<Fate>) -> Option<Position> {
-        let handed = self.by_id.get(&id)?.clone();
-        if let Some((Fate::Unknown, parties)) = fate.as_ref().zip(handed.parties()) {
+    /// An open packet has ended unpaid. `None` if the client was never given it.
+    pub(super) fn end(&mut self, cx: &mut Context<'_>, id: BundleId, fate: Option<Fate>) {
+        let Some(handed) = self.by_id.get(&id).cloned() else { return };
+        let Some(parties) = handed.parties() else { return };
+        if let Some(Fate::Unknown) = fate {
             self.begin_counting(parties);
             let was_away = self.missed.contains(&id);
-            let outage = match handed.fate {
+            let outages = match handed.fate {
                 // A payment keeps what is in doubt reserved, and finds out.
-                Fate::Open { source: Source::Payment { .. }, .. } => None,
-                Fate::Open { taken, .. } if was_away => Some((parties.0, taken)),
-                _ => None,
+                Fate::Open { source: Source::Payment { .. }, .. } => Vec::new(),
+                Fate::Open { taken, .. } if was_away => vec![(parties.0, taken)],
+                _ => Vec::new(),
             };
-            let row = Unpaid { outage, ..Unpaid::new(id, &handed) };
+            let mut row = Unpaid { outages, ..Unpaid::new(id, &handed) };
             if !handed.is_once {
-                row.note_unmarked(cx);
+                self.join_copies(cx, &mut row);
             }
             self.put_unpaid(cx, row);
         } else {
@@ -171,13 +174,29 @@ impl HandedPackets {
         }
         let fate = fate.filter(|fate| handed.is_once || !matches!(fate, Fate::Rejected));
         self.ended.extend(fate.is_some().then_some((cx.now.time + LONGEST_EXPIRY, id)));
-        Some(self.write(cx, id, fate.map(|fate| Handed { fate, ..handed })))
+        self.write(cx, id, fate.map(|fate| Handed { fate, ..handed }));
+    }
+
+    /// Unmarked copies share one row, since nothing says which of them a reimbursement is for. The sum takes a new id,
+    /// so an operator who pays a row pays no more than it showed.
+    fn join_copies(&mut self, cx: &mut Context<'_>, row: &mut Unpaid) {
+        match Unpaid::find_unmarked(cx, PacketId::of(&row.condition), &row.destination) {
+            Some(old) if (old.account, old.method) == (row.account, row.method) => {
+                row.add(&old);
+                self.put_unpaid(cx, Unpaid { due: Amount::ZERO, advanced: Amount::ZERO, ..old });
+            }
+            // The route has changed between the copies, and each account has a row.
+            Some(old) if old.due >= row.due => return,
+            _ => {}
+        }
+        row.note_unmarked(cx);
     }
 
     pub fn put_unpaid(&mut self, cx: &mut Context<'_>, row: Unpaid) {
-        if let Some((from, _)) = row.outage {
-            let before = Unpaid::find(cx, row.id).map_or(Total::ZERO, |old| old.lost_in_outage());
-            let value = (self.lost_at(from, row.account) + row.lost_in_outage()).saturating_sub(before);
+        for &(from, _) in &row.outages {
+            let before = Unpaid::find(cx, row.id).map_or(Amount::ZERO, |old| old.lost_in_outage(from));
+            let value =
+                (self.lost_at(from, row.account) + row.lost_in_outage(from)).saturating_sub(before.total());
             Record::LostInOutages(from, row.account, value).append(cx, Urgency::Now);
             self.replay_lost((from, row.account), value);
         }
@@ -205,14 +224,12 @@ impl HandedPackets {
 
     /// Those that had ended are kept as if they were new, since no clock says how long the node was down.
     pub(super) fn start(&mut self, now: Time) {
-        let is_open = |id: &BundleId| matches!(self.by_id[id].fate, Fate::Open { .. });
-        let (open, ended): (BTreeSet<_>, _) = self.by_id.keys().copied().partition(is_open);
+        let (open, ended): (BTreeSet<_>, _) = self.by_id.keys().copied().partition(|id| self.is_open(*id));
         (self.missed, self.ended) = (open, ended.into_iter().map(|id| (now + LONGEST_EXPIRY, id)).collect());
     }
 
     /// It rides on rounds that happen anyway.
     pub(super) fn sweep(&mut self, cx: &mut Context<'_>) {
-        self.inherited.sweep(cx);
         for _ in 0..DUE_PER_ROUND {
             let is_full = self.ended.len() > MAX_ENDED;
             let old = self.ended.pop_front_if(|(expires, _)| is_full || *expires + KEPT <= cx.now.time);
@@ -253,7 +270,7 @@ impl HandedPackets {
         let lost = self.lost.iter().flat_map(|(&from, lost)| {
             lost.by_client.iter().map(move |(&account, &value)| Record::LostInOutages(from, account, value))
         });
-        handed.chain([Record::Unpaid(self.unpaid)]).chain(lost).chain(self.inherited.checkpoint())
+        handed.chain([Record::Unpaid(self.unpaid)]).chain(lost)
     }
 }
 

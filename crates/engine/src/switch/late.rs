@@ -27,9 +27,6 @@ pub(super) struct Late(BTreeMap<(Name, [u8; 32]), Vec<BundleId>>);
 impl Switch {
     /// Comes before anything else can use the credit that these flights have taken.
     pub(crate) fn revive(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
-        if parts.announcer.predates_records {
-            self.handed.inherited.begin(cx);
-        }
         self.handed.start(cx.now.time);
         self.ask_about_client_packets(cx, parts);
         let open = self.handed.iter().filter(|(_, handed)| matches!(handed.fate, Fate::Open { .. }));

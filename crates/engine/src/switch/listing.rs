@@ -8,10 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, Position};
-use tallow_money::{Amount, Name};
+use tallow_money::Name;
 use tallow_wire::Time;
 
-use super::handed::leaves_unknown;
 use super::{Downstream, Flight, MAX_LAG, Parts, Switch};
 use crate::frame::{BundleId, Rejection};
 use crate::store::Party;
@@ -67,8 +66,7 @@ impl Switch {
     ) {
         if let Downstream::Client { account, .. } = flight.downstream
             && !flight.held
-            && flight.passage.given > Amount::ZERO
-            && leaves_unknown(rejection.reject.code)
+            && self.handed.is_open(id)
         {
             let (_, seen_at) = self.looks.around(flight.deadline, cx.now.time);
             self.handed.note_failure(cx.now.wall - cx.now.time.since(seen_at), id);

@@ -16,7 +16,6 @@ mod exits;
 mod flights;
 mod forward;
 mod handed;
-mod inherited;
 mod late;
 mod listing;
 mod looks;

@@ -4,13 +4,10 @@
 //! so a sender can offer the money as often as it likes. The preimage comes from a secret that only these two nodes
 //! share, and covers the destination and the least that must arrive, so a relay can neither redirect the money nor keep
 //! most of it. Nor can it forge a refusal.
-//!
-//! A last node of an earlier release has no record, and needs the preimage in the clear.
 
-use data_encoding::HEXLOWER;
 use tallow_ilp::Code;
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name, Ppm, Round};
+use tallow_money::{Amount, Ppm, Round};
 use tallow_wire::{ExchangeKey, encode, hmac, sha256};
 
 use super::{Parts, Passage, Switch};
@@ -38,20 +35,16 @@ fn read_owed_data(data: &[u8]) -> Option<(Amount, Ppm)> {
 }
 
 impl Switch {
-    /// Gives the part a condition that only the node with the key `last` can fulfil, unless that needs it in the clear.
+    /// Gives the part a condition that only the node with the key `last` can fulfil.
     pub(crate) fn seal_owed(
         &self,
         last: &ExchangeKey,
-        is_in_clear: bool,
         (packet, destination): (PacketId, &str),
         part: &mut Part<'_>,
     ) -> Option<Handover> {
         let preimage = self.owed_preimage(last, (packet, destination), part.data)?;
         part.condition = sha256(&preimage);
-        Some(Handover::Owed {
-            preimage: if is_in_clear { preimage } else { self.key.exchange_key().0 },
-            packet,
-        })
+        Some(Handover::Owed { sender: self.key.exchange_key().0, packet })
     }
 
     /// Whether the node with the key `last` has itself refused, for good, the bundle that had this `data`.
@@ -70,27 +63,21 @@ impl Switch {
         Some(hmac(&self.key.agree(other)?, &encode(&("owed", packet, data))))
     }
 
-    /// `client` would get a packet for that destination today.
     pub(super) fn find_debt(
         &self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         upstream: Upstream,
         bundle: &Bundle<'_>,
-        (key, packet): ([u8; 32], PacketId),
-        client: Option<(Name, Method)>,
+        (sender, packet): ([u8; 32], PacketId),
     ) -> Result<Debt, Rejection> {
         let wrong = || Rejection::new(Code::F05_WRONG_CONDITION, "the preimage does not fit");
         let [Part { condition, data, .. }] = bundle.parts[..] else { return Err(wrong()) };
         let destination = bundle.destination;
-        let is_in_clear = sha256(&key) == condition;
-        let (preimage, (least, share)) = if is_in_clear {
-            (key, (Amount::ZERO, Ppm(0)))
-        } else {
-            parts.charge_errand(cx.now.time, upstream)?;
-            let preimage = self.owed_preimage(&ExchangeKey(key), (packet, destination), data);
-            preimage.filter(|it| sha256(it) == condition).zip(read_owed_data(data)).ok_or_else(wrong)?
-        };
+        parts.charge_errand(cx.now.time, upstream)?;
+        let preimage = self.owed_preimage(&ExchangeKey(sender), (packet, destination), data);
+        let (preimage, (least, share)) =
+            preimage.filter(|it| sha256(it) == condition).zip(read_owed_data(data)).ok_or_else(wrong)?;
         let refuse = |code, cause| for_good(Rejection::new(code, cause), &preimage);
         let in_flight = || Rejection::new(Code::T00_INTERNAL_ERROR, "the packet is still in flight");
         let recent = self.handed.recent(packet, destination);
@@ -98,33 +85,13 @@ impl Switch {
         if recent.is_some_and(|(_, handed)| matches!(handed.fate, Fate::Open { .. })) {
             return Err(in_flight());
         }
-        // Each payer has one go at an inherited packet, or any relay could cancel the debt with a crumb.
-        let payer = if is_in_clear { &[] } else { &key[..] };
-        let id = Unpaid::id_of(packet, &format!("{destination} {}", HEXLOWER.encode(payer)));
-        let inherited = client.filter(|_| self.handed.inherited.may_owe(packet)).map(|(account, method)| {
-            Unpaid::find(cx, id).unwrap_or_else(|| Unpaid {
-                id,
-                account,
-                method,
-                amount: Amount::ZERO,
-                due: Amount::MAX,
-                advanced: Amount::ZERO,
-                condition,
-                destination: destination.into(),
-                expires: cx.now.wall,
-                outage: None,
-                is_rejected: false,
-                older: None,
-                newer: None,
-            })
-        });
         let rejected = recent.map(|(bundle, it)| Unpaid { is_rejected: true, ..Unpaid::new(bundle, it) });
         let marked = Unpaid::find(cx, Unpaid::id_of(packet, destination)).or(rejected);
-        // A relay can take the mark off, and add copies of its own.
-        let largest = Unpaid::find_unmarked(cx, packet, destination).into_iter().chain(marked);
-        let owed = largest.max_by_key(|it| it.amount).or(inherited);
-        let owed = owed.filter(|it| it.due.max(it.advanced) > Amount::ZERO);
-        if self.handed.out_unmarked(packet, destination) > owed.as_ref().map(|it| it.amount) {
+        // A relay can take the mark off.
+        let owed = marked.or_else(|| Unpaid::find_unmarked(cx, packet, destination));
+        let unpaid = |it: &Unpaid| it.due.max(it.advanced);
+        let owed = owed.filter(|it| unpaid(it) > Amount::ZERO);
+        if self.handed.out_unmarked(packet, destination) > owed.as_ref().map(unpaid) {
             return Err(in_flight());
         }
         let packet =
@@ -159,7 +126,7 @@ impl Switch {
             self.handed.begin_counting((passage.upstream.party(), account));
             self.afford_listing(cx, passage.upstream, account)?;
         }
-        packet.due = if due == Amount::MAX { Amount::ZERO } else { due.saturating_sub(given) };
+        packet.due = due.saturating_sub(given);
         packet.advanced = advanced.saturating_sub(surplus);
         self.handed.put_unpaid(cx, packet);
         self.fulfill(

@@ -182,16 +182,24 @@ async fn await_answer(
     request: RequestBuilder,
     _slot: OwnedSemaphorePermit,
 ) {
-    let answer = match exchange(request).await {
-        Ok(None) => return,
-        Ok(Some(answer)) => answer,
+    let Some(exchanged) = exchange(request).await.transpose() else { return };
+    let Some(id) = links.with(name, |link| link.http.open.remove(&id)) else { return };
+    let request = match exchanged {
+        Ok(answer) => Request::Answer { id, answer },
         Err(error) => {
             // The cause may name the operator's own hosts, so the sender is not told it.
             tracing::debug!(account = %name, "ILP over HTTP failed: {error:#}");
-            Err(links.reject(code_for(&error), "the account's ILP client gave no answer"))
+            let reject = |code| links.reject(code, "the account's ILP client gave no answer");
+            match code_if_untaken(&error) {
+                Some(code) => Request::Answer { id, answer: Err(reject(code)) },
+                None if error.downcast_ref().is_some_and(reqwest::Error::is_timeout) => {
+                    Request::BrokenAnswer { id, reject: reject(Code::R00_TRANSFER_TIMED_OUT) }
+                }
+                None => Request::BrokenAnswer { id, reject: reject(Code::T00_INTERNAL_ERROR) },
+            }
         }
     };
-    links.conclude(name, links.with(name, |link| link.http.open.remove(&id)).map(|bundle| (bundle, answer)));
+    links.node.insist(Party::Account(name), [request]);
 }
 
 /// `None` if the answer is to be posted back.
@@ -204,13 +212,12 @@ async fn exchange(request: RequestBuilder) -> anyhow::Result<Option<Answer>> {
     }
 }
 
-/// T00 and R00 tell the sender that the client may have acted on the packet. The others say that it did not.
-fn code_for(error: &anyhow::Error) -> Code {
-    match error.downcast_ref::<reqwest::Error>().map(|error| (error, error.status())) {
-        Some((error, _)) if error.is_connect() || error.is_builder() => Code::T01_PEER_UNREACHABLE,
-        Some((error, _)) if error.is_timeout() => Code::R00_TRANSFER_TIMED_OUT,
-        Some((_, Some(StatusCode::TOO_MANY_REQUESTS))) => Code::T02_PEER_BUSY,
-        Some((_, Some(status))) if status.is_client_error() => Code::T01_PEER_UNREACHABLE,
-        _ => Code::T00_INTERNAL_ERROR,
+/// `None` if the client may have acted on the packet.
+fn code_if_untaken(error: &anyhow::Error) -> Option<Code> {
+    let error = error.downcast_ref::<reqwest::Error>()?;
+    match error.status() {
+        Some(StatusCode::TOO_MANY_REQUESTS) => Some(Code::T02_PEER_BUSY),
+        Some(status) => status.is_client_error().then_some(Code::T01_PEER_UNREACHABLE),
+        None => (error.is_connect() || error.is_builder()).then_some(Code::T01_PEER_UNREACHABLE),
     }
 }

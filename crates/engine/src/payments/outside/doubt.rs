@@ -40,16 +40,13 @@ const MAX_REIMBURSEMENT_TRIES: u32 = 12;
 /// In place of what a packet brought, when only the operator says that it arrived.
 const UNTOLD: u64 = 0;
 
-const OFFER_UNANSWERED: &str = "a packet has arrived, and its connector's node has not said whether it was reimbursed: a charge sends nothing more";
-const OLD_EXIT: &str =
-    "a packet has arrived, and its connector's node must upgrade to be paid safely: a charge pays it anyway";
 const CARRIER_UNPAID: &str = "a packet has arrived, and the connector that carried it cannot be paid yet: a charge lets it be paid less";
 const RECEIVER_SILENT: &str =
     "the answer to a packet was lost, and the receiver has not said whether it arrived";
 const NEXT_HOP_SILENT: &str =
     "the answer to a packet was lost, and the next hop has not said whether it arrived";
 /// Why a payment is in doubt. Each is true only while the doubt lasts.
-const DOUBTS: [&str; 5] = [OFFER_UNANSWERED, OLD_EXIT, CARRIER_UNPAID, RECEIVER_SILENT, NEXT_HOP_SILENT];
+const DOUBTS: [&str; 3] = [CARRIER_UNPAID, RECEIVER_SILENT, NEXT_HOP_SILENT];
 const CLEARED: &str = "the answer to a packet was lost, and the payment stopped while that was in doubt";
 
 /// The payments that have not ended, by the hash of their receiver's address.
@@ -142,11 +139,8 @@ impl Sending {
             // Version 1 did not lower it after a Reject.
             *reached = attempts.first().map_or(payment.sent, Attempt::end);
         }
-        match outside.stage {
-            _ if attempts.is_empty() => {}
-            // Version 2 expected nothing, and sent every reimbursement in the clear.
-            Stage::Reimbursing(_) => outside.is_offer_open |= outside.expected == Amount::ZERO,
-            _ => outside.stage = Stage::Asking,
+        if !attempts.is_empty() && !matches!(outside.stage, Stage::Reimbursing(_)) {
+            outside.stage = Stage::Asking;
         }
     }
 
@@ -233,7 +227,7 @@ impl Payments {
         sending: &mut Sending,
     ) -> bool {
         let now = cx.now.time;
-        let Some(Outside { stage, total, is_offer_open, .. }) = sending.progress.outside.as_deref() else {
+        let Some(Outside { stage, total, .. }) = sending.progress.outside.as_deref() else {
             return true;
         };
         let is_unanswerable = total.is_none() || *stage == Stage::Unanswerable;
@@ -253,12 +247,6 @@ impl Payments {
             Stage::Checking if is_unanswerable || sending.is_closing(now) => {
                 self.dismiss_doubt(cx, host, sending)
             }
-            // Such a last node would pay a second one too.
-            Stage::Reimbursing(_) if *is_offer_open => {
-                self.report_doubt(cx, host, key, sending, OFFER_UNANSWERED);
-                self.give_up_place(sending);
-                return false;
-            }
             // It may round to nothing on every route. The last node goes on listing it.
             Stage::Reimbursing(arrived)
                 if is_stuck && (1..dust.total().0).contains(&sending.progress.doubt().0) =>
@@ -266,16 +254,7 @@ impl Payments {
                 self.settle_arrival(cx, host, sending, arrived);
                 return self.review_outside(cx, host, key, sending);
             }
-            Stage::Reimbursing(_) if is_stuck => {
-                let failure = sending.progress.payment.failure.as_ref();
-                let is_unopened = failure.is_some_and(|it| it.code == Code::F05_WRONG_CONDITION.to_string());
-                let cause = if is_unopened && host.has_old_exit(&sending.progress) {
-                    OLD_EXIT
-                } else {
-                    CARRIER_UNPAID
-                };
-                self.report_doubt(cx, host, key, sending, cause);
-            }
+            Stage::Reimbursing(_) if is_stuck => self.report_doubt(cx, host, key, sending, CARRIER_UNPAID),
             Stage::Checking | Stage::Reimbursing(_) => {}
             Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 if is_unanswerable || is_overdue {
@@ -416,35 +395,15 @@ impl Progress {
             && self.attempts.iter().any(|it| it.value > Amount::ZERO && !it.route.is_empty())
     }
 
-    /// Whether the carrier of the packet in doubt is being offered its money. An offer in the clear that is not in
-    /// flight waits for the operator.
+    /// Whether the carrier of the packet in doubt is being offered its money.
     pub(in crate::payments) fn is_offering(&self) -> bool {
-        let is_offering = |it: &Outside| {
-            matches!(it.stage, Stage::Reimbursing(_)) && !(it.is_offer_open && self.attempts.is_empty())
-        };
-        self.doubt() > Total::ZERO && self.outside.as_deref().is_some_and(is_offering)
-    }
-
-    /// Comes before a new attempt is sealed, and again with `false` if that did not leave. Past a relay it goes in the
-    /// clear only on the operator's word, since the relay could keep it then, and can make a last node seem old.
-    pub(in crate::payments) fn address_offer(&mut self, attempt: &Attempt, has_old_exit: bool) {
-        if let Some(outside) = &mut self.outside {
-            let is_charged = outside.is_insisted || outside.stage == Stage::Reimbursing(UNTOLD);
-            outside.is_offer_open = has_old_exit && (is_charged || attempt.route.len() == 1);
-        }
+        self.doubt() > Total::ZERO
+            && self.outside.as_ref().is_some_and(|it| matches!(it.stage, Stage::Reimbursing(_)))
     }
 
     /// Whether the operator wants the carrier paid, however little reaches it.
     pub(super) fn is_insisted(&self) -> bool {
         self.outside.as_ref().is_some_and(|it| it.is_insisted)
-    }
-}
-
-impl Host<'_> {
-    /// Whether the payment's last node, by its announcement, cannot open a sealed reimbursement.
-    pub(in crate::payments) fn has_old_exit(&self, progress: &Progress) -> bool {
-        let (last, _) = progress.exit();
-        last != self.parts.id && self.parts.routes.node(last).is_some_and(|last| !last.keeps_records)
     }
 }
 

@@ -2,7 +2,6 @@
 //!
 //! The last node pays no more than its client is owed, so the offers go on until that node takes or refuses one.
 
-use tallow_ilp::Code;
 use tallow_journal::Context;
 use tallow_money::{Amount, Ppm, Round, Total};
 
@@ -85,9 +84,6 @@ impl Payments {
     ) {
         let is_final = attempt.value > Amount::ZERO
             && rejection.is_some_and(|rejection| sending.progress.ends_offers(host, attempt, rejection));
-        let code = rejection.map(|it| it.reject.code);
-        sending.outside().is_offer_open &=
-            matches!(code, Some(Code::R00_TRANSFER_TIMED_OUT | Code::F05_WRONG_CONDITION));
         match rejection {
             None => {
                 self.spend(host, sending, attempt.end());
@@ -114,13 +110,6 @@ impl Progress {
     /// Whether the last node has itself refused the offer, for good.
     fn ends_offers(&self, host: &Host<'_>, attempt: &Attempt, rejection: &Rejection) -> bool {
         let Some((outside, last)) = self.outside.as_ref().zip(self.receiver) else { return false };
-        if outside.is_offer_open {
-            return usize::from(rejection.distance) == attempt.route.len()
-                && matches!(
-                    rejection.reject.code,
-                    Code::F00_BAD_REQUEST | Code::F02_UNREACHABLE | Code::F07_CANNOT_RECEIVE
-                );
-        }
         let packet = (outside.last_packet, outside.details.destination.as_str());
         host.switch.refuses_owed(&last, packet, &outside.offer(self, attempt), rejection)
     }

@@ -125,7 +125,7 @@ impl Progress {
         let Some(outside) = &mut self.outside else { return Some(Handover::Repeatable) };
         if let Stage::Reimbursing(_) = outside.stage {
             let packet = (outside.last_packet, outside.details.destination.as_str());
-            return switch.seal_owed(&self.receiver?, outside.is_offer_open, packet, sealed);
+            return switch.seal_owed(&self.receiver?, packet, sealed);
         }
         if sealed.amount > Amount::ZERO {
             outside.last_packet = PacketId::of(&sealed.condition);

@@ -16,7 +16,7 @@ use crate::payments::Payments;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
-use crate::payments::plan::Plan;
+use crate::payments::plan::{Plan, Stuck};
 use crate::payments::progress::Attempt;
 use crate::payments::sending::{PROMPT_RETRIES, Sending};
 use crate::request::{Minimum, Order, Refusal};
@@ -131,6 +131,23 @@ impl Payments {
         if let Some(plan) = plan.filter(|_| !is_final) {
             host.parts.routes.report(cx.now, &plan.path, taught);
         }
+    }
+}
+
+impl Host<'_> {
+    /// A last node of 4724764 keeps no record of what its clients carry, so a lost answer could not be made good. It can
+    /// lie past a relay, where refusing its link does not reach. A payment that has begun still finds out what arrived.
+    pub(in crate::payments) fn check_exit(&self, progress: &Progress) -> Result<(), Stuck> {
+        let (last, _) = progress.exit();
+        let may_pay = progress.outside.as_ref().is_some_and(|it| it.stage == Stage::Paying);
+        if may_pay
+            && last != self.parts.id
+            && self.parts.routes.node(last).is_some_and(|it| !it.keeps_records)
+        {
+            let cause = format!("the last node, {last}, runs release 4724764 and must upgrade first");
+            return Err(Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, cause)));
+        }
+        Ok(())
     }
 }
 

@@ -32,7 +32,8 @@ layout!(
         condition: [u8; 32],
         destination: String,
         expires: WallTime,
-        outage: Option<(Party, Amount)>,
+        // Version 3 had an option here, which has the bytes of a list of at most one.
+        outages: Vec<(Party, Amount)>,
         is_rejected: bool,
         older: Option<Id>,
         newer: Option<Id>,
