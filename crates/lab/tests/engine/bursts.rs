@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use tallow_engine::{Account, Change, Order, Output, Payment, Reply, Request, Ticket, business};
-use tallow_ilp::{Code, Prepare, Reject};
+use tallow_ilp::Prepare;
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_money::{Amount, Name};
 
-use crate::packets::{PREIMAGE, answer, delivery, fulfill, send, send_as, unpaid, with_senders};
+use crate::packets::{PREIMAGE, answer, broken, delivery, fulfill, send, send_as, unpaid, with_senders};
 use crate::support::*;
 use crate::swaps::{in_euros, market_layout, price_the_euro};
 
@@ -28,14 +28,16 @@ fn fail_together(are_rejected: bool) -> (Rig, Vec<Ticket>) {
         destination: format!("{}.client", Rig::address(0)),
         data: Vec::new(),
     };
-    let send = |account| rig.send(0, Request::Send { account, prepare: prepare.clone() });
-    let tickets = Vec::from_iter([flooder; FLOOD].into_iter().chain([other]).map(send));
+    let send = |(number, account): (usize, Name)| {
+        let prepare = Prepare { condition: tallow_wire::sha256(&number.to_le_bytes()), ..prepare.clone() };
+        rig.send(0, Request::Send { account, prepare })
+    };
+    let tickets = Vec::from_iter([flooder; FLOOD].into_iter().chain([other]).enumerate().map(send));
     rig.run(SECOND);
     assert_eq!(answered(&rig, &tickets), 0);
     for (node, output) in std::mem::take(&mut rig.outputs).into_iter().filter(|_| are_rejected) {
         if let Output::Deliver { id, .. } = output {
-            let answer = Err(Reject::new(Code::T00_INTERNAL_ERROR, "", ""));
-            rig.send(node, Request::Answer { id, answer });
+            rig.send(node, broken(id));
         }
     }
     rig.run_until(|rig| answered(rig, &tickets) > 0);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallow_engine::books::UnpaidPacket;
-use tallow_engine::frame::{Bundle, BundleId, Frame, Handover};
+use tallow_engine::frame::{Bundle, BundleId, Frame};
 use tallow_engine::{
     Account, Event, LONGEST_EXPIRY, MARGIN, Order, Output, PaymentState, Refusal, Reply, Request, Ticket,
 };
@@ -13,7 +13,7 @@ use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Name, Total};
-use tallow_wire::{Conn, NetEvent, decode, encode};
+use tallow_wire::{Conn, NetEvent, decode, encode, sha256};
 
 use crate::support::*;
 
@@ -63,6 +63,11 @@ fn offer_fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) -
 #[track_caller]
 pub fn fulfill(rig: &mut Rig, node: usize, id: BundleId, preimage: [u8; 32]) {
     assert!(offer_fulfill(rig, node, id, preimage), "the Fulfill was refused");
+}
+
+/// As after a 5xx.
+pub fn broken(id: BundleId) -> Request {
+    Request::BrokenAnswer { id, reject: Reject::new(Code::T00_INTERNAL_ERROR, "", "") }
 }
 
 pub fn answer(rig: &mut Rig, ticket: Ticket) -> Answer {
@@ -520,7 +525,7 @@ fn a_packet_whose_answer_broke_is_not_given_again_when_a_relay_restarts() {
     let ticket = send(&mut rig, 0, 2, units(50));
     let (id, _) = delivery(&mut rig);
     rig.kill(Process::Node(1), Disk::Kept);
-    rig.send(2, Request::Answer { id, answer: Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")) });
+    rig.send(2, broken(id));
     rig.run(SECOND);
     rig.heal(Process::Node(1));
     assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
@@ -559,16 +564,32 @@ fn a_packet_that_its_client_rejected_is_not_listed_and_no_restart_lets_it_be_ful
 }
 
 #[test]
-fn no_account_is_reimbursed_for_a_packet_that_it_was_never_given() {
-    let pretend = |frame: &mut Frame<'_>| {
-        if let Frame::Prepare(bundle) = frame {
-            bundle.handover = Handover::Owed { preimage: PREIMAGE, packet: Default::default() };
-        }
-        true
+fn a_clients_own_reject_lists_nothing_whatever_its_code() {
+    let mut rig = Rig::line(2).start(25);
+    for code in [Code::R00_TRANSFER_TIMED_OUT, Code::T00_INTERNAL_ERROR, Code::F05_WRONG_CONDITION] {
+        let ticket = send(&mut rig, 0, 1, units(50));
+        let (id, _) = delivery(&mut rig);
+        rig.send(1, Request::Answer { id, answer: Err(Reject::new(code, "", "")) });
+        assert_eq!((answer(&mut rig, ticket).unwrap_err().code, unpaid(&mut rig, 1)), (code, Vec::new()));
+    }
+}
+
+#[test]
+fn copies_of_a_packet_share_a_row_and_the_operator_pays_no_more_than_it_saw() {
+    let mut rig = Rig::line(2).start(25);
+    let lose = |rig: &mut Rig, amount| {
+        let ticket = send(rig, 0, 1, units(amount));
+        let (id, _) = delivery(rig);
+        rig.send(1, broken(id));
+        answer(rig, ticket).unwrap_err();
+        let [UnpaidPacket { id, amount, .. }] = unpaid(rig, 1)[..] else { panic!("not one") };
+        (id, amount)
     };
-    let mut rig = Rig::line(2).layer(0, move || Tamper(pretend)).start(25);
-    let ticket = send(&mut rig, 0, 1, Amount(1));
-    assert_eq!(refusal(&mut rig, ticket).code, Code::F00_BAD_REQUEST);
+    let pay = |rig: &mut Rig, id| rig.ask(1, Request::SettlePacket { id, pays: true }).is_ok();
+    let ((first, _), (second, sum)) = (lose(&mut rig, 10), lose(&mut rig, 20));
+    assert_eq!((sum, pay(&mut rig, first), pay(&mut rig, second)), (units(30), false, true));
+    let (third, rest) = lose(&mut rig, 5);
+    assert_eq!((rest, pay(&mut rig, third), gain(&mut rig, 1)), (units(5), true, units(35).0.into()));
 }
 
 /// Node 0's client sends this many packets to node 1's, whose answers all break. Returns how many it was given.
@@ -579,14 +600,14 @@ pub fn break_answers(rig: &mut Rig, packets: usize, amount: Amount) -> usize {
 pub fn break_answers_to(rig: &mut Rig, sender: Name, packets: usize, amount: Amount) -> usize {
     let mut given = 0;
     for _ in 0..packets / 100 {
-        (0..100).for_each(|_| _ = send_as(rig, (0, sender), 1, |prepare| prepare.amount = amount.0));
+        for number in 0..100 {
+            let condition = sha256(&encode(&(rig.mesh.now(), number)));
+            send_as(rig, (0, sender), 1, |it| (it.amount, it.condition) = (amount.0, condition));
+        }
         rig.run(SECOND / 50);
         for (node, output) in std::mem::take(&mut rig.outputs) {
             if let Output::Deliver { id, .. } = output {
-                rig.send(
-                    node,
-                    Request::Answer { id, answer: Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")) },
-                );
+                rig.send(node, broken(id));
                 given += 1;
             }
         }

@@ -16,7 +16,7 @@ use tallow_money::{Method, Ppm, Total};
 use tallow_wire::{Conn, NetEvent, decode, encode};
 
 use super::*;
-use crate::packets::{break_answers, unpaid};
+use crate::packets::{break_answers, broken, unpaid};
 
 const SECRET: [u8; 32] = [7; 32];
 const SENDER: Process = Process::Node(0);
@@ -567,7 +567,7 @@ impl World {
     fn lose_answer(&mut self) {
         let (id, prepare) = self.hold_money();
         self.receive(&prepare).unwrap();
-        self.answer(id, Err(Reject::new(Code::T00_INTERNAL_ERROR, "", "")));
+        self.rig.send(self.exit, broken(id));
     }
 
     fn assert_connector_paid(&mut self) {
@@ -688,10 +688,10 @@ impl Layer for Thief {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         let NetEvent::Frame(conn, bytes) = event else { return Verdict::Pass };
         match decode(bytes) {
-            Ok(Frame::Prepare(bundle @ Bundle { handover: Handover::Owed { preimage: key, .. }, .. })) => {
+            Ok(Frame::Prepare(bundle @ Bundle { handover: Handover::Owed { sender, .. }, .. })) => {
                 self.reimbursements += 1;
                 if self.reimbursements == 1 {
-                    let proofs = vec![Proof { preimage: key, data: &[] }];
+                    let proofs = vec![Proof { preimage: sender, data: &[] }];
                     wire.net.send(conn, &encode(&Frame::Fulfill(bundle.id, bundle.parts[0].amount, proofs)));
                     return Verdict::Drop;
                 }
@@ -770,7 +770,7 @@ impl Layer for Denier {
         self.0 += 1;
         let elsewhere = format!("{}x", bundle.destination);
         match self.0 {
-            1 => bundle.handover = Handover::Owed { preimage: [1; 32], packet: Default::default() },
+            1 => bundle.handover = Handover::Owed { sender: [1; 32], packet: Default::default() },
             2 => bundle.destination = &elsewhere,
             _ => {}
         }
@@ -804,21 +804,4 @@ fn a_charge_that_is_repeated_still_pays_the_connector() {
     world.rig.run(SECOND * 30);
     world.assert_connector_paid();
     assert_eq!(world.reserved(), Total::ZERO);
-}
-
-#[test]
-fn reimbursements_of_next_to_nothing_cannot_fill_the_history() {
-    let as_crumb = |frame: &mut Frame<'_>| {
-        if let Frame::Prepare(bundle) = frame {
-            let packet = tallow_engine::frame::PacketId::of(&bundle.parts[0].condition);
-            let crumb = Handover::Owed { preimage: [7; 32], packet };
-            bundle.handover = if bundle.parts[0].amount == Amount(1) { crumb } else { Handover::Once };
-        }
-        true
-    };
-    let mut rig = Rig::line(2).layer(0, move || Tamper(as_crumb)).start(1);
-    assert_eq!(break_answers(&mut rig, 100, units(1)), 1);
-    break_answers(&mut rig, 21_000, Amount(1));
-    let rows = gain(&mut rig, 1);
-    assert!((19_000..20_200).contains(&rows), "{rows}");
 }

@@ -286,6 +286,9 @@ impl World {
                 ));
                 let request = match answer {
                     Ok(fulfill) if starts < self.starts() => Request::LateFulfill { account, fulfill },
+                    Err(reject) if reject.code == Code::T00_INTERNAL_ERROR => {
+                        Request::BrokenAnswer { id, reject }
+                    }
                     answer => Request::Answer { id, answer },
                 };
                 let is_heard = self.request(self.exit, request).is_some();

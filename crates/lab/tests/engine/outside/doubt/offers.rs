@@ -1,9 +1,11 @@
 //! Reimbursements that the first route, size or price does not bring to the connector.
 
-use tallow_engine::frame::{PacketId, Part};
+use tallow_engine::frame::PacketId;
+use tallow_ilp::condition_of;
+use tallow_wire::hmac;
 
 use super::*;
-use crate::packets::{PREIMAGE, answer, delivery, send};
+use crate::packets::{PREIMAGE, answer, delivery, send, send_as};
 use crate::swaps::{euros, market_layout, price_the_euro};
 
 /// A relay that answers some reimbursements itself.
@@ -150,7 +152,7 @@ fn a_reimbursement_takes_a_price_that_nobody_confirms_only_within_the_minimum_an
 fn false_reimbursements_get_only_their_links_share_of_key_agreements() {
     let as_owed = |frame: &mut Frame<'_>| {
         if let Frame::Prepare(bundle) = frame {
-            bundle.handover = Handover::Owed { preimage: [9; 32], packet: Default::default() };
+            bundle.handover = Handover::Owed { sender: [9; 32], packet: Default::default() };
         }
         true
     };
@@ -182,18 +184,26 @@ fn a_relay_that_unmarks_a_packet_cannot_void_its_reimbursement() {
     world.assert_connector_paid();
 }
 
-/// Node 0's client sends packets with one condition to node 1's. Those of these amounts become other things.
+/// Node 0's client sends packets with one condition to node 1's, and offers for them. Some tests mark this amount.
 const MARKED: Amount = Amount(7);
-const OFFERED: [Amount; 2] = [Amount(1), Amount::whole(9)];
+
+fn only_marked(amount: Amount) -> Handover {
+    if amount == MARKED { Handover::Once } else { Handover::Repeatable }
+}
+
+fn packet() -> PacketId {
+    PacketId::of(&condition_of(&PREIMAGE))
+}
 
 fn rig_that_offers_for(mark: fn(Amount) -> Handover) -> Rig {
     struct Offerer(fn(Amount) -> Handover);
     impl Layer for Offerer {
         fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
             let Ok(Frame::Prepare(mut bundle)) = decode(bytes) else { return Verdict::Pass };
-            let Part { amount, condition, .. } = bundle.parts[0];
-            let offer = Handover::Owed { preimage: PREIMAGE, packet: PacketId::of(&condition) };
-            bundle.handover = if OFFERED.contains(&amount) { offer } else { self.0(amount) };
+            bundle.handover = match bundle.parts[0].data {
+                [] => self.0(bundle.parts[0].amount),
+                _ => Handover::Owed { sender: Rig::secret_key(SENDER).exchange_key().0, packet: packet() },
+            };
             wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
             Verdict::Drop
         }
@@ -201,27 +211,70 @@ fn rig_that_offers_for(mark: fn(Amount) -> Handover) -> Rig {
     Rig::line(2).layer(0, move || Offerer(mark)).start(1)
 }
 
-fn fail_at_client(rig: &mut Rig, amount: Amount, code: Code) {
+/// With the client's own Reject, or else with no answer.
+fn fail_at_client(rig: &mut Rig, amount: Amount, code: Option<Code>) {
     let ticket = send(rig, 0, 1, amount);
     let (id, _) = delivery(rig);
-    rig.send(1, Request::Answer { id, answer: Err(Reject::new(code, "", "")) });
+    rig.send(
+        1,
+        code.map_or(broken(id), |code| Request::Answer { id, answer: Err(Reject::new(code, "", "")) }),
+    );
     answer(rig, ticket).unwrap_err();
 }
 
+/// Makes the packets that become offers with no minimum.
+fn offerer() -> impl Fn(&mut Rig, Amount) -> Ticket {
+    let secret = Rig::secret_key(SENDER).agree(&Rig::secret_key(Process::Node(1)).exchange_key()).unwrap();
+    move |rig, amount| {
+        send_as(rig, (0, customer()), 1, |it| {
+            (it.amount, it.data) = (amount.0, vec![0; 16]);
+            it.condition =
+                condition_of(&hmac(&secret, &encode(&("owed", (packet(), &it.destination), &it.data))));
+        })
+    }
+}
+
 fn offer(rig: &mut Rig, amount: Amount) -> Result<(), Code> {
-    let ticket = send(rig, 0, 1, amount);
+    let ticket = offerer()(rig, amount);
     answer(rig, ticket).map(drop).map_err(|reject| reject.code)
+}
+
+#[track_caller]
+fn assert_marked_copy_is_refused(rig: &mut Rig) {
+    let ticket = send(rig, 0, 1, MARKED);
+    rig.run(SECOND / 10);
+    assert!(
+        matches!(rig.reply(ticket), Some(Ok(Reply::Packet(Err(it)))) if it.code == Code::R00_TRANSFER_TIMED_OUT)
+    );
+}
+
+#[test]
+fn no_account_is_reimbursed_for_a_packet_that_it_was_never_given() {
+    assert_eq!(offer(&mut rig_that_offers_for(only_marked), Amount(1)), Err(Code::F00_BAD_REQUEST));
+}
+
+#[test]
+fn reimbursements_of_next_to_nothing_cannot_fill_the_history() {
+    let (mut rig, offer) = (rig_that_offers_for(|_| Handover::Once), offerer());
+    fail_at_client(&mut rig, units(1), None);
+    for _ in 0..210 {
+        (0..100).for_each(|_| _ = offer(&mut rig, Amount(1)));
+        rig.run(SECOND / 25);
+        rig.outputs.clear();
+    }
+    let rows = gain(&mut rig, 1);
+    assert!((19_000..20_200).contains(&rows), "{rows}");
 }
 
 #[test]
 fn smaller_copies_of_an_unmarked_packet_do_not_take_its_reimbursement() {
-    let mut rig =
-        rig_that_offers_for(|amount| if amount == MARKED { Handover::Once } else { Handover::Repeatable });
-    for amount in [Amount(2), units(8), Amount(3), MARKED] {
-        fail_at_client(&mut rig, amount, Code::T00_INTERNAL_ERROR);
+    let mut rig = rig_that_offers_for(only_marked);
+    for amount in [Amount(2), units(8), Amount(3)] {
+        fail_at_client(&mut rig, amount, None);
     }
-    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
-    assert_eq!(offer(&mut rig, units(9)), Err(Code::F00_BAD_REQUEST));
+    assert_marked_copy_is_refused(&mut rig);
+    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), (units(8).0 + 5).into()));
+    assert_eq!((offer(&mut rig, units(9)), unpaid(&mut rig, 1)), (Err(Code::F00_BAD_REQUEST), Vec::new()));
 }
 
 #[test]
@@ -234,11 +287,10 @@ fn no_reimbursement_is_refused_for_good_while_an_unmarked_packet_is_in_flight() 
 
 #[test]
 fn a_crumb_does_not_take_the_reimbursement_of_an_unmarked_packet_in_flight() {
-    let mut rig =
-        rig_that_offers_for(|amount| if amount == MARKED { Handover::Once } else { Handover::Repeatable });
+    let mut rig = rig_that_offers_for(only_marked);
     send(&mut rig, 0, 1, units(8));
     delivery(&mut rig);
-    fail_at_client(&mut rig, MARKED, Code::F06_UNEXPECTED_PAYMENT);
+    assert_marked_copy_is_refused(&mut rig);
     assert_eq!(offer(&mut rig, units(9)), Err(Code::T00_INTERNAL_ERROR));
     rig.run(SECOND * 16);
     assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
@@ -247,7 +299,7 @@ fn a_crumb_does_not_take_the_reimbursement_of_an_unmarked_packet_in_flight() {
 #[test]
 fn a_rejected_packet_is_reimbursed_in_pieces_and_never_listed() {
     let mut rig = rig_that_offers_for(|_| Handover::Once);
-    fail_at_client(&mut rig, units(8), Code::F06_UNEXPECTED_PAYMENT);
+    fail_at_client(&mut rig, units(8), Some(Code::F06_UNEXPECTED_PAYMENT));
     assert_eq!((offer(&mut rig, Amount(1)), unpaid(&mut rig, 1)), (Ok(()), Vec::new()));
     // The node has forgotten the packet, and has only its row.
     rig.run(SECOND * 60);
