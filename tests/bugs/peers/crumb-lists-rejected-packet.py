@@ -4,11 +4,16 @@ It sends the client a packet marked `Once`, which the client rejects with F06. T
 and the node lists the rest. With --control it sends no reimbursement.
 """
 
+import hmac
 import os
 from decimal import Decimal
 
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+
+from gossip import table_of
 from neighbour import FUND, USD, Member, lane, limits, units
 from operators import Network, need
+from rawlink import blob, raw
 from wire import CONTROL, Client, reject, run, sha256, unpaid
 
 
@@ -20,14 +25,19 @@ def case(net: Network) -> tuple[bool, str, str]:
     odd.order(FUND, node, 20)
     peer = odd.link(node)
     need("credit", lambda: lane(node, "odd")["receivable"] == 20)
+    (announced,) = [it for it in table_of(peer) if it[2:34] == raw(node.key)]
+    own = X25519PrivateKey.generate()
+    secret = sha256(own.exchange(X25519PublicKey.from_public_bytes(announced[35:67])))
     for _ in range(100):
-        preimage, key = os.urandom(32), os.urandom(32)
+        preimage = os.urandom(32)
         peer.send(peer.prepare(USD, [], client.address, [(units(10), b"", preimage)], flags=b"\0\1"))
         need("the client's Reject", lambda: b"F06" in peer.answers.get(timeout=5), 0)
         if not CONTROL:
-            owed = b"\0\2" + key + sha256(preimage)[:8]
-            peer.send(peer.prepare(USD, [], client.address, [(1, b"", key)], flags=owed))
-            peer.answers.get(timeout=5)
+            packet, terms = sha256(preimage)[:8], bytes(16)
+            owed = b"\0\2" + own.public_key().public_bytes_raw() + packet
+            proof = hmac.digest(secret, blob(b"owed") + packet + blob(client.address.encode()) + blob(terms), "sha256")
+            peer.send(peer.prepare(USD, [], client.address, [(1, terms, proof)], flags=owed))
+            need("the billionth to be taken", lambda proof=proof: proof in peer.answers.get(timeout=5), 0)
     listed = unpaid(node)
     return (
         not listed,
