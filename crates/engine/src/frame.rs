@@ -108,9 +108,9 @@ pub enum Handover {
     Repeatable,
     /// Never gives it twice. The sender will ask the receiver whether it arrived.
     Once,
-    /// Pays the client that carried `packet`, if it is still owed. `preimage` is either that, or the sender's
-    /// exchange key, from which the last node derives it.
-    Owed { preimage: [u8; 32], packet: PacketId },
+    /// Pays the client that carried `packet`, if it is still owed. The last node derives the preimage from the
+    /// `sender`'s exchange key.
+    Owed { sender: [u8; 32], packet: PacketId },
 }
 
 /// The start of a packet's condition.
@@ -237,6 +237,14 @@ impl Rejection {
     pub(crate) fn on_behalf_of(mut self, node: NodeId) -> Self {
         self.reject.triggered_by = format!("{}.{node}", crate::address::PREFIX);
         self
+    }
+
+    /// Any other code says that the bundle was not taken.
+    pub fn may_have_arrived(&self) -> bool {
+        matches!(
+            self.reject.code,
+            Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR | Code::F05_WRONG_CONDITION
+        )
     }
 
     pub fn is_within_limits(&self) -> bool {

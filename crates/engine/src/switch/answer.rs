@@ -8,7 +8,6 @@ use tallow_money::Ppm;
 use tallow_wire::{encode, with_encoded};
 
 use super::flights::State;
-use super::handed::leaves_unknown;
 use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch};
 use crate::address::PREFIX;
 use crate::frame::{BYTES_PER_PACKET, BundleId, Frame, Proof, Rejection, Worth};
@@ -296,12 +295,10 @@ impl Switch {
             self.keep_reject(cx, parts, upstream, &rejection);
         }
         if let Downstream::Client { .. } = flight.downstream {
-            let is_unknown = leaves_unknown(rejection.reject.code);
-            let fate = has_left.then_some(if is_unknown { Fate::Unknown } else { Fate::Rejected });
+            self.handed.end(cx, id, has_left.then_some(Fate::Unknown));
             // Until then a restart would bring the flight back, and could charge for what was rejected.
-            if let Some(durable_at) = self.handed.end(cx, id, fate).filter(|_| cx.now.time < flight.deadline)
-            {
-                return parts.gate.hold(durable_at, Held::Reject(Box::new((upstream, rejection))));
+            if flight.has_money() && cx.now.time < flight.deadline {
+                return parts.gate.hold(cx.journal.flush(), Held::Reject(Box::new((upstream, rejection))));
             }
         } else if flight.has_money() {
             let durable_at = FlightRecord::Ended(id).append(cx);
@@ -340,7 +337,7 @@ impl Switch {
         rejection: &Rejection,
     ) {
         if let Upstream::Peer { link, id, has_money: true, .. } = upstream
-            && leaves_unknown(rejection.reject.code)
+            && rejection.may_have_arrived()
             && parts.links[link].release != Release::Previous
         {
             let bare = Rejection {

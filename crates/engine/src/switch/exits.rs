@@ -8,7 +8,7 @@ use tallow_ilp::Code;
 use tallow_money::{Amount, Name};
 use tallow_wire::{NodeId, Time};
 
-use super::handed::{FREE_UNPAID_PACKETS, leaves_unknown};
+use super::handed::FREE_UNPAID_PACKETS;
 use super::refusals::Refusals;
 use super::{Downstream, Flight, Parts, Passage, lesson};
 use crate::frame::{Bundle, Handover, Rejection};
@@ -130,7 +130,7 @@ impl Exits {
         next: NodeId,
         bundle: &Bundle<'_>,
     ) -> Result<(), Rejection> {
-        let key = sender_and_exit(passage, next, bundle).filter(|_| !bundle.resent);
+        let key = sender_and_exit(passage, next, bundle);
         let Some(room) = key.and_then(|(account, exit)| Some(self.unclear.get(&exit)?.room(account))) else {
             return Ok(());
         };
@@ -163,7 +163,7 @@ impl Exits {
 
     pub fn note_reject(&mut self, now: Time, parts: &Parts<'_>, flight: &Flight, rejection: &Rejection) {
         self.refusals.note_reject(now, flight, rejection);
-        if leaves_unknown(rejection.reject.code)
+        if rejection.may_have_arrived()
             && let Some(((account, exit), hops)) = flight.sender_and_exit(parts)
             && usize::from(rejection.distance) >= hops
         {

@@ -21,9 +21,6 @@ pub(super) struct Late(BTreeMap<(Name, [u8; 32]), Vec<BundleId>>);
 
 impl Switch {
     pub(super) fn revive_handed(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
-        if parts.announcer.predates_records {
-            self.handed.inherited.begin(cx);
-        }
         self.handed.start(cx.now.time);
         let open = self.handed.iter().filter(|(_, handed)| matches!(handed.fate, Fate::Open { .. }));
         for (id, handed) in Vec::from_iter(open.map(|(id, handed)| (id, handed.clone()))) {

@@ -1,7 +1,7 @@
-"""A relay keeps every reimbursement, though both ends run the new release, by passing on only the last node's old announcement.
+"""A payment must not leave the mesh at a node of 4724764, which could not pay its connector safely after a lost answer.
 
-a - b - c were made by 4724764 (TALLOW_OLD_BIN), and a and c are upgraded. The relay is the payer's only peer. The old announcement does not
-say that c keeps records, so the payer sends the preimage in the clear, and the relay fulfils with it. With --control it passes on the new one.
+a - b - c were made by 4724764 (TALLOW_OLD_BIN), and a and c are upgraded. The relay passes on only c's old announcement, as if
+c were still old. It would fulfil a reimbursement in the clear, and once kept 200 of 200 so. With --control it passes on the new one.
 """
 
 import hashlib
@@ -13,7 +13,7 @@ from gossip import Table, table_of
 from neighbour import FUND, Bundle, fulfill_frame, lane, on_prepare, take_over
 from operators import Network, SetupError, need
 from rawlink import raw
-from wire import CONTROL, Client, Receiver, pay, route, run, told, unpaid
+from wire import CONTROL, Client, Receiver, pay, route, run, told
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -45,14 +45,13 @@ def case(net: Network) -> tuple[bool, str, str]:
     on_prepare(up, carry)
     need("a route", lambda: payer.quote(last.address, "1"))
     time.sleep(1)
-    paid = [pay(payer, {"key": f"k{n}", "amount": "10"} | receiver.details(f"g.bank.bruno{n}"), 30) for n in range(20)]
+    payment = pay(payer, {"key": "k", "amount": "10"} | receiver.details("g.bank.bruno"), 30)
+    moved = (connector.balance(), receiver.received(), lane(payer, relay.name)["owed"])
+    is_refused = payment["state"] == "failed" and "4724764" in told(payment) and moved == (0, 0, 0)
     return (
-        connector.balance() == receiver.received() == 200,
-        f"the connector is paid the {receiver.received()} that it delivered",
-        (
-            f"the last of 20 payments: {told(paid[-1])}; the connector has {connector.balance()}, with {len(unpaid(last))} packets listed; "
-            f"the relay was paid {lane(payer, relay.name)['owed']} and paid {lane(last, relay.name)['earned']}"
-        ),
+        moved == (10, 10, 10) if CONTROL else is_refused,
+        "a failure that names the release, and no money moved",
+        f"{told(payment)}; the connector, the receiver and the relay got {moved}",
     )
 
 
