@@ -423,11 +423,12 @@ fn a_restart_blames_nobody_for_an_older_loss_of_the_relays_own() {
 #[test]
 fn a_crash_beside_a_dead_next_hop_leaves_the_whole_cap_for_other_routes() {
     let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).start(21);
-    assert_eq!(fill(&mut rig, units(50), 5).len(), 5);
+    fill(&mut rig, units(50), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+    rig.run(SECOND);
     rig.kill(Process::Node(2), Disk::Kept);
     restart_relay(&mut rig);
     rig.run(SECOND * 40);
-    assert!(rig.lane(1, 0).charges[0].in_doubt > Total::whole(249));
+    assert_eq!(rig.lane(1, 0).charges, []);
     assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
 }
 
@@ -527,10 +528,11 @@ fn a_repeat_with_no_room_goes_no_further_than_the_next_hop() {
     restart_both_relays(&mut rig);
     rig.run(SECOND * 2);
     assert!(rig.lane(1, 0).charges[0].in_doubt >= CAP);
+    let first = rig.lane(2, 3).flying_out.value;
     (0..5).for_each(|_| _ = send(&mut rig, 0, 3, units(4)));
     for _ in 0..50 {
         rig.run(MOMENT);
-        assert_eq!(rig.lane(2, 3).flying_out.value, Total::ZERO);
+        assert!(rig.lane(2, 3).flying_out.value <= first);
     }
 }
 

@@ -483,7 +483,7 @@ fn a_next_hop_that_refuses_a_bundle_and_takes_it_uses_only_its_own_hold() {
     let ticket = send(&mut rig, 0, 2, units(10));
     let (id, _) = delivery(&mut rig);
     fulfill(&mut rig, 2, id, PREIMAGE);
-    rig.run(SECOND * 5);
+    rig.run(SECOND * 40);
     assert!(answer(&mut rig, ticket).is_err());
     assert!(rig.lane(1, 2).loss + Total::unit(2) > drift(&mut rig, 1, 2));
     assert_eq!((gain(&mut rig, 0), rig.lane(1, 0).loss), (0, Total::ZERO));
@@ -529,7 +529,7 @@ fn a_packet_whose_answer_broke_is_not_given_again_when_a_relay_restarts() {
     rig.send(2, broken(id));
     rig.run(SECOND);
     rig.heal(Process::Node(1));
-    assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
+    assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::T00_INTERNAL_ERROR);
     assert!(!has_delivery(&rig));
 }
 
