@@ -30,6 +30,7 @@ pub use connection::{Fault, MAX_UNSENT};
 pub use eviction::{EvictionQueue, Source};
 pub use files::FileLimit;
 pub use greeting::Capabilities;
+pub use listener::listen;
 pub use sockets::{FIRST_SHARED_TOKEN, Sockets};
 
 /// Takes a round's events, and may answer them at once.

@@ -3,11 +3,13 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
+use rustix::net::{AddressFamily, SocketType, sockopt};
 use tallow_wire::{Budget, Time, earliest};
 
 use crate::eviction::Source;
@@ -45,6 +47,27 @@ impl<K: Hash + Eq> Budgets<K> {
     }
 }
 
+/// A socket that does not block. `[::]` is every address that the host has, of either IP version, whatever its defaults.
+pub fn listen(address: SocketAddr, backlog: i32) -> io::Result<std::net::TcpListener> {
+    let is_both = address.ip() == Ipv6Addr::UNSPECIFIED;
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = match rustix::net::socket(family, SocketType::STREAM, None) {
+        Err(Errno::AFNOSUPPORT) if is_both => {
+            return listen((Ipv4Addr::UNSPECIFIED, address.port()).into(), backlog);
+        }
+        socket => std::net::TcpListener::from(socket?),
+    };
+    fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
+    socket.set_nonblocking(true)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    if is_both {
+        sockopt::set_ipv6_v6only(&socket, false)?;
+    }
+    rustix::net::bind(&socket, &address)?;
+    rustix::net::listen(&socket, backlog)?;
+    Ok(socket)
+}
+
 pub struct Listener {
     socket: TcpListener,
     /// When to accept next, if callers may be waiting.
@@ -59,8 +82,7 @@ pub struct Listener {
 
 impl Listener {
     pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Self> {
-        let mut socket = TcpListener::bind(address)?;
-        rustix::net::listen(&socket, BACKLOG)?;
+        let mut socket = TcpListener::from_std(listen(address, BACKLOG)?);
         registry.register(&mut socket, token, Interest::READABLE)?;
         Ok(Self {
             socket,

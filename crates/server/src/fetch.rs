@@ -1,16 +1,34 @@
 //! What the node's own HTTP requests have in common.
 
-use std::net::{IpAddr, SocketAddr};
+mod trust;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use anyhow::ensure;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{ClientBuilder, Response, Url, redirect};
 
+pub use self::trust::Trust;
+
 const NOT_PUBLIC: &str = "its host is not on the public internet";
+/// Common firewall rules turn away a request that has none.
+const USER_AGENT: &str = concat!("tallow/", env!("CARGO_PKG_VERSION"));
+/// Servers close an idle connection after as little as 2 s, and a request that crosses the close has no known outcome.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn client_builder() -> ClientBuilder {
+    client_builder_with(Trust::system())
+}
 
 /// Requests go only where they were told to: through no proxy, and after no redirect.
-pub fn client_builder() -> ClientBuilder {
-    reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none())
+pub fn client_builder_with(trust: Trust) -> ClientBuilder {
+    reqwest::Client::builder()
+        .no_proxy()
+        .redirect(redirect::Policy::none())
+        .user_agent(USER_AGENT)
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .tls_backend_preconfigured(trust.into_config())
 }
 
 /// For URLs that someone other than the operator chooses, once they have passed [`check_public`].
@@ -52,6 +70,8 @@ fn is_public(address: IpAddr) -> bool {
         // Global unicast, less the ranges for documentation and for tunnels to an IPv4 address.
         IpAddr::V6(v6) => match v6.segments() {
             [0x2001, 0 | 0xdb8, ..] | [0x2002, ..] => false,
+            // On a network that has only IPv6, this is how an IPv4 host is reached (RFC 6052).
+            [0x64, 0xff9b, 0, 0, 0, 0, ..] => is_public(Ipv4Addr::from_bits(v6.to_bits() as u32).into()),
             [first, ..] => (0x2000..0x4000).contains(&first),
         },
     }
@@ -84,10 +104,11 @@ mod tests {
             "[::1]",
             "[::ffff:10.0.0.1]",
             "[fd00::1]",
+            "[64:ff9b::10.0.0.1]",
         ] {
             assert!(!allowed(host), "{host}");
         }
-        assert!(["wallet.example", "11.0.0.1", "[2a00::1]"].into_iter().all(allowed));
+        assert!(["wallet.example", "11.0.0.1", "[2a00::1]", "[64:ff9b::11.0.0.1]"].into_iter().all(allowed));
         assert!(check_public(&"http://wallet.example".parse().unwrap()).is_err());
     }
 }

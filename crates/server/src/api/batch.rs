@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use axum::Extension;
-use axum::body::{Body, BodyDataStream};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -30,7 +30,7 @@ use super::health::LONG_STALL;
 use super::lines::{Lines, write_line};
 use super::payments::Wait;
 use super::shares::Share;
-use super::{Api, ApiError, Cause, NewPayment, Problem, Routes, Shared};
+use super::{Api, ApiError, Cause, NewPayment, Problem, Routes, Shared, UNBUFFERED};
 use crate::Labelled;
 use crate::inline::Task;
 
@@ -92,14 +92,7 @@ impl Batch {
                 // The budget for inline work keeps this from crowding anyone out.
                 self.submit_lines();
             } else if can_submit {
-                let turn = self.share.parsing.clone().lock_owned().await;
-                self.submit_lines();
-                // Every other connection is served before this account has its next turn. A yield in this task
-                // would not do that, since hyper polls a response's body again at once.
-                tokio::spawn(async move {
-                    yield_now().await;
-                    drop(turn);
-                });
+                self.submit_in_turn().await;
             }
             if !self.output.is_empty() {
                 return Some(std::mem::take(&mut self.output));
@@ -109,6 +102,29 @@ impl Batch {
                 self.task.allow_inline(false);
                 poll_fn(|_| self.task.pace()).await;
                 return None;
+            }
+        }
+    }
+
+    async fn submit_in_turn(&mut self) {
+        let turn = self.share.parsing.clone().lock_owned().await;
+        self.submit_lines();
+        // Every other connection is served before this account has its next turn. A yield in this task
+        // would not do that, since hyper polls a response's body again at once.
+        tokio::spawn(async move {
+            yield_now().await;
+            drop(turn);
+        });
+    }
+
+    /// Submits lines until the request has ended, or there is no room for more without an answer.
+    async fn read_ahead(&mut self) {
+        while self.input.is_some() && self.room() > 0 && self.output.len() < BYTES_AT_ONCE {
+            if self.lines.has_line() {
+                self.submit_in_turn().await;
+            } else {
+                let mut has_read = |cx: &mut Context<'_>| self.read_more(cx) || self.input.is_none();
+                poll_fn(|cx| if has_read(cx) { Poll::Ready(()) } else { Poll::Pending }).await;
             }
         }
     }
@@ -250,7 +266,7 @@ fn line_too_long() -> ApiError {
 /// Make many payments, one JSON object to a line
 ///
 /// Each line has its own key and its own outcome. Outcomes come in the order in which payments end, while
-/// the request is still being sent.
+/// a chunked request is still being sent.
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/batches",
@@ -265,6 +281,7 @@ async fn batch(
     Extension(task): Extension<Arc<Task>>,
     body: Body,
 ) -> Result<impl IntoResponse, ApiError> {
+    let has_length = body.size_hint().exact().is_some();
     let mut batch = Batch {
         share: api.shares.of(sender.name),
         stalls: stream::unfold(api.clone(), async |api| Some((api.stall(LONG_STALL).await, api))).boxed(),
@@ -282,7 +299,11 @@ async fn batch(
     // A client that sent `Expect: 100-continue` is told to go on only if the body is read before the answer starts.
     poll_fn(|cx| Poll::Ready(batch.read_more(cx))).await;
     yield_now().await;
+    // A proxy gathers a request and sends it with its length, and sends no more of it once the answer has begun.
+    if has_length {
+        batch.read_ahead().await;
+    }
     let outcomes =
         stream::unfold(batch, async |mut batch| Some((batch.next().await?, batch))).map(Ok::<_, Infallible>);
-    Ok(([(header::CONTENT_TYPE, NDJSON)], Body::from_stream(outcomes)))
+    Ok(([(header::CONTENT_TYPE, NDJSON), UNBUFFERED], Body::from_stream(outcomes)))
 }

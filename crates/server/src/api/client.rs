@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::{Body, Certificate, Method as Verb, RequestBuilder, Response, header};
+use reqwest::{Body, Method as Verb, RequestBuilder, Response, StatusCode, header};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_engine::business::Id;
@@ -26,12 +27,10 @@ use super::lines::{Lines, write_line};
 use super::paging::MAX_PAGE;
 use super::payments::Enquiry;
 use super::payments::pending::PendingPage;
-use super::{ApiError, Cause, Destination, NewPayment, Outcome, Problem};
-use crate::fetch::client_builder;
+use super::{ApiError, Cause, Destination, NewPayment, Outcome, Problem, key_query};
+use crate::fetch::{Trust, client_builder_with};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Shorter than the node's own limit, so that no request races with the node closing its connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const LINES_AT_ONCE: usize = 1024;
 /// After this long without an answer, the node's other instances are asked whether they have taken over.
 const SUSPICION: Duration = Duration::from_millis(500);
@@ -49,6 +48,11 @@ pub enum ClientError {
     Network(#[from] reqwest::Error),
     #[error("the answer is not that of a Tallow node")]
     Malformed(#[from] serde_json::Error),
+    /// The request may or may not have taken effect.
+    #[error("the answer is {0}, from a proxy or some other server than the node")]
+    Gateway(StatusCode),
+    #[error("there is no PEM certificate to trust in that file")]
+    NoCertificate,
     #[error("{0:?} is not the URL of an API, such as http://127.0.0.1:7770")]
     Url(String),
     /// The request may or may not have taken effect.
@@ -64,6 +68,7 @@ impl ClientError {
 
     fn is_outage(&self) -> bool {
         matches!(self, Self::Network(_) | Self::Refused(Problem { code: Cause::Unavailable, .. }))
+            || matches!(self, Self::Gateway(status) if status.is_server_error())
     }
 }
 
@@ -82,22 +87,20 @@ impl Client {
     /// For a node with standbys, `base` has each instance's URL, with commas between them. A request that one leaves
     /// unanswered is sent again to the one that takes over, except by [`Client::post`].
     pub fn new(base: &str, token: &str) -> Result<Self, ClientError> {
-        // Loading those takes milliseconds and memory, and a drill makes thousands of plain clients.
-        Self::with_roots(base, token, (!base.contains("https:")).then(Vec::new))
+        Self::with_trust(base, token, Trust::system())
     }
 
     /// For a node whose certificate is its own, or comes from its operator's own authority.
     pub fn trusting(base: &str, token: &str, pem: &[u8]) -> Result<Self, ClientError> {
-        Self::with_roots(base, token, Some(Certificate::from_pem_bundle(pem)?))
+        let listed = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok();
+        let listed = listed.filter(|listed| !listed.is_empty()).ok_or(ClientError::NoCertificate)?;
+        Self::with_trust(base, token, Trust::only(listed))
     }
 
-    fn with_roots(base: &str, token: &str, roots: Option<Vec<Certificate>>) -> Result<Self, ClientError> {
+    fn with_trust(base: &str, token: &str, trust: Trust) -> Result<Self, ClientError> {
         let instances = Arc::new(Instances::parse(base)?);
-        let mut http = client_builder().connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(IDLE_TIMEOUT);
-        if let Some(roots) = roots {
-            http = http.tls_certs_only(roots);
-        }
-        Ok(Self { http: http.build()?, instances, token: token.into(), timeout: None })
+        let http = client_builder_with(trust).connect_timeout(CONNECT_TIMEOUT).build()?;
+        Ok(Self { http, instances, token: token.into(), timeout: None })
     }
 
     /// The same node, but a request that has no whole answer after `timeout` ends in [`ClientError::Network`].
@@ -176,8 +179,7 @@ impl Client {
     }
 
     pub async fn payment(&self, account: Name, key: &str) -> Result<Payment, ClientError> {
-        let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
-        self.get(&format!("/v1/accounts/{account}/payments/{key}")).await
+        self.get(&format!("/v1/accounts/{account}/payments?{}", key_query(key))).await
     }
 
     /// The first fingerprint that was offered for the file which is paid under `key`.
@@ -187,7 +189,7 @@ impl Client {
         key: &str,
         offered: Option<Id>,
     ) -> Result<Option<Id>, ClientError> {
-        let path = format!("/v1/accounts/{account}/files/{}", utf8_percent_encode(key, NON_ALPHANUMERIC));
+        let path = format!("/v1/accounts/{account}/files?{}", key_query(key));
         let file: PaidFile = match offered {
             Some(_) => self.put(&path, &PaidFile { fingerprint: offered }).await?,
             None => self.get(&path).await?,
@@ -215,32 +217,42 @@ impl Client {
         account: Name,
         payments: P,
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<P>, ClientError> {
-        self.pay_all_waiting(account, None, payments).await
-    }
-
-    /// The same, but a payment that has not ended after `wait_s` is given as it then is.
-    pub async fn pay_all_waiting<P: Stream<Item = NewPayment> + Send + 'static>(
-        &self,
-        account: Name,
-        wait_s: Option<u32>,
-        payments: P,
-    ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<P>, ClientError> {
-        if self.instances.are_several() {
-            self.get::<()>("/ready").await?;
-        }
-        let (turn, unanswered) = (self.instances.turn(), Arc::new(AtomicUsize::new(0)));
+        let unanswered = Arc::new(AtomicUsize::new(0));
         let sent = unanswered.clone();
         // Each burst gets room for the most lines, so they are boxed.
         let body = payments.map(Box::new).ready_chunks(LINES_AT_ONCE).map(move |burst| {
             sent.fetch_add(burst.len(), Relaxed);
-            let mut text = Vec::new();
-            burst.iter().for_each(|payment| write_line(&mut text, payment));
-            Ok::<_, Infallible>(text)
+            Ok::<_, Infallible>(lines_of(&burst))
         });
+        self.batch(account, None, Body::wrap_stream(body), unanswered).await
+    }
+
+    /// The same for payments that are all at hand, in a request that any proxy can pass on. One that has not ended
+    /// after `wait_s` is given as it then is.
+    pub async fn pay_these(
+        &self,
+        account: Name,
+        wait_s: u32,
+        payments: &[NewPayment],
+    ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<>, ClientError> {
+        self.batch(account, Some(wait_s), lines_of(payments).into(), Arc::new(payments.len().into())).await
+    }
+
+    async fn batch(
+        &self,
+        account: Name,
+        wait_s: Option<u32>,
+        body: Body,
+        unanswered: Arc<AtomicUsize>,
+    ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<>, ClientError> {
+        if self.instances.are_several() {
+            self.get::<()>("/ready").await?;
+        }
+        let turn = self.instances.turn();
         let request = self
             .request(turn, Verb::POST, &format!("/v1/accounts/{account}/batches"))
             .query(&[("wait_s", wait_s)]);
-        let request = send(request.header(header::CONTENT_TYPE, NDJSON).body(Body::wrap_stream(body)));
+        let request = send(request.header(header::CONTENT_TYPE, NDJSON).body(body));
         let response = tokio::select! {
             response = request => response?,
             () = self.replaced(turn, || true) => return Err(ClientError::Replaced),
@@ -331,16 +343,24 @@ impl Client {
     }
 }
 
+fn lines_of(payments: &[impl Serialize]) -> Vec<u8> {
+    let mut text = Vec::new();
+    payments.iter().for_each(|payment| write_line(&mut text, payment));
+    text
+}
+
 fn with_json(request: RequestBuilder, body: &impl Serialize) -> Result<RequestBuilder, ClientError> {
     Ok(request.header(header::CONTENT_TYPE, "application/json").body(serde_json::to_vec(body)?))
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, ClientError> {
     let response = request.send().await?;
-    if response.status().is_success() {
+    let status = response.status();
+    if status.is_success() {
         return Ok(response);
     }
-    Err(ClientError::Refused(serde_json::from_slice::<ApiError>(&response.bytes().await?)?.error))
+    let refusal = serde_json::from_slice::<ApiError>(&response.bytes().await?);
+    Err(refusal.map_or(ClientError::Gateway(status), |refusal| ClientError::Refused(refusal.error)))
 }
 
 async fn call<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {

@@ -22,7 +22,7 @@ use super::auth::{Customer, Operator};
 use super::extract::{Json, Path, Query};
 use super::history::unreadable;
 use super::lines::write_line;
-use super::{Api, ApiError, Cause, Routes, Shared};
+use super::{Api, ApiError, Cause, Routes, Shared, UNBUFFERED};
 use crate::events::{Cursor, Event, Follower, WebhookView};
 
 /// For each account, and for the operator.
@@ -199,7 +199,7 @@ impl Listener {
         let first = self.follower.read().await.map_err(unreadable)?;
         let first = stream::iter([self.write(&first)]);
         let rest = stream::unfold(self, async |mut listener| Some((listener.next().await?, listener)));
-        let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store")];
+        let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
         Ok((headers, Body::from_stream(first.chain(rest))).into_response())
     }
 

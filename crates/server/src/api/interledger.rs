@@ -59,8 +59,9 @@ async fn open_btp(
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, ApiError> {
     api.node.ready()?;
-    let upgrade =
-        upgrade.map_err(|_| ApiError::new(Cause::Unauthorized, "this route takes a BTP WebSocket"))?;
+    let cause =
+        "this route takes a BTP WebSocket, so a proxy must pass the Upgrade and Connection headers on";
+    let upgrade = upgrade.map_err(|_| ApiError::new(Cause::Unauthorized, cause))?;
     Ok(btp::accept(api.links.clone(), name, upgrade, place))
 }
 

@@ -1,9 +1,11 @@
 //! Accepts HTTP connections, in the clear or over TLS, within limits.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::Router;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -20,8 +22,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::ApiSettings;
 use super::places::{Place, Places};
+use super::{ApiSettings, keys};
 use crate::inline::{Host, Socket, Task};
 
 /// HTTP and BTP together.
@@ -31,6 +33,8 @@ const MAX_WORKERS: usize = 4;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that sends no whole request head for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Firewalls forget a connection that is silent for a few minutes, and the kernel would wait for two hours.
+const KEEP_ALIVE: Duration = Duration::from_secs(60);
 const UNREAD_TIMEOUT_MS: u32 = 30_000;
 /// Each way, and so of a request's head. Strangers may fill it on every connection.
 const MAX_BUFFER: usize = 32 * 1024;
@@ -44,14 +48,17 @@ pub struct Listener {
     inline: Option<Arc<Host>>,
 }
 
+pub fn listen(address: SocketAddr) -> anyhow::Result<std::net::TcpListener> {
+    // With less room to wait, each of a burst of callers would lose a second.
+    tallow_net::listen(address, MAX_CONNECTIONS as i32).with_context(|| format!("cannot listen on {address}"))
+}
+
 impl Listener {
+    /// The socket comes from [`listen`].
     pub fn new(
         socket: std::net::TcpListener,
         settings: watch::Receiver<ApiSettings>,
     ) -> anyhow::Result<Self> {
-        socket.set_nonblocking(true)?;
-        // The standard library leaves room for 128 to wait. Any more that come at once would lose a second each.
-        rustix::net::listen(&socket, MAX_CONNECTIONS as i32)?;
         let address = socket.local_addr()?;
         if settings.borrow().tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
@@ -139,6 +146,7 @@ async fn connect(
     stream.set_nodelay(true)?;
     // A batch may stay open for days, so only the kernel can tell that its client has gone or stopped reading.
     sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, KEEP_ALIVE)?;
     #[cfg(target_os = "linux")]
     sockopt::set_tcp_user_timeout(&stream, UNREAD_TIMEOUT_MS)?;
     let stream = Socket::new(stream, task.clone());
@@ -158,6 +166,9 @@ async fn speak_http(
 ) -> anyhow::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
+        if let Some(uri) = keys::move_to_path(request.uri()) {
+            *request.uri_mut() = uri;
+        }
         request.extensions_mut().insert(place.clone());
         request.extensions_mut().insert(task.clone());
         router.call(request)
@@ -176,7 +187,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_burst_of_connections_waits_to_be_accepted() {
-        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = listen("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = socket.local_addr().unwrap();
         let settings = ApiSettings::load(ApiConfig::new(address, Token::random())).unwrap();
         let _listener = Listener::new(socket, watch::channel(settings).1).unwrap();

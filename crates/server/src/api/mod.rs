@@ -14,6 +14,7 @@ mod history;
 mod hub_statement;
 mod interledger;
 mod invoices;
+mod keys;
 mod lines;
 mod listener;
 mod metrics;
@@ -43,7 +44,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use axum::http::StatusCode;
+use axum::http::{HeaderName, StatusCode};
 use tallow_engine::business::Tokens;
 use tallow_engine::{Invitations, Output, Preparer, Request, Status};
 use tallow_journal::JournalStatus;
@@ -63,6 +64,8 @@ pub use health::Health;
 pub use history::HistoryPage;
 pub use hub_statement::{HubLine, HubStatement};
 pub use invoices::{InvoiceView, NewInvoice};
+pub use keys::key_query;
+pub(crate) use listener::listen;
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
@@ -80,6 +83,9 @@ use crate::interledger::Links;
 use crate::interledger::pointer::Resolver;
 use crate::storage::HistoryReader;
 use crate::{Handle, NodeAccess, NodeHandle, Round, Signs};
+
+/// For a response that streams. Without it nginx, and the proxies that are built on it, keep back all but whole buffers.
+const UNBUFFERED: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
 
 /// What every route shares.
 pub(crate) struct Api {
@@ -233,7 +239,7 @@ pub(crate) async fn serve(
         .merge(recorded.route_layer(strict).route_layer(recorder))
         .merge(open_payments::router())
         .merge(crate::web::console())
-        .fallback(async || ApiError::new(Cause::NotFound, "there is no such route: see /v1/openapi.json"))
+        .fallback(keys::no_route)
         .method_not_allowed_fallback(async || {
             ApiError::new(Cause::WrongMethod, "this route takes another method")
         })

@@ -1,10 +1,8 @@
 //! Health and metrics for a hub or a mirror, which have no other HTTP.
 
 use std::fmt;
-use std::net::TcpListener;
 use std::task::Waker;
 
-use anyhow::Context;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::Router;
 use axum::extract::State;
@@ -56,7 +54,7 @@ impl Monitor {
         let process = self.0.handle();
         async move {
             let Some(MonitorConfig { listen, token }) = config else { return std::future::pending().await };
-            let socket = TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+            let socket = super::listen(listen)?;
             let router = Router::new()
                 .route("/health", get(StatusCode::NO_CONTENT))
                 .route("/ready", get(ready))

@@ -145,7 +145,7 @@ impl Callback {
 
 fn request(links: &Links, account: &Account, url: &str) -> Result<RequestBuilder, Unsent> {
     let client = links.http.get_or_init(|| client_builder().build()).as_ref();
-    let client = client.map_err(|_| (Code::T01_PEER_UNREACHABLE, "the node cannot load its TLS roots"))?;
+    let client = client.map_err(|_| (Code::T01_PEER_UNREACHABLE, "the node cannot make requests"))?;
     let request = client.post(url).header(CONTENT_TYPE, OCTET_STREAM).header(ACCEPT, OCTET_STREAM);
     Ok(request.bearer_auth(account.interledger.token.as_deref().unwrap_or("")))
 }

@@ -178,7 +178,7 @@ impl Resolver {
     pub(super) fn client(&self) -> anyhow::Result<&Client> {
         let builder = if self.allows_private { client_builder } else { public_client_builder };
         let client = self.client.get_or_init(|| builder().build()).as_ref();
-        client.ok().context("the node cannot load its TLS roots")
+        client.ok().context("the node cannot make requests")
     }
 
     pub(super) async fn ask_spsp(&self, url: Url) -> anyhow::Result<(Vec<Url>, StreamDetails)> {

@@ -1,12 +1,10 @@
 //! A node's loop: the common rounds, with requests going in and outputs coming out.
 
 use std::mem::take;
-use std::net::TcpListener;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
 use tallow_engine::{Engine, Node, Request, Status};
 use tallow_journal::{JournalStatus, Service};
 use tallow_wire::Time;
@@ -69,8 +67,7 @@ fn serve_node<E: Engine>(
     let mut sockets = open_sockets(&key, config.listen)?;
     let inline = Inline::new(&mut sockets)?;
     let mut driver = Driver::on(sockets, &data, config.longest_round(), harness);
-    let listener =
-        TcpListener::bind(api.listen).with_context(|| format!("cannot listen on {}", api.listen))?;
+    let listener = crate::api::listen(api.listen)?;
     let history = data.history()?;
     let (mut dispatcher, access) =
         Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());

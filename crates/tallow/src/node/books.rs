@@ -1,11 +1,10 @@
 //! The balance sheet, the operator's own money, and the reversal of a credit.
 
 use clap::Args;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tallow_engine::Credit;
 use tallow_engine::business::BalanceSheet;
 use tallow_money::{Name, Total};
-use tallow_server::api::NewWithdrawal;
+use tallow_server::api::{NewWithdrawal, key_query};
 use tallow_wire::PublicKey;
 
 use super::accounts::pay_out;
@@ -92,7 +91,7 @@ impl Withdraw {
 
 impl Reverse {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let path = format!("/credits/{}/reversal", utf8_percent_encode(&self.key, NON_ALPHANUMERIC));
+        let path = format!("/credits/reversal?{}", key_query(&self.key));
         let reversal: Credit = node.client.post(&node.account_path(&path), &()).await.map_err(explain)?;
         node.format.show(&reversal, |Credit { amount, method, account, .. }| {
             format!("Took back {amount} {method} from {account}")

@@ -4,11 +4,10 @@ use std::collections::HashSet;
 
 use anyhow::ensure;
 use clap::Args;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tallow_engine::statement::{Kind, State};
 use tallow_engine::{Activity, Payment, PaymentState};
 use tallow_money::Total;
-use tallow_server::api::HistoryPage;
+use tallow_server::api::{HistoryPage, key_query};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -87,9 +86,9 @@ fn payment_key(entry: &Activity) -> Option<&String> {
 
 impl OnePayment {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let key = utf8_percent_encode(&self.key, NON_ALPHANUMERIC);
+        let key = key_query(&self.key);
         if self.cancel {
-            let payment = node.client.post(&node.account_path(&format!("/payments/{key}/cancel")), &()).await;
+            let payment = node.client.post(&node.account_path(&format!("/payments/cancel?{key}")), &()).await;
             return report_cancelling(node, &payment.map_err(explain)?);
         }
         let payment = if self.abandon {
@@ -100,7 +99,7 @@ impl OnePayment {
             } else {
                 "reserve"
             };
-            node.client.post(&node.account_path(&format!("/payments/{key}/abandon?doubt={doubt}")), &()).await
+            node.client.post(&node.account_path(&format!("/payments/abandon?{key}&doubt={doubt}")), &()).await
         } else {
             node.client.payment(node.account, &self.key).await
         };

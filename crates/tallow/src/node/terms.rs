@@ -1,9 +1,9 @@
 //! The options that one payment and a file of them share.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Args;
-use tallow_engine::Mode;
+use tallow_engine::{Mode, Payment, PaymentState};
 use tallow_money::Ppm;
 use tallow_server::api::{Client, ClientError, NewPayment};
 
@@ -14,8 +14,12 @@ use crate::percent::percent;
 
 /// How long past its timeout a payment is waited for, while the node asks the receiver what arrived.
 const GRACE_S: u32 = 15;
+/// A proxy gives up on an answer after a minute, so a longer wait is made of several requests.
+const LONGEST_WAIT_S: u32 = 45;
 /// How long after that the node may take to say that the payment is still pending.
 const SLOWEST_REPLY: Duration = Duration::from_secs(5);
+/// Before a request is made again.
+pub const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct Terms {
@@ -50,15 +54,31 @@ impl Terms {
         Duration::from_secs(self.timeout.into())
     }
 
-    /// A client that outwaits a payment, and the `wait_s` to ask for.
+    /// Whether a payment that a request has left pending may still be within its time.
+    pub fn outlasts_a_request(&self) -> bool {
+        self.timeout + GRACE_S > LONGEST_WAIT_S
+    }
+
+    /// A client that outwaits a request, and the `wait_s` to ask for.
     pub fn patient_client(&self, node: &Node) -> (Client, u32) {
-        let wait_s = self.timeout + GRACE_S;
+        let wait_s = LONGEST_WAIT_S.min(self.timeout + GRACE_S);
         (node.client.with_timeout(Duration::from_secs(wait_s.into()) + SLOWEST_REPLY), wait_s)
     }
 
     pub async fn send(&self, node: &Node, payment: NewPayment) -> Result<Sent, ClientError> {
         let (payment, (client, wait_s)) = (self.apply(payment), self.patient_client(node));
-        let answer = client.post(&node.account_path(&format!("/payments?wait_s={wait_s}")), &payment).await;
+        let path = node.account_path(&format!("/payments?wait_s={wait_s}"));
+        let give_up = Instant::now() + self.timeout() + Duration::from_secs(GRACE_S.into());
+        let mut answer: Result<Payment, _> = client.post(&path, &payment).await;
+        // If it cannot be asked again, the last word is that it is pending.
+        while self.outlasts_a_request()
+            && answer.as_ref().is_ok_and(|payment| payment.state == PaymentState::Pending)
+            && Instant::now() < give_up
+            && let Ok(later) = client.post(&path, &payment).await
+        {
+            answer = Ok(later);
+            tokio::time::sleep(PAUSE).await;
+        }
         Sent::of(node, &payment, answer).await
     }
 }

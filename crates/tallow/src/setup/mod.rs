@@ -305,9 +305,10 @@ fn key_for(file: &Path) -> anyhow::Result<SecretKey> {
 fn listen_address(public: &HostPort) -> SocketAddr {
     let ip = match public.to_string().parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address.ip(),
-        Ok(address) if address.is_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(address) if address.is_ipv4() => Ipv4Addr::UNSPECIFIED.into(),
         _ if public.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+        // A name may lead to either IP version.
+        _ => IpAddr::from(Ipv6Addr::UNSPECIFIED),
     };
     SocketAddr::new(ip, public.port)
 }

@@ -115,7 +115,9 @@ impl InitStandby {
     fn listen_like(&self, own: SocketAddr, advice: &str) -> anyhow::Result<SocketAddr> {
         let port = self.address.port.checked_add(1).context("choose a port below 65535")?;
         if own.ip().is_unspecified() {
-            return Ok(listen_address(&HostPort { port, ..self.address.clone() }));
+            let wide = listen_address(&HostPort { port, ..self.address.clone() });
+            let is_name = self.address.to_string().parse::<SocketAddr>().is_err();
+            return Ok(if is_name && wide.ip().is_unspecified() { (own.ip(), port).into() } else { wide });
         }
         // Which interface of the other machine is as private as this one's, only the operator knows.
         if !own.ip().is_loopback() {

@@ -5,7 +5,6 @@ mod batches;
 mod inline;
 mod requests;
 
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 
@@ -69,7 +68,8 @@ impl Rig {
     }
 
     fn with_logic(tls: Option<TlsConfig>) -> Self {
-        let (listener, folder) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+        let (listener, folder) =
+            (super::listen(([127, 0, 0, 1], 0).into()).unwrap(), tempfile::tempdir().unwrap());
         let listen = listener.local_addr().unwrap();
         let token = |text: &str| text.to_string().try_into().unwrap();
         let config =

@@ -37,11 +37,7 @@ pub enum Blame {
 impl Endpoint {
     pub fn new(config: &WebhookConfig) -> anyhow::Result<Self> {
         let key = config.key().map_err(anyhow::Error::msg)?;
-        let mut http = client_builder().timeout(TIMEOUT);
-        if config.url.starts_with("http:") {
-            http = http.tls_certs_only([]);
-        }
-        Ok(Self { url: config.url.clone(), key, http: http.build()? })
+        Ok(Self { url: config.url.clone(), key, http: client_builder().timeout(TIMEOUT).build()? })
     }
 
     pub async fn post(&self, parcels: &[Parcel]) -> Result<(), Failure> {

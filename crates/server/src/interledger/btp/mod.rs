@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use axum::response::Response;
 use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, StreamExt};
@@ -258,16 +258,16 @@ impl Reader<'_> {
     }
 
     fn confirm(&mut self, message: &Result<Message, axum::Error>) {
-        let is_broken =
-            |error: &axum::Error| anyhow::Chain::new(error).any(|cause| cause.is::<std::io::Error>());
         match message {
             Ok(Message::Pong(data)) if data == CHECK => {
                 let pinged_at = self.checking.take();
                 self.unconfirmed.retain(|written| Some(written.ready_at) > pinged_at);
             }
             // A client that leaves of its own accord may begin its ids afresh, and take old answers for new ones.
-            Ok(Message::Close(_)) => self.unconfirmed.clear(),
-            Err(error) if !is_broken(error) => self.unconfirmed.clear(),
+            // Any other end is a break: a proxy whose client has gone closes without a word, or with another code.
+            Ok(Message::Close(None | Some(CloseFrame { code: close_code::NORMAL, .. }))) => {
+                self.unconfirmed.clear()
+            }
             _ => {}
         }
     }

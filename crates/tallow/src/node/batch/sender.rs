@@ -1,9 +1,9 @@
 //! Sends some of a file's rows in one request, and finds out what became of each.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use futures_util::{StreamExt, stream};
+use futures_util::StreamExt;
 use tallow_engine::{Payment, PaymentState};
 use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 
@@ -13,10 +13,7 @@ use crate::exit::Exit;
 use crate::node::remote::Node;
 use crate::node::sent::{Sent, compare, unknown};
 use crate::node::sheet::Row;
-use crate::node::terms::Terms;
-
-/// Before rows that found the node busy are sent again.
-const PAUSE: Duration = Duration::from_millis(100);
+use crate::node::terms::{PAUSE, Terms};
 
 pub struct Sender<'a> {
     node: &'a Node,
@@ -103,6 +100,7 @@ impl<'a> Sender<'a> {
         let is_silent = match error {
             ClientError::Network(cause) => cause.is_timeout() || cause.is_connect(),
             ClientError::Refused(problem) => problem.code == Cause::Unavailable,
+            ClientError::Gateway(_) => true,
             _ => false,
         };
         self.is_silent.update(|was| was || is_silent);
@@ -158,11 +156,16 @@ impl<'a> Sender<'a> {
         rows.retain(Option::is_some);
         let payments: Vec<_> = rows.iter().flatten().map(|row| row.payment.clone()).collect();
         let (client, wait_s) = self.terms.patient_client(self.node);
-        let answers = client.pay_all_waiting(self.node.account, Some(wait_s), stream::iter(payments)).await?;
+        let answers = client.pay_these(self.node.account, wait_s, &payments).await?;
         // All are read first, since a row may need a request of its own, and this one would time out meanwhile.
         for answer in answers.collect::<Vec<_>>().await {
             let answer = answer?;
             let result = match (answer.payment, answer.error) {
+                (Some(Payment { state: PaymentState::Pending, .. }), _)
+                    if may_retry && self.terms.outlasts_a_request() =>
+                {
+                    continue;
+                }
                 (Some(payment), _) => Ok(payment),
                 (None, Some(Problem { code: Cause::Busy, .. })) if self.note_busy() && may_retry => continue,
                 (None, Some(Problem { code: Cause::Unavailable, .. })) if may_retry => continue,
