@@ -2,6 +2,7 @@
 //!
 //! Rows are made from the file's text as they are sent, and printed in its order as they end.
 
+mod corrections;
 mod outcome;
 mod pace;
 mod sender;
@@ -23,6 +24,7 @@ use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 use tallow_wire::WallTime;
 use tokio::sync::mpsc;
 
+use self::corrections::PaidRows;
 use self::outcome::{Outcome, Tally};
 use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
@@ -71,14 +73,20 @@ pub async fn pay(
         let cause = anyhow!("line {line}: a streamed payment cannot deliver an exact amount: use --auto");
         return Err(cause.context(unpaid()));
     }
-    if let Some(prefix) = batch_key.map(|key| format!("{key}/")) {
+    if let Some(batch) = batch_key {
+        let prefix = format!("{batch}/");
+        let ask = async |offered| {
+            node.client.file_fingerprint(node.account, &prefix, offered).await.map_err(explain)
+        };
+        let earlier_run = ask(None).await?;
         // The node keeps the first run's, before any row is paid.
-        let offered = (!options.dry_run).then(|| sheet.fingerprint.id());
-        let first_run =
-            node.client.file_fingerprint(node.account, &prefix, offered).await.map_err(explain)?;
+        let first_run = if options.dry_run { earlier_run } else { ask(Some(sheet.fingerprint.id())).await? };
         first_run
             .map_or(Ok(()), |first_run| sheet.fingerprint.check_against(first_run))
             .with_context(unpaid)?;
+        if earlier_run.is_some() && !sheet.fingerprint.has_keys() {
+            PaidRows::read(node, batch).await?.check(batch, sheet.rows()).with_context(unpaid)?;
+        }
     }
     if options.dry_run {
         return preview(node, sheet.rows(), options.retry_failed).await;

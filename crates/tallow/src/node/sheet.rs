@@ -15,8 +15,8 @@ use tallow_engine::{Address, LONGEST_MEMO};
 use tallow_money::{Method, Total};
 use tallow_server::api::{Destination, NewPayment};
 
-use self::keys::Fingerprint;
-pub use self::keys::Keys;
+pub use self::keys::{Digest, Keys, digest, plain_key};
+use self::keys::{Fingerprint, what_is_paid};
 use self::records::{Record, records};
 use crate::sum::{Sum, could_be_thousands, minimum};
 
@@ -173,7 +173,7 @@ impl RowReader<'_> {
         ensure!(minimum.is_none() || deliver.is_none(), "give `minimum` or `deliver`, not both");
         ensure!(deliver != Some(Total::ZERO), "the amount to deliver is zero");
         // With `deliver` the amount is only a limit, and raising it must not pay the row again.
-        let what = deliver.map_or_else(|| format!("{to} {amount} {from}"), |exact| format!("{to} {exact}"));
+        let what = deliver.map_or_else(|| what_is_paid(&to, amount, from), |exact| format!("{to} {exact}"));
         let key = self.keys.next(line, own_key, &what, deliver.is_some())?;
         let payment = NewPayment {
             from: Some(from),

@@ -110,6 +110,40 @@ fn a_file_whose_rows_can_no_longer_be_told_apart_is_refused() {
 }
 
 #[test]
+fn a_corrected_amount_is_not_paid_again_from_a_file_without_keys() {
+    let world = World::after_the_guide();
+    let (bob, pay) = (world.variable("BOB_ADDRESS"), "tallow pay --file may.csv --key may");
+    let carol = bob.replace(".main", ".carol");
+    let write = |rows: &[(&str, u32)]| {
+        let rows: String = rows.iter().map(|(to, amount)| format!("{to},{amount} KES\n")).collect();
+        fs::write(world.path("alice/may.csv"), format!("to,amount\n{rows}")).unwrap();
+    };
+    write(&[(&carol, 5), (bob, 10)]);
+    world.fail("alice", pay, 5);
+    world.run("bob", "tallow account add carol KES");
+    // Carol's row failed, so it may be corrected, until a later try has paid it.
+    write(&[(&carol, 6), (bob, 10)]);
+    world.run("alice", &format!("{pay} --dry-run"));
+    write(&[(&carol, 5), (bob, 10)]);
+    world.run("alice", &format!("{pay} --retry-failed"));
+
+    for (rows, line) in [([(&*carol, 5), (bob, 12)], "line 3"), ([(&*carol, 6), (bob, 10)], "line 2")] {
+        write(&rows);
+        for command in [pay, &format!("{pay} --dry-run")] {
+            let error = world.fail("alice", command, 1);
+            assert!(error.contains(&format!("{line}: this receiver was paid another amount")), "{error}");
+        }
+    }
+    assert_eq!(world.balance("alice"), "4957.50");
+
+    write(&[(bob, 2), (bob, 10)]);
+    world.run("alice", pay);
+    write(&[(bob, 12)]);
+    world.run("alice", "tallow pay --file may.csv --key may/extra");
+    assert_eq!(world.balance("alice"), "4943.50");
+}
+
+#[test]
 fn what_a_closed_account_has_paid_is_still_reported_as_paid() {
     let world = World::after_the_guide();
     fs::write(

@@ -32,6 +32,11 @@ impl Tries {
     }
 }
 
+pub fn is_try_of(key: &str, row_key: &str) -> bool {
+    let number = key.strip_suffix(')').and_then(|key| key.rsplit_once(" (try ")?.1.parse().ok());
+    key == row_key || number.is_some_and(|number| key == key_of(row_key, number))
+}
+
 /// A hash stands for the end of a key that leaves no room for the number.
 fn key_of(row_key: &str, number: u32) -> String {
     let suffix = format!(" (try {number})");
@@ -50,6 +55,7 @@ mod tests {
     fn every_key_has_tries_of_its_own() {
         assert_eq!(key_of("may/17", 2), "may/17 (try 2)");
         let [one, other] = ["é", "ê"].map(|last| key_of(&format!("{}{last}", "é".repeat(63)), 2));
+        assert!(is_try_of(&one, &"é".repeat(64)) && !is_try_of(&other, &"é".repeat(64)));
         assert!(one != other && one.len() <= LONGEST_KEY && one.ends_with(" (try 2)"), "{one}");
     }
 }

@@ -4,14 +4,17 @@ use std::collections::HashMap;
 
 use anyhow::{bail, ensure};
 use data_encoding::HEXLOWER;
-use tallow_engine::LONGEST_KEY;
 use tallow_engine::business::Id;
+use tallow_engine::{Address, LONGEST_KEY};
+use tallow_money::{Method, Total};
 use tallow_wire::sha256;
 
 /// A spreadsheet may save a longer number as `2.02701E+14`.
 const MOST_DIGITS_KEPT: usize = 11;
 /// No sum of rows' keys comes near it.
 const KEYED: u128 = u128::MAX;
+
+pub type Digest = [u8; 12];
 
 /// A row's key is the batch's, then its `key` cell. Without that column, what it pays to whom stands in, so that
 /// rows may be added, removed or sorted between runs.
@@ -21,7 +24,7 @@ pub struct Keys<'a> {
     are_verbatim: bool,
     /// By [`digest`]. With a `key` column: the line of each key so far. Without: how many rows so far pay the same
     /// to the same receiver.
-    seen: HashMap<[u8; 12], u32>,
+    seen: HashMap<Digest, u32>,
     pub(super) fingerprint: Fingerprint,
 }
 
@@ -68,7 +71,7 @@ impl<'a> Keys<'a> {
             },
             None => {
                 let repeat = *self.seen.entry(digest(what)).and_modify(|count| *count += 1).or_default();
-                let own = digest(&format!("{what} {repeat}"));
+                let own = stand_in(what, repeat);
                 if repeat > 0 || is_exact {
                     self.fingerprint.first_line.get_or_insert(line);
                     self.fingerprint.sum += own.iter().fold(0, |sum, byte| sum << 8 | u128::from(*byte));
@@ -82,7 +85,25 @@ impl<'a> Keys<'a> {
     }
 }
 
+/// What a row without `deliver` is known by.
+pub(super) fn what_is_paid(to: &Address, amount: Total, from: Method) -> String {
+    format!("{to} {amount} {from}")
+}
+
+fn stand_in(what: &str, repeat: u32) -> Digest {
+    digest(&format!("{what} {repeat}"))
+}
+
+/// The key of the first row that pays this, in a file with no `key` column.
+pub fn plain_key(batch: &str, to: &Address, amount: Total, from: Method) -> String {
+    format!("{batch}/{}", HEXLOWER.encode(&stand_in(&what_is_paid(to, amount, from), 0)))
+}
+
 impl Fingerprint {
+    pub fn has_keys(&self) -> bool {
+        self.has_keys
+    }
+
     pub fn id(&self) -> Id {
         id(if self.has_keys { KEYED } else { self.sum })
     }
@@ -138,7 +159,7 @@ fn is_month(part: &str) -> bool {
     name.len() >= 3 && part.len() <= name.len() + 4 && months.split(' ').any(|month| month.starts_with(&name))
 }
 
-fn digest(text: &str) -> [u8; 12] {
+pub fn digest(text: &str) -> Digest {
     *sha256(text.as_bytes()).first_chunk().expect("a hash is longer")
 }
 
