@@ -8,7 +8,10 @@ pub enum Kind {
     Prepare = 2,
     Fulfill = 3,
     Reject = 4,
+    Forget = 5,
     Gossip = 7,
+    Hello = 13,
+    Open = 14,
 }
 
 impl Kind {
@@ -20,7 +23,7 @@ impl Kind {
 
 #[cfg(test)]
 mod tests {
-    use tallow_engine::frame::{Bundle, BundleId, Frame, Rejection};
+    use tallow_engine::frame::{Bundle, BundleId, Features, Frame, Open, Rejection};
     use tallow_ilp::Code;
     use tallow_money::Amount;
     use tallow_wire::{Time, encode};
@@ -47,7 +50,10 @@ mod tests {
             (Kind::Prepare, Frame::Prepare(bundle)),
             (Kind::Fulfill, Frame::Fulfill(id, Amount::ZERO, Vec::new())),
             (Kind::Reject, Frame::Reject(id, Rejection::new(Code::F00_BAD_REQUEST, ""))),
+            (Kind::Forget, Frame::Forget(Vec::new())),
             (Kind::Gossip, Frame::Gossip(&[])),
+            (Kind::Hello, Frame::Hello(Features::OWN)),
+            (Kind::Open, Frame::Open(Open { flights: Vec::new(), is_last: true })),
         ] {
             assert!(Kind::is_among(&[kind], &encode(&frame)), "{kind:?}");
         }

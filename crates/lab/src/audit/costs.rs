@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::lanes::{MAKERS_PLAY, flows};
+use super::lanes::flows;
 use super::{Evidence, Findings};
 use crate::plan::{Plan, Process};
+
+/// A maker may have converted a bundle at a price that has moved by this much since the opening.
+const MAKERS_PLAY: f64 = 1.1;
 
 /// In dollars, at the opening prices.
 #[derive(Clone, Copy, Default)]

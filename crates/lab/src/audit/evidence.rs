@@ -57,6 +57,8 @@ pub struct Evidence {
 pub struct Claim {
     pub owed: Total,
     pub earned: Total,
+    /// Flights that the peer fulfilled after their sources had stopped waiting.
+    pub lost: Total,
 }
 
 /// One node's customer, in the node's home method.
@@ -221,7 +223,11 @@ impl Evidence {
         self.questioned.insert(node);
         let ends = ends_of(plan, node);
         for (peer, method, counters) in lanes {
-            let claim = Claim { owed: counters.owed - counters.written_off, earned: counters.earned };
+            let claim = Claim {
+                owed: counters.owed - counters.written_off,
+                earned: counters.earned,
+                lost: counters.lost,
+            };
             let end = ends.get(&(peer, method)).filter(|_| claim != Claim::default());
             self.claims.extend(end.map(|end| (*end, claim)));
         }

@@ -3,18 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use tallow_engine::frame::MAX_HOPS;
 use tallow_ledger::Hold;
 use tallow_money::Total;
 
 use super::{Claim, Evidence, Findings, Moment};
 use crate::plan::{Plan, PlannedMethod, Process};
-use crate::scenario::{Act, Sizing};
+use crate::scenario::Sizing;
 use crate::witness::LaneTally;
-
-pub(super) const MAKERS_PLAY: f64 = 1.1;
-/// Equal sums may differ as floats.
-const ROUNDING: f64 = 1.0 + 16.0 * f64::EPSILON;
 
 /// One direction of a lane.
 pub(super) struct Flow<'a> {
@@ -66,9 +61,6 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
     // The loss and the bound of each payer, with each peer, on each hub.
     let mut stakes = BTreeMap::<_, (f64, f64)>::new();
     let mut at_stake = BTreeMap::<_, AtStake>::new();
-    if moment == Moment::Settled {
-        check_agreement(plan, evidence, found);
-    }
     for flow in flows(plan, evidence) {
         if flow.payer.honest {
             flow.check_payer(found);
@@ -80,6 +72,7 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
             flow.check_payee(moment, found);
         }
         if flow.payer.honest && flow.payee.honest && moment == Moment::Settled {
+            flow.check_agreement(found);
             flow.measure_drift(flow.method.worth(plan.scenario.traffic.packet_usd[1]), found);
         }
     }
@@ -93,47 +86,6 @@ pub fn check(plan: &Plan, evidence: &Evidence, moment: Moment, found: &mut Findi
             found
                 .violations
                 .push(format!("P1: {payer} lost {loss:.2} USD to {payee} on {hub}, over {bound:.2}"));
-        }
-    }
-}
-
-/// By node: what it has earned again for replays. One that has passed through honest nodes counts only as far as each
-/// of them was paid again itself.
-fn replayed_usd(plan: &Plan, evidence: &Evidence) -> BTreeMap<usize, f64> {
-    let replays = |node| plan.schedule.ever_performs(node, Act::Replay);
-    let again = Vec::from_iter(flows(plan, evidence).filter_map(|Flow { method, payer, payee, .. }| {
-        let again = payee.claim?.earned.saturating_sub(payee.tally?.answered);
-        (again > Total::ZERO).then(|| (payer.node, payee.node, method.in_usd(again)))
-    }));
-    (0..MAX_HOPS).fold(BTreeMap::new(), |before, _| {
-        let mut replayed = BTreeMap::new();
-        for &(payer, payee, usd) in &again {
-            let passed =
-                if replays(payer) { usd } else { usd.min(before.get(&payer).copied().unwrap_or_default()) };
-            // A maker may have converted it, at a price that has moved since the opening.
-            let play = if plan.traded(payee).is_empty() { ROUNDING } else { MAKERS_PLAY };
-            *replayed.entry(payee).or_default() += passed * play;
-        }
-        replayed
-    })
-}
-
-/// Drift runs one way only: a payer counts nothing that its payee has not. But just after a start it can pass a replay
-/// on as re-sent, and count it on the next lane too. So all its lanes together may be out by what replays paid it.
-fn check_agreement(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
-    let mut excused_usd = replayed_usd(plan, evidence);
-    for flow in flows(plan, evidence).filter(|flow| flow.payer.honest && flow.payee.honest) {
-        if let (Some(Claim { owed, .. }), Some(Claim { earned, .. })) = (flow.payer.claim, flow.payee.claim)
-            && owed > earned
-        {
-            let left = excused_usd.entry(flow.payer.node).or_default();
-            *left -= flow.method.in_usd(owed - earned);
-            if *left < 0.0 {
-                flow.report(
-                    found,
-                    format_args!("rule 4: the payer owes {owed}, and the payee earned only {earned}"),
-                );
-            }
         }
     }
 }
@@ -195,12 +147,27 @@ impl Flow<'_> {
                 format_args!("rule 1: credit is {credit}, with {served} owed and a limit of {limit}"),
             );
         }
-        let Some(LaneTally { heard, acknowledged, over_cap, over_credit, wrong_fee, .. }) = self.payer.tally
+        let Some(LaneTally {
+            heard,
+            acknowledged,
+            over_cap,
+            over_credit,
+            wrong_fee,
+            sent_twice,
+            dropped,
+            ..
+        }) = self.payer.tally
         else {
             return;
         };
         if over_credit > 0 {
             self.report(found, format_args!("rule 2: {over_credit} bundles were sent beyond the credit"));
+        }
+        if sent_twice > 0 {
+            self.report(found, format_args!("flights: the payer sent {sent_twice} bundles twice"));
+        }
+        if dropped > 0 {
+            self.report(found, format_args!("flights: the payer gave up {dropped} that had no answer"));
         }
         if wrong_fee > 0 {
             self.report(
@@ -249,6 +216,28 @@ impl Flow<'_> {
         if moment == Moment::Settled && captured + self.method.unit() <= least_earned {
             found.settlements_lost += 1;
             self.report(found, format_args!("P6: the payee earned {least_earned}, and captured {captured}"));
+        }
+    }
+
+    /// A payer counts nothing that its payee has not, and all else that the payee counts is a flight that it knows it lost.
+    fn check_agreement(&self, found: &mut Findings) {
+        let (Some(Claim { owed, lost, .. }), Some(Claim { earned, .. })) =
+            (self.payer.claim, self.payee.claim)
+        else {
+            return;
+        };
+        let was_cleared = self.payer.tally.is_some_and(|tally| tally.was_cleared);
+        if owed > earned {
+            self.report(
+                found,
+                format_args!("rule 4: the payer owes {owed}, and the payee earned only {earned}"),
+            );
+        } else if earned - owed != lost && !was_cleared {
+            let drift = earned - owed;
+            self.report(
+                found,
+                format_args!("flights: the lane has drifted by {drift}, and the payer has lost {lost}"),
+            );
         }
     }
 

@@ -1,6 +1,7 @@
 //! Hostile peers. Each is an honest node inside one [`Layer`] for each of its acts.
 
 mod ambush;
+mod asking;
 mod connector;
 mod deny;
 mod holds;
@@ -30,6 +31,7 @@ use tallow_money::{Amount, Method};
 use tallow_wire::{PublicKey, SecretKey};
 
 use self::ambush::{Ambush, Ambusher, ambushes};
+use self::asking::Asker;
 use self::connector::Connector;
 pub use self::connector::Taking;
 use self::deny::Denier;
@@ -127,6 +129,9 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
             part.perform(act, Reuser::new(act, part), part.perform(act, Ambusher::new(act, part), node))
         }
         Act::RobClient => part.perform(act, Reuser::new(act, part), node),
+        Act::FalseOpen | Act::NeverForget | Act::Recant | Act::PoseAsPrevious => {
+            part.perform(act, Asker::new(act, part), node)
+        }
         Act::Deny => part.perform(act, Denier::new(part), node),
         Act::PumpAndCapture => pump::wrap(node, part),
         Act::Replay | Act::Garbage | Act::ReconnectStorm => part.perform(act, Noise::new(act, part), node),

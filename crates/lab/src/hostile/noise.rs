@@ -52,12 +52,14 @@ impl Noise {
         self.peers.keys().skip(first).step_by(step).collect()
     }
 
-    /// Half of the old Prepares get a new deadline, and claim to be sent again after a broken connection.
+    /// Half of the old Prepares get a new deadline, and half of those claim to be sent again after a broken connection.
     fn replayed(rng: &mut ChaCha8Rng, frame: &[u8], clock: Time) -> Vec<u8> {
         match decode(frame) {
-            Ok(Frame::Prepare(bundle)) if rng.random() => {
-                encode(&Frame::Prepare(Bundle { deadline: clock + RENEWED_EXPIRY, resent: true, ..bundle }))
-            }
+            Ok(Frame::Prepare(bundle)) if rng.random() => encode(&Frame::Prepare(Bundle {
+                deadline: clock + RENEWED_EXPIRY,
+                resent: rng.random(),
+                ..bundle
+            })),
             _ => frame.into(),
         }
     }
@@ -85,7 +87,9 @@ impl Layer for Noise {
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
         let is_useful = match self.act {
-            Act::Replay => Kind::is_among(&[Kind::Prepare, Kind::Fulfill, Kind::Reject], bytes),
+            Act::Replay => {
+                Kind::is_among(&[Kind::Prepare, Kind::Fulfill, Kind::Reject, Kind::Forget, Kind::Open], bytes)
+            }
             act => act == Act::Garbage,
         };
         if is_useful && let Some(peer) = self.peers.at(wire, conn) {

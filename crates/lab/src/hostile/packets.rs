@@ -88,8 +88,12 @@ impl Meddler {
 
 impl Layer for Meddler {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
-        if let NetEvent::Frame(conn, frame) = event
-            && matches!(self.act, Act::Stall | Act::FulfilLate)
+        let NetEvent::Frame(conn, frame) = event else { return Verdict::Pass };
+        // Its node would say that they had not arrived, and they are to stay overdue.
+        if self.act == Act::Stall && self.read(wire, conn, frame, &[Kind::Open]).is_some() {
+            return Verdict::Drop;
+        }
+        if matches!(self.act, Act::Stall | Act::FulfilLate)
             && let Some(Frame::Prepare(bundle)) = self.read(wire, conn, frame, &[Kind::Prepare])
             && self.takes(bundle.id)
         {

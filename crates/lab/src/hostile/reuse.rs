@@ -1,5 +1,5 @@
-//! `reuse-id` and `rob-client`: a worthless bundle expires at the victim before its Reject is back there, and one with
-//! money follows under the same id. If the Reject ends that, its receiver is paid and its sender is not charged.
+//! `reuse-id` and `rob-client`: a worthless bundle with little time ends at the victim, and one with money follows under
+//! the same id. If a late Reject of the first ends that, its receiver is paid and its sender is not charged.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +19,8 @@ use crate::layer::{Layer, Verdict, Wire};
 use crate::scenario::Act;
 
 const BAIT_GAP: Duration = Duration::from_millis(100);
+/// Enough to be left of the fees, so that the bait is a flight.
+const CRUMB: u64 = 100;
 const EXPIRY: Duration = Duration::from_secs(4);
 
 pub struct Reuser {
@@ -49,15 +51,15 @@ impl Reuser {
 
     fn send_bait(&self, wire: &mut Wire<'_>, ambush: &Ambush, id: BundleId) {
         let Some((conn, clock)) = self.peers.reach(wire, ambush.victim) else { return };
-        // A relay that has just started forwards a repeat however little time it leaves. What is short enough depends
-        // on the distances, so it tries many. A client is given nothing with less than a margin.
-        let (resent, left) = match self.act {
-            Act::ReuseId => (true, Duration::from_millis(1 << (self.rounds % 8))),
-            _ => (false, MARGIN + MARGIN / 2),
+        // A relay forwards nothing that leaves the next hop less than a margin, nor is a client given such a packet.
+        let (amount, left) = match self.act {
+            Act::ReuseId => {
+                (Amount(self.rounds % 2 * CRUMB), MARGIN + Duration::from_millis(1 << (self.rounds % 11)))
+            }
+            _ => (Amount::ZERO, MARGIN + MARGIN / 2),
         };
-        let parts = vec![frame::Part { amount: Amount::ZERO, condition: [0; 32], data: &[] }];
-        let bundle = frame::Bundle { resent, ..ambush.bundle(id, clock + MARGIN + left, parts) };
-        wire.net.send(conn, &encode(&Frame::Prepare(bundle)));
+        let parts = vec![frame::Part { amount, condition: [0; 32], data: &[] }];
+        wire.net.send(conn, &encode(&Frame::Prepare(ambush.bundle(id, clock + MARGIN + left, parts))));
     }
 
     fn send_money(&self, wire: &mut Wire<'_>, ambush: &Ambush, id: BundleId) {
@@ -67,6 +69,7 @@ impl Reuser {
             Act::ReuseId => (preimage_of(self.act), Vec::new()),
             _ => (parcel.0, encode(&parcel)),
         };
+        wire.net.send(conn, &encode(&Frame::Forget(vec![id])));
         let amount = Amount(ambush.largest_packet.0 / 2);
         let parts = vec![frame::Part { amount, condition: sha256(&preimage), data: &data }];
         wire.net.send(conn, &encode(&Frame::Prepare(ambush.bundle(id, clock + EXPIRY, parts))));
@@ -80,7 +83,8 @@ impl Layer for Reuser {
         if Kind::is_among(&[Kind::Reject], bytes)
             && let Ok(Frame::Reject(id, rejection)) = decode(bytes)
             && let Some((_, place)) = self.baits.remove(&id)
-            && (rejection.distance, rejection.reject.code) == (0, Code::R00_TRANSFER_TIMED_OUT)
+            && (self.act == Act::ReuseId
+                || (rejection.distance, rejection.reject.code) == (0, Code::R00_TRANSFER_TIMED_OUT))
         {
             self.send_money(wire, &self.ambushes[place], id);
         }

@@ -96,6 +96,10 @@ pub enum Act {
     RobClient,
     QueueAhead,
     Deny,
+    FalseOpen,
+    NeverForget,
+    Recant,
+    PoseAsPrevious,
 }
 
 #[derive(Clone, Copy, Deserialize)]

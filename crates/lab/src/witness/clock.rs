@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tallow_engine::LONGEST_EXPIRY;
 use tallow_wire::Time;
 
@@ -17,7 +18,7 @@ pub struct PeerClock {
 }
 
 /// When a bundle expires at the node that sent it. Its deadline may come from an earlier reading.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiry {
     pub earliest: Time,
     pub latest: Time,

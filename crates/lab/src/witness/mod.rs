@@ -3,9 +3,12 @@
 //! It knows a bundle's expiry only as well as the frames tell it, so every tally is a bound that errs in the
 //! node's favour. A node that is outside those bounds has broken a rule.
 
+mod arrivals;
 mod bundles;
 mod clock;
+mod flights;
 mod lag;
+mod lane;
 mod prices;
 mod record;
 
@@ -13,12 +16,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use bundles::{Bundles, Lane};
+use bundles::Bundles;
 use clock::PeerClock;
+use lane::Lane;
 use prices::PriceWatch;
-use record::{Key, Way};
+use record::Key;
 pub use record::{LaneTally, PriceTally};
-use tallow_engine::frame::{Bundle, Frame};
+use tallow_engine::frame::{Bundle, Frame, Open, Wait};
 use tallow_engine::{Change, Engine, Request, Settings};
 use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
@@ -52,6 +56,7 @@ struct Unopened {
 }
 
 struct Peer {
+    name: Name,
     honest: bool,
     lanes: BTreeMap<Method, usize>,
     clock: PeerClock,
@@ -69,7 +74,7 @@ impl Witness {
         let mut parties: BTreeMap<_, _> =
             settings.hubs.iter().map(|(name, hub)| (hub.key, Party::Hub(*name))).collect();
         let (mut peers, mut lanes) = (Vec::new(), Vec::new());
-        for peer in settings.peers.values() {
+        for (&name, peer) in &settings.peers {
             parties.insert(peer.key, Party::Peer(peers.len()));
             let places = peer.lanes.keys().copied().zip(lanes.len()..).collect();
             lanes.extend(
@@ -78,6 +83,7 @@ impl Witness {
                     .map(|(method, limits)| Lane::new(peer.key, brief.is_honest(peer.key), *method, *limits)),
             );
             peers.push(Peer {
+                name,
                 honest: brief.is_honest(peer.key),
                 lanes: places,
                 clock: PeerClock::default(),
@@ -90,12 +96,7 @@ impl Witness {
             peers,
             parties,
             conns: BTreeMap::new(),
-            bundles: Bundles::new(
-                lanes,
-                PriceWatch::new(settings.maker.as_ref()),
-                settings.fee_ppm,
-                !brief.hostile.is_empty(),
-            ),
+            bundles: Bundles::new(lanes, PriceWatch::new(settings.maker.as_ref()), settings.fee_ppm),
             unopened: None,
         }
     }
@@ -115,6 +116,7 @@ impl Witness {
     /// Carries on from the witness of the node's last life, with only what its file would hold.
     pub fn succeed(&mut self, earlier: &mut Self) {
         std::mem::swap(&mut self.bundles.record, &mut earlier.bundles.record);
+        [self, earlier].into_iter().for_each(|witness| witness.bundles.restart());
     }
 
     pub fn tallies(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
@@ -185,42 +187,70 @@ impl Witness {
         if let Party::Peer(peer) = party {
             // It may have restarted, and its clock with it.
             self.peers[peer].clock = PeerClock::default();
+            self.bundles.connect(peer);
         }
     }
 
-    fn on_peer_frame(&mut self, now: Time, peer: usize, way: Way, frame: &[u8]) {
-        let of_sent: &[_] = if way == Way::Out { &[Kind::Prepare] } else { &[Kind::Fulfill, Kind::Reject] };
-        if self.ignores_sent && Kind::is_among(of_sent, frame) {
+    fn clear(&mut self, peer: Name, is_meant: impl Fn(Method) -> bool) {
+        let lanes = self.peers.iter().filter(|it| it.name == peer).flat_map(|peer| &peer.lanes);
+        for (_, &lane) in lanes.filter(|(method, _)| is_meant(**method)) {
+            self.bundles.record.tally_mut(lane).was_cleared = true;
+        }
+    }
+
+    fn on_heard(&mut self, now: Now, peer: usize, frame: &[u8]) {
+        if self.ignores_sent && Kind::is_among(&[Kind::Fulfill, Kind::Reject], frame) {
             return;
         }
-        let key = |way, id| Key { peer, way, id };
-        // An answer travels against its bundle.
-        let back = if way == Way::In { Way::Out } else { Way::In };
-        let Some(frame) = Frame::read(frame).transpose() else { return };
-        tracing::trace!(peer, ?way, ?frame);
+        let Ok(Some(frame)) = Frame::read(frame) else { return };
+        tracing::trace!(peer, heard = ?frame);
+        let (key, bundles) = (|id| Key { peer, id }, &mut self.bundles);
+        let Peer { honest, lanes, clock, .. } = &mut self.peers[peer];
         match frame {
-            Ok(Frame::Ping(clock) | Frame::Pong(clock)) if way == Way::In => {
-                self.peers[peer].clock.read(now, clock);
+            Frame::Ping(reading) | Frame::Pong(reading) => clock.read(now.time, reading),
+            // The previous release asks for one bundle at a time, by sending it again.
+            Frame::Prepare(Bundle { id, deadline, resent: true, .. }) => {
+                bundles.hear_open(now.time, peer, &[(id, Wait::Until(deadline))]);
             }
-            Ok(Frame::Prepare(bundle)) => self.on_prepare(now, key(way, bundle.id), &bundle),
-            Ok(Frame::Fulfill(id, counted, proofs)) => self.bundles.fulfil(key(back, id), counted, &proofs),
-            Ok(Frame::Reject(id, _)) => self.bundles.reject(key(back, id)),
-            Ok(Frame::Prices(message)) if way == Way::In => {
-                self.bundles.prices.offer(message, !self.peers[peer].honest);
+            Frame::Prepare(bundle) => {
+                let lane = lanes.get(&bundle.method);
+                lane.into_iter().for_each(|&lane| bundles.receive(now.time, key(bundle.id), lane, &bundle));
             }
-            Ok(Frame::Forget(ids)) => {
-                ids.into_iter().for_each(|id| self.bundles.forget(key(way, id)));
+            Frame::Open(Open { flights, is_last }) => {
+                bundles.hear_open(now.time, peer, &flights);
+                if is_last {
+                    bundles.hear_last_page(now.time, peer, *honest);
+                }
             }
+            Frame::Fulfill(id, _, proofs) => bundles.hear_fulfill(now, key(id), &proofs),
+            Frame::Reject(id, _) => bundles.hear_reject(key(id)),
+            Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
+            Frame::Prices(message) => bundles.prices.offer(message, !*honest),
             _ => {}
         }
     }
 
-    fn on_prepare(&mut self, now: Time, key: Key, bundle: &Bundle<'_>) {
-        let Peer { lanes, clock, .. } = &self.peers[key.peer];
-        let Some(&lane) = lanes.get(&bundle.method) else { return };
-        match key.way {
-            Way::In => self.bundles.receive(now, key, lane, bundle),
-            Way::Out => self.bundles.send(now, key, lane, bundle, clock.expiry(bundle.deadline)),
+    fn on_said(&mut self, now: Time, peer: usize, frame: &[u8]) {
+        if self.ignores_sent && Kind::is_among(&[Kind::Prepare], frame) {
+            return;
+        }
+        let Ok(Some(frame)) = Frame::read(frame) else { return };
+        tracing::trace!(peer, said = ?frame);
+        let (key, bundles) = (|id| Key { peer, id }, &mut self.bundles);
+        let Peer { lanes, clock, .. } = &self.peers[peer];
+        match frame {
+            Frame::Prepare(Bundle { id, resent: true, .. }) => bundles.ask(peer, [id], false),
+            Frame::Prepare(bundle) => {
+                let (lane, expiry) = (lanes.get(&bundle.method), clock.expiry(bundle.deadline));
+                lane.into_iter().for_each(|&lane| bundles.send(now, key(bundle.id), lane, &bundle, expiry));
+            }
+            Frame::Open(Open { flights, is_last }) => {
+                bundles.ask(peer, flights.iter().map(|(id, _)| *id), is_last)
+            }
+            Frame::Fulfill(id, counted, proofs) => bundles.fulfil(now, key(id), counted, &proofs),
+            Frame::Reject(id, _) => bundles.reject(now, key(id)),
+            Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.forget(key(id))),
+            _ => {}
         }
     }
 
@@ -263,18 +293,19 @@ impl Witness {
 
 impl Layer for Witness {
     fn start(&mut self) {
-        self.bundles.started = None;
+        self.bundles.restart();
         if let Some(Unopened { path, .. }) = &self.unopened {
             self.bundles.record.load(path).expect("a witness without its file would falsify the audit");
         }
     }
 
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        self.bundles.wake(wire.now);
         match event {
             NetEvent::Up(conn, key) => self.on_up(conn, key),
             NetEvent::Down(conn) => _ = self.conns.remove(&conn),
             NetEvent::Frame(conn, frame) => match self.conns.get(&conn) {
-                Some(&Party::Peer(peer)) => self.on_peer_frame(wire.now.time, peer, Way::In, frame),
+                Some(&Party::Peer(peer)) => self.on_heard(wire.now, peer, frame),
                 Some(&Party::Hub(hub)) => self.on_hub_frame(wire.now.time, hub, frame),
                 None => {}
             },
@@ -283,8 +314,9 @@ impl Layer for Witness {
     }
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
+        self.bundles.wake(wire.now);
         match self.conns.get(&conn) {
-            Some(&Party::Peer(peer)) => self.on_peer_frame(wire.now.time, peer, Way::Out, frame),
+            Some(&Party::Peer(peer)) => self.on_said(wire.now.time, peer, frame),
             Some(&Party::Hub(hub)) => self.on_hub_request(hub, frame),
             None => {}
         }
@@ -292,7 +324,6 @@ impl Layer for Witness {
     }
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
-        self.bundles.handled(|peer, id| node.node().forwards_as(peer, id));
         self.bundles.prices.judge(now, node.node().prices().counters().accepted, &mut self.bundles.record);
         self.remember_used_snapshots(node);
     }
@@ -301,12 +332,21 @@ impl Layer for Witness {
         match request {
             Request::Feed(reading) => self.bundles.prices.feed(wire.now, reading),
             Request::Change(Change::Fee(fee)) => self.bundles.order_fee(*fee),
+            Request::Change(Change::Lane(peer, method, None)) | Request::WriteOff { peer, method, .. } => {
+                self.clear(*peer, |it| it == *method);
+            }
+            Request::Change(Change::Peer(name, peer)) => {
+                self.clear(*name, |method| {
+                    peer.as_ref().is_none_or(|peer| !peer.lanes.contains_key(&method))
+                });
+            }
             _ => {}
         }
     }
 
     fn round_ended(&mut self, now: Now, node: &dyn Engine) {
         self.remember_used_snapshots(node);
+        self.bundles.wake(now);
         self.bundles.end_round(now);
         self.write_record();
     }

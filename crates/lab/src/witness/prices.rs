@@ -42,10 +42,6 @@ impl PriceWatch {
         }
     }
 
-    pub fn is_maker(&self) -> bool {
-        !self.validity.is_zero()
-    }
-
     pub fn feed(&mut self, now: Now, reading: &Reading) {
         self.note_reading(now, None, reading.read_at);
     }

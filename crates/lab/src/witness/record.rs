@@ -13,21 +13,22 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::BundleId;
-use tallow_money::{Amount, Ppm, Total};
+use tallow_money::{Ppm, Total};
 use tallow_wire::{NodeId, WallTime, decode, encode_into};
 
+use super::arrivals::Arrival;
+use super::flights::Flight;
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
 const SLACK_BYTES: usize = 256 * 1024;
 
 /// One lane, as the wire at one node showed it. Fulfills count once, and only if their preimages fit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneTally {
-    /// Fulfills that reached the node in time: the most that it can owe. One that it asks for and hears again
-    /// after a crash counts again.
+    /// Fulfills that reached the node in time: the most that it can owe.
     pub heard: Total,
     /// Those of them that it passed on or said it had stored: the least that it can owe.
     pub acknowledged: Total,
@@ -51,6 +52,12 @@ pub struct LaneTally {
     pub over_credit: u32,
     /// Bundles that it relayed in one method, and of which it kept more or less than its fee.
     pub wrong_fee: u32,
+    /// Prepares that it sent under the id of a flight that was still open.
+    pub sent_twice: u32,
+    /// Flights that it gave up asking for, though the next hop had not answered.
+    pub dropped: u32,
+    /// Its operator has closed the lane or written its loss off, either of which may end overdue flights.
+    pub was_cleared: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,40 +71,18 @@ pub struct PriceTally {
 /// A whole second on the node's wall clock, and a lane.
 type Slot = (WallTime, usize);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Way {
-    In,
-    Out,
-}
-
-/// Names a bundle at one node.
+/// Names a bundle among those that a node has sent, or among those that it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
     pub peer: usize,
-    pub way: Way,
     pub id: BundleId,
-}
-
-/// How far a bundle got. Its value matters because a maker that crashed converts a
-/// bundle again at its new price.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mark {
-    Received {
-        least: Amount,
-        most: Amount,
-    },
-    Fulfilled,
-    /// A maker has sent it on, and offered this much in its best copy.
-    Sent {
-        most: Amount,
-    },
 }
 
 #[derive(Debug, Default)]
 pub struct Record {
     tallies: Vec<LaneTally>,
-    /// Bundles that are in a tally, and may yet be sent again.
-    marks: FxHashMap<Key, Mark>,
+    arrivals: FxHashMap<Key, Arrival>,
+    flights: FxHashMap<Key, Flight>,
     pub prices: PriceTally,
     /// The fee that the node was last seen to keep, and those that its operator has ordered since. Empty until an order.
     fees: Vec<Ppm>,
@@ -122,7 +107,8 @@ struct Log {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Changes {
     tallies: Vec<(usize, LaneTally)>,
-    marks: Vec<(Key, Option<Mark>)>,
+    arrivals: Vec<(Key, Option<Arrival>)>,
+    flights: Vec<(Key, Option<Flight>)>,
     prices: Option<PriceTally>,
     fees: Option<Vec<Ppm>>,
     sequences: Vec<(NodeId, u64)>,
@@ -148,7 +134,8 @@ impl Record {
             for (lane, tally) in changes.tallies {
                 *self.tallies.get_mut(lane).ok_or_else(foreign)? = tally;
             }
-            changes.marks.into_iter().for_each(|(key, mark)| _ = apply(&mut self.marks, key, mark));
+            changes.arrivals.into_iter().for_each(|(key, it)| _ = apply(&mut self.arrivals, key, it));
+            changes.flights.into_iter().for_each(|(key, it)| _ = apply(&mut self.flights, key, it));
             self.prices = changes.prices.unwrap_or(self.prices);
             changes.fees.into_iter().for_each(|fees| self.fees = fees);
             self.sequences.extend(changes.sequences);
@@ -163,7 +150,8 @@ impl Record {
     /// Replaces the file with the whole record, and keeps it up to date from now on.
     pub fn keep_in(&mut self, path: PathBuf) -> io::Result<()> {
         let tallies = self.tallies.iter().copied().enumerate().collect();
-        let marks = self.marks.iter().map(|(key, mark)| (*key, Some(*mark))).collect();
+        let arrivals = self.arrivals().map(|(key, it)| (key, Some(it))).collect();
+        let flights = self.flights().map(|(key, it)| (key, Some(it))).collect();
         let mut buffer = vec![VERSION];
         let sequences = self.sequences.clone().into_iter().collect();
         let swapped = self.swapped.clone().into_iter().collect();
@@ -171,7 +159,7 @@ impl Record {
         let (lags_ms, tries) = (self.lags_ms.clone(), self.tries.clone());
         push_entry(
             &mut buffer,
-            &Changes { tallies, marks, prices, fees, sequences, swapped, lags_ms, tries },
+            &Changes { tallies, arrivals, flights, prices, fees, sequences, swapped, lags_ms, tries },
         );
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
@@ -189,6 +177,7 @@ impl Record {
             && unwritten.prices.is_none()
             && unwritten.fees.is_none()
             && unwritten.tries.is_empty()
+            && unwritten.flights.is_empty()
         {
             return Ok(());
         }
@@ -196,7 +185,8 @@ impl Record {
         buffer.clear();
         push_entry(buffer, unwritten);
         unwritten.tallies.clear();
-        unwritten.marks.clear();
+        unwritten.arrivals.clear();
+        unwritten.flights.clear();
         (unwritten.prices, unwritten.fees) = (None, None);
         unwritten.sequences.clear();
         unwritten.swapped.clear();
@@ -283,23 +273,39 @@ impl Record {
         }
     }
 
-    pub fn mark(&self, key: &Key) -> Option<Mark> {
-        self.marks.get(key).copied()
+    pub fn arrival(&self, key: &Key) -> Option<Arrival> {
+        self.arrivals.get(key).copied()
     }
 
-    pub fn set_mark(&mut self, key: Key, mark: Option<Mark>) {
-        if apply(&mut self.marks, key, mark) != mark
-            && let Some(log) = &mut self.log
-        {
-            log.unwritten.marks.push((key, mark));
-        }
+    pub fn arrivals(&self) -> impl Iterator<Item = (Key, Arrival)> {
+        self.arrivals.iter().map(|(key, arrival)| (*key, *arrival))
+    }
+
+    /// Gives what it replaces.
+    pub fn set_arrival(&mut self, key: Key, arrival: Option<Arrival>) -> Option<Arrival> {
+        self.log.iter_mut().for_each(|log| log.unwritten.arrivals.push((key, arrival)));
+        apply(&mut self.arrivals, key, arrival)
+    }
+
+    pub fn flight(&self, key: &Key) -> Option<Flight> {
+        self.flights.get(key).copied()
+    }
+
+    pub fn flights(&self) -> impl Iterator<Item = (Key, Flight)> {
+        self.flights.iter().map(|(key, flight)| (*key, *flight))
+    }
+
+    /// Gives what it replaces.
+    pub fn set_flight(&mut self, key: Key, flight: Option<Flight>) -> Option<Flight> {
+        self.log.iter_mut().for_each(|log| log.unwritten.flights.push((key, flight)));
+        apply(&mut self.flights, key, flight)
     }
 }
 
-fn apply(marks: &mut FxHashMap<Key, Mark>, key: Key, mark: Option<Mark>) -> Option<Mark> {
-    match mark {
-        Some(mark) => marks.insert(key, mark),
-        None => marks.remove(&key),
+fn apply<T>(map: &mut FxHashMap<Key, T>, key: Key, value: Option<T>) -> Option<T> {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
     }
 }
 
@@ -325,12 +331,12 @@ mod tests {
     fn a_record_outlives_its_process_and_its_file_stays_small() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("witness");
-        let key = |id| Key { peer: 0, way: Way::In, id: BundleId(id) };
+        let key = |id| Key { peer: 0, id: BundleId(id) };
         let mut record = Record::new(2);
         record.keep_in(path.clone()).unwrap();
         for id in 1..=50_000 {
-            record.set_mark(key(id - 1), None);
-            record.set_mark(key(id), Some(Mark::Fulfilled));
+            record.set_arrival(key(id - 1), None);
+            record.set_arrival(key(id), Some(Arrival::Fulfilled));
             record.tally_mut(1).answered += Total(1);
             record.write().unwrap();
         }
@@ -341,6 +347,6 @@ mod tests {
         let mut read = Record::new(2);
         read.load(&path).unwrap();
         assert_eq!(read.tally(1).answered, Total(50_000));
-        assert_eq!(read.marks, FxHashMap::from_iter([(key(50_000), Mark::Fulfilled)]));
+        assert_eq!(read.arrivals, FxHashMap::from_iter([(key(50_000), Arrival::Fulfilled)]));
     }
 }

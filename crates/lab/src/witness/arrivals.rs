@@ -1,0 +1,217 @@
+//! The bundles with money that a node has been sent, each from its Prepare to the node's answer.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use tallow_engine::frame::{Bundle, Proof};
+use tallow_engine::{LONGEST_EXPIRY, MARGIN};
+use tallow_money::Amount;
+use tallow_wire::{NodeId, Time, sha256};
+
+use super::flights::Source;
+use super::record::{Key, Record};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arrival {
+    Open(Received),
+    /// A crash may undo the Reject, if the bundle had gone further.
+    Rejected(Received),
+    /// It is in the lane's tally, and the node may send its Fulfill again.
+    Fulfilled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    pub lane: usize,
+    /// A hostile peer can send several bundles under one id.
+    least: Amount,
+    most: Amount,
+    conditions: Conditions,
+    pub flight: Option<Key>,
+    /// `None` for one that ends at this node.
+    trail: Option<Trail>,
+    at: Time,
+}
+
+/// Stands for a bundle's conditions, in order, without keeping them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Conditions(u64);
+
+/// What a bundle and its forward have in common. Their ids say nothing of each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Trail {
+    conditions: Conditions,
+    next: NodeId,
+    hops_after: usize,
+}
+
+/// A bundle that the node may be about to forward.
+#[derive(Clone, Copy)]
+pub struct Waiting {
+    pub source: Source,
+    pub had_stale_prices: bool,
+    pub deadline: Time,
+}
+
+#[derive(Default)]
+pub struct Arrivals {
+    /// In the order in which they came. A forward never outlives the run that took it in.
+    waiting: FxHashMap<Trail, Vec<Waiting>>,
+    /// What the pages of each peer's `Open` have named so far.
+    named: FxHashSet<Key>,
+}
+
+impl Conditions {
+    fn new(hashes: impl Iterator<Item = [u8; 32]>) -> Self {
+        let word = |hash: [u8; 32]| u64::from_le_bytes(*hash.first_chunk().expect("32 bytes hold 8"));
+        Self(hashes.fold(0, |sum, hash| sum.wrapping_mul(31).wrapping_add(word(hash))))
+    }
+
+    pub fn of(bundle: &Bundle<'_>) -> Self {
+        Self::new(bundle.parts.iter().map(|part| part.condition))
+    }
+
+    pub fn met_by(proofs: &[Proof<'_>]) -> Self {
+        Self::new(proofs.iter().map(|proof| sha256(&proof.preimage)))
+    }
+}
+
+impl Trail {
+    pub fn of_forward(bundle: &Bundle<'_>, next: NodeId) -> Self {
+        Self { conditions: Conditions::of(bundle), next, hops_after: bundle.route.len() }
+    }
+}
+
+impl Received {
+    /// The value of one that the node may be holding for its own accounts or clients.
+    pub fn ending_here(&self) -> Option<Amount> {
+        self.trail.is_none().then_some(self.most)
+    }
+}
+
+impl Arrivals {
+    pub fn receive(
+        &mut self,
+        at: Time,
+        source: Source,
+        bundle: &Bundle<'_>,
+        is_stale: bool,
+        record: &mut Record,
+    ) {
+        let (Source { key, lane, value }, conditions) = (source, Conditions::of(bundle));
+        let trail = bundle.route.split_first();
+        let trail = trail.map(|(next, rest)| Trail { conditions, next: next.node, hops_after: rest.len() });
+        if let Some(trail) = trail {
+            self.waiting.entry(trail).or_default().push(Waiting {
+                source,
+                had_stale_prices: is_stale,
+                deadline: bundle.deadline.min(at + LONGEST_EXPIRY + MARGIN),
+            });
+        }
+        // A node forgets old Fulfills, so it may be paid again for a bundle that it has had before.
+        record.tally_mut(lane).unanswered += value;
+        let received = match record.arrival(&key) {
+            Some(Arrival::Fulfilled) => return,
+            Some(Arrival::Open(first)) => {
+                Received { least: first.least.min(value), most: first.most.max(value), ..first }
+            }
+            Some(Arrival::Rejected(_)) | None => {
+                Received { lane, least: value, most: value, conditions, flight: None, trail, at }
+            }
+        };
+        record.set_arrival(key, Some(Arrival::Open(received)));
+    }
+
+    /// Takes the bundle that a forward was made from. Of several that look alike, it is the first with the least `misfit`.
+    pub fn take<R: Ord>(&mut self, trail: Trail, misfit: impl Fn(&Waiting) -> R) -> Option<Waiting> {
+        let alike = self.waiting.get_mut(&trail)?;
+        let (place, _) = alike.iter().enumerate().min_by_key(|(_, it)| misfit(it))?;
+        let taken = alike.remove(place);
+        if alike.is_empty() {
+            self.waiting.remove(&trail);
+        }
+        Some(taken)
+    }
+
+    pub fn tie(source: Source, flight: Key, record: &mut Record) {
+        if let Some(Arrival::Open(received)) = record.arrival(&source.key) {
+            record
+                .set_arrival(source.key, Some(Arrival::Open(Received { flight: Some(flight), ..received })));
+        }
+    }
+
+    /// Gives the bundle the first time that the node fulfils it.
+    pub fn fulfil(
+        &mut self,
+        key: Key,
+        counted: Amount,
+        proofs: &[Proof<'_>],
+        record: &mut Record,
+    ) -> Option<Received> {
+        let before = record.set_arrival(key, Some(Arrival::Fulfilled))?;
+        let Arrival::Open(received) = before else { return None };
+        (Conditions::met_by(proofs) == received.conditions).then(|| {
+            // If copies of the bundle differed, the Fulfill says which of them the node counted.
+            let value = counted.clamp(received.least, received.most);
+            let tally = record.tally_mut(received.lane);
+            tally.unanswered = tally.unanswered.saturating_sub(value.total());
+            tally.answered += value;
+            received
+        })
+    }
+
+    pub fn reject(&mut self, key: Key, record: &mut Record) -> Option<Received> {
+        let Some(Arrival::Open(received)) = record.arrival(&key) else { return None };
+        let tally = record.tally_mut(received.lane);
+        tally.unanswered = tally.unanswered.saturating_sub(received.least.total());
+        let unsent = received.trail.filter(|_| received.flight.is_none());
+        record.set_arrival(key, unsent.is_none().then_some(Arrival::Rejected(received)));
+        if let Some(trail) = unsent
+            .filter(|it| self.waiting.get(it).is_some_and(|all| all.iter().any(|it| it.source.key == key)))
+        {
+            self.take(trail, |it| it.source.key != key);
+        }
+        Some(received)
+    }
+
+    /// The peer still waits for an answer. Gives the bundle's flight.
+    pub fn ask(&mut self, key: Key, record: &mut Record) -> Option<Key> {
+        let arrival = record.arrival(&key)?;
+        self.named.insert(key);
+        match arrival {
+            Arrival::Fulfilled => None,
+            Arrival::Open(received) => received.flight,
+            Arrival::Rejected(received) => {
+                record.tally_mut(received.lane).unanswered += received.least;
+                record.set_arrival(key, Some(Arrival::Open(received)));
+                received.flight
+            }
+        }
+    }
+
+    pub fn connect(&mut self, peer: usize) {
+        self.named.retain(|key| key.peer != peer);
+    }
+
+    /// Those that a peer's whole `Open` has left out.
+    pub fn unnamed(&mut self, peer: usize, record: &Record) -> Vec<(Key, Arrival)> {
+        record.arrivals().filter(|(key, _)| key.peer == peer && !self.named.remove(key)).collect()
+    }
+
+    /// Stops following those that came by `before`, unless their flights go on. They stay in the tallies.
+    pub fn sweep(&mut self, before: Time, record: &mut Record) {
+        self.waiting.retain(|_, alike| {
+            alike.retain(|it| it.deadline >= before);
+            !alike.is_empty()
+        });
+        let is_over = |arrival: &Arrival| match arrival {
+            Arrival::Open(it) | Arrival::Rejected(it) => {
+                it.at < before && it.flight.is_none_or(|flight| record.flight(&flight).is_none())
+            }
+            Arrival::Fulfilled => false,
+        };
+        for (key, _) in Vec::from_iter(record.arrivals().filter(|(_, it)| is_over(it))) {
+            record.set_arrival(key, None);
+            self.named.remove(&key);
+        }
+    }
+}

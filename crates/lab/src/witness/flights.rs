@@ -1,0 +1,347 @@
+//! The bundles with money that a node has sent, each from its Prepare until the node has no more to ask about it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use tallow_engine::frame::{Proof, Wait};
+use tallow_engine::{LONGEST_EXPIRY, MARGIN};
+use tallow_money::{Amount, Total};
+use tallow_wire::{Now, Time};
+
+use super::arrivals::Conditions;
+use super::clock::Expiry;
+use super::lane::Lane;
+use super::record::{Key, Record};
+
+/// How far the node's own idea of an expiry may lie from the one that its frames show.
+pub const GRACE: Duration = Duration::from_millis(100);
+/// The most that a node takes off its wait, for the round trip of its commit.
+const FARTHEST_MIRROR: Duration = Duration::from_secs(1);
+/// The least that a node waits for a bundle of its own after a start.
+const OWN_WAIT: Duration = Duration::from_secs(7);
+/// How far ahead expiries are listed. Nearly every flight has ended before it comes this near to its own.
+const HORIZON: Duration = Duration::from_secs(1);
+const NEVER: Time = Time(u64::MAX / 2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flight {
+    pub lane: usize,
+    pub value: Amount,
+    pub conditions: Conditions,
+    /// `None` for a bundle of the node's own customer.
+    pub source: Option<Source>,
+    /// When its source stops waiting.
+    pub expiry: Expiry,
+    /// From its Prepare to its first deadline.
+    pub life: Duration,
+    pub stage: Stage,
+    /// A timely Fulfill is in the lane's tally.
+    pub is_heard: bool,
+}
+
+/// The bundle that a flight forwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub key: Key,
+    pub lane: usize,
+    pub value: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Flying,
+    /// Its source may have stopped waiting. The next hop has yet to answer.
+    Overdue,
+    /// `surely_counts` unless it was too close to call, or waits for the word of its source.
+    Fulfilled {
+        surely_counts: bool,
+    },
+    Rejected,
+    /// It was rejected on an earlier connection, which the node may have missed or a crash undone.
+    Unsure,
+}
+
+#[derive(Default)]
+pub struct Flights {
+    /// Those of flying flights, up to `listed_until`. An overspender breaches with each bundle, so no scan will do.
+    expiries: BinaryHeap<Reverse<(Time, Key)>>,
+    listed_until: Time,
+    /// What the pages of the node's own `Open` have named so far.
+    asked: FxHashSet<Key>,
+    /// Those from before the node's start whose sources have not said since that they still wait.
+    revived: FxHashSet<Key>,
+    /// The node has fired every timer up to here.
+    last_round: Now,
+}
+
+/// What a flight's steps change, beside the flight.
+pub struct Books<'a> {
+    pub lanes: &'a mut [Lane],
+    pub record: &'a mut Record,
+}
+
+impl Flight {
+    fn is_unanswered(&self) -> bool {
+        matches!(self.stage, Stage::Flying | Stage::Overdue)
+    }
+
+    fn is_due(&self, by: Time) -> bool {
+        self.stage == Stage::Flying && self.expiry.earliest <= by
+    }
+}
+
+impl Books<'_> {
+    /// Adds a flight to the lanes' sums or takes it out of them, by `step`.
+    fn weigh(&mut self, flight: &Flight, step: fn(&mut Total, Amount)) {
+        match flight.stage {
+            Stage::Flying => {
+                step(&mut self.lanes[flight.lane].flying_out, flight.value);
+                flight.source.into_iter().for_each(|it| step(&mut self.lanes[it.lane].flying_in, it.value));
+            }
+            Stage::Overdue => step(&mut self.lanes[flight.lane].overdue, flight.value),
+            _ => {}
+        }
+    }
+
+    /// A flight may cost the node its value unless it is rejected or counted. That is put down to a hostile source.
+    fn stake(&mut self, flight: &Flight, step: fn(&mut Total, Amount)) {
+        if matches!(flight.stage, Stage::Rejected | Stage::Unsure) {
+            return;
+        }
+        match flight.source.filter(|source| !self.lanes[source.lane].is_honest) {
+            Some(source) => step(&mut self.record.tally_mut(source.lane).left_unended, source.value),
+            None => step(&mut self.record.tally_mut(flight.lane).honestly_unended, flight.value),
+        }
+    }
+
+    /// Every change of a flight's stage goes through here, so that the sums follow it.
+    fn put(&mut self, key: Key, flight: Option<Flight>) {
+        if let Some(before) = self.record.set_flight(key, flight) {
+            self.weigh(&before, take);
+            self.stake(&before, take);
+        }
+        if let Some(flight) = flight {
+            self.weigh(&flight, add);
+            self.stake(&flight, add);
+        }
+    }
+
+    fn set_stage(&mut self, key: Key, flight: Flight, stage: Stage) {
+        self.put(key, Some(Flight { stage, ..flight }));
+    }
+
+    /// The node has shown that it counted the flight's Fulfill.
+    pub fn acknowledge(&mut self, key: Key) {
+        if let Some(flight) = self.record.flight(&key).filter(|flight| flight.is_heard) {
+            self.record.tally_mut(flight.lane).acknowledged += flight.value;
+            self.put(key, None);
+        }
+    }
+
+    fn flights_to(&self, peer: usize) -> Vec<(Key, Flight)> {
+        self.record.flights().filter(|(key, _)| key.peer == peer).collect()
+    }
+}
+
+fn add(sum: &mut Total, value: Amount) {
+    *sum += value;
+}
+
+fn take(sum: &mut Total, value: Amount) {
+    *sum -= value;
+}
+
+impl Flights {
+    /// A start voids every deadline. What was in flight keeps its room until its source has had its say.
+    pub fn revive(now: Now, books: &mut Books<'_>) -> Self {
+        let mut flights = Self { last_round: now, ..Self::default() };
+        books.lanes.iter_mut().for_each(Lane::empty);
+        for (key, mut flight) in Vec::from_iter(books.record.flights()) {
+            flight.expiry = match flight.source {
+                Some(_) => Expiry {
+                    earliest: now.time + LONGEST_EXPIRY - FARTHEST_MIRROR,
+                    latest: now.time + LONGEST_EXPIRY + LONGEST_EXPIRY,
+                },
+                None => Expiry { earliest: now.time + OWN_WAIT, latest: NEVER },
+            };
+            if let Stage::Fulfilled { surely_counts } = &mut flight.stage {
+                *surely_counts = false;
+            }
+            flights.revived.extend(flight.source.map(|_| key));
+            books.record.set_flight(key, Some(flight));
+            books.weigh(&flight, add);
+        }
+        flights
+    }
+
+    /// Rules 2 and 3. A bundle that is sent again would be a second flight, which the next hop may fulfil too.
+    pub fn send(&mut self, now: Time, key: Key, flight: Flight, books: &mut Books<'_>) {
+        if books.record.flight(&key).is_some() {
+            books.record.tally_mut(flight.lane).sent_twice += 1;
+        }
+        self.expire(now + GRACE, books);
+        books.put(key, Some(flight));
+        self.list(key, flight.expiry);
+        let (lane, tally) = (&books.lanes[flight.lane], books.record.tally(flight.lane));
+        let overdue = if tally.was_cleared { Total::ZERO } else { lane.overdue };
+        let over_credit =
+            lane.funded.is_some_and(|funded| tally.acknowledged + lane.flying_out + overdue > funded);
+        let is_over_cap_in = flight.source.is_some_and(|source| books.lanes[source.lane].is_over_cap_in());
+        if over_credit || lane.is_over_cap() || is_over_cap_in {
+            tracing::debug!(?key, ?flight, "a flight left without room");
+        }
+        let tally = books.record.tally_mut(flight.lane);
+        tally.over_credit += u32::from(over_credit);
+        tally.over_cap += u32::from(lane.is_over_cap());
+        if let Some(source) = flight.source.filter(|_| is_over_cap_in) {
+            books.record.tally_mut(source.lane).over_cap += 1;
+        }
+    }
+
+    fn list(&mut self, key: Key, expiry: Expiry) {
+        if expiry.earliest <= self.listed_until {
+            self.expiries.push(Reverse((expiry.earliest, key)));
+        }
+    }
+
+    fn expire(&mut self, until: Time, books: &mut Books<'_>) {
+        if until > self.listed_until {
+            self.listed_until = until + HORIZON;
+            let near = books.record.flights().filter(|(_, flight)| flight.is_due(self.listed_until));
+            self.expiries = near.map(|(key, flight)| Reverse((flight.expiry.earliest, key))).collect();
+        }
+        while let Some(&Reverse((expiry, key))) = self.expiries.peek()
+            && expiry <= until
+        {
+            self.expiries.pop();
+            if let Some(flight) = books.record.flight(&key).filter(|flight| flight.is_due(until)) {
+                books.set_stage(key, flight, Stage::Overdue);
+            }
+        }
+    }
+
+    /// Rule 4. Gives the flight the first time that it has a timely Fulfill.
+    pub fn fulfil(
+        &mut self,
+        now: Time,
+        key: Key,
+        proofs: &[Proof<'_>],
+        books: &mut Books<'_>,
+    ) -> Option<Flight> {
+        let flight = books.record.flight(&key).filter(|flight| flight.stage != Stage::Rejected)?;
+        if Conditions::met_by(proofs) != flight.conditions {
+            // The node takes it for a Reject, but the next hop may have been paid all the same.
+            if flight.is_unanswered() {
+                books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false });
+            }
+            return None;
+        }
+        let is_timely = self.last_round.time <= flight.expiry.latest + GRACE;
+        let surely_counts = match flight.stage {
+            Stage::Flying => now + GRACE < flight.expiry.earliest && !self.revived.contains(&key),
+            stage => stage == Stage::Fulfilled { surely_counts: true },
+        };
+        let is_heard = flight.is_heard || is_timely;
+        books.put(key, Some(Flight { stage: Stage::Fulfilled { surely_counts }, is_heard, ..flight }));
+        (is_heard && !flight.is_heard).then(|| {
+            books.record.tally_mut(flight.lane).heard += flight.value;
+            flight
+        })
+    }
+
+    pub fn reject(&mut self, key: Key, books: &mut Books<'_>) {
+        if let Some(flight) =
+            books.record.flight(&key).filter(|it| !matches!(it.stage, Stage::Fulfilled { .. }))
+        {
+            books.set_stage(key, flight, Stage::Rejected);
+        }
+    }
+
+    /// The flight's end is on the node's disk. A Fulfill that was too close to call may yet be passed on.
+    pub fn forget(&mut self, key: Key, books: &mut Books<'_>) {
+        let Some(flight) = books.record.flight(&key) else { return };
+        match flight.stage {
+            Stage::Fulfilled { surely_counts: true } => books.acknowledge(key),
+            Stage::Fulfilled { surely_counts: false } => {}
+            Stage::Rejected | Stage::Unsure => books.put(key, None),
+            Stage::Flying | Stage::Overdue => {
+                let tally = books.record.tally_mut(flight.lane);
+                tally.dropped += u32::from(!tally.was_cleared);
+                books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false });
+            }
+        }
+    }
+
+    pub fn connect(&mut self, peer: usize, books: &mut Books<'_>) {
+        self.asked.retain(|key| key.peer != peer);
+        for (key, flight) in books.flights_to(peer).into_iter().filter(|(_, it)| it.stage == Stage::Rejected)
+        {
+            books.set_stage(key, flight, Stage::Unsure);
+        }
+    }
+
+    /// The node asks for a flight's answer. If one has come, it may have missed it.
+    pub fn ask(&mut self, key: Key, books: &mut Books<'_>) {
+        let Some(flight) = books.record.flight(&key) else { return };
+        self.asked.insert(key);
+        match flight.stage {
+            Stage::Rejected => books.set_stage(key, flight, Stage::Unsure),
+            Stage::Fulfilled { .. } => {
+                books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false })
+            }
+            _ => {}
+        }
+    }
+
+    /// The last page of an `Open` lets the next hop forget all that was not named.
+    pub fn end_asking(&mut self, peer: usize, books: &mut Books<'_>) {
+        for (key, _) in books.flights_to(peer) {
+            if !self.asked.remove(&key) {
+                self.forget(key, books);
+            }
+        }
+    }
+
+    /// The source of a flight says how long it waits. That gives a revived flight no more than its first life.
+    pub fn hear_source(&mut self, now: Time, key: Key, wait: Wait, books: &mut Books<'_>) {
+        let Some(mut flight) = books.record.flight(&key) else { return };
+        let until = match wait {
+            Wait::Overdue => now,
+            Wait::Until(deadline) => deadline - MARGIN - FARTHEST_MIRROR,
+        };
+        let longest = if self.revived.remove(&key) { now + flight.life } else { NEVER };
+        flight.expiry.earliest = flight.expiry.earliest.min(until).min(longest);
+        books.record.set_flight(key, Some(flight));
+        self.list(key, flight.expiry);
+    }
+
+    /// A customer's packet that a pause has outlasted waits for its answer, however long that takes.
+    pub fn end_round(&mut self, now: Now, books: &mut Books<'_>) {
+        let last = std::mem::replace(&mut self.last_round, now).time;
+        if now.time > last + MARGIN {
+            let is_outlasted = |flight: &Flight| {
+                flight.source.is_none()
+                    && last <= flight.expiry.latest + GRACE
+                    && flight.expiry.earliest <= now.time + GRACE
+            };
+            for (key, mut flight) in Vec::from_iter(books.record.flights().filter(|(_, it)| is_outlasted(it)))
+            {
+                flight.expiry.latest = NEVER;
+                books.record.set_flight(key, Some(flight));
+            }
+        }
+        self.expire(now.time + GRACE, books);
+    }
+
+    /// Stops following those that have had an answer, and have been due since `before`. Their stakes stay.
+    pub fn sweep(&mut self, before: Time, books: &mut Books<'_>) {
+        let is_over = |flight: &Flight| !flight.is_unanswered() && flight.expiry.earliest < before;
+        for (key, _) in Vec::from_iter(books.record.flights().filter(|(_, it)| is_over(it))) {
+            books.record.set_flight(key, None);
+            self.revived.remove(&key);
+        }
+    }
+}
