@@ -61,46 +61,14 @@ fn books_that_forget_what_was_acknowledged_are_found() {
 }
 
 #[test]
-fn a_payer_may_owe_more_than_was_earned_only_by_what_a_replayer_paid_it_again() {
-    let event = r#"event = [{ at_s = 1, for_s = 1, kind = "hostile", count = 1, acts = ["replay"] }]"#;
-    let network = "network = { nodes = 6, hubs = 1, methods = 1, countries = 1, peers = [3, 5] }";
-    let scenario = format!("{event}\n{network}\ntraffic = {{ seconds = 2, packets_per_s = 300 }}");
-    let plan = Plan::new(scenario.parse().unwrap(), 1);
-    let clean = run(&plan, Options::default()).unwrap().evidence;
-    assert_eq!(audit(&plan, &clean, Moment::Settled).violations, [""; 0]);
-
-    // A node's ends of its lanes, with the replayer or with the others.
-    let ends = |node: usize, is_hostile: bool| {
-        let lanes = plan.nodes[node].lanes.iter().map(|&place| (place, &plan.lanes[place]));
-        let lanes = lanes.filter(|(_, lane)| plan.schedule.is_hostile(lane.peer_of(node)) == is_hostile);
-        Vec::from_iter(lanes.map(|(place, lane)| (place, lane.side(node))))
-    };
-    let node = (0..6).find(|&node| !ends(node, true).is_empty() && ends(node, false).len() > 1).unwrap();
-    let (replayed, honest) = (ends(node, true)[0], ends(node, false));
-    // It has earned one billionth again at `again`, and owes one too much at each of `over`.
-    let is_found = |again: LaneEnd, over: &[LaneEnd], has_witness: bool| {
-        let mut evidence = clean.clone();
-        for end in honest.iter().chain([&replayed]) {
-            let answered = evidence.tallies.entry(*end).or_default().answered;
-            evidence.claims.entry(*end).or_default().earned = answered + Total((*end == again).into());
-        }
-        for &(lane, side) in over {
-            let earned = evidence.claims.entry((lane, 1 - side)).or_default().earned;
-            evidence.claims.entry((lane, side)).or_default().owed = earned + Total(1);
-        }
-        if !has_witness {
-            evidence.dismiss_witness(node);
-        }
-        let violations = audit(&plan, &evidence, Moment::Settled).violations;
-        violations.iter().any(|it| it.contains("the payee earned only"))
-    };
-    assert!(!is_found(replayed, &honest[..1], true));
-    let found = [
-        is_found(replayed, &honest[..2], true),
-        is_found(honest[1], &honest[..1], true),
-        is_found(replayed, &honest[..1], false),
-    ];
-    assert_eq!(found, [true; 3]);
+fn drift_that_is_no_lost_flight_is_found() {
+    for (earned, lost, is_found) in [(1, 0, true), (0, 1, true), (1, 1, false)] {
+        let found = doctored(|evidence, payer, payee| {
+            evidence.claims.get_mut(&payee).unwrap().earned += Total(earned);
+            evidence.claims.get_mut(&payer).unwrap().lost += Total(lost);
+        });
+        assert_eq!(found.violations.iter().any(|it| it.starts_with("flights")), is_found, "{earned}, {lost}");
+    }
 }
 
 #[test]

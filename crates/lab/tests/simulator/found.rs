@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tallow_engine::prices::{MakerSettings, Reading};
 use tallow_engine::{Address, Limits, Order, PaymentState, Request};
-use tallow_lab::plan::{Condition, Process};
-use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Draw, Layout, Rig};
+use tallow_lab::plan::{Condition, Plan, Process};
+use tallow_lab::scenario::{Disk, Scenario};
+use tallow_lab::sim::{Draw, Layout, Options, Rig, run};
 use tallow_money::{Amount, Method, Total};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -69,7 +69,7 @@ fn a_snapshot_that_a_crash_caught_waiting_for_its_commit_may_be_taken_again() {
 }
 
 #[test]
-fn a_replay_after_a_start_is_counted_twice_only_at_the_replayers_cost() {
+fn a_replay_after_a_start_is_counted_once_on_every_honest_lane() {
     for seed in [356, 1337, 2006, 6193, 9958, 12_375] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
@@ -96,26 +96,15 @@ fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_
     }
 }
 
+/// Each of these once misled the witness about a bundle that a crash had caught in flight.
 #[test]
-fn a_swap_that_expired_before_a_crash_is_heard_at_the_value_of_its_first_copy() {
-    assert_eq!(Draw::new(4220).run().report.audit.violations, [""; 0]);
-}
-
-#[test]
-fn the_answer_to_a_question_that_had_no_room_is_heard_in_time() {
-    for seed in [515, 814] {
+fn a_flight_is_judged_by_the_bundle_that_it_was_made_from() {
+    for seed in [4220, 515, 814, 1604, 1896, 2080, 2128, 4006] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
-}
-
-#[test]
-fn a_question_is_not_held_to_the_deadline_of_a_copy_that_was_rejected() {
-    assert_eq!(Draw::new(1896).run().report.audit.violations, [""; 0]);
-}
-
-#[test]
-fn a_relay_keeps_its_fee_of_the_first_copy_when_a_repeat_is_priced_anew() {
-    for seed in [2080, 2128, 4006] {
-        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+    for seed in 1..=40 {
+        let scenario = Scenario { seed, ..include_str!("unsent-swap.toml").parse().unwrap() };
+        let audit = run(&Plan::new(scenario, 1), Options::default()).unwrap().report.audit;
+        assert_eq!((audit.violations, audit.stale_swaps), (vec![], Some(0)), "seed {seed}");
     }
 }

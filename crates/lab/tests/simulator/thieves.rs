@@ -46,7 +46,7 @@ fn a_neighbour_costs_no_more_than_its_bound_over_all_lanes_however_often_its_vic
 }
 
 #[test]
-fn a_replayed_swap_is_heard_at_the_value_of_its_first_copy() {
+fn replayed_swaps_leave_a_clean_audit() {
     let scenario = r#"
         seed = 15
         network = { nodes = 20, hubs = 2, methods = 4, countries = 4, peers = [4, 12], maker_share = 0.2 }
@@ -59,4 +59,24 @@ fn a_replayed_swap_is_heard_at_the_value_of_its_first_copy() {
     "#;
     let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
     assert_eq!(report.audit.violations, [""; 0]);
+}
+
+#[test]
+fn lies_about_flights_cost_no_more_than_the_bound_through_crashes_and_cuts() {
+    for act in ["false-open", "never-forget", "recant", "pose-as-previous", "reuse-id"] {
+        let scenario = format!(
+            r#"
+            network = {{ nodes = 12, hubs = 1, methods = 2, countries = 2, peers = [5, 11], wan_ms = [10, 60] }}
+            traffic = {{ seconds = 12, packets_per_s = 300 }}
+            event = [
+              {{ at_s = 0, kind = "hostile", count = 2, acts = ["capture-all", "squeeze", "{act}"] }},
+              {{ at_s = 2, kind = "kill", pick = "widest", count = 3, disk = "unsynced-lost", for_s = 0.2 }},
+              {{ at_s = 4, kind = "cut", pick = "busiest", count = 2, for_s = 3 }},
+              {{ at_s = 9, kind = "kill", pick = "random", count = 6, for_s = 1 }},
+            ]"#
+        );
+        let report = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap().report;
+        assert_eq!(report.audit.violations, [""; 0], "{act}");
+        assert!(report.hostile.iter().all(|node| node.tried.len() == 3), "{act}: {:?}", report.hostile);
+    }
 }
