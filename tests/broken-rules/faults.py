@@ -6,6 +6,7 @@ from runs import Run, drill, drill_less_one_record, sim, sim_on_seeds
 
 SEEDS, THIEVES, DENY = sim("--seeds", "400"), sim("thieves.toml"), sim("deny.toml")
 CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
+NEIGHBOUR = sim("neighbour.toml")
 
 
 class Fault(NamedTuple):
@@ -27,7 +28,9 @@ FAULTS = {
     "count-duplicate-fulfills": Fault("rule 4"),
     "answer-before-durable": Fault("P2"),
     "forget-duplicates-over-a-restart": Fault("MISSED", RESTARTS),
-    "new-id-for-a-resent-prepare": Fault("MISSED", RESTARTS),
+    "leave-before-durable": Fault("gave up", RESTARTS),
+    "leave-flights-out-of-open": Fault("gave up", RESTARTS),
+    "lose-a-flight-off-the-books": Fault("has drifted", NEIGHBOUR),
     "capture-unearned": Fault("rule 5"),
     "release-what-is-in-use": Fault("rule 3", RELEASES),
     "release-before-journalling": Fault("rule 3", RELEASES),
@@ -46,8 +49,8 @@ FAULTS = {
     "credit-customers-twice": Fault("too much", drill_less_one_record),
     "fund-past-the-capital": Fault("capital:", THIEVES),
     "replace-stolen-capital": Fault("capital:", THIEVES),
-    "relay-past-the-bound": Fault("rule 6:", sim("neighbour.toml")),
-    "free-an-id-that-may-be-answered": Fault("rule 6:", sim("reuse-id.toml")),
+    "relay-past-the-bound": Fault("rule 6:", NEIGHBOUR),
+    "charge-nobody-for-a-lost-flight": Fault("rule 6:", NEIGHBOUR),
     "match-a-clients-answer-by-bundle-id": Fault("rule 6:", sim("rob-client.toml")),
     # Rule 6 goes too, since it bounds what late Fulfills can cost.
     "queue-without-a-window": Fault("rule 6:", sim("queue-ahead.toml", "--line-kbit", "8000")),
@@ -72,7 +75,6 @@ thread_local! {
     pub(crate) static ENDED: std::cell::RefCell<
         std::collections::HashMap<(tallow_wire::NodeId, frame::BundleId), (books::LaneId, tallow_money::Amount)>,
     > = Default::default();
-    pub(crate) static REVIVING: std::cell::Cell<bool> = Default::default();
 }
 """
 
@@ -99,38 +101,68 @@ PATCHES = [
     ),
     (
         "books.rs",
-        "self.flying_out.fits(load, limits.cap, limits.count)?;",
-        """if crate::REVIVING.get() { return Ok(()); }
-        if !crate::broken("send-over-the-cap") { $0 }
+        "self.flying_out.fits(load, limits.cap, limits.count.saturating_sub(self.overdue.count))?;",
+        """if !crate::broken("send-over-the-cap") { $0 }
         if crate::broken("send-without-credit") { return Ok(()); }""",
     ),
     (
         "switch/forward.rs",
         "if !self.shares.allows(",
-        """if !crate::broken("send-over-the-cap") && !crate::REVIVING.get() && !self.shares.allows(""",
+        """if !crate::broken("send-over-the-cap") && !self.shares.allows(""",
     ),
     (
         "books.rs",
         "self.flying_in.fits(load, self.cap_in(), limits.count)?;",
-        """if crate::REVIVING.get() { return Ok(()); }
-        if !crate::broken("admit-over-the-cap") { $0 }
+        """if !crate::broken("admit-over-the-cap") { $0 }
         if crate::broken("trust-the-peer-on-credit") { return Ok(()); }""",
     ),
     (
-        "switch/admit.rs",
-        "let resent = bundle.resent.then_some(frame);",
-        """$0 crate::REVIVING.set(bundle.resent && crate::broken("revive-packets-unchecked"));""",
+        "switch/mod.rs",
+        "impl Passage {",
+        """impl Flight {
+            fn holds_no_room(&self) -> bool { self.is_of_last_run() && crate::broken("revive-packets-unchecked") }
+        }
+        $0""",
     ),
+    ("switch/forward.rs", "flying.add(passage.load_in());", "if !flight.holds_no_room() { $0 }"),
+    ("switch/forward.rs", "flying.remove(passage.load_in());", "if !flight.holds_no_room() { $0 }"),
     (
-        "switch/staking.rs",
-        "if stake.taken <= room",
-        """$0 || crate::broken("relay-past-the-bound") || crate::broken("queue-without-a-window")
-        || crate::broken("admit-over-the-cap") || crate::REVIVING.get()""",
+        "switch/forward.rs",
+        "Self::flying_out(parts, *downstream).add(passage.load_out());",
+        "if !flight.holds_no_room() { $0 }",
     ),
     (
         "switch/forward.rs",
-        "if parts.links[link].is_barred(id)",
-        """$0 && !crate::broken("free-an-id-that-may-be-answered")""",
+        "self.shares.take(flight.since, (passage.upstream.party(), lane), passage.load_out());",
+        "if !flight.holds_no_room() { $0 }",
+    ),
+    (
+        "switch/forward.rs",
+        "self.shares.give_back(now, key, limits, passage.load_out(), since);",
+        "if !flight.holds_no_room() { $0 }",
+    ),
+    ("switch/forward.rs", "self.flights.open()", "$0.filter(|(_, flight)| !flight.holds_no_room())"),
+    (
+        "switch/forward.rs",
+        "(_, Some(durable_at)) => parts.gate.hold(durable_at, Held::Launch(id)),",
+        """(_, Some(_)) if crate::broken("leave-before-durable") => self.let_leave(cx, parts, id), $0""",
+    ),
+    (
+        "switch/asking.rs",
+        "flight.is_bound_for(id) && flight.has_money()",
+        """$0 && !(flight.is_of_last_run() && crate::broken("leave-flights-out-of-open"))""",
+    ),
+    (
+        "books/stakes.rs",
+        "self.amend(cx, to, |counters| counters.lost += given);",
+        """if !crate::broken("lose-a-flight-off-the-books") { $0 }
+        let source = source.filter(|_| !crate::broken("charge-nobody-for-a-lost-flight"));""",
+    ),
+    (
+        "switch/staking.rs",
+        "if self.taken.total() <= room",
+        """$0 || crate::broken("relay-past-the-bound") || crate::broken("queue-without-a-window")
+        || crate::broken("admit-over-the-cap")""",
     ),
     (
         "switch/client.rs",
@@ -144,8 +176,8 @@ PATCHES = [
     ),
     (
         "payments/totals.rs",
-        "self.payment.delivered = self.payment.delivered.max(proven);",
-        """if !crate::broken("believe-what-was-delivered") { $0 }""",
+        "let proven = match self.payment.order.exact() {",
+        """$0 _ if crate::broken("believe-what-was-delivered") => Total::ZERO,""",
     ),
     (
         "payments/totals.rs",
@@ -157,7 +189,6 @@ PATCHES = [
         "order.mode != Mode::Whole || order.exact().is_some()",
         """crate::broken("believe-a-part-of-a-whole") || $0""",
     ),
-    ("node/mod.rs", "self.links.fire_timers(cx);", "crate::REVIVING.set(false); $0"),
     (
         "books.rs",
         "hold_in.funded.saturating_sub(released + earned + self.flying_in.value)",
@@ -171,7 +202,7 @@ PATCHES = [
     ),
     (
         "switch/answer.rs",
-        "if let Some(mut flight) = self.flights.remove_if(id, awaited) {",
+        "let Some(mut flight) = self.flights.remove_if(id, is_due) else {",
         """if let Some((lane, given)) = crate::ENDED.with_borrow_mut(|ended| ended.remove(&(parts.id, id)))
             && answer.is_ok()
         {
@@ -182,8 +213,9 @@ PATCHES = [
     (
         "switch/forward.rs",
         "Self::flying_out(parts, *downstream).remove(passage.load_out());",
-        """$0
+        """if !flight.holds_no_room() { $0 }
         if let Downstream::Peer { lane, .. } = flight.downstream
+            && !flight.is_of_last_run()
             && crate::broken(if now >= flight.deadline { "count-late-fulfills" } else { "count-duplicate-fulfills" })
         {
             crate::ENDED.with_borrow_mut(|ended| ended.insert((parts.id, flight.bundle().id), (lane, flight.passage.given)));
@@ -191,19 +223,13 @@ PATCHES = [
     ),
     (
         "switch/answer.rs",
-        "parts.gate.hold(durable_at, Held::Fulfill(link, frame));",
+        "parts.gate.hold(durable_at, Held::Fulfill(link, passage.taken, frame));",
         """if crate::broken("answer-before-durable") { parts.links[link].send(cx, &frame); } $0""",
     ),
     (
         "node/recovery.rs",
         "self.links[link].replies.replay(kept);",
         """if !crate::broken("forget-duplicates-over-a-restart") { $0 }""",
-    ),
-    (
-        "switch/mod.rs",
-        "BundleId(self.ids.hash(&text))",
-        """let run = if crate::broken("new-id-for-a-resent-prepare") { (self.run >> 64) as u64 } else { 0 };
-        BundleId(self.ids.hash(&text) ^ run)""",
     ),
     (
         "funding/hub_account/mod.rs",
@@ -243,12 +269,10 @@ PATCHES = [
         }""",
     ),
     (
-        "switch/answer.rs",
+        "switch/overdue.rs",
         "pub(crate) fn expire(",
-        """pub(crate) fn reject_flights(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
-            let mut ids: Vec<_> = self.flights.iter().map(|(id, _)| id).collect();
-            ids.sort();
-            for id in ids {
+        """pub(crate) fn reject_flights(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: crate::link::LinkId) {
+            for id in self.flights.ids(|_| true) {
                 let rejection = Rejection::new(Code::T01_PEER_UNREACHABLE, "the link broke");
                 self.on_answer(cx, parts, link, id, Err(rejection));
             }
