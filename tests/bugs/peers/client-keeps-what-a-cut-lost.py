@@ -1,14 +1,16 @@
-"""An ILP client is not charged for a packet that it fulfils at another node while the line between them is cut.
+"""A limit: an ILP client is not charged for a packet that it fulfils at another node while the line between them is cut.
 
-The cut outlasts the packet. With --control it lasts half a second.
+The cut outlasts the packet, so the client gets R00. The amount must stay reserved, and shown as lost, until the operator charges it.
+With --control the cut lasts half a second.
 """
 
 import time
 
+from firm import must
 from journal_rig import Proxy
 from neighbour import limits
 from operators import HOST, Network, carries, need
-from wire import CONTROL, Btp, Client, Prepare, fulfill, plain, run
+from wire import CONTROL, Btp, Client, Prepare, fulfill, outcome, plain, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -31,8 +33,19 @@ def case(net: Network) -> tuple[bool, str, str]:
     for line in lines:
         line.is_cut = False
     time.sleep(5)
+    told, lost = outcome(outward.read(1)[2]), node.balance("odd", field="lost")
+    again = here.send(plain(there.address, "1"))
+    if lost:
+        must(node, "POST", "/v1/accounts/odd/lost", {"method": "USD@york", "amount": str(lost), "charge": True})
     total = here.balance() + there.balance()
-    return total <= 100, "a client that paid in 100 has no more than 100", f"it has {total}"
+    is_told = (
+        (told, lost) == ("Fulfill", 0) if CONTROL else told.startswith("R00") and "reserved" in told and lost == 100
+    )
+    return (
+        is_told and again.startswith("T04") and total == 100,
+        "a client that paid in 100 to be told, to spend it once, and to have 100 when the operator has charged it",
+        f"{told}; {lost} shown as lost; another packet got {again}; it has {total}",
+    )
 
 
 run(case)

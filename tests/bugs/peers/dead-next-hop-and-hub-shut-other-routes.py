@@ -1,13 +1,14 @@
-"""While the hub is down, one next hop that dies with a peer's cap in flight shuts all of that peer's other routes.
+"""A limit: while the hub is down, one next hop that dies with a peer's cap in flight leaves that peer's other routes little room.
 
-All nodes are honest, with default limits: a pays through b, to c and to d. With --control, c dies with nothing in flight.
+All nodes are honest, with default limits: a pays through b, to c and to d. What fits in the rest of the bound must go on, a larger payment
+must fail with nothing sent, and c's return must end that without the hub. With --control, c dies with nothing in flight.
 """
 
 import signal
 import time
 from decimal import Decimal
 
-from operators import Network, link, need, within
+from operators import Network, link, need
 from wire import CONTROL, run
 
 
@@ -25,12 +26,15 @@ def case(net: Network) -> tuple[bool, str, str]:
         need("the bundle to leave", lambda: Decimal(b.lane(c)["flying_out"]["value"]) > 400, 3)
     c.stop()
     need("the bundle to expire", lambda: not Decimal(a.lane(b)["flying_out"]["value"]))
-    within(5, lambda: False)
-    results = [a.pay(d.address, "1", 8), a.pay(d.address, "100", 8, mode="whole")]
+    time.sleep(5)
+    small, large = a.pay(d.address, "1", 8), a.pay(d.address, "100", 8, mode="whole")
+    is_refused = large.state == "failed" and not large.sent and large.why.startswith("T04")
+    c.start()
+    later = a.pay(d.address, "100", 8, mode="whole")
     return (
-        all(result.complete for result in results),
-        "payments to d complete, since the holds have credit",
-        f"{'; '.join(map(str, results))}; a can send {a.lane(b)['sendable']} to b, and b {b.lane(d)['sendable']} to d; {b.lane(a).get('charges')}",
+        small.complete and (large.complete if CONTROL else is_refused) and later.complete,
+        "1 to go, 100 to be refused for the bound's sake, and 100 to go once c is back",
+        f"{small}; {large}; {later}; b charges a's lane with {b.lane(a)['charges']}",
     )
 
 
