@@ -1,7 +1,7 @@
 """A maker near its limit, with swaps in both directions, loses a swap at a short crash. All nodes are honest.
 
-It may sell 110 EUR and has sold 100. Its last 0.3 s of records never reach the mirrors. In that time it buys 100 EUR back, and sells them again.
-After the start the sale is repeated first, finds room for only 10, and is counted as that.
+It may sell 110 EUR and has sold 100. Its last 0.3 s of records never reach the mirrors. In that time it is asked to buy 100 EUR back, and to sell them again.
+If both leave, the sale is repeated first after the start, finds room for only 10, and is counted as that.
 With --control the purchase is made before the records stop.
 """
 
@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 
 from neighbour import lane, link_over_line
-from operators import HOST, Feed, Network, link, listen, need
+from operators import HOST, Feed, Network, link, listen, need, within
 from wire import CONTROL, run
 
 
@@ -73,7 +73,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         before = receiver.balance()
         paying.append(threading.Thread(target=swap))
         paying[-1].start()
-        need("the receipt", lambda: receiver.balance() > before, 2)
+        within(0.3, lambda: receiver.balance() > before)  # A swap that is not journalled must not leave.
     maker.stop()
     cut.clear()
     maker.start()

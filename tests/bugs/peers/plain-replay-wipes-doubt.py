@@ -2,17 +2,22 @@
 
 The relay takes that for the listed bundle's repeat. The honest next hop, which has counted the first copy, answers F00, and any Reject clears the stake.
 With --control the neighbour sends no replay.
+With --as-previous the neighbour poses as the previous release.
 """
 
 import os
 import signal
+import sys
 import time
 
 from neighbour import FUND, USD, Member, fulfill_frame, hold, lane, limits, link_over_line, on_prepare, units
-from operators import Network, carries, need
+from operators import Network, carries, need, within
+from rawlink import Peer
 from wire import CONTROL, run
 
 CRASHES = 6
+
+Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -42,7 +47,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         time.sleep(0.5)
         if not CONTROL:
             into.send(into.prepare(USD, ring, "g.self", parts, 15, id))
-            into.answers.get(timeout=20)
+            within(1, into.answers.qsize)  # An id has one answer, so a replay may get none.
     time.sleep(23)
     lost, shown = hold(hub, relay, far)["captured"] - hold(hub, odd, relay)["captured"], lane(relay, "odd")
     could_take = hold(hub, relay, odd)["funded"] - hold(hub, relay, odd)["released"]

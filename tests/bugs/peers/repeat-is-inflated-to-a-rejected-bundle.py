@@ -3,17 +3,22 @@
 The ring is neighbour, relay, far, neighbour. The neighbour rejects its own bundle of 10, which far had listed, and sends 0.01 under the same id.
 Far crashes before the end of that listing is on disk. The relay sends the 0.01 again, and far makes it 10. The relay is never down.
 With --control the bundle of 0.01 has an id of its own.
+With --as-previous the neighbour poses as the previous release.
 """
 
 import os
+import sys
 import time
 from functools import partial
 from queue import Queue
 
 from neighbour import USD, fulfill_frame, on_prepare, units
-from operators import Network, SetupError
+from operators import Network, SetupError, within
+from rawlink import Peer
 from ring import Ring, link_with_cap
 from wire import CONTROL, run
+
+Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -41,12 +46,13 @@ def case(net: Network) -> tuple[bool, str, str]:
         it = send("9.9", id := os.urandom(8))
         back.send(b"\4" + it.id + b"\0F99\0\0\0")
         into.answers.get(timeout=10)
-        send("0.01", os.urandom(8) if CONTROL else id)
+        it = send("0.01", os.urandom(8) if CONTROL else id)
         far.stop()
         far.start()
         back = odd.link(far)
         on_prepare(back, held.put)
-        it = held.get(timeout=10)
+        # If far sends the bundle again, the neighbour takes whatever that offers.
+        it = held.get() if within(1, held.qsize) else it
         back.send(fulfill_frame(it.id, it.value, [(it.parts[0][2], b"")]))
         into.answers.get(timeout=20)
         time.sleep(0.5)

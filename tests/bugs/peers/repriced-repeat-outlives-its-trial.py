@@ -1,19 +1,24 @@
 """When a relay and its next hop have crashed, a neighbour takes a ceiling after the relay has cleared it, and passes its bound.
 
 The ring is neighbour, relay, far, neighbour. A bundle of 5 is under the relay's ceiling, and listed at far. Far is back 10 s after the crash. The neighbour
-repeats the bundle as 0.01 with 2 s to live. Far makes it a question about 5 that lives for 15 s, and the neighbour fulfils that after the relay's trial.
+repeats the bundle as 0.01 with 2 s to live. Far makes it a question about 5 that lives for 15 s, and the neighbour fulfils that, or else the first, after the relay's trial.
 With --control it fulfils before the trial.
+With --as-previous the neighbour poses as the previous release.
 """
 
 import os
+import sys
 import time
 from functools import partial
 from queue import Empty, Queue
 
 from neighbour import USD, fulfill_frame, lane, limits, on_prepare, units
 from operators import HOST, Network, carries, need
+from rawlink import Peer
 from ring import Ring, link_with_cap
 from wire import CONTROL, run
+
+Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -33,7 +38,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         if it:
             back.send(fulfill_frame(it.id, it.value, [(it.parts[0][2], b"")]))
 
-    send("5", 15, id := os.urandom(8))
+    first = send("5", 15, id := os.urandom(8))
     began = time.time()
     relay.stop(), far.stop()
     relay.start()
@@ -46,7 +51,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     time.sleep(0.2)
     it = send("0.01", 2, id, b"\1\0")
     time.sleep(began + (17 if CONTROL else 23.5) - time.time())
-    fulfil(it)
+    fulfil(it or first)
     time.sleep(began + 45 - time.time())
     lost = lane(far, "relay")["earned"] - lane(relay, "far")["owed"]
     blamed = sum(float(row["blamed"]) for row in relay.peers()["odd"]["lanes"][0].get("charges", []))

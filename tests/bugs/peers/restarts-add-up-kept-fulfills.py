@@ -1,24 +1,29 @@
-"""A neighbour that pays nothing and never says Forget has a relay keep more of its Fulfills after each restart, without limit.
+"""A neighbour that pays next to nothing and never says Forget has a relay keep more of its Fulfills after each restart, without limit.
 
-In each run it sends packets of nothing around a ring, and fulfils them with bulky data. With --control the relay is not restarted.
+In each run it sends packets of a millionth around a ring, and fulfils them with bulky data. With --control the relay is not restarted.
+With --as-previous the neighbour poses as the previous release.
 """
 
 import os
+import sys
 import time
 
 from neighbour import USD, fulfill_frame, on_prepare
 from operators import Network, carries, need
+from rawlink import Peer
 from ring import Ring
 from wire import CONTROL, run
 
 LIMIT_MIB, RUNS, PACKETS = 8 + 4, 5, 120
+
+Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
     made, preimage, ids = Ring(net), os.urandom(32), []
     relay, far, into, back = made.relay, made.far, made.into, made.back
     on_prepare(back, lambda it: back.send(fulfill_frame(it.id, 0, [(preimage, bytes(32_000))])))
-    ring, parts = [(far.key, USD), (made.odd.key, USD)], [(0, b"", preimage)]
+    ring, parts = [(far.key, USD), (made.odd.key, USD)], [(1000, b"", preimage)]
     for _ in range(RUNS):
         if not CONTROL:
             relay.restart()
@@ -35,6 +40,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         into.send(into.prepare(USD, [], "g.nowhere", parts, id=id, flags=b"\1\0"))
         answer = into.answers.get(timeout=10)
         kept += len(answer) * (answer[0] == 3)
+    need("the Fulfills to have been kept", lambda: kept > 1 << 20, 0)
     return kept <= LIMIT_MIB << 20, f"at most {LIMIT_MIB} MiB of Fulfills kept", f"{kept / 2**20:.1f} MiB"
 
 
