@@ -161,6 +161,14 @@ pub enum Request {
         peer: Name,
         frozen: bool,
     },
+    /// Charges an account for its lost packets, or writes them off.
+    SettleLost {
+        key: String,
+        account: Name,
+        method: Method,
+        amount: Total,
+        charges: bool,
+    },
     /// At most the lane's known loss.
     WriteOff {
         /// With one, a repeat writes off nothing more.

@@ -34,6 +34,9 @@ pub struct Status {
     /// Bundles that have passed their deadlines, and that their next hops have yet to answer.
     #[serde(default)]
     pub bundles_overdue: usize,
+    /// Customers' balances with lost packets, which the operator must charge or write off.
+    #[serde(default)]
+    pub lost_balances: usize,
     pub commit_lag_us: u64,
     pub traffic: Traffic,
     pub hub_accounts: Vec<HubAccountView>,

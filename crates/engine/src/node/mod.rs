@@ -5,6 +5,7 @@
 mod agreement;
 mod business;
 mod cashier;
+mod lost;
 mod operator;
 mod ports;
 mod recovery;
@@ -312,6 +313,9 @@ impl Engine for Node {
                 self.unpaid_packets(cx, after, limit).map(|page| Some(Reply::UnpaidPackets(page)))
             }
             Request::SettlePacket { id, pays } => self.settle_packet(cx, id, pays).map(done),
+            Request::SettleLost { key, account, method, amount, charges } => {
+                self.settle_lost(cx, key, (account, method), (amount, charges)).map(done)
+            }
             Request::Vouch => {
                 self.funding.vouch(cx);
                 Ok(done(()))

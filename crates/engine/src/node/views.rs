@@ -47,6 +47,7 @@ impl Node {
             unpaid_packets: self.switch.handed.unpaid.count,
             bundles_in_flight: self.switch.in_flight(),
             bundles_overdue: self.switch.overdue(),
+            lost_balances: self.switch.claims.to_settle(),
             commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
             traffic: Traffic {
                 payments_complete: self.payments.complete,

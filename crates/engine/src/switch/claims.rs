@@ -116,6 +116,11 @@ impl Claims {
         }
     }
 
+    /// How many balances wait for the operator.
+    pub fn to_settle(&self) -> usize {
+        self.lost.len()
+    }
+
     /// What the operator may settle.
     pub fn lost(&self, balance: Balance) -> Total {
         self.lost.get(&balance).copied().unwrap_or_default()

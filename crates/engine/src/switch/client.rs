@@ -250,7 +250,8 @@ impl Switch {
     ) -> Result<(), Refusal> {
         let id = *self.deliveries.get(&delivery).ok_or_else(not_awaited)?;
         let flight = self.take_awaited(cx, id)?;
-        self.conclude(cx, parts, id, flight, Err(reject.into()));
+        let answer = self.check_answer(parts, &flight, Err(reject.into()));
+        self.conclude(cx, parts, id, flight, answer);
         Ok(())
     }
 

@@ -156,6 +156,13 @@ fn traffic(out: &mut Out, status: &Status) -> fmt::Result {
     out.each(Counter, "rejects", "Bundles that this node refused or let expire", rejected)?;
 
     out.one(Gauge, "bundles_in_flight", "Bundles that wait for an answer", status.bundles_in_flight as f64)?;
+    out.one(
+        Gauge,
+        "bundles_overdue",
+        "Bundles with no answer by their deadlines",
+        status.bundles_overdue as f64,
+    )?;
+    out.one(Gauge, "lost_balances", "Balances with lost packets to settle", status.lost_balances as f64)?;
     out.one(Gauge, "pending_payments", "Payments that have not ended", status.pending_payments as f64)?;
     out.one(Gauge, "pending_payouts", "Payouts that the hub has not made", status.pending_payouts as f64)?;
     out.one(Gauge, "known_nodes", "Nodes in the route table", status.known_nodes as f64)
@@ -225,6 +232,8 @@ fn lanes(out: &mut Out, peers: &[PeerView]) -> fmt::Result {
     each(Gauge, "lane_bound", "The most that the peer can cost", |lane| lane.bound)?;
     each(Gauge, "lane_exposure", "What the peer could take beyond what it is owed", |lane| lane.exposure)?;
     each(Gauge, "lane_loss", "What the peer has taken beyond what it is owed", |lane| lane.loss)?;
+    each(Gauge, "lane_overdue", "What the peer has not answered in time", |lane| lane.overdue.value)?;
+    each(Gauge, "lane_lost", "What the peer has fulfilled too late", |lane| lane.counters.lost)?;
     each(Gauge, "lane_hold_limit", "How far the hold is funded", |lane| {
         lane.limits.map_or(Total::ZERO, |limits| limits.hold)
     })?;

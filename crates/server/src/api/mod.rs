@@ -68,7 +68,7 @@ pub use keys::key_query;
 pub(crate) use listener::listen;
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
-pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
+pub use operator::{Capital, Fee, Freeze, Handover, LostSettlement, Retirement, WriteOff};
 pub use payments::Enquiry;
 pub use reviews::{Return, ReviewPage, Screening};
 pub use search::Search;

@@ -35,6 +35,7 @@ pub fn routes() -> Routes {
         .routes(routes!(set_lane, close_lane))
         .routes(routes!(freeze))
         .routes(routes!(write_off))
+        .routes(routes!(settle_lost))
         .routes(routes!(set_hub, remove_hub))
         .routes(routes!(retire_hub))
         .routes(routes!(set_route, remove_route))
@@ -82,6 +83,18 @@ pub struct WriteOff {
     pub key: Option<String>,
     /// At most the lane's known loss.
     pub amount: Total,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LostSettlement {
+    /// The idempotency key.
+    pub key: String,
+    pub method: Method,
+    /// At most the balance's `lost`.
+    pub amount: Total,
+    /// Takes it from the account. Otherwise the node bears it.
+    pub charge: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -233,6 +246,17 @@ async fn write_off(
     Json(WriteOff { key, amount }): Json<WriteOff>,
 ) -> Done {
     api.order(Request::WriteOff { key, peer, method, amount }).await
+}
+
+/// Charge an account for packets that were fulfilled too late, or write them off
+#[utoipa::path(post, path = "/v1/accounts/{account}/lost", request_body = LostSettlement, responses((status = NO_CONTENT)))]
+async fn settle_lost(
+    _: Operator,
+    State(api): Shared,
+    Path(account): Path<Name>,
+    Json(LostSettlement { key, method, amount, charge }): Json<LostSettlement>,
+) -> Done {
+    api.order(Request::SettleLost { key, account, method, amount, charges: charge }).await
 }
 
 /// Add a hub, or change its address

@@ -11,12 +11,13 @@ use tallow_engine::{
 };
 use tallow_money::{Name, Total};
 use tallow_server::api::{
-    AccountPage, AccountTerms, Cause, ClientError, Freeze, NewCredit, NewPayout, OpenedAccount, Screening,
+    AccountPage, AccountTerms, Cause, ClientError, Freeze, LostSettlement, NewCredit, NewPayout,
+    OpenedAccount, Screening,
 };
 use tallow_server::config::Token;
 use tallow_wire::PublicKey;
 
-use super::remote::{Node, explain, explain_with_key};
+use super::remote::{Node, explain, explain_repeat, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
 use crate::output::{columns, or_dash, row, spinner_with_key};
@@ -50,8 +51,25 @@ pub enum AccountAction {
     Screen { name: Name },
     /// Let what arrives later through. What is held stays so
     Unscreen { name: Name },
+    /// Settle an account's packets that were fulfilled too late, and so are still reserved
+    Settle(Settlement),
     /// Close an account. Nothing more leaves it, and it stays listed while it holds money
     Remove { name: Name },
+}
+
+#[derive(Args)]
+pub struct Settlement {
+    name: Name,
+    #[command(flatten)]
+    sum: SumWords,
+    /// Take the amount from the account
+    #[arg(long, required_unless_present = "write_off")]
+    charge: bool,
+    /// Give it back to the account, at the node's cost
+    #[arg(long, conflicts_with = "charge")]
+    write_off: bool,
+    #[command(flatten)]
+    key: Key,
 }
 
 #[derive(Args)]
@@ -87,6 +105,7 @@ impl AccountAction {
                 let path = format!("/v1/accounts/{name}/token");
                 return show_opened(node, &node.client.post(&path, &()).await.map_err(explain)?);
             }
+            Self::Settle(settlement) => return settlement.run(node).await,
             Self::Fee(fee) => return fee.run(node).await,
             Self::Freeze { name } => return freeze(node, name, true).await,
             Self::Unfreeze { name } => return freeze(node, name, false).await,
@@ -145,6 +164,18 @@ async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
 
 fn signed(view: &BalanceView) -> String {
     if view.overdrawn > Total::ZERO { format!("-{}", view.overdrawn) } else { view.balance.to_string() }
+}
+
+impl Settlement {
+    async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let (name, sum) = (self.name, self.sum.sum()?);
+        let (method, amount) = (node.method(sum.currency).await?, sum.total);
+        let new = LostSettlement { key: self.key.or_new(), method, amount, charge: self.charge };
+        let settled = node.client.post::<()>(&format!("/v1/accounts/{name}/lost"), &new).await;
+        settled.map_err(|error| explain_repeat(error, &new.key))?;
+        let done = if self.charge { "Charged" } else { "Wrote off" };
+        node.say(format!("{done} {amount} {method} of the lost packets of {name}"))
+    }
 }
 
 impl Deposit {
@@ -243,6 +274,10 @@ pub fn rows(account: &AccountView) -> impl Iterator<Item = [String; 5]> {
         } else {
             address
         };
+        let late = [(view.overdue, "overdue"), (view.lost, "lost")]
+            .into_iter()
+            .filter(|(sum, _)| *sum > Total::ZERO);
+        let address = late.fold(address, |address, (sum, what)| format!("{address} ({sum} {what})"));
         row![account.name, view.method, signed(view), view.reserved, address]
     });
     rows.chain(empty)

@@ -17,7 +17,16 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
     let caught_up = mirrors.iter().filter(|mirror| mirror.connected && mirror.caught_up);
     let traffic = &status.traffic;
     let rejected: Vec<_> = traffic.rejected.iter().map(|(code, count)| format!("{count} {code}")).collect();
-    let pending = format!("{} payments, {} payouts", status.pending_payments, status.pending_payouts);
+    let mut pending = format!("{} payments, {} payouts", status.pending_payments, status.pending_payouts);
+    for (count, what) in [
+        (status.unpaid_packets, "unpaid packets (see `tallow unpaid list`)"),
+        (status.bundles_overdue, "overdue bundles (see `tallow exposure`)"),
+        (status.lost_balances, "balances with lost packets (see `tallow accounts`)"),
+    ] {
+        if count > 0 {
+            pending += &format!(", {count} {what}");
+        }
+    }
     let text = columns(
         [
             row!["Node", status.id],
@@ -26,13 +35,7 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
             row!["Lanes", format!("{} of {} funded", status.lanes_funded, status.lanes)],
             row!["Mirrors", format!("{} of {} caught up", caught_up.count(), mirrors.len())],
             row!["Known nodes", status.known_nodes],
-            row![
-                "Pending",
-                match status.unpaid_packets {
-                    0 => pending,
-                    unpaid => format!("{pending}, {unpaid} unpaid packets (see `tallow unpaid list`)"),
-                }
-            ],
+            row!["Pending", pending],
             row![
                 "Payments",
                 format!("{} complete, {} not", traffic.payments_complete, traffic.payments_incomplete)
@@ -75,9 +78,17 @@ pub async fn peers(node: &Node) -> anyhow::Result<()> {
 }
 
 pub async fn exposure(node: &Node) -> anyhow::Result<()> {
-    let header = ["peer", "hub", "asset", "bound", "exposure", "loss"];
+    let header = ["peer", "hub", "asset", "bound", "exposure", "loss", "overdue"];
     show_lanes(node, header, |peer, lane| {
-        row![peer, lane.method.hub(), lane.method.asset(), lane.bound, lane.exposure, lane.loss]
+        row![
+            peer,
+            lane.method.hub(),
+            lane.method.asset(),
+            lane.bound,
+            lane.exposure,
+            lane.loss,
+            lane.overdue.value
+        ]
     })
     .await
 }
