@@ -1,0 +1,68 @@
+# Flights: journal each forward, and ask by id
+
+This replaces [forwards are not journalled](forwards-are-not-journalled.md) and the trials of [blame](blame.md).
+
+## The problem
+
+Release 0873548 forgot a bundle at a crash, and also at its deadline. It then guessed what had come of it: with a ceiling for each pair of lanes, repeats that were priced again, two kinds of
+question, a maker's best recent rate, and trials against the hub's captures. Of 100 bug pages drawn at random, 27 came from such a guess (model-labelled), and each fix collided with another guess.
+Three scripts then broke the bound itself:
+
+| Script | What it showed |
+|---|---|
+| `stalled-dollar-loses-honest-repeat` | At a crash of under a second, a neighbour with a bound of 20 made a relay lose 437, and an honest peer was blamed |
+| `crowded-repeat-pays-customer-twice` | A customer paid in 450 and ended with 849.96, while the payment said `failed` |
+| `dropped-fulfill-clears-blame` | Losses added up past the bound, on a lane that showed none |
+
+## The rules
+
+1. A bundle with money leaves only once its flight is durable. A start rebuilds every flight, with the credit, caps and position that it holds.
+2. It is sent once, under a fresh id, and only the recorded amounts count.
+3. On each connection the payer names its unanswered ids in `Open`. The payee forgets all other answers, and says T01 for an id that it does not know.
+4. Each Fulfill and unclear Reject is kept until `Forget` or `Open`. No timer drops one.
+5. A Fulfill counts only while the source waits. After a start, the source's `Open` says whether it does.
+6. A deadline ends only the source's wait. The flight is then overdue. A Reject clears it, and a Fulfill makes it lost.
+7. Open, overdue and lost flights count on both lanes, or against the account.
+
+`tests/models/flights.py` tries every order of crashes, cuts, expiries and two prices, with a lying previous hop, next hop or both. Its ten worlds have 823,645 states.
+Each of 24 ways to weaken a rule is caught. It leaves out real time, fees, accounts, ILP clients, retries, shares, write-offs, old books and standbys, and takes about 13 minutes of one core.
+
+## Options
+
+A throwaway patch measured the wait before anything was built: `remittances-small.toml`, 72 nodes, 30,000 packets a second and 3.1 hops, on 6 cores of a busy machine.
+Each figure is the median and range of three alternating runs of 15 s.
+
+| Commits | Option | p50, ms | p99, ms | Mesh CPU a payment, µs |
+|---|---|---|---|---|
+| Two mirrors, on disk | 0873548 | 76 (71–77) | 211 (211–227) | 1,982 |
+| | (a) wait for the record | 80 (76–84) | 242 (231–258) | 1,950 |
+| | (c) leave at once, and send a mark | 71 (63–72) | 236 (195–299) | 1,934 |
+| No mirrors, 10 ms a sync | 0873548 | 203 (203–205) | 565 (557–598) | 1,819 |
+| | (a) | 254 (254–256) | 778 (770–795) | 1,881 |
+| | (c) | 193 (193–197) | 520 (508–524) | 1,833 |
+
+- **(a) is built.** Over *h* hops it waits for 2*h* + 1 commits in turn, where 0873548 waited for *h* + 2. The table's figures are the patch's, and not this code's.
+- **(b), journalling only swaps,** deletes no ceilings, and was as slow: a simulated p50 at two hops of 12.0 ms, against 12.2 for (a) and 10.5 before.
+- **(c)** wins the wait back, and is not built. A bundle would wait at each hop in the state that a revived flight has now, until its source's mark came. The IV of a payment's parts
+  now comes from their contents, and ids are fresh, because with marks an attempt leaves before its number is durable.
+- **Passing a Fulfill on before its commit** gave 10.1 ms, and can lose what was confirmed.
+- **Journalling alone,** with flights still ending at their deadlines, removes the ceilings and leaves the trials. The model breaks the bound with it.
+- **Two lines** that freed repeats from shares and dust from its room made four of the six forms of the three scripts hold.
+
+## Choices in building it
+
+- **Lost flights are sums.** Nothing more can be learnt of one, and rows would let dust take disk for good. Overdue flights stay one by one, and count against the lane's `count`.
+- **A payment's late Fulfill is charged, and still lost on its lane.** To count it as owed would need a second outcome for an attempt, and the reversal of what a tally had recovered.
+- **An account is held for the larger of a payment's reserve and its flights.** Holding both froze an honest customer's money twice. So a retry beside an overdue flight needs spare balance,
+  and a customer who pays its whole balance no longer goes round a dead first hop, unless its operator gives it a `retry_allowance`.
+- **A lost swap gives its position back,** though the model keeps it. It is a loss within a lane's bound, and to book it would let any neighbour spend a maker's loss budget.
+- **Each next hop gets a part of what the others have left.** With a fixed part, two next hops together shut an honest peer out.
+- **The feature bit is in a frame,** `Hello`, and not in the greeting. The logic does not see greetings, and 0873548 ignores an unknown frame even before a link is open.
+- **A peer of 0873548 is only ever asked,** with a deadline that has passed. So its question needs no data, and one path serves a cut and a restart.
+- **What version 3 had in doubt becomes blame.** It had no ids for most of it. After a clean stop there is none.
+
+## Wrong guesses
+
+- A late Fulfill to an outside receiver was first charged at once, at the packet's minimum. The receiver had 99.99 and the payment said 99.79. It now asks for the receiver's total first.
+- An `Open` from books that may be old would erase answers that the latest books need. Such a node now withholds its last page until a hub has answered.
+- A write-off of a loss that an overdue flight explained would have been counted again by the late Fulfill. A write-off now ends those flights.
