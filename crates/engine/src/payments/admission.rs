@@ -221,7 +221,8 @@ impl Payments {
     pub(super) fn note_departure(&mut self, now: Time, lane: LaneId, sending: &Sending, host: &Host<'_>) {
         let Some(line) = self.lines.get_mut(&Bottleneck::Lane(lane)) else { return };
         line.note_movement(now);
-        let (lane, plan) = (&host.parts.books[lane], sending.flights.first().and_then(|it| it.plan.as_ref()));
+        let (lane, plan) =
+            (&host.parts.books[lane], sending.flights().first().and_then(|it| it.plan.as_ref()));
         let first = plan.and_then(|plan| plan.path.steps.first());
         if first.is_some_and(|step| (step.node, step.method) != (lane.peer.node_id(), lane.method)) {
             line.wake_at = Some(now);

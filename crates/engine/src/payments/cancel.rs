@@ -91,7 +91,7 @@ impl Payments {
     /// One that waits for an answer, a price or a probe will have its turn when that comes.
     pub(super) fn wake(&mut self, now: Time, key: EntryKey) {
         let sending = &self.sending[&key];
-        if sending.flights.is_empty() && matches!(sending.phase, Phase::Ready) {
+        if matches!(sending.phase, Phase::Ready) {
             let sending = self.sending.remove(&key).expect("just found");
             self.park(key, sending, Some(now));
         }

@@ -143,10 +143,8 @@ impl Payments {
             sending.recover_outside(cx.now.time);
             self.rejoin(cx.now.time, key, &mut sending, &flights);
             self.take_on(cx, host, key, &mut sending);
-            let look_at = match sending.flights.is_empty() {
-                true => Some(cx.now.time),
-                false => sending.progress.has_packet_out().then_some(sending.packet_expires),
-            };
+            let expires = sending.progress.has_packet_out().then_some(sending.packet_expires);
+            let look_at = if sending.is_flying() { expires } else { Some(cx.now.time) };
             self.park(key, sending, look_at);
         }
     }
@@ -262,7 +260,7 @@ impl Payments {
     fn let_go(&mut self, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
         self.retries.reset(&mut sending.retry_at, None, key);
         self.leave_line(sending);
-        for plan in sending.flights.iter().filter_map(|flight| flight.plan.as_ref()) {
+        for plan in sending.flights().iter().filter_map(|flight| flight.plan.as_ref()) {
             host.parts.routes.vacate(&plan.path, &plan.amounts);
         }
         self.give_up_place(sending);

@@ -31,7 +31,7 @@ impl Payments {
         number: u32,
         outcome: Outcome,
     ) {
-        let flight = sending.flights.extract_if(.., |flight| flight.number == number).next();
+        let flight = sending.land(number);
         let attempt = sending.progress.attempts.extract_if(.., |attempt| attempt.number == number).next();
         let (Some(Flight { since, plan, .. }), Some(attempt), Some(keys)) =
             (flight, attempt, sending.envelope.take())
@@ -105,7 +105,7 @@ impl Payments {
             (Outcome::Rejected(rejection), Some(Verdict::Full)) => {
                 sending.log_attempt(now, plan.as_ref().map(|plan| &plan.path), Some(rejection));
                 sending.set_back_unlogged(now, None, rejection);
-                if sending.flights.is_empty() {
+                if !sending.is_flying() {
                     sending.halve(attempt.value);
                     sending.retry_cost = RETRY_COST;
                     self.give_up_place(sending);
@@ -226,7 +226,7 @@ impl Sending {
             self.shrink_packet(part, allowed.max(Amount(part.0.div_ceil(2))));
         }
         // Once for a volley, or a few stripes that met one full lane would make dust of the rest.
-        if self.flights.is_empty() {
+        if !self.is_flying() {
             self.narrow(attempt.value, rejection);
         }
     }

@@ -20,12 +20,12 @@ impl Payments {
         let ahead = |place| self.sending.get(switch.outcome_key(place)?).map(Box::as_ref);
         ahead(PAYMENT_AHEAD).into_iter().for_each(prefetch);
         let Some(sending) = ahead(REST_AHEAD) else { return };
-        prefetch(&sending.flights[..]);
+        prefetch(&sending.flights()[..]);
         prefetch(&sending.progress.attempts[..]);
         prefetch(&sending.waiters[..]);
         prefetch(sending.progress.payment.order.key.as_str());
         sending.envelope.as_deref().into_iter().for_each(prefetch);
-        let plans = ahead(0).into_iter().flat_map(|next| &next.flights).flat_map(|flight| &flight.plan);
+        let plans = ahead(0).into_iter().flat_map(|next| next.flights()).flat_map(|flight| &flight.plan);
         for plan in plans {
             prefetch(&*plan.path.steps);
             prefetch(&plan.amounts[..]);

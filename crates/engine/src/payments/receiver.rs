@@ -148,7 +148,7 @@ impl Payments {
         credit: Amount,
     ) -> Result<(), Rejection> {
         let band = host.parts.settings.quote_band_ppm;
-        let flights = self.sending.get(swap).into_iter().flat_map(|sending| &sending.flights);
+        let flights = self.sending.get(swap).into_iter().flat_map(|sending| sending.flights());
         let mut plans = flights.filter_map(|flight| flight.plan.as_ref());
         if credit == Amount::ZERO || plans.any(|plan| credit.total() <= plan.most_for(value, band)) {
             return Ok(());

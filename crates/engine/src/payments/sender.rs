@@ -37,13 +37,12 @@ impl Payments {
                 continue;
             }
             let mut sending = self.sending.remove(&key).expect("a payment that ends cancels its retry");
-            let is_flying = !sending.flights.is_empty();
             if sending.progress.has_packet_out() && cx.now.time >= sending.packet_expires {
                 let look_at = self.await_next_hop(cx, host, key, &mut sending);
                 self.park(key, sending, look_at);
-            } else if is_flying {
+            } else if sending.is_flying() {
                 // Until these bundles expired, every new payment would follow them into the same stall.
-                for plan in sending.flights.iter().filter_map(|flight| flight.plan.as_ref()) {
+                for plan in sending.flights().iter().filter_map(|flight| flight.plan.as_ref()) {
                     host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
                 }
                 if cx.now.time >= sending.tried_at + MAX_DELAY {

@@ -38,7 +38,6 @@ pub(super) struct Sending {
     pub progress: Progress,
     recorded: bool,
     pub phase: Phase,
-    pub flights: Vec<Flight>,
     /// Set when it is taken on.
     pub key: EntryKey,
     /// What it has set aside of its account. The switch holds `unsettled` besides.
@@ -121,9 +120,13 @@ pub(super) enum Bottleneck {
     Window(CorridorId),
 }
 
+/// What a payment is doing.
 #[derive(Debug)]
 pub(super) enum Phase {
+    /// Nothing is in flight. Its next step waits for a timer, its turn in a line, an overdue flight or the operator.
     Ready,
+    /// It waits for these bundles, of which there is at least one.
+    Flying(Vec<Flight>),
     /// It waits for this maker's snapshot.
     Unpriced(NodeId, Path),
     /// Its route is in doubt, and the probe with this key is testing it.
@@ -137,7 +140,6 @@ impl Sending {
             progress,
             recorded: false,
             phase: Phase::Ready,
-            flights: Vec::new(),
             key: EntryKey::default(),
             held: Total::ZERO,
             unsettled: Unsettled::default(),
@@ -185,6 +187,32 @@ impl Sending {
 
     pub fn replayed(progress: Progress) -> Self {
         Self { recorded: true, ..Self::new(progress) }
+    }
+
+    pub fn flights(&self) -> &[Flight] {
+        if let Phase::Flying(flights) = &self.phase { flights } else { &[] }
+    }
+
+    pub fn is_flying(&self) -> bool {
+        matches!(self.phase, Phase::Flying(_))
+    }
+
+    pub fn take_off(&mut self, flight: Flight) {
+        match &mut self.phase {
+            Phase::Ready => self.phase = Phase::Flying(vec![flight]),
+            Phase::Flying(flights) => flights.push(flight),
+            other => unreachable!("nothing leaves a payment that is {other:?}"),
+        }
+    }
+
+    /// The attempt with this number has had its outcome.
+    pub fn land(&mut self, number: u32) -> Option<Flight> {
+        let Phase::Flying(flights) = &mut self.phase else { return None };
+        let flight = flights.extract_if(.., |flight| flight.number == number).next();
+        if flights.is_empty() {
+            self.phase = Phase::Ready;
+        }
+        flight
     }
 
     pub fn record(&mut self, cx: &mut Context<'_>) -> Position {
@@ -412,7 +440,7 @@ impl Sending {
             exact: None,
             packet: self.packet,
             taken_lanes: if value > Total::ZERO { taken_lanes } else { &[] },
-            flights: &self.flights,
+            flights: self.flights(),
             slippage: if let Minimum::Slippage(slippage) = order.minimum { Some(slippage) } else { None },
             sets_minimum: payment.minimum.is_none(),
             is_wide: self.final_rejects > 0,

@@ -81,20 +81,19 @@ impl Payments {
         key: EntryKey,
         sending: &mut Sending,
     ) -> bool {
-        let (now, flying) = (cx.now.time, sending.flights.len());
+        let (now, flying) = (cx.now.time, sending.flights().len());
         let is_stopped = sending.closed
             || sending.is_closing(now)
             || host.parts.is_draining
             || host.parts.obstacle_to_paying(sending.progress.payment.order.account).is_some();
         if !is_stopped
-            && matches!(sending.phase, Phase::Ready)
             && !sending.met_busy
             && may_add_stripe(sending)
             && self.bottleneck(now, sending).is_none()
         {
             self.add_stripes(cx, host, key, sending);
         }
-        let has_grown = sending.flights.len() > flying;
+        let has_grown = sending.flights().len() > flying;
         if has_grown {
             launch(cx, host, sending, flying);
         }
@@ -137,11 +136,11 @@ impl Payments {
         sending: &mut Sending,
         flights: &BTreeMap<(EntryKey, u32), BundleId>,
     ) {
-        sending.progress.attempts.retain(|&Attempt { number, .. }| {
-            let flight = flights.get(&(key, number)).map(|&id| Flight { id, number, since: now, plan: None });
-            flight.map(|flight| sending.flights.push(flight)).is_some()
-        });
-        if !sending.flights.is_empty() {
+        sending.progress.attempts.retain(|attempt| flights.contains_key(&(key, attempt.number)));
+        for number in Vec::from_iter(sending.progress.attempts.iter().map(|attempt| attempt.number)) {
+            sending.take_off(Flight { id: flights[&(key, number)], number, since: now, plan: None });
+        }
+        if sending.is_flying() {
             sending.envelope = self.envelope_of(&sending.progress, &key).map(Box::new);
         }
     }
@@ -291,9 +290,7 @@ impl Payments {
         sending.began_at.get_or_insert(now);
         sending.largest_piece = sending.largest_piece.max(attempt.value);
         host.parts.routes.occupy(&plan.path, &plan.amounts);
-        // Most payments have one bundle, and a vector's first growth is to four.
-        sending.flights.reserve_exact(1);
-        sending.flights.push(Flight { id, number, since: now, plan: Some(plan) });
+        sending.take_off(Flight { id, number, since: now, plan: Some(plan) });
         Ok(may_be_taken)
     }
 }
@@ -301,12 +298,12 @@ impl Payments {
 impl Sending {
     /// A packet that waits for its next hop gets an outcome.
     pub(super) fn stop_asking(&self, cx: &mut Context<'_>, host: &mut Host<'_>) {
-        self.flights.iter().for_each(|flight| host.switch.stop_asking(cx, &mut host.parts, flight.id));
+        self.flights().iter().for_each(|flight| host.switch.stop_asking(cx, &mut host.parts, flight.id));
     }
 }
 
 fn may_add_stripe(sending: &Sending) -> bool {
-    sending.flights.len() < MAX_STRIPES
+    sending.flights().len() < MAX_STRIPES
         && sending.progress.unsent() > Total::ZERO
         && sending.progress.next_stripe().is_some_and(|(_, index)| index < STRIPES_PER_VOLLEY)
 }
@@ -314,7 +311,7 @@ fn may_add_stripe(sending: &Sending) -> bool {
 /// Lets the flights from `first` on leave, once the payment's record is durable.
 fn launch(cx: &mut Context<'_>, host: &mut Host<'_>, sending: &mut Sending, first: usize) {
     let durable_at = sending.record(cx);
-    for flight in &sending.flights[first..] {
+    for flight in &sending.flights()[first..] {
         host.parts.gate.hold(durable_at, Held::Launch(flight.id));
     }
 }
