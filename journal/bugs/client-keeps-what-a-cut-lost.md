@@ -1,6 +1,6 @@
 # An ILP client keeps a packet whose Fulfill a cut made late
 
-**Still open.**
+**A limit.**
 
 - **Found by:** Review of the fix of [client-keeps-what-a-long-pause-lost](client-keeps-what-a-long-pause-lost.md).
 - **Shows as:** The client gets R00 and is not charged, though the other end was paid. The node bears that as drift, within the lane's bound. A pause of under a second at the deadline does the same.
@@ -11,4 +11,5 @@
 - **Tried:** If the next link is silent or down at its deadline, a customer's packet becomes a question, as after a pause. The script then held, and so did eight on pauses and stalled hops.
   But with the line left cut, a packet of 6 s had no answer after 25 s, where every packet is promised R00 by its deadline. And the client was charged after the expiry, when a connector can no longer collect.
   A next hop can bring that about at will, by falling silent. So it was dropped.
-- **Test:** `peers/client-keeps-what-a-cut-lost`, which is expected to fail.
+- **Since flights:** The packet stays reserved against the client, whose R00 says so. The late Fulfill makes it the account's `lost`, which the operator charges or bears. So the client cannot spend it twice.
+- **Test:** `peers/client-keeps-what-a-cut-lost`, which expects that bounded outcome.

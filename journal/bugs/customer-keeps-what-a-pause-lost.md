@@ -6,4 +6,5 @@
 - **Fix:** Any customer's packet with money stays in flight until the next hop answers. A payment shows as `abandoned` once that is overdue, and the operator's charge or write-off ends the question.
 - **Test:** `peers/customer-keeps-what-a-pause-lost`.
 - **Cost:** If the next hop is gone too, the payment waits for it or for the operator, where it used to ask the receiver by another route.
-- **Left:** A payment to a Tallow address still takes the word of the receiver's node after such a pause. A changed node in league with the customer could deny it, within the bound of the first lane. That was read, and not shown.
+- **Was left:** A payment to a Tallow address still takes the word of the receiver's node after such a pause. A changed node in league with the customer could deny it, within the bound of the first lane. That was read, and not shown.
+- **Ended by:** [Flights](../flights.md). It was [shown](crowded-repeat-pays-customer-twice.md) first.

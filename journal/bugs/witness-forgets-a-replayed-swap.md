@@ -2,8 +2,8 @@
 
 - **Found by:** A drill of `scenarios/hostile-peers.toml`.
 - **Showed as:** "rule 4: the payer owes 259.725060329, for timely Fulfills of 259.725059024".
-- **Cause:** The witness was wrong. Just after a maker's start a hostile node replayed a swap, and the next hop repeated its Fulfill. The maker counted the first copy's value, [as it may](../../docs/internals/protocol.md#silence-and-resumption), and the replayer paid for it.
+- **Cause:** The witness was wrong. Just after a maker's start a hostile node replayed a swap, and the next hop repeated its Fulfill. The maker counted the first copy's value, as it then might, and the replayer paid for it.
   The witness had forgotten that value when the first copy ended.
 - **Fix:** In a run with a hostile node, the witness keeps each swap's best copy for good, as it does the Fulfills that its node has sent.
-- **Test:** `thieves::a_replayed_swap_is_heard_at_the_value_of_its_first_copy`.
-- **Cost:** The witness's memory, in such runs.
+- **Since flights:** A replay is a new bundle with a flight of its own, so the witness keeps no copies.
+- **Test:** `thieves::replayed_swaps_leave_a_clean_audit`.

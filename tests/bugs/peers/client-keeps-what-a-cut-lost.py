@@ -36,7 +36,12 @@ def case(net: Network) -> tuple[bool, str, str]:
     told, lost = outcome(outward.read(1)[2]), node.balance("odd", field="lost")
     again = here.send(plain(there.address, "1"))
     if lost:
-        must(node, "POST", "/v1/accounts/odd/lost", {"method": "USD@york", "amount": str(lost), "charge": True})
+        must(
+            node,
+            "POST",
+            "/v1/accounts/odd/lost",
+            {"key": "k", "method": "USD@york", "amount": str(lost), "charge": True},
+        )
     total = here.balance() + there.balance()
     is_told = (
         (told, lost) == ("Fulfill", 0) if CONTROL else told.startswith("R00") and "reserved" in told and lost == 100

@@ -1,0 +1,32 @@
+# How the witness follows a flight
+
+## The problem
+
+The witness must know which bundle a forward was made from, to judge its fee, its price and its source's cap. It used to ask the node, whose ids followed from their sources'.
+That failed twice, in ways that plain restarts showed:
+
+- It judged only 14 of 22 swaps that a restarted maker had priced wrongly, since a repeat that waited for a link was never tied to its question.
+- On 11 of 40 seeds it accused a maker that was right. It took a second copy for the duplicate of a first that had expired unseen, and judged it by the first's prices.
+
+With [flights](flights.md), ids are random, and a flight outlives a restart with no Prepare to show it again.
+
+## Options
+
+| Option | |
+|---|---|
+| Ask the node for each forward's source, and check the conditions | Exact, and not built. A node that names no source escapes the checks of fee and price |
+| **Pair by the frames:** the conditions, the next hop and the hops that remain | Chosen. It takes no word of the node's |
+
+Bundles can look alike, since hostile peers use one condition for many. The first rule took the oldest whose fee or price was right. It accused one node in 3,000 seeds (seed 1604):
+a bundle whose Reject a broken link had swallowed still seemed to wait, and a later forward was put on its lane's cap. A forward never outlives its source, so the deadline now comes first.
+
+## What it checks that it could not before
+
+Open flights are in the witness's record, so they survive a crash. It fails a node that sends a Prepare twice, that leaves an unanswered flight out of an `Open`, or that spends an overdue flight's credit.
+A Fulfill that is heard again after a crash counts once, where it used to raise the bound on `owed` each time. The audit's excuse for replays is gone, and each honest lane's drift must equal its lost flights.
+
+It is looser in one place. `Forget` follows a late Fulfill too, so it proves a count only if the Fulfill was surely in time.
+
+## An act that was dropped
+
+`disown` sent an empty `Open` after each volley. A connection may have only one last page, so it only closed its own links, and gained nothing. `squeeze` already disowns its bundles, since its own node never names them.
