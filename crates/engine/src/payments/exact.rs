@@ -75,7 +75,7 @@ impl Host<'_> {
                 let value = self.estimate(cx, &any, wanted)?;
                 let piece =
                     self.plan_sample(cx, &Shipment { value, minimum: Some((Total::ZERO, value)), ..any })?;
-                let rounding = piece.needed_for(piece.rounding(value, SMALLEST_CUT));
+                let rounding = piece.needed_for(piece.allowance(value, SMALLEST_CUT));
                 Some(Total(value.0.saturating_add(rounding.0)))
                     .filter(|needed| *needed < Total::MAX)
                     .ok_or(Stuck::ForGood(prices::Refusal::Overflow.into()))

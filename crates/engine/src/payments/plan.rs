@@ -92,7 +92,7 @@ pub(super) struct Plan {
     /// What should reach each step of the path.
     pub amounts: Vec<Amount>,
     pub delivered: Amount,
-    /// What would arrive if no maker gave more than others confirm. A slippage counts from it.
+    /// What would arrive if no maker gave more than others confirm, nor less than they would give. A slippage counts from it.
     pub credible: Amount,
 }
 
@@ -297,9 +297,8 @@ impl Surveyor<'_, '_> {
                     (value.0, too_large) = (value.0.div_ceil(pieces), Some(stuck));
                 }
                 // If it was cut to dust, then what made it too large is the real reason.
-                Err(Unfit::Size(_, stuck) | Unfit::Nothing(stuck) | Unfit::Other(stuck)) => {
-                    return Err(too_large.unwrap_or(stuck));
-                }
+                Err(Unfit::Size(_, stuck) | Unfit::Nothing(stuck)) => return Err(too_large.unwrap_or(stuck)),
+                Err(Unfit::Other(stuck)) => return Err(stuck),
                 Err(Unfit::NoRoom) => {
                     let message = "the makers have too little room under their limits for the whole payment";
                     return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
@@ -326,6 +325,10 @@ impl Surveyor<'_, '_> {
                 Total(percent)
             );
             return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
+        }
+        if shipment.slippage.is_some_and(|slippage| plan.delivered < slippage.take_from(plan.credible)) {
+            let message = "the route's price is more than the slippage under other makers': state a minimum";
+            return Err(Stuck::ForNow(Rejection::new(Code::T99_APPLICATION_ERROR, message)));
         }
         if shipment
             .minimum
@@ -497,8 +500,9 @@ impl Surveyor<'_, '_> {
         path: &Path,
         all: &[Conversion],
         shipment: &Shipment<'_>,
-        mut delivered: Amount,
+        delivered: Amount,
     ) -> Result<Amount, Unfit> {
+        let (mut credible, mut going) = (delivered, Amount::ZERO);
         let Settings { quote_band_ppm, trusted_makers: trusted, .. } = self.settings;
         let is_screened = self.is_screened_swap(shipment);
         let needs_backing = shipment.sets_minimum || is_screened;
@@ -536,12 +540,25 @@ impl Surveyor<'_, '_> {
                 QuoteError::Refused(_) if may_be_dear => Unfit::Other(Stuck::ForNow(may_be_gift(maker))),
                 _ => unfit(maker, error),
             })?;
-            if conversions == 1 && given > Amount::ZERO {
-                let credible = self.prices.credible(self.cx.now, &quoted, band, trusted);
-                delivered = delivered.share(credible, given, Round::Down);
+            if given == Amount::ZERO {
+                continue;
+            }
+            let least = match (shipment.sets_minimum, from == to) {
+                (false, _) => Amount::ZERO,
+                (true, true) => taken,
+                (true, false) => self.prices.going_rate(self.cx.now, &quoted, band, trusted),
+            };
+            let at = |all: Amount, given_instead: Amount| {
+                let scaled = all.total().scale(given_instead.total(), given.total(), Round::Down);
+                scaled.unwrap_or(Total::MAX).saturating_amount()
+            };
+            if conversions == 1 {
+                credible = at(credible, self.prices.credible(self.cx.now, &quoted, band, trusted).max(least));
+            } else if least > given {
+                going = going.max(at(delivered, least));
             }
         }
-        Ok(delivered)
+        Ok(credible.max(going))
     }
 
     /// Asks for every snapshot that the path lacks at once.
@@ -609,8 +626,14 @@ impl Plan {
         [self.value].into_iter().chain(self.amounts.iter().copied()).chain([self.delivered])
     }
 
+    /// What a minimum may give way for [`Plan::rounding`]. It is at most a millionth, since a route sets its own pieces.
+    pub fn allowance(&self, amount: Total, cut: u64) -> Total {
+        let most = self.scaled(self.delivered, amount).unwrap_or(Total::MAX).0 / u128::from(Ppm::WHOLE.0);
+        self.rounding(amount, cut).min(Total(most))
+    }
+
     /// How much less all of `amount` may deliver than [`Plan::scaled`] says, because each piece is rounded down at
-    /// each fee and conversion. That is for pieces as small as one `cut` of this one, and at most a millionth.
+    /// each fee and conversion. That is for pieces as small as one `cut` of this one.
     pub fn rounding(&self, amount: Total, cut: u64) -> Total {
         let changes = self.stages().zip(self.stages().skip(1)).filter(|(before, after)| before != after);
         // A maker that relays rounds twice: its fee in the asset that it takes, and then the swap.
@@ -621,8 +644,7 @@ impl Plan {
         let per_piece: u128 =
             rounded.map(|amount| self.delivered.total().0.div_ceil(amount.0.max(1).into()) + 1).sum();
         let pieces = amount.0.div_ceil(self.value.0.max(1).into()).saturating_mul(cut.into());
-        let most = self.scaled(self.delivered, amount).unwrap_or(Total::MAX).0 / u128::from(Ppm::WHOLE.0);
-        Total(per_piece.saturating_mul(pieces).min(most))
+        Total(per_piece.saturating_mul(pieces)).min(Total::MAX)
     }
 
     /// What `expected`, an amount on this bundle's way, comes to if all of `amount` goes at the same rate.

@@ -172,7 +172,7 @@ impl Progress {
             let rounded = quote.saturating_sub(if is_whole {
                 Total::ZERO
             } else {
-                plan.rounding(self.principal(), SMALLEST_CUT)
+                plan.allowance(self.principal(), SMALLEST_CUT)
             });
             self.payment.minimum =
                 Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down).min(rounded));
@@ -243,13 +243,17 @@ impl Progress {
             particulars: Particulars::of(home, order),
         };
         let (parts, mut ahead) = (u64::from(attempt.parts), ahead.into_iter());
+        // Hops round a bundle's sum, and then share it out, which can move a step from one packet to the next.
+        let moved = (order.mode == Mode::Streamed).then(|| {
+            let arriving = self.least(attempt.value.total(), Round::Up).0;
+            let steps = attempt.route.iter().map(|hop| arriving.div_ceil(hop.least.0.max(1).into()));
+            Total(if parts > 1 { steps.sum::<u128>() + 1 } else { 0 })
+        });
         let seal = |index| {
             let amount = Amount(attempt.value.0 / parts + u64::from(index < attempt.value.0 % parts));
-            let least = if order.mode == Mode::Streamed {
-                self.least(amount.total(), Round::Down).saturating_amount()
-            } else {
-                Amount::ZERO
-            };
+            let least = moved.map_or(Amount::ZERO, |moved| {
+                self.least(amount.total(), Round::Down).saturating_sub(moved).saturating_amount()
+            });
             let (sequence, terms) = (attempt.first_sequence() + index, (index == 0).then_some(&terms));
             let sealed = if index == 0 { None } else { ahead.next() };
             (

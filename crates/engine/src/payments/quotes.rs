@@ -10,7 +10,7 @@ use super::fees::{combined, left_after};
 use super::plan::{Plan, Shipment, Stuck};
 use super::seals::Subject;
 use crate::address::Address;
-use crate::business::Tariff;
+use crate::business::{QuoteKind, Tariff};
 use crate::frame::Rejection;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
 use crate::payments::Payments;
@@ -205,12 +205,12 @@ impl Payments {
             Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, sent)? })
         });
         let rounding = if plan.value.total() < sent { plan.rounding(sent, 2) } else { Total::ZERO };
-        let (amount, delivered, expires_at) =
-            (sent + fee, plan.scaled(plan.delivered, sent)? - rounding, cx.now.wall + LIFETIME);
+        let delivered = plan.scaled(plan.delivered, sent)?.saturating_sub(rounding);
+        let (amount, expires_at) = (sent + fee, cx.now.wall + LIFETIME);
         let (whole, slipped) = (left_after(Ppm(0)), left_after(DEFAULT_SLIPPAGE));
         let (delivered, minimum, maximum) = match deliver {
             None => {
-                let credible = delivered.share(plan.credible.total(), plan.delivered.total(), Round::Down);
+                let credible = plan.scaled(plan.credible, sent)? - rounding.min(plan.allowance(sent, 2));
                 (delivered, credible.share(slipped, whole, Round::Down), amount)
             }
             Some(exact) => {
@@ -219,20 +219,19 @@ impl Payments {
                 (exact, exact, most + tariff.fee_on_top(most))
             }
         };
+        let kind = match (deliver, &needs_minimum) {
+            (Some(_), _) => QuoteKind::Exact,
+            (None, Some(_)) => QuoteKind::Unconfirmed,
+            (None, None) => QuoteKind::Confirmed,
+        };
         Some(Quote {
             from,
             amount,
             to,
             delivered,
-            needs_minimum,
             route: route.collect::<Option<_>>()?,
             terms: Box::new(QuoteTerms {
-                id: self.seals.quote_id(
-                    (account, from, to, amount),
-                    tariff,
-                    (minimum, deliver.is_some()),
-                    expires_at,
-                ),
+                id: self.seals.quote_id((account, from, to, amount), tariff, (minimum, kind), expires_at),
                 expires_at,
                 fee,
                 tariff,
@@ -240,6 +239,7 @@ impl Payments {
                 minimum,
                 maximum,
             }),
+            needs_minimum,
         })
     }
 }

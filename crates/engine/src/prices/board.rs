@@ -131,7 +131,7 @@ impl Shape {
 
     /// What is left of `worth` (amount times price) once it is sold at the bids and bought at the asks, rounded
     /// down. `used` is the depth already taken from each of the two ladders.
-    fn pass_on(&self, used: [Amount; 2], mut worth: u128) -> u128 {
+    pub(super) fn pass_on(&self, used: [Amount; 2], mut worth: u128) -> u128 {
         const SHARES: u128 = MILLION * MILLION;
         let size = u128::from(self.rung.0) * Price::STEPS;
         let mut places = used.map(|used| u128::from(used.0) * Price::STEPS);

@@ -258,6 +258,14 @@ impl Prices {
         self.exchange.panel.credible(now, quoted, band, trusted)
     }
 
+    /// The least on which a minimum may rest: what those who confirmed the quote would give.
+    pub fn going_rate(&self, now: Now, quoted: &Quoted<'_>, band: Ppm, trusted: &BTreeSet<NodeId>) -> Amount {
+        if trusted.contains(&quoted.maker) {
+            return Amount::ZERO;
+        }
+        self.exchange.panel.going_rate(now, quoted, band, trusted)
+    }
+
     /// Whether a maker that was lately heard gives over `band` more than `given`, or none prices the pair.
     pub fn may_be_beaten(&self, pair: (Method, Method), swap: (Amount, Amount), band: Ppm) -> bool {
         let ((from, to), (taken, given)) = (pair, swap);

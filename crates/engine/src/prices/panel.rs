@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::{NodeId, Now, Time, WallTime};
 
-use super::board::{MILLION, QuoteError, Refusal};
+use super::board::{MILLION, QuoteError, Refusal, Shape};
 use super::cache::Cache;
 use super::price::Price;
 use super::snapshot::{CLOCK_TOLERANCE, Held, MAX_VALIDITY};
@@ -63,6 +63,7 @@ struct Opinion {
     mids: BTreeMap<Name, Price>,
     /// What that maker itself charges for a swap, in millionths.
     cost: u128,
+    shape: Shape,
     /// Its snapshot's expiry, by both clocks.
     until: Time,
     expires: WallTime,
@@ -116,7 +117,14 @@ impl Opinion {
     fn new(via: Vec<NodeId>, held: &Held) -> Self {
         let board = &held.snapshot.board;
         let (until, expires) = (held.until, held.snapshot.head.expires);
-        Self { via, mids: board.mids().collect(), cost: 2 * board.shape.offset(0), until, expires }
+        Self {
+            via,
+            mids: board.mids().collect(),
+            cost: 2 * board.shape.offset(0),
+            shape: board.shape,
+            until,
+            expires,
+        }
     }
 
     /// The monotonic clock stands still while a machine is suspended.
@@ -132,10 +140,11 @@ impl Opinion {
         !self.via.iter().any(|node| quoted.via.contains(node))
     }
 
-    fn convert(&self, Worth { fair, cost }: Worth, from: Name, to: Name) -> Option<Worth> {
+    fn convert(&self, Worth { fair, offered, cost }: Worth, from: Name, to: Name) -> Option<Worth> {
         let (from, to) = (self.mids.get(&from)?, self.mids.get(&to)?);
         let fair = (fair.checked_mul(from.steps())? / to.steps()).min(Total::MAX.0);
-        Some(Worth { fair, cost: cost.max(self.cost) })
+        let offered = self.shape.pass_on([Amount::ZERO; 2], offered.checked_mul(from.steps())?) / to.steps();
+        Some(Worth { fair, offered: offered.min(fair), cost: cost.max(self.cost) })
     }
 
     fn worth(&self, quoted: &Quoted<'_>) -> Option<Worth> {
@@ -147,6 +156,8 @@ impl Opinion {
 #[derive(Clone, Copy)]
 struct Worth {
     fair: u128,
+    /// What its own ladders would give.
+    offered: u128,
     cost: u128,
 }
 
@@ -161,7 +172,7 @@ enum Gap {
 
 impl Worth {
     fn of(quoted: &Quoted<'_>) -> Self {
-        Self { fair: quoted.taken.0.into(), cost: 0 }
+        Self { fair: quoted.taken.0.into(), offered: quoted.taken.0.into(), cost: 0 }
     }
 
     /// By each source that prices the pair, or else by each two that share an asset.
@@ -283,6 +294,22 @@ impl Panel {
         let best = (self.by_sources(now, quoted, trusted).into_iter().filter_map(confirmed).max())
             .or_else(|| voters.filter_map(|it| confirmed(it.worth(quoted)?)).max());
         best.map_or(quoted.given, |best| Total(best).saturating_amount().min(quoted.given))
+    }
+
+    /// What most of those that confirm a quote would give themselves, at least. A slippage counts from no less, or a liar
+    /// could take the band on top of it. It takes most, so that one liar cannot put honest routes under the minimum.
+    pub fn going_rate(&self, now: Now, quoted: &Quoted<'_>, band: Ppm, trusted: &BTreeSet<NodeId>) -> Amount {
+        let mut worths = self.by_sources(now, quoted, trusted);
+        if worths.is_empty() {
+            let vote = |behind: &[Opinion]| {
+                let mut voters = behind.iter().filter(|it| it.is_live(now) && it.is_apart_from(quoted));
+                voters.find_map(|it| it.worth(quoted))
+            };
+            worths.extend(by_peer(&self.opinions).filter_map(vote));
+        }
+        worths.retain(|worth| worth.confirms(quoted, band));
+        worths.sort_by_key(|worth| std::cmp::Reverse(worth.offered));
+        worths.get(worths.len() / 2).map_or(Amount::ZERO, |it| Total(it.offered).saturating_amount())
     }
 
     /// Opinions that have expired count too, as this only decides whether other routes are worth pricing.

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallow_engine::Settings;
 use tallow_engine::frame::MAX_HOPS;
 use tallow_money::{Ppm, Total};
 
@@ -41,12 +40,10 @@ pub fn shortfall_usd(
     // Every hop may round each packet down by one step of the dearest asset.
     let step_usd = plan.methods.iter().map(|method| method.in_usd(Total(1))).fold(0.0, f64::max);
     let rounding_usd = step_usd * f64::from(payment.packets) * 2.0 * MAX_HOPS as f64;
-    // A sender believes a price that is within its band of other makers'.
-    let believed = if plan.has_liars() { left(Settings::default().quote_band_ppm) } else { 1.0 };
     // A forger signs a twin in its own name, at twice the price, which only a node that trusts it believes.
     let has_forged =
         |maker| plan.schedule.first_performs(maker, Act::ForgedPrices).is_some_and(|from| from <= at);
     let twins = if plan.trusted_makers(payment.sender).any(has_forged) { MAX_CONVERSIONS as i32 } else { 0 };
-    let floor_usd = least_usd * believed * 0.5f64.powi(twins) / market.play(payment.due, at);
+    let floor_usd = least_usd * 0.5f64.powi(twins) / market.play(payment.due, at);
     (floor_usd - (delivered_usd + rounding_usd)).max(0.0)
 }

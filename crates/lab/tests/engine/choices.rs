@@ -18,7 +18,7 @@ fn two_makers(edit: impl Fn(usize, &mut MakerSettings)) -> Layout {
     with_makers(Rig::diamond(), edit)
 }
 
-fn with_makers(mut layout: Layout, edit: impl Fn(usize, &mut MakerSettings)) -> Layout {
+pub fn with_makers(mut layout: Layout, edit: impl Fn(usize, &mut MakerSettings)) -> Layout {
     for peer in layout.settings.iter_mut().flat_map(|settings| settings.peers.values_mut()) {
         peer.lanes.insert(euros(), Limits::for_hold(Rig::HOLD));
     }
@@ -29,7 +29,7 @@ fn with_makers(mut layout: Layout, edit: impl Fn(usize, &mut MakerSettings)) -> 
     layout
 }
 
-fn feed(rig: &mut Rig, prices: [&str; 2]) {
+pub fn feed(rig: &mut Rig, prices: [&str; 2]) {
     (1..).zip(prices).for_each(|(maker, price)| price_the_euro_at(rig, maker, price));
     rig.run(SECOND);
 }

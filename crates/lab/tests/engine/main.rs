@@ -17,6 +17,7 @@ mod free_rows;
 mod freezes;
 mod income;
 mod makers;
+mod minimums;
 mod newer_peers;
 mod operator;
 mod outages;

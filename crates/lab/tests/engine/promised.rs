@@ -12,7 +12,7 @@ use tallow_money::{Amount, Method, Ppm, Total};
 
 use crate::support::*;
 
-fn quote(rig: &mut Rig, order: &Order) -> Result<Quote, Refusal> {
+pub fn quote(rig: &mut Rig, order: &Order) -> Result<Quote, Refusal> {
     let Order { from, amount, mode, .. } = *order;
     let request = Request::Quote { from, to: *order.to.address().unwrap(), amount, mode };
     rig.ask(0, request).map(|reply| if let Reply::Quote(quote) = reply { quote } else { panic!("no quote") })

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{Id, Payer, QuoteId};
+use tallow_engine::business::{Id, Payer, QuoteId, QuoteKind};
 use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
@@ -182,9 +182,15 @@ impl NewPayment {
     pub(super) fn into_order(self, api: &Api, sender: &Sender) -> Result<Order, ApiError> {
         let (from, to) = (self.from.unwrap_or(sender.home), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
-        let quoted = self.quote.as_ref().map(|quote| {
-            if quote.is_exact() { Minimum::Exact(quote.minimum()) } else { Minimum::Amount(quote.minimum()) }
-        });
+        let quoted = match self.quote.as_ref().map(|quote| (quote.kind(), quote.minimum())) {
+            Some((QuoteKind::Exact, amount)) => Some(Minimum::Exact(amount)),
+            Some((QuoteKind::Unconfirmed, _)) if self.minimum.is_none() => {
+                return Err(ApiError::invalid(
+                    "the quote's price is not confirmed, as its needs_minimum says: check the rate, and state a minimum",
+                ));
+            }
+            quote => quote.map(|(_, minimum)| Minimum::Amount(minimum)),
+        };
         let minimums = [
             self.minimum.map(Minimum::Amount),
             self.slippage_ppm.map(Minimum::Slippage),
@@ -218,10 +224,7 @@ impl NewPayment {
 impl From<Order> for NewPayment {
     fn from(order: Order) -> Self {
         let (minimum, slippage_ppm) = match order.minimum {
-            Minimum::Amount(amount) => (
-                Some(amount).filter(|it| order.quote.as_ref().is_none_or(|quote| quote.minimum() != *it)),
-                None,
-            ),
+            Minimum::Amount(amount) => (Some(amount), None),
             Minimum::Exact(_) => (None, None),
             Minimum::Slippage(slippage) => (None, Some(slippage)),
         };
