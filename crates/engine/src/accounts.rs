@@ -6,6 +6,7 @@
 mod bookings;
 mod free_rows;
 mod policies;
+mod recount;
 mod reviews;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -17,6 +17,7 @@ mod earnings;
 mod inquiry;
 mod last_swaps;
 mod rates;
+mod recount;
 mod stakes;
 mod unpaid;
 

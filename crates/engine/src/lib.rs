@@ -24,6 +24,7 @@ mod order;
 mod payee;
 mod payments;
 pub mod prices;
+mod recount;
 mod refusal;
 mod request;
 pub mod routes;

@@ -5,6 +5,7 @@
 mod agreement;
 mod business;
 mod cashier;
+mod invariants;
 mod operator;
 mod ports;
 mod recovery;

@@ -33,6 +33,7 @@ mod queueing;
 mod quotes;
 mod receipts;
 mod receiver;
+mod recount;
 mod refunds;
 mod seals;
 mod secrets;

@@ -14,6 +14,7 @@ mod maker;
 mod panel;
 mod port;
 mod price;
+mod recount;
 mod refresh;
 mod relay;
 mod risk;

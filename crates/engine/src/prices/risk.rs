@@ -125,8 +125,8 @@ pub(super) struct InOut {
 /// Swaps that may yet fail, so that the two directions never net.
 #[derive(Default)]
 pub(super) struct Unsettled {
-    assets: BTreeMap<Name, InOut>,
-    paid_out: BTreeMap<Method, Total>,
+    pub assets: BTreeMap<Name, InOut>,
+    pub paid_out: BTreeMap<Method, Total>,
 }
 
 impl Unsettled {
@@ -136,11 +136,11 @@ impl Unsettled {
         *self.paid_out.entry(to).or_default() += given;
     }
 
-    fn of(&self, asset: Name) -> InOut {
+    pub fn of(&self, asset: Name) -> InOut {
         self.assets.get(&asset).copied().unwrap_or_default()
     }
 
-    fn paid_out(&self, method: Method) -> Total {
+    pub fn paid_out(&self, method: Method) -> Total {
         self.paid_out.get(&method).copied().unwrap_or_default()
     }
 }
@@ -149,7 +149,7 @@ impl Unsettled {
 pub(super) struct Risk {
     pub positions: Positions,
     /// Fills that are neither settled nor cancelled.
-    pending: Unsettled,
+    pub pending: Unsettled,
     /// What the last run may have had pending.
     pub doubted: Unsettled,
     /// The maker's own money when it last looked, less what fills have paid out since.

@@ -22,6 +22,7 @@ mod looks;
 mod outcome;
 mod owed;
 mod parts;
+mod recount;
 mod refusals;
 mod shares;
 mod staking;
