@@ -74,12 +74,13 @@ impl Node {
         let may_be_old = !self.funding.awaited_hubs().is_empty();
         self.with_payments(|payments, host| {
             let delivered = if may_be_old {
-                Err(Rejection::new(
+                let rejection = Rejection::new(
                     Code::T00_INTERNAL_ERROR,
                     "the receiver has restarted, and waits for a hub",
-                ))
+                );
+                host.switch.settle(cx, &mut host.parts, delivery, Err(rejection))
             } else {
-                payments.deliver(cx, host, delivery)
+                payments.deliver(cx, host, delivery).map(drop)
             };
             if let Err(rejection) = delivered {
                 host.switch.refuse(

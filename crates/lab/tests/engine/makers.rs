@@ -1,7 +1,8 @@
 //! Whose money a maker trades, and whose money moves its positions. Node 1 is the maker.
 
-use tallow_engine::{Mode, Order, PaymentState, Reply, Request};
+use tallow_engine::{Engine, Mode, Order, PaymentState, Reply, Request};
 use tallow_lab::plan::{Process, customer};
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_ledger::Movement;
 use tallow_money::Total;
@@ -75,4 +76,23 @@ fn a_payment_with_a_fee_begins_only_if_the_makers_have_room_for_it() {
     price_the_euro(&mut rig, "1");
     let order = Order { mode: Mode::Auto, timeout_s: 1, ..in_euros(&mut rig, 2, units(15_000)) };
     assert_failed(&pay(&mut rig, 0, order), "too little room");
+}
+
+#[test]
+fn a_swap_that_a_restarted_maker_cannot_receive_yet_keeps_none_of_its_room() {
+    let mut rig = market_layout().start(1);
+    let rebooted = [Process::Node(MAKER), Process::Mirror(0), Process::Mirror(1)];
+    rig.kill(Process::Hub(0), Disk::Kept);
+    rebooted.into_iter().for_each(|process| rig.kill(process, Disk::Kept));
+    rebooted.into_iter().for_each(|process| rig.heal(process));
+    rig.run(SECOND * 20);
+
+    price_the_euro(&mut rig, "1");
+    let order = in_euros(&mut rig, MAKER, units(100));
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND);
+    assert!(status(&mut rig, MAKER).traffic.rejected.contains_key("T00"), "it did not wait for its hub");
+    rig.heal(Process::Hub(0));
+    rig.payment(ticket);
+    assert_eq!(rig.mesh.node(MAKER).node().check_invariants(), Ok(()));
 }
