@@ -6,8 +6,8 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tallow_engine::frame::{Bundle, BundleId, Proof};
-use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, Limits, MARGIN};
+use tallow_engine::frame::{Bundle, BundleId, Handover, Proof};
+use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, Limits, MARGIN, MESH_PREFIX};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{NodeId, Now, PublicKey, Time, sha256};
 
@@ -261,6 +261,13 @@ impl Bundles {
             && let Some(value) = self.earlier_copy(cause, received, lane, value)
         {
             *received = Received { value, deadline: Time(0), is_earlier_copy: true, ..*received };
+        }
+        // Its own question about a packet for an ILP client lasts until the next hop answers.
+        if only_asks
+            && forwarded.is_none()
+            && (bundle.handover != Handover::Repeatable || !bundle.destination.starts_with(MESH_PREFIX))
+        {
+            expiry.latest = now + PATIENCE;
         }
         if let Some((_, received)) = forwarded.filter(|_| only_asks) {
             // A question that it passes on brought no time. It waits until all from before its start has expired, and
