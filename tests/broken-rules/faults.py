@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from runs import Run, drill, drill_less_one_record, sim, sim_on_seeds
 
-SEEDS, THIEVES, DENY = sim("--seeds", "400"), sim("thieves.toml"), sim("deny.toml")
+SEEDS, THIEVES, DENY = sim("--short", "--seeds", "400"), sim("thieves.toml"), sim("deny.toml")
 CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
 
 

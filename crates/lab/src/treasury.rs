@@ -40,6 +40,8 @@ pub struct Treasury {
 struct Account {
     node: usize,
     method: usize,
+    /// What it has beyond the scenario's money.
+    reserve: Total,
     /// What it is kept at, counting what is locked in the holds that it pays into.
     worth: Total,
     /// The same after the traffic, when even a node that is short must be able to pay its customer out.
@@ -55,7 +57,7 @@ impl Account {
         let worth = if plan.scenario.network.funding < 1.0 { opening } else { enough };
         // The customer is left with more than its float once payouts stop, and a maker may not sell that money.
         let closing_worth = if plan.nodes[node].is_maker() { enough + float } else { enough };
-        Self { node, method, worth, closing_worth }
+        Self { node, method, reserve: Total::ZERO, worth, closing_worth }
     }
 }
 
@@ -81,11 +83,20 @@ impl Treasury {
         }
     }
 
+    /// Gives every node this much more in each of its methods. It comes before the opening.
+    pub fn add_reserve(&mut self, plan: &Plan, usd: f64) {
+        for account in self.accounts.values_mut() {
+            account.reserve = plan.methods[account.method].worth(usd);
+            account.worth += account.reserve;
+            account.closing_worth += account.reserve;
+        }
+    }
+
     /// Opens every account and wallet, and gives nodes and customers their money.
     pub fn opening(&self, plan: &Plan) -> Vec<Order> {
         let mut orders = Vec::new();
-        for (&(account, asset), &Account { node, method, .. }) in &self.accounts {
-            let amount = plan.opening_balance(node, method) + war_chest(plan, node, method);
+        for (&(account, asset), &Account { node, method, reserve, .. }) in &self.accounts {
+            let amount = plan.opening_balance(node, method) + war_chest(plan, node, method) + reserve;
             orders.push(order("opening", (node, method), Movement::Deposit { account, asset, amount }));
         }
         for &node in self.credited.keys() {

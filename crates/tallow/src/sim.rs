@@ -2,6 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use clap::Args;
 use indicatif::ProgressBar;
 use tallow_lab::plan::Plan;
 use tallow_lab::scenario;
-use tallow_lab::sim::{self, Draw, Hardware, Options, Outcome};
+use tallow_lab::sim::{self, Counts, Draw, Hardware, Options, Outcome, World};
 use tracing::Level;
 
 use crate::lab::{ReportFiles, read_scenario};
@@ -18,14 +19,17 @@ use crate::output::print;
 
 #[derive(Args)]
 pub struct Sim {
-    /// A scenario file. Without one, a small scenario is drawn from the seed
+    /// A scenario file. Without one, a world is drawn from the seed
     file: Option<PathBuf>,
     /// Replaces the file's seed, or chooses the first random scenario
     #[arg(long)]
     seed: Option<u64>,
-    /// Run this many random scenarios, on all cores
+    /// Run this many random worlds, on all cores
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["file", "report", "html", "log"])]
     seeds: Option<u64>,
+    /// Draw a few seconds of dense traffic, with no business, ILP clients or rollbacks
+    #[arg(long, conflicts_with = "file")]
+    short: bool,
     /// Change any key of the file, such as traffic.seconds=10
     #[arg(long, value_name = "KEY=VALUE", requires = "file")]
     set: Vec<String>,
@@ -48,7 +52,7 @@ pub struct Sim {
 impl Sim {
     pub fn run(self) -> anyhow::Result<()> {
         if let Some(count) = self.seeds {
-            return sweep(self.seed.unwrap_or(1), count);
+            return sweep(self.seed.unwrap_or(1), count, self.short);
         }
         if let Some(level) = self.log {
             tallow_server::start_logs(level, false, std::io::stderr);
@@ -71,10 +75,11 @@ impl Sim {
                         },
                     )?
                 }
+                None if self.short => show(&Draw::new(self.seed.unwrap_or(1)))?.run(),
                 None => {
-                    let draw = Draw::new(self.seed.unwrap_or(1));
-                    print(format_args!("{}\n# {:?}\n", draw.scenario, draw.options))?;
-                    draw.run()
+                    let world = World::new(self.seed.unwrap_or(1));
+                    show(&world.draw)?;
+                    world.run()
                 }
             };
         let subject = self
@@ -96,16 +101,25 @@ impl Sim {
     }
 }
 
+fn show(draw: &Draw) -> anyhow::Result<&Draw> {
+    print(format_args!("{}\n# {:?}\n", draw.scenario, draw.options)).map(|()| draw)
+}
+
 fn play(file: &Path, edits: &[String], hardware: Hardware) -> anyhow::Result<Outcome> {
     let text = scenario::edit(&read_scenario(file)?, edits)?;
     let options = Options { hardware, ..Options::default() };
     sim::run(&Plan::new(text.parse()?, 1), options).map_err(|cause| anyhow!(cause))
 }
 
-fn sweep(first: u64, count: u64) -> anyhow::Result<()> {
+fn sweep(first: u64, count: u64, is_short: bool) -> anyhow::Result<()> {
     let progress = ProgressBar::new(count);
     let [failed, fulfilled] = [0, 0].map(AtomicU64::new);
-    sim::sweep(first..first.saturating_add(count), Draw::new, |seed, Outcome { report, .. }| {
+    let sums = Mutex::new(Counts::new());
+    let run: fn(u64) -> Outcome =
+        if is_short { |seed| Draw::new(seed).run() } else { |seed| World::new(seed).run() };
+    sim::sweep(first..first.saturating_add(count), run, |seed, Outcome { report, counts, .. }| {
+        let mut sums = sums.lock().expect("a panic ends the sweep");
+        counts.into_iter().for_each(|(what, count)| *sums.entry(what).or_default() += count);
         fulfilled.fetch_add(report.fulfilled, Ordering::Relaxed);
         if let Some(violation) = report.audit.violations.first() {
             failed.fetch_add(1, Ordering::Relaxed);
@@ -115,6 +129,13 @@ fn sweep(first: u64, count: u64) -> anyhow::Result<()> {
     });
     progress.finish_and_clear();
     let [failed, fulfilled] = [failed, fulfilled].map(AtomicU64::into_inner);
-    ensure!(failed == 0, "{failed} of {count} seeds broke a promise: replay one with `tallow sim --seed N`");
+    for (what, sum) in sums.into_inner().expect("a panic ends the sweep") {
+        print(format_args!("{sum:>10} {what}"))?;
+    }
+    let flag = if is_short { " --short" } else { "" };
+    ensure!(
+        failed == 0,
+        "{failed} of {count} seeds broke a promise: replay one with `tallow sim{flag} --seed N`"
+    );
     print(format_args!("{count} seeds, {fulfilled} packets fulfilled, no violation"))
 }

@@ -40,6 +40,8 @@ pub struct Evidence {
     pub senders_heard: BTreeSet<usize>,
     /// By node.
     pub customers: BTreeMap<usize, Customer>,
+    /// By node: what its other customers paid it, and what they got. Only a simulated world has any.
+    pub others: BTreeMap<usize, (Total, Total)>,
     pub payouts: BTreeMap<usize, Payouts>,
     pub prices: BTreeMap<usize, PriceRecord>,
     /// By hub: the mean of what lay in its holds over the measured time.

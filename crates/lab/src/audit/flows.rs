@@ -51,7 +51,8 @@ pub fn check(plan: &Plan, market: &Market, evidence: &Evidence, found: &mut Find
 fn flows(plan: &Plan, evidence: &Evidence, node: usize) -> Option<BTreeMap<usize, Flow>> {
     evidence.senders_heard.get(&node)?;
     let customer = evidence.customers.get(&node).copied().unwrap_or_default();
-    let own = Flow { taken: customer.sent + customer.doubtful_sent, given: customer.received };
+    let (paid, got) = evidence.others.get(&node).copied().unwrap_or_default();
+    let own = Flow { taken: customer.sent + customer.doubtful_sent + paid, given: customer.received + got };
     let mut flows = BTreeMap::from([(plan.nodes[node].home, own)]);
     for &place in &plan.nodes[node].lanes {
         let lane = &plan.lanes[place];

@@ -4,14 +4,19 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use super::hardware::Hardware;
 use super::mesh::Mesh;
 use super::program::{Program, Role};
+use super::world::World;
 use crate::hostile::{self, Brief, Part};
-use crate::plan::{Instance, Plan, Process};
+use crate::plan::{Addresses, Instance, Plan, Process};
 use crate::scenario::Act;
 use crate::shortage::{self, Split, Terms};
+
+/// The number of the first mirror that is not the plan's.
+const APART: usize = 1_000_000;
 
 /// The acts that one node performs just now.
 pub type Acts = Arc<Mutex<BTreeSet<Act>>>;
@@ -33,7 +38,13 @@ impl shortage::Stage for Short {
     }
 }
 
-pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]) -> Result<Mesh, String> {
+pub fn mesh(
+    plan: &Plan,
+    hardware: Hardware,
+    acts: &[Acts],
+    shorts: &[Rc<Short>],
+    world: Option<&World>,
+) -> Result<Mesh, String> {
     let addresses = |process: Process| format!("{process}:7700");
     let program = |placed @ Instance { process, number }| {
         let role = match process {
@@ -56,11 +67,37 @@ pub fn mesh(plan: &Plan, hardware: Hardware, acts: &[Acts], shorts: &[Rc<Short>]
         )
     };
     let planned = plan.clone();
-    let round_trip = move |a, b| planned.round_trip(a, b);
-    let programs = plan.instances().map(program).collect();
+    let is_apart = |process| matches!(process, Process::Mirror(APART..));
+    let round_trip =
+        move |a, b| if is_apart(a) || is_apart(b) { Duration::ZERO } else { planned.round_trip(a, b) };
+    let mut programs = plan.instances().map(program).collect();
+    world.inspect(|world| cast_for(world, &mut programs, &addresses));
     let mut mesh = Mesh::new(programs, plan.treasury_key(), round_trip, hardware, plan.rng("simulator", 0))?;
     mesh.slow_lines(|process| matches!(process, Process::Node(node) if !plan.schedule.is_hostile(node)));
     Ok(mesh)
+}
+
+/// Has every node checked from the inside, and gives each process that is to be put back mirrors of its own.
+fn cast_for(world: &World, programs: &mut Vec<(Process, Program)>, addresses: &Addresses<'_>) {
+    let (plan, mut numbers, mut added) = (&world.plan, APART.., Vec::new());
+    for instances in programs.chunk_by_mut(|(a, _), (b, _)| a == b) {
+        let (process, lineage) = (instances[0].0, Rc::default());
+        instances.iter_mut().for_each(|(_, program)| program.lineage = Some(Rc::clone(&lineage)));
+        if world.put_back.contains(&process) {
+            let own =
+                Vec::from_iter(numbers.by_ref().take(instances[0].1.mirrors.len()).map(Process::Mirror));
+            for (_, program) in instances {
+                program.mirrors = own.iter().map(|mirror| plan.endpoint(*mirror, addresses)).collect();
+                (program.spares, program.gateway) = (Vec::new(), None);
+            }
+            let role =
+                || Role::Mirror { clients: vec![plan.public_key(process)], gateway: Default::default() };
+            added.extend(
+                own.into_iter().map(|it| (it, Program::new(plan.secret_key(it), Vec::new(), role()))),
+            );
+        }
+    }
+    programs.extend(added);
 }
 
 fn node_role(

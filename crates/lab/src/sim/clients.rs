@@ -164,6 +164,12 @@ impl<'a> Clients<'a> {
     ) {
         let Some(ask) = self.customers[node].asked.remove(&ticket) else { return };
         match (ask, reply) {
+            // A jump of time ends any wait.
+            (ask @ (Ask::Pay(_) | Ask::Probe(..)), Ok(Reply::Payment(told)))
+                if told.state == PaymentState::Pending =>
+            {
+                self.ask(mesh, node, ask);
+            }
             (Ask::Pay(payment), Ok(Reply::Payment(told))) => self.on_end(at, payment, told),
             (Ask::Pay(payment), Err(refusal)) => {
                 self.count(&payment, &Answer { at, code: Some(code_of(&refusal)), ..Answer::default() });

@@ -1,6 +1,7 @@
 //! The deterministic simulator: the real nodes, hubs, mirrors and journals, on a seeded network, disk and clock.
 //!
-//! [`Mesh`] is the simulated world. [`run()`] plays a scenario in it, and [`Rig`] lends it to a test.
+//! [`Mesh`] is the simulated world. [`run()`] plays a scenario in it, a [`World`] adds every feature and
+//! fault to a random one, and [`Rig`] lends it to a test.
 
 mod agenda;
 mod cast;
@@ -15,6 +16,8 @@ mod program;
 mod random;
 mod rig;
 mod run;
+mod shadow;
+mod world;
 
 pub use cpu::Costs;
 pub use hardware::Hardware;
@@ -22,3 +25,4 @@ pub use mesh::{Mesh, Notice};
 pub use random::{Draw, sweep};
 pub use rig::{Layout, Rig};
 pub use run::{Options, Outcome, run};
+pub use world::{Counts, World};

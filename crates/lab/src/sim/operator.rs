@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Io, Service};
-use tallow_ledger::{Frame, FromHub, LARGEST_BATCH, Line, Order, PAGE, Refusal, Reply, Request, ToHub};
+use tallow_ledger::{
+    Frame, FromHub, LARGEST_BATCH, Line, Movement, Order, PAGE, Refusal, Reply, Request, ToHub,
+};
+use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time};
 
 use crate::audit::CashBook;
@@ -50,6 +53,13 @@ impl Operator {
 
     pub fn order(&mut self, hub: PublicKey, orders: impl IntoIterator<Item = Order>) {
         self.links.get_mut(&hub).expect("it operates every hub").orders.extend(orders);
+    }
+
+    /// A node has withdrawn this for a customer, who is given it in cash.
+    pub fn hand_out(&mut self, hub: PublicKey, account: PublicKey, asset: Name, amount: Total) {
+        let order =
+            Order::Move { key: Default::default(), movement: Movement::Withdraw { account, asset, amount } };
+        self.links.get_mut(&hub).expect("it operates every hub").cash.enter(&order, amount);
     }
 
     pub fn read_statement(&mut self, hub: PublicKey, account: PublicKey) {

@@ -12,6 +12,7 @@ use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
 use super::hardware::Hardware;
 use super::operator::Operator;
+use super::shadow::{Lineage, Shadowed};
 use crate::hostile::{Brief, Notes};
 use crate::layer::Layered;
 use crate::witness::Witness;
@@ -26,6 +27,10 @@ pub struct Program {
     pub gateway: Option<Endpoint>,
     /// Its number, if it has standbys or is one.
     pub instance: Option<u8>,
+    /// For its next start only.
+    pub accepts_loss: bool,
+    /// A node that has one is checked from the inside.
+    pub lineage: Option<Rc<Lineage>>,
     pub role: Role,
 }
 
@@ -45,7 +50,16 @@ pub enum Running {
 
 impl Program {
     pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, role: Role) -> Self {
-        Self { key, mirrors, spares: Vec::new(), gateway: None, instance: None, role }
+        Self {
+            key,
+            mirrors,
+            spares: Vec::new(),
+            gateway: None,
+            instance: None,
+            accepts_loss: false,
+            lineage: None,
+            role,
+        }
     }
 
     pub fn longest_round(&self) -> Duration {
@@ -60,6 +74,7 @@ impl Program {
         let journal = || JournalSettings {
             sizes,
             eager,
+            accept_loss: self.accepts_loss,
             spares: self.spares.clone(),
             gateway: self.gateway.clone(),
             standby: self.instance.map(|instance| StandbySettings {
@@ -72,10 +87,15 @@ impl Program {
         Ok(match &self.role {
             Role::Node { settings, brief, wrap } => {
                 let witness = Witness::new(settings, brief);
-                let node = wrap(
-                    Box::new(Node::new(self.key.clone(), Settings::clone(settings))?),
-                    witness.notes.clone(),
-                );
+                let (key, settings) = (self.key.clone(), settings.clone());
+                let blank = move || Node::new(key.clone(), Settings::clone(&settings));
+                let node: Box<dyn Engine> = match self.lineage.clone() {
+                    Some(lineage) => {
+                        Box::new(Shadowed::new(move || blank().expect("a drawn node starts"), lineage))
+                    }
+                    None => Box::new(blank()?),
+                };
+                let node = wrap(node, witness.notes.clone());
                 Running::Node(journalled(journal(), Layered::new(witness, node)))
             }
             Role::Hub(settings) => {

@@ -38,6 +38,27 @@ pub struct Draw {
     pub options: Options,
 }
 
+/// What a scenario's times and faults are drawn from.
+pub(super) struct Shape {
+    pub seconds: &'static [f64],
+    pub outages_s: &'static [f64],
+    pub kinds: &'static [&'static str],
+    /// Traffic is thin but for a few seconds around the storm, which keeps a long run cheap.
+    pub has_lulls: bool,
+    /// Every node has ample money, no disk is bad and no machine is lost.
+    pub is_mild: bool,
+}
+
+impl Shape {
+    pub const SHORT: Self = Self {
+        seconds: &SECONDS,
+        outages_s: &[0.001, 0.01, 0.1, 0.4, 0.4, 1.0, 1.0, 2.0, 7.0, 20.0],
+        kinds: &KINDS,
+        has_lulls: false,
+        is_mild: false,
+    };
+}
+
 struct Dice(ChaCha8Rng);
 
 impl Dice {
@@ -51,11 +72,16 @@ impl Dice {
 }
 
 impl Draw {
+    /// A few seconds of dense traffic.
     pub fn new(seed: u64) -> Self {
+        Self::shaped(seed, &Shape::SHORT)
+    }
+
+    pub(super) fn shaped(seed: u64, shape: &Shape) -> Self {
         let dice = &mut Dice(ChaCha8Rng::seed_from_u64(seed));
-        let (seconds, mirrors) = (dice.one_of(&SECONDS), dice.one_of(&[0, 2, 2, 2, 2, 2, 3]));
+        let (seconds, mirrors) = (dice.one_of(shape.seconds), dice.one_of(&[0, 2, 2, 2, 2, 2, 3]));
         let mut scenario = format!("seed = {seed}\n{}", network(dice, seconds, mirrors));
-        let mut losses = Losses::draw(dice, mirrors);
+        let mut losses = Losses::draw(dice, if shape.is_mild { 0 } else { mirrors });
         // Faults that strike together find the most.
         let storm = dice.0.random_range(0.0..seconds);
         for _ in 0..dice.one_of(&[1, 2, 3, 5, 8]) {
@@ -64,10 +90,16 @@ impl Draw {
             } else {
                 storm + dice.one_of(&[0.0, 0.002, 0.02, 0.3])
             };
-            let for_s = dice.one_of(&[0.001, 0.01, 0.1, 0.4, 0.4, 1.0, 1.0, 2.0, 7.0, 20.0]);
-            let event = event(dice, &mut losses);
+            let for_s = dice.one_of(shape.outages_s);
+            let event = event(dice, shape.kinds, &mut losses);
             write!(scenario, "\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\n{event}\n")
                 .expect("a string grows");
+        }
+        if shape.has_lulls {
+            scenario += &lulls(storm);
+        }
+        if shape.is_mild {
+            scenario = scenario.replace("funding = 0.5", "funding = 4.0");
         }
         // A quarter of the runs have no foresight, and so a capital for thieves to go after.
         if seed % 4 == 1 {
@@ -76,7 +108,9 @@ impl Draw {
                 .replace("\"dust\"", "\"dust\", \"pump-and-capture\"");
         }
         // A fifth have standbys. They draw nothing more from the dice, so the other runs stay as they are.
-        if seed % 5 == 2 && mirrors > 0 {
+        if seed % 5 == 2 && shape.is_mild {
+            scenario = scenario.replace("[network]", "[network]\nstandbys = \"all\"");
+        } else if seed % 5 == 2 && mirrors > 0 {
             scenario = with_standbys(&scenario, &mut Dice(ChaCha8Rng::seed_from_u64(!seed)), seconds, storm);
         } else if seed % 5 != 4 {
             // Another fifth keep the default, and have them for their hubs.
@@ -129,9 +163,12 @@ impl Draw {
         Self { scenario, ..Self::new(seed) }
     }
 
+    pub fn plan(&self) -> Plan {
+        Plan::new(self.scenario.parse().expect("a drawn scenario is valid"), 1)
+    }
+
     pub fn run(&self) -> Outcome {
-        let plan = Plan::new(self.scenario.parse().expect("a drawn scenario is valid"), 1);
-        run(&plan, self.options).expect("a drawn scenario's settings are valid")
+        run(&self.plan(), self.options).expect("a drawn scenario's settings are valid")
     }
 }
 
@@ -191,8 +228,17 @@ impl Losses {
     }
 }
 
-fn event(dice: &mut Dice, losses: &mut Losses) -> String {
-    let (kind, mut count) = (dice.one_of(&KINDS), dice.one_of(&[1, 1, 2, 8]));
+fn lulls(storm: f64) -> String {
+    let (from, until) = ((storm - 1.5).max(0.0), storm + 1.5);
+    let surges = [(0.0, from, 0.1), (from, until - from, 4.0), (until, 1e3, 0.1)];
+    let surge = |(at_s, for_s, times)| {
+        format!("\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:.4}\nkind = \"surge\"\ntimes = {times:?}\n")
+    };
+    surges.map(surge).concat()
+}
+
+fn event(dice: &mut Dice, kinds: &[&'static str], losses: &mut Losses) -> String {
+    let (kind, mut count) = (dice.one_of(kinds), dice.one_of(&[1, 1, 2, 8]));
     let extra = match kind {
         "kill" | "hub-kill" | "mirror-kill" => format!("disk = {:?}", losses.disk(dice, kind, &mut count)),
         "cut" | "hub-cut" => format!("one_way = {}", dice.one_of(&[true, false])),
@@ -211,13 +257,13 @@ fn event(dice: &mut Dice, losses: &mut Losses) -> String {
 }
 
 /// Runs these seeds on all cores, and hands over each outcome as it comes. A panic names its seed.
-pub fn sweep(seeds: Range<u64>, draw: fn(u64) -> Draw, each: impl Fn(u64, Outcome) + Sync) {
+pub fn sweep(seeds: Range<u64>, run: fn(u64) -> Outcome, each: impl Fn(u64, Outcome) + Sync) {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
             let named = thread::Builder::new().name(format!("seed {seed}"));
-            let outcome = named.spawn(move || draw(seed).run()).expect("a thread starts").join();
+            let outcome = named.spawn(move || run(seed)).expect("a thread starts").join();
             each(seed, outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         }
     };

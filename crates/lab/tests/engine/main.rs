@@ -41,4 +41,3 @@ mod stripes;
 mod support;
 mod swaps;
 mod thin_money;
-mod trading;

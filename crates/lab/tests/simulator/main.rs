@@ -1,7 +1,6 @@
 //! The simulator and the audit, and the bugs that they have found.
 
 mod audit;
-mod edge;
 mod found;
 mod overload;
 mod prices;
@@ -9,3 +8,4 @@ mod seeds;
 mod shortage;
 mod standbys;
 mod thieves;
+mod world;

@@ -1,4 +1,4 @@
-//! Random scenarios. `tallow sim --seed N` replays one, and `tallow sim --seeds N` runs more.
+//! Short random scenarios. `tallow sim --short --seed N` replays one.
 
 use std::sync::Mutex;
 
@@ -16,7 +16,11 @@ fn a_seed_replays_exactly() {
 #[test]
 fn no_random_scenario_breaks_a_promise() {
     let outcomes = Mutex::new(Vec::new());
-    sweep(1..301, Draw::new, |seed, outcome| outcomes.lock().unwrap().push((seed, outcome.report)));
+    sweep(
+        1..301,
+        |seed| Draw::new(seed).run(),
+        |seed, outcome| outcomes.lock().unwrap().push((seed, outcome.report)),
+    );
     let outcomes = outcomes.into_inner().unwrap();
     for (seed, report) in &outcomes {
         assert_eq!(report.audit.violations, [""; 0], "seed {seed}");
@@ -31,9 +35,13 @@ fn nor_does_a_takeover_with_a_spoilt_mirror() {
     let seeds = std::env::var("TALLOW_SEEDS").unwrap_or("1..61".into());
     let (first, end) = seeds.split_once("..").expect("TALLOW_SEEDS is FIRST..END");
     let broken = Mutex::new(Vec::new());
-    sweep(first.parse().unwrap()..end.parse().unwrap(), Draw::of_takeover, |seed, outcome| {
-        broken.lock().unwrap().extend(outcome.report.audit.violations.into_iter().map(|it| (seed, it)));
-    });
+    sweep(
+        first.parse().unwrap()..end.parse().unwrap(),
+        |seed| Draw::of_takeover(seed).run(),
+        |seed, outcome| {
+            broken.lock().unwrap().extend(outcome.report.audit.violations.into_iter().map(|it| (seed, it)));
+        },
+    );
     assert_eq!(broken.into_inner().unwrap(), []);
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tallow_engine::Engine;
 use tallow_journal::{FileId, Io, is_fenced};
-use tallow_wire::{Now, Time, WallTime};
+use tallow_wire::{Now, PublicKey, Time, WallTime};
 
 use super::round::{Rounds, Step};
 use super::{FIRST_WALL, Mesh, Notice};
@@ -19,6 +19,7 @@ use crate::sim::program::{Program, Running};
 const RESTART: Duration = Duration::from_millis(250);
 
 pub(super) struct Host {
+    pub key: PublicKey,
     pub program: Program,
     pub condition: Condition,
     pub disk: Disk,
@@ -26,11 +27,15 @@ pub(super) struct Host {
     pub running: Running,
     /// Counts deaths. What was put on the agenda in an earlier life is void.
     pub deaths: u32,
+    /// How far its wall clock has jumped.
+    pub jumped: Duration,
     pub life: Option<Life>,
 }
 
 pub(super) struct Life {
     pub born: Time,
+    /// How far its monotonic clock has jumped.
+    pub jumped: Duration,
     pub ready: bool,
     has_committed: bool,
     pub rounds: Rounds,
@@ -56,6 +61,7 @@ impl Mesh {
         match task {
             Task::Start => {
                 let loaded = host.program.load(self.hardware, self.rng.random());
+                host.program.accepts_loss = false;
                 let mut earlier = std::mem::replace(&mut host.running, loaded.expect("it loaded before"));
                 host.running.succeed(&mut earlier);
                 self.start(id);
@@ -78,7 +84,14 @@ impl Mesh {
     pub(super) fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
         let rounds = Rounds::new(host.program.longest_round());
-        host.life = Some(Life { born: self.now, ready: false, has_committed: false, rounds, alarm: None });
+        host.life = Some(Life {
+            born: self.now,
+            jumped: Duration::ZERO,
+            ready: false,
+            has_committed: false,
+            rounds,
+            alarm: None,
+        });
         let now = Now { time: Time(0), wall: host.wall(self.now) };
         host.running.service().start(&mut Io {
             now,
@@ -116,7 +129,8 @@ impl Mesh {
 
     pub(super) fn set_alarm(&mut self, id: HostId) {
         let Host { running, life: Some(life), .. } = &mut self.hosts[id] else { return };
-        let Some(due) = running.service().deadline().map(|due| life.born + due.since(Time(0))) else {
+        let Some(due) = running.service().deadline().map(|due| life.born + due.since(Time(0) + life.jumped))
+        else {
             return;
         };
         if due <= self.now {
@@ -183,6 +197,8 @@ impl Mesh {
 
 impl Host {
     pub(super) fn wall(&self, now: Time) -> WallTime {
-        WallTime((FIRST_WALL + now.since(Time(0))).0.saturating_add_signed(self.condition.skew_ms))
+        WallTime(
+            (FIRST_WALL + now.since(Time(0)) + self.jumped).0.saturating_add_signed(self.condition.skew_ms),
+        )
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Output, Request, Ticket};
+use tallow_journal::JournalStatus;
 use tallow_ledger::{Ledger, Order};
 use tallow_wire::{Endpoint, PublicKey, SecretKey, Time, WallTime, earliest};
 
@@ -99,10 +100,25 @@ impl Mesh {
         for program in programs {
             let running = program.load(hardware, mesh.rng.random())?;
             let (condition, disk) = Default::default();
-            mesh.hosts.push(Host { program, condition, disk, running, deaths: 0, life: None });
+            mesh.hosts.push(Host {
+                key: program.key.public(),
+                program,
+                condition,
+                disk,
+                running,
+                deaths: 0,
+                jumped: Duration::ZERO,
+                life: None,
+            });
             mesh.start(mesh.hosts.len() - 1);
         }
         Ok(mesh)
+    }
+
+    /// One with no process.
+    pub fn empty(operator: SecretKey) -> Self {
+        let (hardware, rng) = (Hardware::default(), ChaCha8Rng::seed_from_u64(0));
+        Self::new(Vec::new(), operator, |_, _| Duration::ZERO, hardware, rng).expect("it has no settings")
     }
 
     /// Gives the hardware's line to each pair of these processes.
@@ -207,6 +223,44 @@ impl Mesh {
     pub fn hide_pause(&mut self, process: Process, span: Duration) {
         let life = self.hosts[self.ids[&process]].life.as_mut().expect("only the living are paused");
         life.born = life.born + span;
+    }
+
+    /// Both clocks of every machine leap ahead, while all that is under way stays as it is.
+    pub fn jump(&mut self, span: Duration) {
+        for id in 0..self.hosts.len() {
+            let host = &mut self.hosts[id];
+            host.jumped += span;
+            host.life.iter_mut().for_each(|life| life.jumped += span);
+            self.wake(id);
+        }
+    }
+
+    /// The instance that was last ready.
+    pub fn primary(&self, process: Process) -> Instance {
+        Instance { process, number: self.host(process).program.instance.unwrap_or(1) }
+    }
+
+    pub fn mirrors_of(&self, process: Process) -> Vec<Process> {
+        let listed = &self.host(process).program.mirrors;
+        let is_listed = |it: &Process| listed.iter().any(|mirror| mirror.key == self.host(*it).key);
+        self.ids.keys().copied().filter(is_listed).collect()
+    }
+
+    /// `None` unless it is a node or a hub, and runs.
+    pub fn journal_status(&self, instance: Instance) -> Option<JournalStatus> {
+        let id = self.id_of(instance);
+        let (host, now) = (&self.hosts[id], self.clock(id).time);
+        match &host.running {
+            Running::Node(process) => host.life.as_ref().map(|_| process.status(now)),
+            Running::Hub(process) => host.life.as_ref().map(|_| process.status(now)),
+            _ => None,
+        }
+    }
+
+    /// Sets `accept_loss` for the instance's next start.
+    pub fn accept_loss(&mut self, instance: Instance) {
+        let id = self.id_of(instance);
+        self.hosts[id].program.accepts_loss = true;
     }
 
     /// Takes the copy that a later kill with an old disk brings back.

@@ -154,10 +154,10 @@ impl Mesh {
         tracing::info_span!("sim", at = self.now.0, process = ?self.processes.get(id)).entered()
     }
 
-    fn clock(&self, id: HostId) -> Now {
+    pub(super) fn clock(&self, id: HostId) -> Now {
         let host = &self.hosts[id];
-        let born = host.life.as_ref().map_or(self.now, |life| life.born);
-        Now { time: Time(0) + self.now.since(born), wall: host.wall(self.now) }
+        let age = host.life.as_ref().map_or(Duration::ZERO, |life| self.now.since(life.born) + life.jumped);
+        Now { time: Time(0) + age, wall: host.wall(self.now) }
     }
 
     fn rounds_of(&mut self, id: HostId) -> &mut Rounds {

@@ -12,6 +12,8 @@ use super::{OWN, Run};
 use crate::plan::{Process, Target, WARM_UP};
 use crate::scenario::{Disk, Fault};
 use crate::sim::Notice;
+use crate::sim::shadow::BROKEN;
+use crate::sim::world::Troupe;
 use crate::treasury::READING_PERIOD;
 
 /// The age of an old disk.
@@ -50,25 +52,44 @@ impl Run<'_> {
     pub(super) fn advance(&mut self, limit: Time) {
         loop {
             let payment_due = self.origin.zip(self.traffic.next_due()).map(|(origin, due)| origin + due);
-            let next = earliest([self.chores.next_due(), payment_due]).filter(|next| *next <= limit);
-            while let Some((process, notice)) = self.mesh.run_until(next.unwrap_or(limit)) {
-                self.on_notice(process, notice);
+            let script_due = self.troupe.as_ref().and_then(Troupe::next_due);
+            let next =
+                earliest([self.chores.next_due(), payment_due, script_due]).filter(|next| *next <= limit);
+            match (self.mesh.run_until(next.unwrap_or(limit)), next) {
+                (Some((process, notice)), _) => self.on_notice(process, notice),
+                (None, None) => return,
+                (None, Some(_)) if next == script_due => {}
+                (None, Some(next)) => {
+                    if let Some(chore) = self.chores.pop_due(next) {
+                        self.perform(chore);
+                    } else if let Some(payment) = self.traffic.pop(self.plan, Duration::MAX) {
+                        self.clients.pay(&mut self.mesh, payment);
+                    }
+                    continue;
+                }
             }
-            let Some(next) = next else { return };
-            if let Some(chore) = self.chores.pop_due(next) {
-                self.perform(chore);
-            } else if let Some(payment) = self.traffic.pop(self.plan, Duration::MAX) {
-                self.clients.pay(&mut self.mesh, payment);
+            if let Some(troupe) = &mut self.troupe {
+                troupe.play(&mut self.mesh);
             }
         }
     }
 
     fn on_notice(&mut self, process: Process, notice: Notice) {
         let at = self.clock();
+        if let Notice::Halted { cause, .. } = &notice {
+            tracing::debug!(?at, %process, cause, "it has stopped");
+        }
+        let notice = match &mut self.troupe {
+            Some(troupe) => troupe.hear(&mut self.mesh, process, notice),
+            None => Some(notice),
+        };
+        let Some(notice) = notice else { return };
         match (process, notice) {
             (Process::Node(node), Notice::Ready) => {
                 self.feed(node);
-                self.clients.on_ready(&mut self.mesh, node);
+                if self.put_back.is_empty() {
+                    self.clients.on_ready(&mut self.mesh, node);
+                }
             }
             (Process::Node(node), Notice::Output(Output::Reply(OWN, Ok(Reply::Status(status))))) => {
                 let knows_all = status.known_nodes == self.plan.nodes.len();
@@ -99,6 +120,8 @@ impl Run<'_> {
                 };
                 self.in_flight_at_kills_usd += self.mesh.node(node).layer.in_flight().map(usd).sum::<f64>();
             }
+            (_, Notice::Halted { cause, .. })
+                if self.put_back.contains(&process) && !cause.starts_with(BROKEN) => {}
             (_, Notice::Halted { cause, disk_failed: false }) => {
                 let violation = format!("P7: {process} stopped: {cause}");
                 if !self.violations.contains(&violation) {
@@ -130,7 +153,7 @@ impl Run<'_> {
                 }
                 self.chores.add(now + READING_PERIOD, Chore::ReadHolds);
             }
-            Chore::Check => self.check(),
+            Chore::Check if self.put_back.is_empty() => self.check(),
             Chore::Change(process) => self.change(process),
             Chore::CopyDisk(process) => {
                 self.plan.instances_of(process).for_each(|it| self.mesh.copy_disk(it))
@@ -144,7 +167,7 @@ impl Run<'_> {
                 self.tinker();
                 self.repeat(Chore::Tinker, self.options.changes_per_s);
             }
-            Chore::Reset | Chore::Tinker => {}
+            Chore::Check | Chore::Reset | Chore::Tinker => {}
             Chore::Undo(node, request) => self.clients.operate(&mut self.mesh, node, request),
         }
     }
@@ -157,7 +180,11 @@ impl Run<'_> {
             self.shorts[node].funding.set(condition.short);
         }
         for instance in self.plan.instances_of(process) {
-            self.mesh.set_condition(instance, self.plan.schedule.condition_of(instance, self.clock()));
+            let condition = match &self.troupe {
+                Some(troupe) => troupe.condition(instance, self.clock()),
+                None => self.plan.schedule.condition_of(instance, self.clock()),
+            };
+            self.mesh.set_condition(instance, condition);
         }
     }
 

@@ -1,11 +1,13 @@
 //! One scenario from start to audit: start up, traffic and faults, then calm, progress and settlement.
 
+mod acts;
 mod chores;
 mod inspect;
 
 use std::rc::Rc;
 use std::time::Duration;
 
+pub(super) use acts::run_world;
 use chores::Chore;
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Request, Ticket};
@@ -17,6 +19,7 @@ use super::cast::{self, Acts, Short};
 use super::clients::{Clients, has_way};
 use super::hardware::Hardware;
 use super::mesh::{FIRST_WALL, Mesh};
+use super::world::{Counts, Troupe, World};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
 use crate::plan::{HEALING, Lane, Plan, Process, WARM_UP};
@@ -55,6 +58,7 @@ pub struct Outcome {
     pub cores_busy: f64,
     /// What the nodes that were killed had in flight then.
     pub in_flight_at_kills_usd: f64,
+    pub counts: Counts,
 }
 
 struct Run<'a> {
@@ -75,45 +79,69 @@ struct Run<'a> {
     prepared: Vec<bool>,
     violations: Vec<String>,
     in_flight_at_kills_usd: f64,
+    troupe: Option<Troupe>,
+    /// Those whose books may go back, once that has begun. The audit is then over.
+    put_back: Vec<Process>,
 }
 
 /// Fails only if a node refuses its settings.
 pub fn run(plan: &Plan, options: Options) -> Result<Outcome, String> {
     let market = Market::new(plan);
-    let acts: Vec<_> = plan.nodes.iter().map(|_| Acts::default()).collect();
-    let shorts: Vec<_> = plan.nodes.iter().map(|_| Rc::default()).collect();
-    let mut run = Run {
-        plan,
-        market: &market,
-        options,
-        mesh: cast::mesh(plan, options.hardware, &acts, &shorts)?,
-        clients: Clients::new(plan, &market),
-        traffic: Traffic::new(plan, 0..plan.nodes.len()),
-        treasuries: (0..plan.hubs.len()).map(|hub| Treasury::new(plan, hub)).collect(),
-        acts,
-        shorts,
-        chores: Agenda::default(),
-        rng: plan.rng("resets", 0),
-        origin: None,
-        prepared: vec![false; plan.nodes.len()],
-        violations: Vec::new(),
-        in_flight_at_kills_usd: 0.0,
-    };
+    let mut run = Run::new(plan, &market, options, None)?;
     let origin = run.start_up();
-    run.schedule_chores(origin);
-    run.advance(origin + WARM_UP);
-    let warm = run.mesh.cpu_time();
-    run.advance(origin + plan.end());
-    let cores_busy = (run.mesh.cpu_time() - warm).as_secs_f64() / plan.scenario.traffic.seconds;
-    run.calm_down(origin);
-    run.demand_progress();
-    run.settle();
-    let mut evidence = run.evidence();
-    run.read_statements(&mut evidence);
-    Ok(run.outcome(evidence, origin, cores_busy))
+    let cores_busy = run.play(origin);
+    Ok(run.conclude(origin, cores_busy))
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    fn new(
+        plan: &'a Plan,
+        market: &'a Market,
+        options: Options,
+        world: Option<&World>,
+    ) -> Result<Self, String> {
+        let acts: Vec<_> = plan.nodes.iter().map(|_| Acts::default()).collect();
+        let shorts: Vec<_> = plan.nodes.iter().map(|_| Rc::default()).collect();
+        Ok(Self {
+            plan,
+            market,
+            options,
+            mesh: cast::mesh(plan, options.hardware, &acts, &shorts, world)?,
+            clients: Clients::new(plan, market),
+            traffic: Traffic::new(plan, 0..plan.nodes.len()),
+            treasuries: (0..plan.hubs.len()).map(|hub| Treasury::new(plan, hub)).collect(),
+            acts,
+            shorts,
+            chores: Agenda::default(),
+            rng: plan.rng("resets", 0),
+            origin: None,
+            prepared: vec![false; plan.nodes.len()],
+            violations: Vec::new(),
+            in_flight_at_kills_usd: 0.0,
+            troupe: None,
+            put_back: Vec::new(),
+        })
+    }
+
+    /// Traffic and faults, until all is calm again. Gives how many cores were busy.
+    fn play(&mut self, origin: Time) -> f64 {
+        self.schedule_chores(origin);
+        self.advance(origin + WARM_UP);
+        let warm = self.mesh.cpu_time();
+        self.advance(origin + self.plan.end());
+        let cores_busy = (self.mesh.cpu_time() - warm).as_secs_f64() / self.plan.scenario.traffic.seconds;
+        self.calm_down(origin);
+        cores_busy
+    }
+
+    fn conclude(&mut self, origin: Time, cores_busy: f64) -> Outcome {
+        self.demand_progress();
+        self.settle();
+        let mut evidence = self.evidence();
+        self.read_statements(&mut evidence);
+        self.outcome(evidence, origin, cores_busy)
+    }
+
     fn start_up(&mut self) -> Time {
         for (hub, treasury) in self.plan.hubs.iter().zip(&self.treasuries) {
             self.mesh.order(hub.key, treasury.opening(self.plan));
@@ -131,6 +159,8 @@ impl Run<'_> {
     /// Once the last fault is undone, every process must come back and every payment must end.
     fn calm_down(&mut self, origin: Time) {
         let last_change = self.plan.schedule.changes().last().map_or(Duration::ZERO, |(at, _)| *at);
+        // Scripts strike too.
+        let last_change = if self.troupe.is_some() { Duration::MAX } else { last_change };
         self.advance(origin + last_change.min(self.plan.end() + HEALING));
         let is_down = |mesh: &Mesh, process| !mesh.is_ready(process);
         let is_calm = |run: &mut Self| {
@@ -223,7 +253,7 @@ impl Run<'_> {
             .filter(move |node| funded && !self.plan.schedule.is_hostile(*node) && is_open(node))
     }
 
-    fn outcome(mut self, evidence: Evidence, origin: Time, cores_busy: f64) -> Outcome {
+    fn outcome(&mut self, evidence: Evidence, origin: Time, cores_busy: f64) -> Outcome {
         let plan = self.plan;
         let unpaid: Vec<_> = self.unclosed(&evidence).map(Process::Node).collect();
         self.violations.extend(unpaid.iter().map(|node| format!("P6: {node} never finished its payouts")));
@@ -232,7 +262,7 @@ impl Run<'_> {
 
         let mut report = self.clients.tally.report(plan.scenario.traffic.seconds);
         conclude(plan, &evidence, &mut report);
-        report.audit.violations.splice(..0, self.violations);
+        report.audit.violations.splice(..0, self.violations.drain(..));
         report.processes = Some(plan.instances().count());
         let starts =
             Vec::from_iter(self.mesh.starts.iter().map(|(at, instance)| (at.since(origin), *instance)));
@@ -247,6 +277,7 @@ impl Run<'_> {
             rounds,
             cores_busy,
             in_flight_at_kills_usd: self.in_flight_at_kills_usd,
+            counts: Counts::new(),
         }
     }
 

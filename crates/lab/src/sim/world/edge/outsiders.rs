@@ -2,7 +2,7 @@
 
 use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_ilp::{Answer, Code, Fulfill, Prepare, Reject};
-use tallow_money::SCALE;
+use tallow_money::{Name, SCALE};
 use tallow_wire::sha256;
 
 /// What a STREAM receiver says of its total.
@@ -17,6 +17,7 @@ pub enum Counting {
 #[derive(Debug)]
 pub struct Receiver {
     pub counting: Counting,
+    pub asset: Name,
     pub total: u64,
 }
 
@@ -40,7 +41,7 @@ impl Receiver {
         let is_named = request.frames.iter().any(|frame| matches!(frame, Frame::StreamMoney { .. }));
         let tells = self.counting == Counting::Always || (self.counting == Counting::WhenAsked && is_named);
         let total = Frame::StreamMaxMoney { stream: 1, receive_max: u64::MAX, total_received: self.total };
-        let asset = Frame::ConnectionAssetDetails { code: "USD".into(), scale: SCALE };
+        let asset = Frame::ConnectionAssetDetails { code: self.asset.as_str().into(), scale: SCALE };
         let frames = tells.then_some(total).into_iter().chain([asset]).collect();
         let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };
         let reply = Packet { kind, amount: prepare.amount, frames, ..request };

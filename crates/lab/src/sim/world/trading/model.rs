@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use tallow_engine::business::{Id, InvoiceState};
-use tallow_money::{Name, Total};
+use tallow_money::Total;
+use tallow_wire::WallTime;
 
-/// A node, and an account there.
-pub type Who = (usize, Name);
+use crate::sim::world::desk::Who;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Customer {
@@ -19,15 +19,22 @@ pub struct Customer {
 }
 
 /// A payment that has reached an account, or its review.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Arrival {
     pub id: Id,
     pub from: Who,
     pub to: Who,
     pub amount: Total,
     pub invoice: Option<usize>,
-    /// The operator has begun to return it.
-    pub returning: bool,
+    /// Those that have ended, of its refund or its return. A review that has one is returning.
+    pub tries: Vec<Try>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Try {
+    pub to: Who,
+    pub sent: Total,
+    pub written_off: Total,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -35,14 +42,19 @@ pub struct Bill {
     pub id: Id,
     pub owner: Who,
     pub amount: Total,
+    /// Never `Expired`, which only the clock says.
     pub state: InvoiceState,
+    pub expires_at: WallTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Refused,
     Failed,
-    Paid { delivered: Total, fee: Total },
+    /// Unless a fault stops it.
+    Paid,
+    /// Paid or failed.
+    Taken,
 }
 
 #[derive(Default)]
@@ -55,6 +67,41 @@ pub struct Model {
     pub bills: Vec<Bill>,
 }
 
+impl Customer {
+    /// Taken from `amount`.
+    pub fn fee_of(&self, amount: Total) -> Total {
+        self.fee.map_or(Total::ZERO, |fixed| fixed + Total(amount.0.div_ceil(100)))
+    }
+
+    /// Added to what an exact payment has cost.
+    pub fn fee_on(&self, cost: Total) -> Total {
+        self.fee.map_or(Total::ZERO, |fixed| Total(((cost + fixed).0 * 100).div_ceil(99) - cost.0))
+    }
+}
+
+impl Arrival {
+    /// What has yet to go back.
+    pub fn unsent(&self) -> Total {
+        self.amount - self.tries.iter().map(|it| it.sent).sum::<Total>()
+    }
+
+    /// What was written off may have arrived, so it goes again only to another address.
+    pub fn left_for(&self, to: Who) -> Total {
+        self.unsent()
+            .saturating_sub(self.tries.iter().filter(|it| it.to == to).map(|it| it.written_off).sum())
+    }
+}
+
+impl Bill {
+    pub fn state_at(&self, now: WallTime) -> InvoiceState {
+        if self.state == InvoiceState::Open && now >= self.expires_at {
+            InvoiceState::Expired
+        } else {
+            self.state
+        }
+    }
+}
+
 impl Model {
     pub fn of(&mut self, who: Who) -> &mut Customer {
         self.customers.entry(who).or_default()
@@ -63,16 +110,12 @@ impl Model {
     /// Of a payment of `amount`, which for an invoice is the most that it may cost.
     pub fn outcome(&self, from: Who, to: Who, amount: Total, invoice: Option<usize>) -> Outcome {
         let (payer, bill) = (self.customers[&from], invoice.map(|index| self.bills[index]));
-        let fee = payer.fee.map_or(Total::ZERO, |fixed| fixed + Total(amount.0.div_ceil(100)));
-        if payer.closed || payer.frozen || payer.balance < amount || fee >= amount {
+        if payer.closed || payer.frozen || payer.balance < amount || payer.fee_of(amount) >= amount {
             Outcome::Refused
         } else if self.customers[&to].closed || bill.is_some_and(|it| it.state != InvoiceState::Open) {
             Outcome::Failed
-        } else if let Some(Bill { amount, .. }) = bill {
-            let on_top = |fixed: Total| Total(((amount + fixed).0 * 100).div_ceil(99) - amount.0);
-            Outcome::Paid { delivered: amount, fee: payer.fee.map_or(Total::ZERO, on_top) }
         } else {
-            Outcome::Paid { delivered: amount - fee, fee }
+            Outcome::Paid
         }
     }
 
@@ -98,11 +141,6 @@ impl Model {
     }
 
     pub fn held_for(&self, who: Who) -> Total {
-        self.reviews.iter().filter(|it| it.to == who && !it.returning).map(|it| it.amount).sum()
-    }
-
-    pub fn owed_by(&self, node: usize) -> Total {
-        let balances = self.customers.iter().filter(|(who, _)| who.0 == node).map(|(_, it)| it.balance);
-        balances.chain(self.reviews.iter().filter(|it| it.to.0 == node).map(|it| it.amount)).sum()
+        self.reviews.iter().filter(|it| it.to == who && it.tries.is_empty()).map(|it| it.amount).sum()
     }
 }

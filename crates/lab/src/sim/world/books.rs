@@ -1,0 +1,68 @@
+//! At rest, each node's balance sheet must follow from the hub's ledger, its lanes' counters and its accounts.
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use tallow_engine::business::{BalanceSheet, Request as Business};
+use tallow_engine::{AccountView, PeerView, Request, own_account};
+use tallow_ledger::HoldId;
+use tallow_money::Total;
+
+use super::desk::reply;
+use super::stage::Stage;
+
+pub async fn check(stage: Stage) -> Result<()> {
+    let honest = (0..stage.plan().nodes.len()).filter(|node| !stage.plan().schedule.is_hostile(*node));
+    try_join_all(honest.map(|node| stage.eventually(async move |stage| check_node(stage, node).await)))
+        .await
+        .map(drop)
+}
+
+async fn check_node(stage: &Stage, node: usize) -> Result<()> {
+    let peers = reply!(Peers, stage.must(node, Request::Peers).await?);
+    let mut accounts = reply!(Accounts, stage.must(node, Request::Accounts { after: None }).await?);
+    accounts.retain(|it| it.name != own_account());
+    let reviews = reply!(Reviews, stage.must(node, Business::Reviews { after: None, limit: 1_000 }).await?);
+    for sheet in reply!(Books, stage.must(node, Business::Books).await?) {
+        check_holds(stage, node, &sheet, &peers)?;
+        let listed =
+            accounts.iter().flat_map(|it: &AccountView| &it.balances).filter(|it| it.method == sheet.method);
+        let listed: Total = listed.map(|it| it.balance + it.held).sum();
+        // What is on its way back is in no customer's account.
+        let returning = reviews.iter().filter(|it| it.method == sheet.method);
+        let returning = returning.filter(|it| it.state != tallow_engine::business::ReviewState::Held);
+        let most = listed + returning.map(|it| it.amount).sum::<Total>();
+        ensure!(
+            (listed..=most).contains(&sheet.owed_to_customers),
+            "node{node}'s accounts have {listed}: {sheet:?}"
+        );
+    }
+    Ok(())
+}
+
+fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerView]) -> Result<()> {
+    let (plan, mesh) = (stage.plan(), stage.mesh());
+    let (own, asset) = (plan.nodes[node].key, sheet.method.asset());
+    let method = plan.methods.iter().find(|it| it.name == sheet.method).expect("it is the plan's");
+    let Some(ledger) = mesh.ledger(method.hub) else { anyhow::bail!("the hub of {} is down", sheet.method) };
+    let available = ledger.balances().find(|(id, _)| *id == (own, asset)).map(|(_, it)| it.available);
+    ensure!(
+        sheet.reconciled && sheet.at_hub == available,
+        "node{node} has {available:?} at the hub: {sheet:?}"
+    );
+
+    let (mut credit, mut owed) = (Total::ZERO, Total::ZERO);
+    for (peer, lane) in peers.iter().flat_map(|peer| peer.lanes.iter().map(move |lane| (peer.key, lane))) {
+        if lane.method == sheet.method {
+            let [out, into] =
+                [(own, peer), (peer, own)].map(|(payer, payee)| ledger.hold(&HoldId { payer, payee, asset }));
+            (credit, owed) = (credit + out.credit(), owed + lane.counters.owed);
+            // Otherwise it could never capture what it earns next.
+            ensure!(into.captured <= lane.counters.earned, "node{node} has captured {into:?} on {lane:?}");
+            let due = lane.counters.earned.min(into.credit());
+            ensure!(due < into.captured + method.unit(), "node{node} leaves {due} in {into:?}: {lane:?}");
+        }
+    }
+    let is_right = sheet.in_holds + sheet.stranded + owed == credit + sheet.owed_to_peers;
+    ensure!(is_right, "node{node} has put {credit} in holds, and owes {owed}: {sheet:?}");
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! One customer sends many payments at once, in every mode, and more than the lanes hold. It gives up on those that a
+//! crash leaves unanswered, and later finds out by their keys what became of them.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use futures_util::future::{join, join_all, try_join_all};
+use tallow_engine::business::Request as Business;
+use tallow_engine::{Minimum, Mode, Order, Payment, PaymentState, Refusal, Reply, Request};
+use tallow_money::Total;
+
+use super::desk::{Who, check_ending, reply};
+use super::stage::{SECOND, Stage};
+
+/// In hold limits.
+const FUNDS: f64 = 20.0;
+
+pub async fn play(stage: Stage) -> Result<()> {
+    let [Some(from), Some(to)] = [(); 2].map(|()| stage.any_of(&stage.act.nodes)) else { return Ok(()) };
+    let (from, to) = (stage.open_account(from, "payroll").await?, stage.open_account(to, "staff").await?);
+    stage.fund(from, stage.of_hold(from.0, FUNDS)).await?;
+    let mut ended = Vec::new();
+    for burst in 0..stage.within(1..4) {
+        stage.sleep(stage.some_time() / 2).await;
+        ended.extend(send_burst(&stage, burst, from, to).await?);
+    }
+    let [sent, delivered] =
+        [|it: &Payment| it.sent, |it: &Payment| it.delivered].map(|of| ended.iter().map(of).sum::<Total>());
+    let (left, got) = (stage.balance(from).await?, stage.balance(to).await?);
+    ensure!(
+        (left.balance + sent, left.reserved) == (stage.of_hold(from.0, FUNDS), Total::ZERO),
+        "{sent} left {left:?}"
+    );
+    ensure!(got.balance == delivered, "{delivered} was delivered to {got:?}");
+    stage.book(from.0, sent, Total::ZERO);
+    stage.book(to.0, Total::ZERO, delivered);
+    Ok(())
+}
+
+async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec<Payment>> {
+    let (count, most) = stage.one_of(&[(4, 0.6), (12, 0.3), (30, 0.02)]);
+    let is_exact = stage.once_in(2);
+    let orders =
+        (0..count).map(|row| draw_order(stage, format!("{burst}/{row}"), (from, to), most, is_exact));
+    let orders = try_join_all(orders).await?;
+    let pay =
+        |order: &Order| stage.ask_once(from.0, Request::Pay { order: order.clone(), wait: 60 * SECOND });
+    let (answers, listed) = join(join_all(orders.iter().map(pay)), list_and_crash(stage, from)).await;
+    let listed = listed?;
+
+    let follow = async |(order, answer): (&Order, Option<_>)| {
+        let found =
+            stage.insist(from.0, Request::Payment { account: from.1, key: order.key.clone() }).await?;
+        let was_shown = listed.contains(&order.key) || matches!(answer, Some(Ok(_)));
+        ensure!(found.is_ok() || !was_shown, "{order:?} was shown, and is now {found:?}");
+        ensure!(
+            found.is_err() || !matches!(answer, Some(Err(_))),
+            "{order:?} got {answer:?}, and is now {found:?}"
+        );
+        ensure!(matches!(answer, None | Some(Ok(_) | Err(Refusal::Busy(_)))), "{order:?} got {answer:?}");
+        let Ok(found) = found else { return Ok(None) };
+        let payment = stage.await_end(from.0, *reply!(Payment, found)).await?;
+        check_ending(&payment, stage.arrived(to, payment.id).await?)?;
+        ensure!(
+            payment.state == PaymentState::Complete || !stage.is_calm(),
+            "nothing was in the way of {payment:?}"
+        );
+        stage.count("payments in crowds");
+        Ok(Some(payment))
+    };
+    Ok(try_join_all(orders.iter().zip(answers).map(follow)).await?.into_iter().flatten().collect())
+}
+
+/// An exact payment may cost no more than its quote's maximum.
+async fn draw_order(
+    stage: &Stage,
+    key: String,
+    (from, to): (Who, Who),
+    most: f64,
+    is_exact: bool,
+) -> Result<Order> {
+    let (method, amount) =
+        (stage.address(from).method, stage.of_hold(from.0, stage.within(most / 4.0..most)));
+    let order = Order::new(from.1, key, method, stage.address(to), amount);
+    let mode = if most < 0.1 && stage.once_in(2) { Mode::Whole } else { Mode::Auto };
+    if is_exact {
+        let deliver = stage.worth(amount, from.0, to.0);
+        let request =
+            Business::QuoteExact { account: from.1, from: method, to: stage.address(to), deliver, mode };
+        if let Some(Ok(Reply::Quote(quote))) = stage.ask_once(from.0, request).await {
+            return Ok(Order {
+                amount: quote.terms.maximum,
+                minimum: Minimum::Exact(deliver),
+                mode,
+                ..order
+            });
+        }
+    }
+    let minimum = stage.minimum(from.0, to.0, amount).unwrap_or(order.minimum);
+    Ok(Order { minimum, mode: if stage.once_in(4) { Mode::Streamed } else { mode }, ..order })
+}
+
+/// Gives the keys that the list of pending payments showed.
+async fn list_and_crash(stage: &Stage, (node, account): Who) -> Result<BTreeSet<String>> {
+    stage.sleep(stage.millis(&[0, 2, 20, 200])).await;
+    let listed =
+        stage.ask_once(node, Request::Pending { account: Some(account), after: None, limit: 100 }).await;
+    if stage.once_in(3) {
+        stage.crash(node).await;
+    }
+    let Some(Ok(Reply::Pending(listed, _))) = listed else { return Ok(BTreeSet::new()) };
+    Ok(listed.into_iter().map(|it| it.order.key).collect())
+}

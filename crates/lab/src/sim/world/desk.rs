@@ -1,0 +1,126 @@
+//! What several scripts do as a node's operator, or as its customer.
+
+use anyhow::{Result, bail, ensure};
+use tallow_engine::business::{self, Id};
+use tallow_engine::{
+    Account, Address, BalanceView, Change, Minimum, Payment, PaymentState, Refusal, Reply, Request,
+};
+use tallow_ledger::{Movement, Order};
+use tallow_money::{Name, Round, Total};
+
+use super::stage::Stage;
+
+/// A node, and an account there in its home method.
+pub type Who = (usize, Name);
+
+/// Takes the one kind of reply that a request may get, or ends the script.
+macro_rules! reply {
+    ($kind:ident, $answer:expr) => {
+        match $answer {
+            tallow_engine::Reply::$kind(it) => it,
+            other => anyhow::bail!("expected {}, and got {other:?}", stringify!($kind)),
+        }
+    };
+}
+pub(super) use reply;
+
+impl Stage {
+    pub fn address(&self, (node, account): Who) -> Address {
+        Address { account, ..self.plan().address(node) }
+    }
+
+    pub fn terms(&self, (node, account): Who) -> Account {
+        let largest_packet = self.of_hold(node, 0.1).saturating_amount();
+        Account { largest_packet, ..Account::new(self.plan().home(node).name, account.as_str()) }
+    }
+
+    pub async fn open_account(&self, node: usize, word: &str) -> Result<Who> {
+        let who = (node, self.name(word));
+        self.must(node, Request::Change(Change::Account(who.1, Some(self.terms(who))))).await?;
+        Ok(who)
+    }
+
+    /// The operator credits an account, and pays the money in at the hub.
+    pub async fn fund(&self, (node, account): Who, amount: Total) -> Result<()> {
+        let method = self.plan().home(node).name;
+        self.must(node, Request::Credit { account, key: "opening".into(), method, amount }).await?;
+        self.bank(node, amount);
+        Ok(())
+    }
+
+    pub fn bank(&self, node: usize, amount: Total) {
+        let (home, account) = (self.plan().home(node), self.plan().nodes[node].key);
+        let (asset, amount) = (home.name.asset(), amount.round_to(home.decimals, Round::Up));
+        self.move_at_hub(home.hub, Movement::Deposit { account, asset, amount });
+    }
+
+    pub fn move_at_hub(&self, hub: usize, movement: Movement) {
+        let order = Order::Move { key: self.bytes(), movement };
+        self.mesh().order(self.plan().hubs[hub].key, [order]);
+    }
+
+    /// In the home method. A closed account that is empty has none.
+    pub async fn balance(&self, (node, account): Who) -> Result<BalanceView> {
+        let (method, (balance, overdrawn, held, reserved)) =
+            (self.plan().home(node).name, Default::default());
+        let balances = match self.ask(node, Request::Account(account)).await {
+            Err(Refusal::NotFound(_)) => Vec::new(),
+            answer => reply!(Account, answer?).balances,
+        };
+        let none = BalanceView { method, balance, overdrawn, held, reserved };
+        Ok(balances.into_iter().find(|it| it.method == method).unwrap_or(none))
+    }
+
+    /// A stated minimum for a swap, unless the node has makers whose quotes it may believe.
+    pub fn minimum(&self, from: usize, to: usize, net: Total) -> Option<Minimum> {
+        let plan = self.plan();
+        let has_quotes = plan.methods.len() == 1 || plan.trusted_makers(from).next().is_some();
+        (!has_quotes || self.once_in(3)).then(|| Minimum::Amount(Total(self.worth(net, from, to).0 * 9 / 10)))
+    }
+
+    pub async fn read_payment(&self, node: usize, account: Name, key: &str) -> Result<Payment> {
+        Ok(*reply!(Payment, self.must(node, Request::Payment { account, key: key.into() }).await?))
+    }
+
+    /// Until it has ended with nothing in doubt.
+    pub async fn await_end(&self, node: usize, payment: Payment) -> Result<Payment> {
+        let has_ended = |it: &Payment| it.state != PaymentState::Pending && it.in_doubt == Total::ZERO;
+        if has_ended(&payment) {
+            return Ok(payment);
+        }
+        let read = async || self.read_payment(node, payment.order.account, &payment.order.key).await;
+        match self.until("it ended", async || Ok(Some(read().await?).filter(has_ended))).await {
+            Err(error) => bail!("{error}: {:?}", read().await?),
+            ended => ended,
+        }
+    }
+
+    /// What the receiver's node says has come under this id, whether it is credited or held.
+    pub async fn arrived(&self, (node, account): Who, id: Option<Id>) -> Result<Total> {
+        let Some(id) = id else { return Ok(Total::ZERO) };
+        if let Ok(Reply::Review(review)) = self.ask(node, business::Request::Review { account, id }).await {
+            return Ok(review.amount);
+        }
+        match self.ask(node, business::Request::Receipt { account, id }).await {
+            Err(Refusal::NotFound(_)) => Ok(Total::ZERO),
+            answer => Ok(reply!(Receipt, answer?).delivered),
+        }
+    }
+}
+
+/// What holds of every payment that has ended, whatever the faults. `arrived` is the receiver's figure.
+pub fn check_ending(payment: &Payment, arrived: Total) -> Result<()> {
+    let Payment { state, sent, delivered, minimum, ref order, .. } = *payment;
+    let is_told = delivered == arrived || (state == PaymentState::Abandoned && delivered < arrived);
+    let fits = match state {
+        PaymentState::Complete => {
+            minimum.is_none_or(|it| it <= delivered) && (order.exact().is_some() || sent == order.amount)
+        }
+        PaymentState::Partial => Total::ZERO < sent && order.mode != tallow_engine::Mode::Whole,
+        PaymentState::Failed => sent == Total::ZERO && delivered == Total::ZERO,
+        PaymentState::Abandoned => payment.in_doubt == Total::ZERO,
+        PaymentState::Pending => false,
+    };
+    ensure!(is_told && fits && sent <= order.amount, "{arrived} has arrived of {payment:?}");
+    Ok(())
+}

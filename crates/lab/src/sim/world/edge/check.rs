@@ -1,0 +1,218 @@
+//! Settles what is open as an operator who knows the truth would, and holds every balance to the billionth.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use data_encoding::HEXLOWER;
+use futures_util::future::try_join_all;
+use tallow_engine::books::UnpaidPacket;
+use tallow_engine::{Doubt, LONGEST_EXPIRY, Payment, PaymentState, Reply, Request};
+use tallow_ilp::{Code, Prepare};
+use tallow_money::{Amount, Total};
+
+use super::outsiders::Counting;
+use super::{Bought, Edge, FUNDS, Given};
+use crate::audit::least_share;
+use crate::plan::RELAY_FEE;
+use crate::sim::world::desk::{check_ending, reply};
+use crate::sim::world::stage::{Answer, SECOND};
+
+/// A reimbursement in pieces is rounded down at each fee. It is in billionths of a dollar.
+const CRUMB: f64 = 100.0;
+/// No price moves further in a run.
+const MARKET_PLAY: f64 = 0.15;
+
+impl Edge<'_> {
+    pub(super) async fn check(&self, bought: &[Bought], sent: &[(Prepare, Option<Answer>)]) -> Result<()> {
+        let (stage, entry) = (self.stage, self.payer.0);
+        let spent: Total =
+            try_join_all(bought.iter().map(|it| self.check_payment(it))).await?.into_iter().sum();
+        stage
+            .until("the connectors were idle", async || Ok((self.carrying.get() == 0).then_some(())))
+            .await?;
+        stage.sleep(LONGEST_EXPIRY + SECOND).await;
+        let left = stage.balance(self.payer).await?;
+        let is_right = (left.balance, left.reserved) == (stage.of_hold(entry, FUNDS) - spent, Total::ZERO);
+        ensure!(is_right, "the payer has {left:?}, and sent {spent}");
+        self.check_client(sent).await?;
+        self.check_connectors().await
+    }
+
+    /// By how much two packets of this amount may differ when they arrive, since their routes or prices did.
+    fn play(&self, amount: Total) -> Total {
+        let plan = self.stage.plan();
+        let share = match (plan.methods.len(), plan.nodes.len()) {
+            _ if self.has_hostile_nodes() => 1.0,
+            (1, nodes) if nodes == 2 || (plan.lanes.len() < nodes && self.stage.is_calm()) => 0.0,
+            (1, nodes) => f64::from(RELAY_FEE.0) / 1e6 * nodes as f64,
+            _ => MARKET_PLAY,
+        };
+        Total((CRUMB / plan.home(self.exit).usd.min(1.0) + amount.0 as f64 * share) as u128)
+    }
+
+    fn has_hostile_nodes(&self) -> bool {
+        let plan = self.stage.plan();
+        (0..plan.nodes.len()).any(|node| plan.schedule.is_hostile(node))
+    }
+
+    /// Orders it again, as a customer would who had no answer.
+    async fn payment(&self, bought: &Bought) -> Result<Payment> {
+        Ok(*reply!(Payment, self.stage.must(self.payer.0, bought.request()).await?))
+    }
+
+    async fn received(&self, bought: &Bought) -> Result<Total> {
+        Ok(match bought.shop {
+            Some(shop) => self.stage.balance(shop).await?.balance,
+            None => Amount(self.receivers.borrow()[&bought.details.destination].total).total(),
+        })
+    }
+
+    /// Gives what it cost.
+    async fn check_payment(&self, bought: &Bought) -> Result<Total> {
+        let (stage, entry) = (self.stage, self.payer.0);
+        let counting = self
+            .receivers
+            .borrow()
+            .get(&bought.details.destination)
+            .map_or(Counting::Always, |it| it.counting);
+        // A receiver that always gives its total needs no operator.
+        let is_open = |it: &Payment| {
+            it.state == PaymentState::Pending || (it.in_doubt > Total::ZERO && counting == Counting::Always)
+        };
+        let (mut payment, limit) =
+            (self.payment(bought).await?, stage.now() + SECOND * bought.order.timeout_s);
+        while payment.state == PaymentState::Pending && stage.now() < limit {
+            stage.sleep(SECOND).await;
+            payment = self.payment(bought).await?;
+        }
+        let ended =
+            stage.until("it ended", async || Ok(Some(self.payment(bought).await?).filter(|it| !is_open(it))));
+        let mut payment = ended.await.map_err(|error| error.context(format!("{payment:?}")))?;
+        if payment.in_doubt > Total::ZERO {
+            payment = self.settle_doubt(bought).await?;
+        }
+        let received = self.received(bought).await?;
+        check_ending(&payment, received)?;
+        self.check_cost(&payment, received)?;
+        if payment.state == PaymentState::Complete {
+            stage.count("outside payments");
+            let is_exact = payment.order.exact().is_none_or(|exact| received <= exact + self.play(exact));
+            ensure!(is_exact, "{received} was received of {payment:?}");
+        }
+        stage.book(entry, payment.sent + payment.written_off, Total::ZERO);
+        bought.shop.inspect(|shop| stage.book(shop.0, Total::ZERO, received));
+        Ok(payment.sent)
+    }
+
+    fn check_cost(&self, payment: &Payment, received: Total) -> Result<()> {
+        let plan = self.stage.plan();
+        let worth = self.stage.worth(payment.sent, self.payer.0, self.exit).to_f64();
+        let (least, most) = match plan.methods.len() {
+            // An outside receiver's rate is what the first packet shows, so a hostile hop can set it.
+            _ if self.has_hostile_nodes() => return Ok(()),
+            1 => (1.0 - f64::from(RELAY_FEE.0) / 1e6 * (plan.nodes.len() - 2) as f64 - 1e-5, 1.0 + 1e-9),
+            _ => (least_share(plan) * (1.0 - MARKET_PLAY), 1.0 + MARKET_PLAY),
+        };
+        ensure!(
+            (worth * least..=worth * most).contains(&received.to_f64()),
+            "{received} was received of {payment:?}"
+        );
+        Ok(())
+    }
+
+    async fn settle_doubt(&self, bought: &Bought) -> Result<Payment> {
+        let (stage, (entry, account)) = (self.stage, self.payer);
+        // Its packet may still be on its way.
+        stage.sleep(LONGEST_EXPIRY + SECOND).await;
+        let has_arrived = self.received(bought).await? > self.payment(bought).await?.delivered;
+        stage.count(if has_arrived { "doubts charged" } else { "doubts written off" });
+        let doubt = if has_arrived { Doubt::Charge } else { Doubt::WriteOff };
+        let settle = async || {
+            _ = stage.ask(entry, Request::Abandon { account, key: bought.order.key.clone(), doubt }).await;
+            Ok(Some(self.payment(bought).await?).filter(|it| it.in_doubt == Total::ZERO))
+        };
+        stage.until("the operator had settled a doubt", settle).await
+    }
+
+    /// A Fulfill is charged and a Reject is not. After silence, only a packet that was taken may be.
+    async fn check_client(&self, sent: &[(Prepare, Option<Answer>)]) -> Result<()> {
+        let (stage, mut charges) = (self.stage, BTreeSet::from([0]));
+        for (prepare, answer) in sent {
+            let is_taken =
+                self.given.borrow().iter().any(|it| it.is_taken && it.prepare.condition == prepare.condition);
+            let with =
+                |charges: &BTreeSet<u64>| BTreeSet::from_iter(charges.iter().map(|sum| sum + prepare.amount));
+            match answer {
+                Some(Ok(Reply::Packet(Ok(_)))) => {
+                    stage.count("plain packets");
+                    ensure!(is_taken, "a packet was fulfilled and not taken");
+                    charges = with(&charges);
+                }
+                Some(Ok(Reply::Packet(Err(reject)))) => {
+                    let is_open =
+                        matches!(reject.code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR);
+                    // A hostile hop may say anything.
+                    ensure!(
+                        is_open || !is_taken || self.has_hostile_nodes(),
+                        "a packet was taken, and got {reject:?}"
+                    );
+                }
+                _ if is_taken => charges.extend(with(&charges)),
+                _ => {}
+            }
+        }
+        let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance;
+        stage.book(self.client.0, charged, Total::ZERO);
+        ensure!(
+            charges.contains(&charged.saturating_amount().0),
+            "the client was charged {charged}, and not one of {charges:?}"
+        );
+        Ok(())
+    }
+
+    async fn unpaid(&self) -> Result<Vec<UnpaidPacket>> {
+        let request = Request::UnpaidPackets { after: None, limit: 1_000 };
+        let listed = reply!(UnpaidPackets, self.stage.must(self.exit, request).await?);
+        Ok(listed.into_iter().filter(|it| self.connectors.contains(&it.account)).collect())
+    }
+
+    async fn check_connectors(&self) -> Result<()> {
+        let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
+        for packet in self.given.take() {
+            if packet.is_taken && !packet.is_answered && packet.prepare.destination != plain {
+                stage.count("packets reimbursed");
+            }
+            let earlier = given.insert(HEXLOWER.encode(&packet.prepare.condition), packet);
+            // Only a plain packet that its connector has rejected may come again.
+            let may_repeat = |it: &Given| !it.is_taken && it.prepare.destination == plain;
+            ensure!(earlier.as_ref().is_none_or(may_repeat), "a packet was given again: {earlier:?}");
+        }
+
+        let mut borne = Total::ZERO;
+        for listed in self.unpaid().await? {
+            // A node may have died between a packet's record and its giving.
+            let taken = given.get(&listed.condition).filter(|it| it.is_taken);
+            if let Some(Given { account, prepare, .. }) = taken {
+                let is_right = if prepare.destination == plain {
+                    listed.amount.0 == prepare.amount
+                } else {
+                    listed.amount.total() <= self.play(Amount(prepare.amount).total())
+                };
+                ensure!(is_right && listed.account == *account, "{listed:?} is listed for {prepare:?}");
+                borne += listed.amount;
+            }
+            stage.count(if taken.is_some() { "packets paid by the operator" } else { "packets dismissed" });
+            stage.must(self.exit, Request::SettlePacket { id: listed.id, pays: taken.is_some() }).await?;
+        }
+        ensure!(self.unpaid().await?.is_empty(), "settled packets are still listed");
+        stage.book(self.exit, borne, Total::ZERO);
+        for connector in self.connectors {
+            let carried = given.values().filter(|it| it.is_taken && it.account == connector);
+            let carried: Total = carried.map(|it| Amount(it.prepare.amount)).sum();
+            let paid = stage.balance((self.exit, connector)).await?.balance;
+            stage.book(self.exit, Total::ZERO, paid);
+            ensure!(paid == carried, "{connector} carried {carried}, and was paid {paid}");
+        }
+        Ok(())
+    }
+}

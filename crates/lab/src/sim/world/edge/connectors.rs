@@ -1,0 +1,130 @@
+//! The connectors: what they do with a packet, and the faults that strike while they have it.
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::future::{join, join_all};
+use tallow_engine::frame::BundleId;
+use tallow_engine::{Change, Gateway, Output, Request};
+use tallow_ilp::{Answer, Code, Prepare, Reject};
+use tallow_money::Name;
+
+use super::outsiders::take_plain;
+use super::{Edge, Given};
+use crate::plan::Process;
+use crate::scenario::{Disk, Fault};
+
+const OUTAGES_MS: [u64; 12] =
+    [1, 100, 1_000, 3_000, 6_000, 9_000, 13_500, 14_500, 17_000, 45_000, 70_000, 120_000];
+
+impl Edge<'_> {
+    pub(super) async fn serve(&self) -> Result<()> {
+        let take = async |output| match output {
+            Output::Deliver { id, account, prepare } if self.connectors.contains(&account) => {
+                // Faults that strike together, and near a packet, find the most.
+                let (odds, mut strikes) = (if prepare.amount > 0 { 3 } else { 1 }, Vec::new());
+                while self.strikes.get() > 0 && self.stage.within(0..8) < odds {
+                    self.strikes.update(|left| left - 1);
+                    strikes.push(self.strike());
+                }
+                self.carrying.update(|count| count + 1);
+                join(self.carry(id, account, prepare), join_all(strikes)).await;
+                self.carrying.update(|count| count - 1);
+            }
+            _ => {}
+        };
+        self.stage.outputs(self.exit).for_each_concurrent(None, take).await;
+        Ok(())
+    }
+
+    async fn carry(&self, id: BundleId, account: Name, prepare: Prepare) {
+        let (stage, exit) = (self.stage, Process::Node(self.exit));
+        stage.tell(format_args!("{account} is given {} for {}", prepare.amount, prepare.destination));
+        let (starts, place) = (stage.starts(exit), (prepare.amount > 0).then(|| self.given.borrow().len()));
+        if place.is_some() {
+            self.given.borrow_mut().push(Given {
+                account,
+                prepare: prepare.clone(),
+                is_taken: false,
+                is_answered: false,
+            });
+        }
+        let refusal = |code| Err(Reject::new(code, "", ""));
+        let (delays_ms, answer): (&[u64], _) = match self.mishap(8) {
+            Some(0) => return,
+            Some(1) => (&[0], refusal(Code::T00_INTERNAL_ERROR)),
+            Some(2) => (&[0, 3_000], refusal(Code::T01_PEER_UNREACHABLE)),
+            slow => {
+                let delays_ms =
+                    if slow.is_some() { [2_000, 10_000, 13_000, 14_000] } else { [0, 0, 10, 200] };
+                stage.sleep(stage.millis(&delays_ms)).await;
+                let answer = self.deliver(&prepare);
+                place.inspect(|place| self.given.borrow_mut()[*place].is_taken = answer.is_ok());
+                match self.mishap(if place.is_some() { 3 } else { 12 }) {
+                    Some(0) => return,
+                    Some(1) => (&[0, 1_000], refusal(Code::T00_INTERNAL_ERROR)),
+                    Some(_) => (&[1_500, 4_000, 13_000, 14_000, 20_000], answer),
+                    None => (&[0, 0, 10, 200], answer),
+                }
+            }
+        };
+        stage.sleep(stage.millis(delays_ms)).await;
+        let is_in_time = answer.is_ok() && stage.wall(self.exit).0 < prepare.expires_at_ms;
+        let code = answer.as_ref().map(drop).map_err(|it| it.code.to_string());
+        stage.tell(format_args!("{account} answers {} with {code:?}", prepare.amount));
+        let request = match answer {
+            Ok(fulfill) if starts < stage.starts(exit) => Request::LateFulfill { account, fulfill },
+            Err(reject) if reject.code == Code::T00_INTERNAL_ERROR => Request::BrokenAnswer { id, reject },
+            answer => Request::Answer { id, answer },
+        };
+        let is_heard = matches!(stage.ask_once(self.exit, request).await, Some(Ok(_)));
+        place.inspect(|place| self.given.borrow_mut()[*place].is_answered = is_heard && is_in_time);
+    }
+
+    /// A connector honours the expiry, and never says that it has not delivered what it has.
+    fn deliver(&self, prepare: &Prepare) -> Answer {
+        let answer = match self.receivers.borrow_mut().get_mut(&prepare.destination) {
+            _ if self.stage.wall(self.exit).0 >= prepare.expires_at_ms => {
+                Err(Reject::new(Code::R00_TRANSFER_TIMED_OUT, "", ""))
+            }
+            Some(receiver) => receiver.take(prepare),
+            None => take_plain(prepare),
+        };
+        self.stage.tell(format_args!(
+            "{} for {} is taken: {}",
+            prepare.amount,
+            prepare.destination,
+            answer.is_ok()
+        ));
+        answer
+    }
+
+    /// One of four, about once in `chances`.
+    fn mishap(&self, chances: u32) -> Option<u32> {
+        (self.mishaps.get() > 0 && self.stage.once_in(chances)).then(|| {
+            self.mishaps.update(|left| left - 1);
+            self.stage.within(0..4)
+        })
+    }
+
+    async fn strike(&self) {
+        let stage = self.stage;
+        stage.sleep(stage.millis(&[0, 0, 5, 10, 25, 60, 1_000, 15_000])).await;
+        let anywhere = stage.within(0..stage.plan().nodes.len());
+        let process = Process::Node(stage.one_of(&[self.payer.0, self.exit, anywhere, anywhere]));
+        let fault = match stage.within(0..10) {
+            0..5 => Fault::Kill(stage.one_of(&[Disk::Kept, Disk::UnsyncedLost])),
+            5 | 6 => Fault::Pause,
+            7 => Fault::Cut { one_way: stage.once_in(2) },
+            8 => return (0..4).for_each(|_| stage.mesh().reset_a_connection(process)),
+            _ => {
+                let to = Gateway::Account(stage.one_of(&self.connectors));
+                stage
+                    .ask_once(self.exit, Request::Change(Change::Route(self.prefix.clone(), Some(to))))
+                    .await;
+                return;
+            }
+        };
+        let instance = stage.mesh().primary(process);
+        stage.strike(&[instance], fault, stage.millis(&OUTAGES_MS)).await;
+    }
+}

@@ -1,0 +1,138 @@
+//! Every copy of a node's or a hub's books goes back at once, and its operator accepts the loss.
+//!
+//! That is outside the fault model, so the audit's promises end. But a node must notice, the others' customers must
+//! lose nothing, and at rest all books must agree with the hubs again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::{join, join_all};
+use tallow_engine::{Mode, Order, Request};
+use tallow_money::{Round, Total};
+
+use super::desk::reply;
+use super::stage::{SECOND, Stage};
+use crate::plan::{Condition, Instance, Process, customer};
+use crate::scenario::Disk;
+
+pub async fn play(stage: Stage) -> Result<()> {
+    let senders = (0..stage.plan().nodes.len()).map(|node| trade(&stage, node));
+    join(put_back_in_turn(&stage), join_all(senders)).await.0
+}
+
+/// What there is to lose: payments, and with them top-ups and captures, and payouts.
+async fn trade(stage: &Stage, node: usize) {
+    let (plan, account) = (stage.plan(), customer());
+    for number in (0..).take_while(|_| !stage.is_over()) {
+        let (key, home) = (format!("later{number}"), plan.home(node));
+        let (to, amount) = (stage.within(0..plan.nodes.len()), stage.of_hold(node, stage.within(0.001..0.2)));
+        let request = if stage.once_in(8) {
+            let amount = amount.round_to(home.decimals, Round::Up);
+            Request::Payout {
+                account,
+                key,
+                method: home.name,
+                amount,
+                to: Some(plan.wallet(node)),
+                memo: None,
+            }
+        } else {
+            let order = Order::new(account, key, home.name, plan.address(to), amount);
+            let minimum = stage.minimum(node, to, amount).unwrap_or(order.minimum);
+            Request::Pay { order: Order { mode: Mode::Auto, minimum, timeout_s: 5, ..order }, wait: SECOND }
+        };
+        stage.ask_once(node, request).await;
+        stage.sleep(stage.millis(&[50, 500, 2_000])).await;
+    }
+}
+
+async fn put_back_in_turn(stage: &Stage) -> Result<()> {
+    // Whether each has a copy to go back to. An acceptance is final, so one from before it does not count.
+    let mut has_copy = BTreeMap::from_iter(stage.act.put_back.iter().map(|it| (*it, false)));
+    while !stage.is_over() {
+        stage.sleep(stage.millis(&[100, 1_000, 3_000, 6_000])).await;
+        let process = stage.one_of(&stage.act.put_back);
+        if has_copy[&process] {
+            put_back(stage, process).await?;
+        } else {
+            copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
+        }
+        has_copy.entry(process).and_modify(|has| *has = !*has);
+    }
+    Ok(())
+}
+
+fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {
+    let mirrors = stage.mesh().mirrors_of(process);
+    stage.plan().instances_of(process).chain(mirrors.into_iter().map(Instance::from)).collect()
+}
+
+async fn put_back(stage: &Stage, process: Process) -> Result<()> {
+    let must_notice = match process {
+        Process::Node(node) => stage.once_in(2) && has_told_its_hubs(stage, node).await?,
+        _ => false,
+    };
+    let (copies, first) = (copies_of(stage, process), Instance::from(process));
+    let set = |instances: &[Instance], dead| {
+        instances
+            .iter()
+            .for_each(|it| stage.mesh().set_condition(*it, Condition { dead, ..Condition::default() }));
+    };
+    stage.tell(format_args!("{process} is put back, and must notice: {must_notice}"));
+    stage.count(if let Process::Node(_) = process { "nodes put back" } else { "hubs put back" });
+    stage.touch(process);
+    // A kill finds no disk to change in a process that is dead.
+    set(&copies, None);
+    set(&copies, Some(Disk::Old));
+    stage.take_halt(process);
+    stage.sleep(stage.millis(&[1, 500, 6_000])).await;
+    if must_notice {
+        set(&copies, None);
+        stage
+            .until(&format!("{process} saw that it had gone back"), async || Ok(stage.take_halt(process)))
+            .await?;
+        stage.count("nodes that saw they had gone back");
+    } else if matches!(process, Process::Hub(_)) && stage.once_in(2) {
+        set(&copies, None);
+        stage.sleep(stage.millis(&[100, 3_000])).await;
+    }
+
+    // As the manual says: stop and empty the standbys, and start one instance.
+    let (instances, mirrors): (Vec<_>, Vec<_>) = copies.into_iter().partition(|it| it.process == process);
+    set(&instances, None);
+    set(&instances[..1], Some(Disk::Kept));
+    set(&instances[1..], Some(Disk::Empty));
+    set(&mirrors, None);
+    stage.mesh().accept_loss(first);
+    let starts = stage.starts(process);
+    set(&instances[..1], None);
+    stage
+        .until(&format!("{process} had accepted its loss"), async || {
+            Ok((stage.starts(process) > starts).then_some(()))
+        })
+        .await?;
+    stage.sleep(SECOND).await;
+    set(&instances, None);
+    stage.take_halt(process);
+    stage.sleep(2 * SECOND).await;
+    let halt = stage.take_halt(process);
+    ensure!(halt.is_none(), "{process} stopped after it had accepted its loss: {halt:?}");
+    Ok(())
+}
+
+/// Makes history, which its hubs hear of within half a second if they are up.
+async fn has_told_its_hubs(stage: &Stage, node: usize) -> Result<bool> {
+    let (key, method, process) =
+        (format!("{:?}", stage.now()), stage.plan().home(node).name, Process::Node(node));
+    let (since, starts) = (stage.now(), stage.starts(process));
+    stage.must(node, Request::Credit { account: customer(), key, method, amount: Total(1) }).await?;
+    stage.sleep(Duration::from_secs(2)).await;
+    let status = reply!(Status, stage.must(node, Request::Status).await?);
+    let hubs = stage.plan().hubs_of(node).into_iter().map(Process::Hub);
+    let is_sound = hubs.chain([process]).all(|it| stage.faults_since(it, since) == 0);
+    Ok(is_sound
+        && starts == stage.starts(process)
+        && status.down_hubs.is_empty()
+        && status.hung_hubs.is_empty())
+}

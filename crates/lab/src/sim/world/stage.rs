@@ -1,0 +1,318 @@
+//! All that a script can do: draw, wait, ask a node, strike a process, and say what it has found.
+
+use std::cell::{RefCell, RefMut};
+use std::fmt::Arguments;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures_channel::{mpsc, oneshot};
+use rand::RngExt;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use tallow_engine::{Output, Refusal, Reply, Request};
+use tallow_money::{Name, Total};
+use tallow_wire::WallTime;
+
+use super::troupe::{Act, Shared};
+use crate::plan::{Episode, HEALING, Instance, Plan, Process};
+use crate::scenario::{Disk, Fault};
+use crate::sim::Mesh;
+
+pub type Answer = Result<Reply, Refusal>;
+
+pub const SECOND: Duration = Duration::from_secs(1);
+/// How long anything may take once the last fault is undone.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// An outage that is no longer than this must not make a payment fail.
+const BLINK: Duration = Duration::from_millis(100);
+
+/// Each script has its own dice, so a new one changes no other's draws.
+#[derive(Clone)]
+pub struct Stage {
+    shared: Rc<Shared>,
+    pub act: Rc<Act>,
+    name: &'static str,
+    dice: Rc<RefCell<ChaCha8Rng>>,
+}
+
+/// Whether a fault may make a payment fail, then or later.
+pub fn is_grave(Episode { from, until, fault }: &Episode) -> bool {
+    match fault {
+        Fault::Surge { .. } => false,
+        Fault::Kill(Disk::Kept | Disk::UnsyncedLost) | Fault::Pause | Fault::Cut { .. } => {
+            *until - *from > BLINK
+        }
+        _ => true,
+    }
+}
+
+impl Stage {
+    pub(super) fn new(shared: Rc<Shared>, act: Act, name: &'static str) -> Self {
+        let dice = Rc::new(shared.plan.rng(name, act.number).into());
+        Self { shared, act: Rc::new(act), name, dice }
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.shared.plan
+    }
+
+    /// Not to be kept across an `await`.
+    pub fn mesh(&self) -> RefMut<'_, Mesh> {
+        self.shared.mesh.borrow_mut()
+    }
+
+    pub fn one_of<T: Copy>(&self, choices: &[T]) -> T {
+        self.any_of(choices).expect("there is a choice")
+    }
+
+    pub fn any_of<T: Copy>(&self, choices: &[T]) -> Option<T> {
+        choices.choose(&mut *self.dice.borrow_mut()).copied()
+    }
+
+    pub fn within<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.dice.borrow_mut().random_range(range)
+    }
+
+    pub fn once_in(&self, times: u32) -> bool {
+        self.within(0..times) == 0
+    }
+
+    pub fn bytes<const N: usize>(&self) -> [u8; N] {
+        self.dice.borrow_mut().random()
+    }
+
+    pub fn millis(&self, choices: &[u64]) -> Duration {
+        Duration::from_millis(self.one_of(choices))
+    }
+
+    /// What is left of the act's work, or some of it.
+    pub fn some_time(&self) -> Duration {
+        self.act.until.saturating_sub(self.now()).mul_f64(self.within(0.0..1.0))
+    }
+
+    /// An account's name, which no other act uses.
+    pub fn name(&self, word: &str) -> Name {
+        format!("{word}{}", self.act.number).parse().expect("a word and a number make a name")
+    }
+
+    /// This share of the smallest hold limit, in a node's home method.
+    pub fn of_hold(&self, node: usize, share: f64) -> Total {
+        let usd = share * self.plan().scenario.limits.hold_floor_usd;
+        Total((usd / self.plan().home(node).usd * Total::whole(1).0 as f64) as u128)
+    }
+
+    /// What an amount at one node buys at another, at the opening prices.
+    pub fn worth(&self, amount: Total, from: usize, to: usize) -> Total {
+        Total((amount.0 as f64 * self.plan().home(from).usd / self.plan().home(to).usd) as u128)
+    }
+
+    /// The run's clock.
+    pub fn now(&self) -> Duration {
+        self.mesh().now().since(self.shared.origin)
+    }
+
+    pub fn wall(&self, node: usize) -> WallTime {
+        self.mesh().wall(Process::Node(node))
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.now() >= self.act.until
+    }
+
+    /// Whether nothing has happened yet that would excuse a payment for failing.
+    pub fn is_calm(&self) -> bool {
+        self.now() < self.shared.state.borrow().troubled_from
+    }
+
+    /// Whether this run is to stay calm.
+    pub fn is_mild(&self) -> bool {
+        self.shared.is_mild && self.act.put_back.is_empty()
+    }
+
+    /// Whether it is one that the second act puts back. Its mirrors are its own, and on no machine of the plan's.
+    pub fn is_apart(&self, process: Process) -> bool {
+        self.shared.put_back.contains(&process)
+    }
+
+    /// Whether connections break by themselves.
+    pub fn has_resets(&self) -> bool {
+        self.shared.has_resets
+    }
+
+    /// How many faults have struck a process, its standbys or its mirrors, from well before `since` until now.
+    pub fn faults_since(&self, process: Process, since: Duration) -> usize {
+        let (now, mirrors) = (self.now(), self.mesh().mirrors_of(process));
+        let is_near = |it: &Episode| it.from <= now && it.until.saturating_add(10 * SECOND) > since;
+        let instances = self.plan().instances_of(process).chain(mirrors.into_iter().map(Instance::from));
+        let mut episodes = Vec::from_iter(instances.flat_map(|it| self.shared.episodes(it)).filter(is_near));
+        episodes.sort_by_key(|it| (it.from, it.until));
+        episodes.dedup();
+        episodes.len()
+            + usize::from(
+                self.shared.state.borrow().touched.get(&process).is_some_and(|at| *at + 10 * SECOND > since),
+            )
+    }
+
+    /// Every process wakes this much later, as if all machines had been suspended. The run's clock stays.
+    pub fn jump(&self, span: Duration) {
+        self.plan().processes().for_each(|process| self.touch(process));
+        self.mesh().jump(span);
+    }
+
+    /// Notes what is no fault of a machine's, and may yet make the process fail a payment or drop a link.
+    pub fn touch(&self, process: Process) {
+        self.trouble();
+        let now = self.now();
+        self.shared.state.borrow_mut().touched.insert(process, now);
+    }
+
+    /// From now on a payment may fail.
+    fn trouble(&self) {
+        let (now, from) = (self.now(), &mut self.shared.state.borrow_mut().troubled_from);
+        *from = now.min(*from);
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        let (ring, rung) = oneshot::channel();
+        let at = self.mesh().now() + span;
+        self.shared.state.borrow_mut().timers.add(at, ring);
+        _ = rung.await;
+    }
+
+    /// Until the act's last fault is undone.
+    pub async fn await_healing(&self) {
+        self.sleep((self.act.until + HEALING).saturating_sub(self.now())).await;
+    }
+
+    /// Looks once a second until it finds something, and fails if that takes too long after the last fault.
+    pub async fn until<T>(&self, what: &str, mut look: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
+        let limit = self.now().max(self.act.until + HEALING) + PATIENCE;
+        while self.now() < limit {
+            if let Some(found) = look().await? {
+                return Ok(found);
+            }
+            self.sleep(SECOND).await;
+        }
+        bail!("waited in vain until {what}")
+    }
+
+    /// The same for a check, whose last failure is then the script's.
+    pub async fn eventually(&self, check: impl AsyncFn(&Self) -> Result<()>) -> Result<()> {
+        let mut last = Ok(());
+        let look = async || {
+            last = check(self).await;
+            Ok(last.is_ok().then_some(()))
+        };
+        _ = self.until("", look).await;
+        last
+    }
+
+    /// Asks again after each start of the node, until it answers.
+    pub async fn ask(&self, node: usize, request: impl Into<Request>) -> Answer {
+        self.send(node, request.into(), true).await.expect("it is asked until it answers")
+    }
+
+    /// `None` if the node is down, or has started again without an answer.
+    pub async fn ask_once(&self, node: usize, request: impl Into<Request>) -> Option<Answer> {
+        self.send(node, request.into(), false).await
+    }
+
+    /// As a careful client asks: also again for as long as it is told to wait.
+    pub async fn insist(&self, node: usize, request: impl Into<Request>) -> Result<Answer> {
+        let request = request.into();
+        let is_put_off = |answer: &Answer| match answer {
+            Err(Refusal::Invalid(cause)) => cause.contains("still arriving"),
+            answer => matches!(answer, Err(Refusal::Busy(_))),
+        };
+        let ask = async || Ok(Some(self.ask(node, request.clone()).await).filter(|it| !is_put_off(it)));
+        self.until("a request was taken", ask).await.map_err(|error| error.context(format!("{request:?}")))
+    }
+
+    /// The same, for a request that must be taken.
+    pub async fn must(&self, node: usize, request: impl Into<Request>) -> Result<Reply> {
+        let request = request.into();
+        match self.insist(node, request.clone()).await? {
+            Ok(reply) => Ok(reply),
+            Err(refusal) => bail!("node{node} refused {request:?}: {refusal}"),
+        }
+    }
+
+    async fn send(&self, node: usize, request: Request, is_repeated: bool) -> Option<Answer> {
+        tracing::trace!(at = ?self.now(), script = self.name, node, ?request);
+        let answer = self.shared.state.borrow_mut().ask(&mut self.mesh(), node, request, is_repeated);
+        let answer = answer.await.ok();
+        tracing::trace!(at = ?self.now(), script = self.name, node, ?answer);
+        answer
+    }
+
+    /// All that a node says from now on, other than replies.
+    pub fn outputs(&self, node: usize) -> mpsc::UnboundedReceiver<Output> {
+        let (to, outputs) = mpsc::unbounded();
+        self.shared.state.borrow_mut().listeners.push((node, to));
+        outputs
+    }
+
+    /// It grows with each start, and each takeover.
+    pub fn starts(&self, process: Process) -> u32 {
+        self.shared.state.borrow().starts.get(&process).copied().unwrap_or(0)
+    }
+
+    /// Why the process has stopped by itself since this was last asked, if it has.
+    pub fn take_halt(&self, process: Process) -> Option<String> {
+        self.shared.state.borrow_mut().halts.remove(&process)
+    }
+
+    /// Puts a fault on each of these, and undoes it. In a mild run it lasts only a blink.
+    pub async fn strike(&self, instances: &[Instance], fault: Fault, lasts: Duration) {
+        if self.is_over() {
+            return;
+        }
+        let (from, lasts) = (self.now(), if self.is_mild() { lasts.min(BLINK) } else { lasts });
+        let until = (from + lasts.max(Duration::from_millis(1))).min(self.act.until + HEALING);
+        let episode = Episode { from, until, fault };
+        self.tell(format_args!("{instances:?} are struck: {episode:?}"));
+        if is_grave(&episode) {
+            self.trouble();
+        }
+        for &instance in instances {
+            self.shared.state.borrow_mut().struck.entry(instance).or_default().push(episode.clone());
+        }
+        for wait in [Duration::ZERO, until - from] {
+            self.sleep(wait).await;
+            for &instance in instances {
+                let condition = self.shared.condition(instance, self.now());
+                self.mesh().set_condition(instance, condition);
+            }
+        }
+    }
+
+    /// Kills the instance that serves the node, which starts again at once.
+    pub async fn crash(&self, node: usize) {
+        let (instance, disk) = (self.mesh().primary(Process::Node(node)), [Disk::Kept, Disk::UnsyncedLost]);
+        self.strike(&[instance], Fault::Kill(self.one_of(&disk)), self.millis(&[1, 30])).await;
+    }
+
+    /// For `tallow sim --log debug`.
+    pub fn tell(&self, what: Arguments<'_>) {
+        tracing::debug!("at {:.3?}: {}: {what}", self.now(), self.name);
+    }
+
+    /// A sweep shows how often each of these happened, since a check proves nothing about what never does.
+    pub fn count(&self, what: &'static str) {
+        *self.shared.state.borrow_mut().findings.counts.entry(what).or_default() += 1;
+    }
+
+    /// For the audit: what a customer paid its node, and what one got from it, in the node's home method.
+    pub fn book(&self, node: usize, paid: Total, got: Total) {
+        let mut state = self.shared.state.borrow_mut();
+        let sums = state.findings.flows.entry(node).or_default();
+        *sums = (sums.0 + paid, sums.1 + got);
+    }
+
+    pub(super) fn fail(&self, what: Arguments<'_>) {
+        let violation = format!("at {:.2?}: {}: {what}", self.now(), self.name);
+        self.shared.state.borrow_mut().findings.violations.push(violation);
+    }
+}

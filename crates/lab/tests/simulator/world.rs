@@ -1,0 +1,55 @@
+//! The random world. `tallow sim --seed N` replays one, and `tallow sim --seeds N` runs more.
+
+use std::sync::Mutex;
+
+use tallow_lab::sim::{Counts, World, sweep};
+
+const SEEDS: u64 = 140;
+
+/// A check proves nothing about what never happens.
+const MUST_HAPPEN: [&str; 17] = [
+    "business payments",
+    "invoices paid",
+    "refunds",
+    "reviews released",
+    "reviews returned",
+    "outside payments",
+    "plain packets",
+    "packets reimbursed",
+    "packets dismissed",
+    "packets paid by the operator",
+    "doubts charged",
+    "payments in crowds",
+    "settings changed",
+    "takeovers",
+    "jumps of time",
+    "nodes put back",
+    "hubs put back",
+];
+
+#[test]
+fn a_world_replays_exactly() {
+    for seed in 1..=4 {
+        let [first, second] = [(); 2].map(|()| World::new(seed).run());
+        assert_eq!((first.fingerprint, first.counts), (second.fingerprint, second.counts), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_world_breaks_a_promise() {
+    let found = Mutex::new((Vec::new(), Counts::new()));
+    sweep(
+        1..1 + SEEDS,
+        |seed| World::new(seed).run(),
+        |seed, outcome| {
+            let (violations, sums) = &mut *found.lock().unwrap();
+            violations.extend(outcome.report.audit.violations.first().map(|it| format!("seed {seed}: {it}")));
+            outcome.counts.into_iter().for_each(|(what, count)| *sums.entry(what).or_default() += count);
+        },
+    );
+    let (violations, sums) = found.into_inner().unwrap();
+    assert!(violations.is_empty(), "{}", violations.join("\n"));
+    for what in MUST_HAPPEN {
+        assert!(sums.get(what).is_some_and(|sum| *sum >= 3), "too few {what} to prove anything: {sums:?}");
+    }
+}
