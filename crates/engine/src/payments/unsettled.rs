@@ -24,10 +24,15 @@ impl Sending {
         progress.reserved().max(progress.payment.fee + unsettled + open + more)
     }
 
+    /// The part of that which the switch does not hold.
+    pub(super) fn own_reserve(&self) -> Total {
+        self.need(Amount::ZERO) - self.unsettled.total()
+    }
+
     /// Brings the account's reserve up to date. Call it after any change to what the payment has sent or may send.
     pub(super) fn hold(&mut self, host: &mut Host<'_>) {
         self.unsettled = host.switch.claims.of(&self.key);
-        let (held, order) = (self.need(Amount::ZERO) - self.unsettled.total(), &self.progress.payment.order);
+        let (held, order) = (self.own_reserve(), &self.progress.payment.order);
         if held != self.held {
             let reserved = &mut host.parts.accounts.under_way_mut(order.account, order.from).reserved;
             (*reserved, self.held) = (*reserved + held - self.held, held);
@@ -59,9 +64,10 @@ impl Sending {
 impl Payments {
     /// Tells payments that the next hop has at last answered an overdue flight.
     pub(super) fn absorb_late(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
-        while let Some(key) = host.switch.claims.next_news() {
+        while let Some((key, fulfill)) = host.switch.claims.next_news() {
             match self.sending.get_mut(&key) {
                 Some(sending) => {
+                    fulfill.into_iter().for_each(|fulfill| sending.read_late_reply(&fulfill));
                     sending.hold(host);
                     self.wake(cx.now.time, key);
                 }
@@ -80,7 +86,7 @@ impl Payments {
     ) -> bool {
         let progress = &mut sending.progress;
         let value = sending.unsettled.lost.min(progress.principal().saturating_sub(progress.payment.sent));
-        if value == Total::ZERO || progress.awaits_total() {
+        if value == Total::ZERO || (progress.awaits_total() && sending.late_reply.is_none()) {
             return false;
         }
         let until = progress.payment.sent + value;

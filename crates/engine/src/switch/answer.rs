@@ -33,10 +33,9 @@ impl Switch {
         let is_due = |it: &Flight| it.awaits(link) && !matches!(it.state, State::Proved(_));
         let Some(mut flight) = self.flights.remove_if(id, is_due) else {
             if let Some(overdue) = self.flights.get(id).filter(|flight| is_due(flight)) {
-                let is_met = |proofs: Vec<_>| {
-                    self.conditions.are_met(overdue.conditions, overdue.passage.parts, &proofs)
-                };
-                self.hear_late(cx, parts, id, answer.is_ok_and(is_met));
+                let (conditions, count) = (overdue.conditions, overdue.passage.parts);
+                let proofs = answer.ok().filter(|proofs| self.conditions.are_met(conditions, count, proofs));
+                self.hear_late(cx, parts, id, proofs.map(|proofs| proofs[0].data));
             }
             return;
         };

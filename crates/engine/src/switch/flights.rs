@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tallow_money::{Amount, Method, Name};
-use tallow_wire::{Conn, Time};
+use tallow_wire::{Conn, Time, decode};
 
 use super::conditions::Fingerprint;
 use super::previous::{Question, bundle_in};
 use super::{Downstream, Passage};
-use crate::frame::{Bundle, BundleId};
+use crate::frame::{Bundle, BundleId, Frame, Proof};
 use crate::link::LinkId;
 use crate::routes::Path;
 use crate::store::{LaneId, Party};
@@ -131,6 +131,12 @@ impl Flight {
         bundle_in(&self.frame)
     }
 
+    /// The proofs of the Fulfill that it holds, if any.
+    pub fn proofs(&self) -> Option<Vec<Proof<'_>>> {
+        let State::Proved(fulfill) = &self.state else { return None };
+        Some(proofs_in(fulfill))
+    }
+
     pub fn view(&self, id: BundleId) -> FlightView {
         let Passage { upstream, taken, given, .. } = self.passage;
         let source = match upstream.party() {
@@ -139,6 +145,13 @@ impl Flight {
         };
         let state = if let State::Overdue = self.state { FlightState::Overdue } else { FlightState::Open };
         FlightView { id, state, source, next_lane: self.next_lane(), taken, given }
+    }
+}
+
+pub(super) fn proofs_in(fulfill: &[u8]) -> Vec<Proof<'_>> {
+    match decode(fulfill) {
+        Ok(Frame::Fulfill(_, _, proofs)) => proofs,
+        _ => unreachable!("this node encoded the Fulfill"),
     }
 }
 
@@ -170,7 +183,7 @@ impl Flights {
     }
 
     /// In no order.
-    fn iter(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
+    pub fn iter(&self) -> impl Iterator<Item = (BundleId, &Flight)> {
         let parked = self.parked.iter().map(|(id, flight)| (*id, flight.as_ref()));
         self.by_id.iter().map(|(id, timed)| (*id, &timed.0)).chain(parked)
     }

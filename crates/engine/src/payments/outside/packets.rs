@@ -16,7 +16,7 @@ use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::store::{Outside, Stage};
 use crate::switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
-use crate::switch::{Outcome, Switch, owed_data};
+use crate::switch::{LateFulfill, Outcome, Switch, owed_data};
 
 /// The one stream on which this node sends.
 const STREAM: u64 = 1;
@@ -58,7 +58,7 @@ impl Outside {
             _ if progress.needs_rate() => Amount::MAX,
             _ => self.in_own_units(progress.least_to_reach(attempt.end())),
         };
-        let packet = Packet { kind: Kind::Prepare, sequence: self.sequence(attempt), amount, frames };
+        let packet = Packet { kind: Kind::Prepare, sequence: self.sequence(attempt.number), amount, frames };
         envelope.seal(self.nonce.map(u64::to_le_bytes).as_ref().map_or(&[], |nonce| nonce), &packet)
     }
 
@@ -73,16 +73,16 @@ impl Outside {
     /// The receiver's reply, unless a hop has dropped or replaced it.
     pub(super) fn open(&self, envelope: &Envelope, attempt: &Attempt, outcome: &Outcome) -> Option<Packet> {
         match outcome {
-            Outcome::Fulfilled(data) => envelope.open(Kind::Fulfill, self.sequence(attempt), data),
+            Outcome::Fulfilled(data) => envelope.open(Kind::Fulfill, self.sequence(attempt.number), data),
             Outcome::Rejected(rejection) => {
-                envelope.open(Kind::Reject, self.sequence(attempt), &rejection.reject.data)
+                envelope.open(Kind::Reject, self.sequence(attempt.number), &rejection.reject.data)
             }
         }
     }
 
     /// Each payment starts elsewhere, so that no hop can pass off a reply to an earlier one with the same secret.
-    fn sequence(&self, attempt: &Attempt) -> u64 {
-        self.nonce.unwrap_or(0) % MAX_FIRST_SEQUENCE + u64::from(attempt.number) + 1
+    fn sequence(&self, number: u32) -> u64 {
+        self.nonce.unwrap_or(0) % MAX_FIRST_SEQUENCE + u64::from(number) + 1
     }
 
     /// Rounded up.
@@ -140,6 +140,14 @@ impl Progress {
 }
 
 impl Sending {
+    /// Keeps what an outside receiver said in a Fulfill that came too late.
+    pub(in crate::payments) fn read_late_reply(&mut self, LateFulfill { number, data }: &LateFulfill) {
+        let Some(outside) = &self.progress.outside else { return };
+        let reply =
+            Envelope::new(outside.details.secret).open(Kind::Fulfill, outside.sequence(*number), data);
+        self.late_reply = reply.map(|reply| (reply.amount, total(&reply)));
+    }
+
     /// Readies an outside payment for an attempt, and says how long to wait for its answer.
     pub(in crate::payments) fn begin_packet(
         &mut self,
