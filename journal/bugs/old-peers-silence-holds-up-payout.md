@@ -5,4 +5,4 @@
 - **Cause:** [A packet that the peer may have counted](withdrawal-outruns-a-capture.md) is left out of what it can release until it answers a question, which this peer never does. That figure also decides whether a payout is within reach, so the peer was never asked to release anything.
 - **Fix:** A payout counts on that part of such a peer's hold, as in the second release. If the peer did count the packet, it does not release that much, like any peer that withholds. A withdrawal must still be within the node's own money, which leaves it out.
 - **Test:** `settlement/old-peers-silence-holds-up-payout`.
-- **Cost:** None that is new. The operator still cannot withdraw that much while it is in the hold: nothing that such a peer sends tells a packet that it never counted from one that it has yet to capture.
+- **Since:** [Flights](../flights.md) ended the guess. Only an overdue flight is left out, and the peer's answer ends it. The test now has a peer of 0873548.

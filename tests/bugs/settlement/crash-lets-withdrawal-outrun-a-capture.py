@@ -22,4 +22,4 @@ def lose_answer(node: Node, peer: Node, order: dict) -> None:
     node.start()
 
 
-run(lambda net: withdraw_after(net, lose_answer, patience=40))
+run(lambda net: withdraw_after(net, lose_answer, patience=40, is_lost=False))

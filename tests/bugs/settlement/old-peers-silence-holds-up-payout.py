@@ -20,7 +20,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         peer.process.send_signal(signal.SIGSTOP)
         pay(node, order, 0)
         time.sleep(8)
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
+    new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS"])
     peer.restart()
     net.binary = new
     need("the payment", lambda: pay(node, order, 1)["state"] == "complete", 40)

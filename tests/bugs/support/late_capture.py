@@ -14,9 +14,9 @@ from wire import CONTROL, pay
 
 def beside_old_peer(net: Network) -> tuple[Node, Node, Proxy]:
     """The node, its peer, and the peer's line to the hub."""
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
+    if "TALLOW_PREVIOUS" not in os.environ:
+        raise SetupError("TALLOW_PREVIOUS is not set")
+    new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS"])
     hub = net.hub("york", "USD:2")
     peer, line = net.node("peer", hub, "1000 USD"), Proxy(net, hub.port)
     peer.stop(signal.SIGTERM)
@@ -32,20 +32,20 @@ def beside_old_peer(net: Network) -> tuple[Node, Node, Proxy]:
 
 
 def withdraw_after(
-    net: Network, lose_answer: Callable[[Node, Node, dict], None], patience: float = 20
+    net: Network, lose_answer: Callable[[Node, Node, dict], None], patience: float = 20, is_lost: bool = True
 ) -> tuple[bool, str, str]:
-    """`lose_answer` has the node begin the order, so that the peer counts it and the node does not."""
+    """`lose_answer` has the node begin the order, so that the peer counts it. The node does not, if it `is_lost`."""
     node, peer, line = beside_old_peer(net)
     line.is_cut = not CONTROL
     order = {"key": "k", "to": peer.address, "amount": "100", "mode": "whole", "timeout_s": 30}
     lose_answer(node, peer, order)
     need("the payment", lambda: pay(node, order, 1)["state"] == "complete", patience)
-    if Decimal(node.lane(peer)["counters"]["owed"]) > 1:
+    if is_lost and Decimal(node.lane(peer)["counters"]["owed"]) > 1:
         raise SetupError("the Fulfill was counted")
     time.sleep(3)
     is_paid = node.run("withdraw", "150", "USD", "--key", "dividend").code == 0
     line.is_cut = False
-    need("the capture", lambda: Decimal(node.lane(peer)["loss"]) == 100, 40)
+    need("the capture", lambda: Decimal(node.lane(peer)["counters"]["hold_out"]["captured"]) == 101, 40)
     unbacked = Decimal(node.get("/v1/books")[0]["unbacked"])
     saw = f"a withdrawal of 150 was {'paid' if is_paid else 'refused'}, and {unbacked} is unbacked"
     return unbacked == 0, "a node with 50 of its own to keep its customers backed", saw
