@@ -140,6 +140,16 @@ def payees_remember_what_they_answered(evidence: Evidence) -> Iterator[str]:
             )
 
 
+def honest_lanes_drift_only_by_lost_flights(evidence: Evidence) -> Iterator[str]:
+    """What a payee has counted and its payer has not, the payer must know that it lost."""
+    sides = {(lane.node, lane.peer, lane.method): lane for lane in lanes(evidence)}
+    for (payer, payee, method), lane in sides.items():
+        if other := sides.get((payee, payer, method)):
+            drift = Decimal(other.samples[-1]["earned"]) - Decimal(lane.samples[-1]["owed"])
+            if drift != Decimal(lane.samples[-1]["lost"]):
+                yield f"{lane} has drifted by {drift}, and shows {lane.samples[-1]['lost']} as lost"
+
+
 def hubs_never_forget(evidence: Evidence) -> Iterator[str]:
     for name, series in holds(evidence).items():
         for (_, before), (when, after) in pairwise(series[:-1]):

@@ -154,6 +154,13 @@ def a_billionth_that_its_payee_forgot(evidence: Evidence) -> Check:
     return check_lanes.payees_remember_what_they_answered
 
 
+def a_billionth_of_drift_that_its_payer_overlooked(evidence: Evidence) -> Check:
+    lane = next(lane for lane in check_lanes.lanes(evidence) if not lane.peer.hostile)
+    for row in evidence.books[lane.node.name]["lanes"]:
+        row["lost"] = str(Decimal(row["lost"]) - BILLIONTH)
+    return check_lanes.honest_lanes_drift_only_by_lost_flights
+
+
 def a_top_up_that_a_hub_forgot(evidence: Evidence) -> Check:
     for ledger in evidence.ledgers.values():
         for _, hold in ledger["holds"]:
@@ -721,6 +728,7 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payout_that_was_paid_twice,
     a_debt_that_a_node_forgot,
     a_billionth_that_its_payee_forgot,
+    a_billionth_of_drift_that_its_payer_overlooked,
     a_top_up_that_a_hub_forgot,
     a_deposit_for_nobody_that_was_kept,
     a_refund_that_was_paid_twice,

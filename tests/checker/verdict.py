@@ -27,6 +27,7 @@ CHECKS: dict[Check, str] = {
     check_lanes.all_peers_together_can_never_take_more_than_the_capital: "P1",
     check_lanes.a_peer_never_runs_up_a_debt: "P1",
     check_money.nodes_lose_only_on_their_lanes: "P1",
+    check_lanes.honest_lanes_drift_only_by_lost_flights: "P1",
     check_lanes.nodes_never_forget: "P2",
     check_lanes.payees_remember_what_they_answered: "P2",
     check_orders.nothing_is_confirmed_on_one_disk: "P2",
@@ -97,6 +98,8 @@ SHOWN = 5
 
 def applies(check: Check, evidence: Evidence) -> bool:
     """Only the plain form has trials."""
+    if check is check_lanes.honest_lanes_drift_only_by_lost_flights:
+        return not evidence.of("upgrade")  # The previous release forgets its flights.
     if check in (check_outages.a_standby_takes_over, check_streams.a_webhook_goes_on_after_a_takeover):
         return evidence.plan.has_standbys
     if check is check_outages.commits_outlast_their_gateway:

@@ -27,6 +27,8 @@ pub struct Received {
     most: Amount,
     conditions: Conditions,
     pub flight: Option<Key>,
+    /// The peer has told the node to forget it. If a broken link swallowed its Fulfill, a later Reject proves nothing.
+    is_disowned: bool,
     /// `None` for one that ends at this node.
     trail: Option<Trail>,
     at: Time,
@@ -114,9 +116,16 @@ impl Arrivals {
             Some(Arrival::Open(first)) => {
                 Received { least: first.least.min(value), most: first.most.max(value), ..first }
             }
-            Some(Arrival::Rejected(_)) | None => {
-                Received { lane, least: value, most: value, conditions, flight: None, trail, at }
-            }
+            Some(Arrival::Rejected(_)) | None => Received {
+                lane,
+                least: value,
+                most: value,
+                conditions,
+                flight: None,
+                is_disowned: false,
+                trail,
+                at,
+            },
         };
         record.set_arrival(key, Some(Arrival::Open(received)));
     }
@@ -161,8 +170,10 @@ impl Arrivals {
 
     pub fn reject(&mut self, key: Key, record: &mut Record) -> Option<Received> {
         let Some(Arrival::Open(received)) = record.arrival(&key) else { return None };
-        let tally = record.tally_mut(received.lane);
-        tally.unanswered = tally.unanswered.saturating_sub(received.least.total());
+        if !received.is_disowned {
+            let tally = record.tally_mut(received.lane);
+            tally.unanswered = tally.unanswered.saturating_sub(received.least.total());
+        }
         let unsent = received.trail.filter(|_| received.flight.is_none());
         record.set_arrival(key, unsent.is_none().then_some(Arrival::Rejected(received)));
         if let Some(trail) = unsent
@@ -185,6 +196,17 @@ impl Arrivals {
                 record.set_arrival(key, Some(Arrival::Open(received)));
                 received.flight
             }
+        }
+    }
+
+    /// A restart brings some forgotten Fulfills back, for which only a hostile peer would ask.
+    pub fn forget(key: Key, is_honest: bool, record: &mut Record) {
+        match record.arrival(&key) {
+            Some(Arrival::Open(received)) => {
+                record.set_arrival(key, Some(Arrival::Open(Received { is_disowned: true, ..received })));
+            }
+            Some(_) if is_honest => _ = record.set_arrival(key, None),
+            _ => {}
         }
     }
 

@@ -139,11 +139,8 @@ impl Bundles {
         flights.forget(key, books);
     }
 
-    /// A restart brings some forgotten Fulfills back, for which only a hostile peer would ask.
     pub fn hear_forget(&mut self, key: Key, is_honest: bool) {
-        if is_honest && self.record.arrival(&key).is_some_and(|it| !matches!(it, Arrival::Open(_))) {
-            self.record.set_arrival(key, None);
-        }
+        Arrivals::forget(key, is_honest, &mut self.record);
     }
 
     /// A page of the node's own `Open`.
@@ -164,9 +161,9 @@ impl Bundles {
 
     pub fn hear_last_page(&mut self, now: Time, peer: usize, is_honest: bool) {
         for (key, arrival) in self.arrivals.unnamed(peer, &self.record) {
-            match arrival {
-                Arrival::Open(received) => self.wait(now, received.flight, Wait::Overdue),
-                _ => self.hear_forget(key, is_honest),
+            self.hear_forget(key, is_honest);
+            if let Arrival::Open(received) = arrival {
+                self.wait(now, received.flight, Wait::Overdue);
             }
         }
     }
