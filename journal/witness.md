@@ -25,7 +25,13 @@ a bundle whose Reject a broken link had swallowed still seemed to wait, and a la
 Open flights are in the witness's record, so they survive a crash. It fails a node that sends a Prepare twice, that leaves an unanswered flight out of an `Open`, or that spends an overdue flight's credit.
 A Fulfill that is heard again after a crash counts once, where it used to raise the bound on `owed` each time. The audit's excuse for replays is gone, and each honest lane's drift must equal its lost flights.
 
-It is looser in one place. `Forget` follows a late Fulfill too, so it proves a count only if the Fulfill was surely in time.
+`Forget` follows a late Fulfill too, so it now proves a count only if the Fulfill was surely in time. 10,000 seeds with the new acts showed three more ways in which the witness was wrong:
+
+| Seed | It took | But |
+|---|---|---|
+| 605 | A Reject as proof that nothing was earned | A broken link had swallowed the Fulfill, and the hostile peer had it forgotten before it asked |
+| 7144 | A Fulfill upstream as proof that one flight was counted | It was that flight's twin. With twins, only `Forget` now proves a count |
+| 8730 | A copy that is marked `resent` for a mere question | A crash had kept the first from leaving, and a peer that posed as the previous release fulfilled the copy |
 
 ## An act that was dropped
 

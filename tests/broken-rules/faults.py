@@ -28,7 +28,7 @@ FAULTS = {
     "count-duplicate-fulfills": Fault("rule 4"),
     "answer-before-durable": Fault("P2"),
     "forget-duplicates-over-a-restart": Fault("MISSED", RESTARTS),
-    "leave-before-durable": Fault("gave up", RESTARTS),
+    "leave-before-durable": Fault("gave up"),
     "leave-flights-out-of-open": Fault("gave up", RESTARTS),
     "lose-a-flight-off-the-books": Fault("has drifted", NEIGHBOUR),
     "capture-unearned": Fault("rule 5"),
@@ -167,7 +167,10 @@ PATCHES = [
     (
         "switch/client.rs",
         "let delivery = self.fresh_id();",
-        """$0 let delivery = if crate::broken("match-a-clients-answer-by-bundle-id") { id } else { delivery };""",
+        """$0 let delivery = match self.flights.get(id).map(|flight| flight.passage.upstream) {
+            Some(Upstream::Peer { id, .. }) if crate::broken("match-a-clients-answer-by-bundle-id") => id,
+            _ => delivery,
+        };""",
     ),
     (
         "link/window.rs",

@@ -99,7 +99,7 @@ impl Arrivals {
         is_stale: bool,
         record: &mut Record,
     ) {
-        let (Source { key, lane, value }, conditions) = (source, Conditions::of(bundle));
+        let (Source { key, lane, value, .. }, conditions) = (source, Conditions::of(bundle));
         let trail = bundle.route.split_first();
         let trail = trail.map(|(next, rest)| Trail { conditions, next: next.node, hops_after: rest.len() });
         if let Some(trail) = trail {
@@ -134,7 +134,8 @@ impl Arrivals {
     pub fn take<R: Ord>(&mut self, trail: Trail, misfit: impl Fn(&Waiting) -> R) -> Option<Waiting> {
         let alike = self.waiting.get_mut(&trail)?;
         let (place, _) = alike.iter().enumerate().min_by_key(|(_, it)| misfit(it))?;
-        let taken = alike.remove(place);
+        let mut taken = alike.remove(place);
+        taken.source.is_certain = alike.is_empty();
         if alike.is_empty() {
             self.waiting.remove(&trail);
         }

@@ -59,7 +59,8 @@ impl Bundles {
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         if let Some(value) = money_in(bundle) {
-            let (source, is_stale) = (Source { key, lane, value }, self.prices.is_stale(now));
+            let (source, is_stale) =
+                (Source { key, lane, value, is_certain: false }, self.prices.is_stale(now));
             self.arrivals.receive(now, source, bundle, is_stale, &mut self.record);
         }
     }
@@ -94,6 +95,13 @@ impl Bundles {
         flights.send(now, key, flight, books);
     }
 
+    /// The node asks a peer of the previous release for an answer.
+    pub fn send_again(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
+        let (flights, books) = &mut self.split();
+        Flights::meet(key, lane, bundle.value().unwrap_or_default(), Conditions::of(bundle), now, books);
+        flights.ask(key, books);
+    }
+
     pub fn order_fee(&mut self, fee: Ppm) {
         self.record.set_fees([fees(&self.record, &self.first_fee), &[fee]].concat());
     }
@@ -119,7 +127,7 @@ impl Bundles {
             && let Some(received) = self.arrivals.fulfil(key, counted, proofs, &mut self.record)
         {
             self.lanes[received.lane].lag.earn(now);
-            received.flight.into_iter().for_each(|flight| self.split().1.acknowledge(flight));
+            received.flight.into_iter().for_each(|flight| self.split().1.pass_on(flight));
         }
     }
 

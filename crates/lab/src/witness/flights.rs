@@ -48,6 +48,8 @@ pub struct Source {
     pub key: Key,
     pub lane: usize,
     pub value: Amount,
+    /// No other bundle that waited looked like it. Otherwise its answer may be that of another flight.
+    pub is_certain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,10 @@ pub struct Books<'a> {
 impl Flight {
     fn is_unanswered(&self) -> bool {
         matches!(self.stage, Stage::Flying | Stage::Overdue)
+    }
+
+    fn has_certain_source(&self) -> bool {
+        self.source.is_some_and(|source| source.is_certain)
     }
 
     fn is_due(&self, by: Time) -> bool {
@@ -133,8 +139,15 @@ impl Books<'_> {
         self.put(key, Some(Flight { stage, ..flight }));
     }
 
+    /// The node has fulfilled the flight's source.
+    pub fn pass_on(&mut self, key: Key) {
+        if self.record.flight(&key).is_some_and(|flight| flight.has_certain_source()) {
+            self.acknowledge(key);
+        }
+    }
+
     /// The node has shown that it counted the flight's Fulfill.
-    pub fn acknowledge(&mut self, key: Key) {
+    fn acknowledge(&mut self, key: Key) {
         if let Some(flight) = self.record.flight(&key).filter(|flight| flight.is_heard) {
             self.record.tally_mut(flight.lane).acknowledged += flight.value;
             self.put(key, None);
@@ -283,6 +296,25 @@ impl Flights {
         }
     }
 
+    /// A crash came between a flight's record and its leaving, and a peer of the previous release now sees its copy.
+    pub fn meet(
+        key: Key,
+        lane: usize,
+        value: Amount,
+        conditions: Conditions,
+        now: Time,
+        books: &mut Books<'_>,
+    ) {
+        if books.record.flight(&key).is_none() {
+            let (expiry, life, stage) =
+                (Expiry { earliest: now, latest: NEVER }, Duration::ZERO, Stage::Unsure);
+            books.put(
+                key,
+                Some(Flight { lane, value, conditions, source: None, expiry, life, stage, is_heard: false }),
+            );
+        }
+    }
+
     /// The node asks for a flight's answer. If one has come, it may have missed it.
     pub fn ask(&mut self, key: Key, books: &mut Books<'_>) {
         let Some(flight) = books.record.flight(&key) else { return };
@@ -312,7 +344,10 @@ impl Flights {
             Wait::Overdue => now,
             Wait::Until(deadline) => deadline - MARGIN - FARTHEST_MIRROR,
         };
-        let longest = if self.revived.remove(&key) { now + flight.life } else { NEVER };
+        let longest = if self.revived.contains(&key) { now + flight.life } else { NEVER };
+        if flight.has_certain_source() {
+            self.revived.remove(&key);
+        }
         flight.expiry.earliest = flight.expiry.earliest.min(until).min(longest);
         books.record.set_flight(key, Some(flight));
         self.list(key, flight.expiry);

@@ -239,11 +239,13 @@ impl Witness {
         let (key, bundles) = (|id| Key { peer, id }, &mut self.bundles);
         let Peer { lanes, clock, .. } = &self.peers[peer];
         match frame {
-            Frame::Prepare(Bundle { id, resent: true, .. }) => bundles.ask(peer, [id], false),
-            Frame::Prepare(bundle) => {
-                let (lane, expiry) = (lanes.get(&bundle.method), clock.expiry(bundle.deadline));
-                lane.into_iter().for_each(|&lane| bundles.send(now, key(bundle.id), lane, &bundle, expiry));
-            }
+            Frame::Prepare(bundle) => match lanes.get(&bundle.method) {
+                Some(&lane) if bundle.resent => bundles.send_again(now, key(bundle.id), lane, &bundle),
+                Some(&lane) => {
+                    bundles.send(now, key(bundle.id), lane, &bundle, clock.expiry(bundle.deadline))
+                }
+                None => {}
+            },
             Frame::Open(Open { flights, is_last }) => {
                 bundles.ask(peer, flights.iter().map(|(id, _)| *id), is_last)
             }

@@ -99,7 +99,7 @@ fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_
 /// Each of these once misled the witness about a bundle that a crash had caught in flight.
 #[test]
 fn a_flight_is_judged_by_the_bundle_that_it_was_made_from() {
-    for seed in [4220, 515, 605, 814, 1604, 1896, 2080, 2128, 4006] {
+    for seed in [4220, 515, 605, 814, 1604, 1896, 2080, 2128, 4006, 7144, 8730] {
         assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
     }
     for seed in 1..=40 {
