@@ -12,6 +12,7 @@
 //! `Journal::flush` has committed.
 
 mod earnings;
+mod recount;
 mod stakes;
 mod unpaid;
 

@@ -5,6 +5,7 @@
 mod agreement;
 mod business;
 mod cashier;
+mod invariants;
 mod lost;
 mod operator;
 mod ports;

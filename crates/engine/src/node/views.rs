@@ -5,11 +5,9 @@ use std::ops::Bound;
 
 use tallow_journal::Context;
 use tallow_money::{Name, Total};
-use tallow_wire::NodeId;
 
 use super::Node;
 use crate::address::Address;
-use crate::frame::BundleId;
 use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
@@ -62,11 +60,6 @@ impl Node {
             hung_hubs: self.funding.hung_hubs(cx.now.time),
             feed_stalled: self.prices.is_feed_stalled(cx.now),
         }
-    }
-
-    /// The id under which the bundle that `peer` calls `id` goes on, if it is in flight.
-    pub fn forwards_as(&self, peer: NodeId, id: BundleId) -> Option<BundleId> {
-        self.switch.forwards_as(self.links.find(peer)?, id)
     }
 
     /// Oldest first.

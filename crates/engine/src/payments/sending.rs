@@ -43,6 +43,8 @@ pub(super) struct Sending {
     /// What it has set aside of its account. The switch holds `unsettled` besides.
     pub held: Total,
     pub unsettled: Unsettled,
+    /// What an outside receiver said of a lost packet: the amount that it brought, and the total then.
+    pub late_reply: Option<(u64, Option<u64>)>,
     /// The ILP address and the keys, once something has been sent.
     pub envelope: Option<Box<(String, Envelope)>>,
     pub waiters: Vec<(Timer, Ticket)>,
@@ -143,6 +145,7 @@ impl Sending {
             key: EntryKey::default(),
             held: Total::ZERO,
             unsettled: Unsettled::default(),
+            late_reply: None,
             envelope: None,
             waiters: Vec::new(),
             retry_at: None,

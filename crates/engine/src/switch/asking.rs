@@ -6,7 +6,7 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, Position};
 use tallow_wire::{Conn, Malformed, Time, encode};
 
-use super::flights::State;
+use super::flights::{State, proofs_in};
 use super::{Flight, MARGIN, Parts, Switch, previous};
 use crate::frame::{BundleId, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
@@ -178,12 +178,7 @@ impl Switch {
             return self.end_wait(cx, parts, id, flight);
         }
         match std::mem::replace(&mut flight.state, State::Flying) {
-            State::Proved(fulfill) => {
-                let Ok(Some(Frame::Fulfill(_, _, proofs))) = Frame::read(&fulfill) else {
-                    unreachable!("this node encoded it")
-                };
-                self.conclude(cx, parts, id, flight, Ok(proofs));
-            }
+            State::Proved(fulfill) => self.conclude(cx, parts, id, flight, Ok(proofs_in(&fulfill))),
             _ => self.flights.insert(id, flight),
         }
     }

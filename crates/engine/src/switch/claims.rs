@@ -9,6 +9,7 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Name, Total};
 
 use crate::accounts::Accounts;
+use crate::recount::{Checked, Recount, agree};
 use crate::store::{Claim, FlightRecord, Party};
 use crate::upstream::Upstream;
 
@@ -20,7 +21,14 @@ pub(crate) struct Claims {
     /// Of clients' packets and of payments that have ended. Only the operator settles it.
     lost: BTreeMap<Balance, Total>,
     /// The payments that have had a late answer, until they are told.
-    news: VecDeque<EntryKey>,
+    news: VecDeque<(EntryKey, Option<LateFulfill>)>,
+}
+
+/// The attempt that was fulfilled, and the data of its first part.
+#[derive(Debug)]
+pub(crate) struct LateFulfill {
+    pub number: u32,
+    pub data: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +71,7 @@ impl Claims {
         !self.news.is_empty()
     }
 
-    pub fn next_news(&mut self) -> Option<EntryKey> {
+    pub fn next_news(&mut self) -> Option<(EntryKey, Option<LateFulfill>)> {
         self.news.pop_front()
     }
 
@@ -90,10 +98,11 @@ impl Claims {
         accounts: &mut Accounts,
         source: Upstream,
         (taken, lost): (Total, Total),
+        data: Option<&[u8]>,
     ) {
         let balance @ (account, method) = balance_of(source);
-        if let Upstream::Payment { key, .. } = source {
-            self.news.push_back(key);
+        if let Upstream::Payment { key, number, .. } = source {
+            self.news.push_back((key, data.map(|data| LateFulfill { number, data: data.into() })));
             return self.amend(cx, accounts, key, |entry| {
                 entry.overdue -= taken;
                 entry.claim.lost += lost;
@@ -183,6 +192,19 @@ impl Claims {
         for (&(account, method), lost) in self.lost.iter().chain(of_payments) {
             accounts.under_way_mut(account, method).lost += *lost;
         }
+    }
+
+    /// `overdue` is what each payment's overdue flights add up to.
+    pub(super) fn recount(&self, sums: &mut Recount, overdue: BTreeMap<EntryKey, Total>) -> Checked {
+        let kept =
+            self.payments.iter().map(|(key, entry)| (*key, entry.overdue)).filter(|it| it.1 > Total::ZERO);
+        agree(format_args!("what payments have overdue"), kept.collect(), overdue)?;
+        self.lost.iter().for_each(|(balance, lost)| sums.accounts.entry(*balance).or_default().lost += *lost);
+        for entry in self.payments.values() {
+            let sum = sums.accounts.entry(entry.balance).or_default();
+            (sum.overdue, sum.lost) = (sum.overdue + entry.unsettled().overdue, sum.lost + entry.claim.lost);
+        }
+        Ok(())
     }
 
     pub(super) fn checkpoint(&self) -> impl Iterator<Item = FlightRecord> {

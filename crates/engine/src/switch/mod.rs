@@ -24,6 +24,7 @@ mod overdue;
 mod owed;
 mod parts;
 mod previous;
+mod recount;
 mod refusals;
 mod revival;
 mod shares;
@@ -42,7 +43,7 @@ use tallow_wire::{Now, SecretKey, Time, earliest};
 
 pub(crate) use self::asking::Memory;
 use self::claims::Claims;
-pub(crate) use self::claims::Unsettled;
+pub(crate) use self::claims::{LateFulfill, Unsettled};
 pub use self::client::MAX_POSTS;
 use self::conditions::Conditions;
 use self::exits::Exits;

@@ -85,7 +85,8 @@ impl Switch {
             let rejection = self.counted(expired());
             return self.fail(cx, parts, id, flight, rejection);
         }
-        let (upstream, is_fulfilled) = (flight.passage.upstream, matches!(flight.state, State::Proved(_)));
+        let (upstream, data) =
+            (flight.passage.upstream, flight.proofs().map(|proofs| proofs[0].data.to_vec()));
         let rejection = self.counted(match upstream {
             Upstream::Client { .. } => Rejection::new(
                 Code::R00_TRANSFER_TIMED_OUT,
@@ -99,8 +100,8 @@ impl Switch {
         self.keep_reject(cx, parts, upstream, &rejection);
         self.keep_overdue(cx, parts, id, flight);
         self.reject_after(cx, parts, durable_at, upstream, rejection);
-        if is_fulfilled {
-            self.hear_late(cx, parts, id, true);
+        if data.is_some() {
+            self.hear_late(cx, parts, id, data.as_deref());
         }
     }
 
@@ -125,15 +126,15 @@ impl Switch {
         );
     }
 
-    /// The next hop has answered an overdue flight.
+    /// The next hop has answered an overdue flight. A Fulfill comes with the `data` of its first part.
     pub(super) fn hear_late(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         id: BundleId,
-        is_fulfilled: bool,
+        data: Option<&[u8]>,
     ) {
-        self.end_overdue(cx, parts, id, if is_fulfilled { Total::MAX } else { Total::ZERO });
+        self.end_overdue(cx, parts, id, if data.is_some() { Total::MAX } else { Total::ZERO }, data);
     }
 
     /// Up to `most_lost` of what it gave is lost, which is returned.
@@ -143,6 +144,7 @@ impl Switch {
         parts: &mut Parts<'_>,
         id: BundleId,
         most_lost: Total,
+        data: Option<&[u8]>,
     ) -> Total {
         let Flight { passage, downstream, .. } = self.flights.remove_overdue(id);
         let Downstream::Peer { link, lane } = downstream else {
@@ -157,7 +159,7 @@ impl Switch {
         let pair = passage.pair(downstream);
         match pair {
             Some(pair) => parts.books.restake(pair, |stakes| stakes.overdue -= taken),
-            None => self.claims.end(cx, parts.accounts, passage.upstream, (taken, unearned)),
+            None => self.claims.end(cx, parts.accounts, passage.upstream, (taken, unearned), data),
         }
         if lost > Total::ZERO {
             parts.books.lose(cx, (lane, lost), pair.map(|pair| (pair.from, unearned)));
@@ -172,7 +174,7 @@ impl Switch {
         let mut unexplained = parts.books[lane].loss().saturating_sub(parts.books[lane].counters().lost);
         for id in self.flights.overdue_on(lane) {
             if unexplained > Total::ZERO || parts.books[lane].limits.is_none() {
-                unexplained -= self.end_overdue(cx, parts, id, unexplained);
+                unexplained -= self.end_overdue(cx, parts, id, unexplained, None);
             }
         }
     }

@@ -46,6 +46,7 @@ pub struct AccountTerms {
     /// How many of the account's own ILP packets may be in flight, each way.
     pub count: Option<u32>,
     /// How far beyond the balance a payment may go to try again beside an overdue flight. Defaults to 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub retry_allowance: Option<Total>,
     #[serde(default)]
     pub interledger: Interledger,

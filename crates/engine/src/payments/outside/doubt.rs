@@ -343,11 +343,12 @@ impl Payments {
     ) {
         let (until, stage) = (sending.progress.payment.sent + value, sending.outside().stage);
         self.charge_until(cx, host, sending, until);
+        let (amount, total) = sending.late_reply.take().unzip();
         match stage {
             // It was one piece of a reimbursement.
             _ if sending.progress.doubt() > Total::ZERO => {}
             Stage::Reimbursing(arrived) => self.settle_arrival(cx, host, sending, arrived),
-            _ => sending.count_packet(cx.now.time, None, None),
+            _ => sending.count_packet(cx.now.time, amount, total.flatten()),
         }
     }
 
