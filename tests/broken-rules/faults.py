@@ -27,7 +27,7 @@ FAULTS = {
     "count-late-fulfills": Fault("rule 4"),
     "count-duplicate-fulfills": Fault("rule 4"),
     "answer-before-durable": Fault("P2"),
-    "forget-duplicates-over-a-restart": Fault("MISSED", RESTARTS),
+    "forget-duplicates-over-a-restart": Fault("has drifted", RESTARTS),
     "leave-before-durable": Fault("gave up"),
     "leave-flights-out-of-open": Fault("gave up", RESTARTS),
     "lose-a-flight-off-the-books": Fault("has drifted", NEIGHBOUR),
