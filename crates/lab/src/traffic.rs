@@ -18,6 +18,7 @@ use crate::scenario::{self, Act};
 
 /// The limit of an exact payment, over what it needs.
 const EXACT_LIMIT: f64 = 10.0;
+const FIRST_RETRY: Duration = Duration::from_millis(100);
 
 /// From the sender's home method to the receiver's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +108,19 @@ impl Payment {
         self.ends().iter().all(|&end| plan.schedule.condition(end, self.due).is_sound())
     }
 
-    /// The same for the hubs of its two methods.
+    /// Whether it is judged as good or bad whatever state its ends are in: both are honest, and have standbys.
+    pub fn is_insured(&self, plan: &Plan) -> bool {
+        let is_honest = |end| plan.schedule.condition(end, self.due).acts.is_empty();
+        self.ends().into_iter().all(|end| plan.has_standby(end) && is_honest(end))
+    }
+
+    /// When its client sends it again, if it is refused as busy at that time. Each wait is as long as all before it.
+    pub fn retry_at(&self, plan: &Plan, refused: Duration) -> Option<Duration> {
+        let next = refused + refused.saturating_sub(self.due).max(FIRST_RETRY);
+        (next < self.due + Duration::from_secs_f64(plan.scenario.traffic.retry_s)).then_some(next)
+    }
+
+    /// The same as [`Payment::counts`] for the hubs of its two methods.
     pub fn has_hubs(&self, plan: &Plan) -> bool {
         self.hubs(plan).iter().all(|&hub| plan.schedule.condition(hub, self.due).is_sound())
     }
@@ -172,8 +185,12 @@ impl Traffic {
         self.next_due().filter(|&due| due <= now)?;
         let Reverse((due, place)) = self.next.pop()?;
         let sender = &mut self.senders[place];
-        let payment =
+        let mut payment =
             Payment { number: sender.drawn, due, ..Payment::draw(plan, sender.node, &mut sender.rng) };
+        for (corridors, share) in plan.schedule.shifts(due) {
+            let moved = plan.demand.shifted([sender.node, payment.receiver], corridors, &mut sender.rng);
+            payment.receiver = moved.filter(|_| sender.rng.random_bool(share)).unwrap_or(payment.receiver);
+        }
         sender.drawn += 1;
         self.schedule(plan, place, due);
         Some(payment)
@@ -261,6 +278,30 @@ mod tests {
         all.retain(|payment| senders.contains(&payment.sender));
         assert!(all.len() > 1000);
         assert_eq!(draw(&shared, senders), all);
+    }
+
+    #[test]
+    fn a_shift_moves_its_share_of_the_busiest_corridor_only_while_it_lasts() {
+        let plan =
+            plan(MEDIUM, "[[event]]\nat_s = 5\nfor_s = 5\nevery_s = 10\nkind = 'shift'\nshare = 0.5", 1);
+        let payments = draw(&plan, 0..300);
+        let corridor = |it: &Payment| {
+            [it.sender, it.receiver].map(|end| (plan.nodes[end].country, plan.nodes[end].home))
+        };
+        let from = |s| {
+            let span = WARM_UP + Duration::from_secs(s)..WARM_UP + Duration::from_secs(s + 5);
+            let mut counts = std::collections::BTreeMap::<_, f64>::new();
+            payments
+                .iter()
+                .filter(|it| span.contains(&it.due))
+                .for_each(|it| *counts.entry(corridor(it)).or_default() += 1.0);
+            counts
+        };
+        let (busiest, usual) = from(0).into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).unwrap();
+        for (s, share) in [(5, 0.5), (10, 1.0), (15, 0.5)] {
+            assert_near(from(s)[&busiest], usual * share, 0.12);
+            assert_near(from(s).values().sum(), from(0).values().sum(), 0.04);
+        }
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub struct Faults<'a> {
     /// When to copy whose disk, and for the kill at which time.
     copies: VecDeque<(Duration, Instance, Duration)>,
     killed: BTreeSet<Instance>,
+    /// When each process that limps next stops or goes on.
+    limps: BTreeMap<Instance, Duration>,
     /// When each process that has been restarted last started.
     started: BTreeMap<Instance, Duration>,
     /// The processes that stopped by themselves. Only a full disk excuses that, and nothing excuses a crash.
@@ -52,8 +54,8 @@ impl<'a> Faults<'a> {
             .flat_map(|(at, process)| mesh.plan.instances_of(process).map(move |it| (at, it)))
             .filter(is_here)
             .collect();
-        let (killed, started, violations) = Default::default();
-        Self { mesh, changes, copies: copies.into_iter().collect(), killed, started, violations }
+        let (killed, limps, started, violations) = Default::default();
+        Self { mesh, changes, copies: copies.into_iter().collect(), killed, limps, started, violations }
     }
 
     /// Does nothing from that time on.
@@ -76,8 +78,11 @@ impl<'a> Faults<'a> {
             while let Some((_, process)) = self.changes.pop_front_if(|change| change.0 <= moment) {
                 due.insert(process);
             }
+            due.extend(self.limps.extract_if(.., |_, at| *at <= moment).map(|(process, _)| process));
             self.bring_into_line(&due, moment)?;
-            let next = [self.changes.front().map(|change| change.0), self.copies.front().map(|copy| copy.0)];
+            let limp = self.limps.values().min().copied();
+            let next =
+                [self.changes.front().map(|change| change.0), self.copies.front().map(|copy| copy.0), limp];
             self.mesh.clock.sleep_until(next.into_iter().flatten().fold(now + WATCH, Duration::min)).await;
         }
     }
@@ -126,7 +131,9 @@ impl<'a> Faults<'a> {
                 mesh.start(process)?;
                 self.started.insert(process, at);
             }
-            mesh.children().signal(process, if condition.paused { Signal::STOP } else { Signal::CONT });
+            self.limps.extend(condition.limp.map(|limp| (process, limp.phase(at).1)));
+            mesh.children()
+                .signal(process, if condition.stands_still(at) { Signal::STOP } else { Signal::CONT });
         }
         Ok(())
     }

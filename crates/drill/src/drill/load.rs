@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tallow_engine::PaymentState;
 use tallow_lab::plan::{Process, customer, deal};
+use tallow_lab::report::Answer;
 use tallow_lab::traffic::{Payment, Traffic, payments_per_s};
 use tallow_server::api::{Cause, Client, ClientError, NewPayment, Outcome};
 use tokio::sync::{mpsc, oneshot};
@@ -77,6 +78,8 @@ struct Sender {
     /// By line.
     asked: HashMap<u64, Ask>,
     held: Vec<Payment>,
+    /// Refused as busy, each with when its client tries again.
+    retries: Vec<(Duration, Payment)>,
 }
 
 #[derive(Clone, Copy)]
@@ -135,7 +138,7 @@ impl Load {
             match payment.due {
                 due if due <= saved.max(progress.forgotten) => {}
                 due if due <= saved + UNSAVED => progress.open(payment),
-                _ => progress.tally.exclude(&payment),
+                _ => progress.tally.exclude(plan, &payment, &Answer::default()),
             }
         }
         progress.outages.push(saved..now);
@@ -166,7 +169,7 @@ impl Load {
             let mut progress = self.progress.borrow_mut();
             while let Some(payment) = traffic.pop(plan, until) {
                 if plan.schedule.condition(Process::Node(payment.sender), payment.due).dead.is_some() {
-                    progress.tally.exclude(&payment);
+                    progress.tally.exclude(plan, &payment, &Answer::default());
                 } else {
                     progress.open(payment);
                     self.ask(Ask { payment, has_waited: false });
@@ -213,6 +216,9 @@ impl Load {
             for sender in self.senders.values().filter(|sender| sender.borrow().lines.is_some()) {
                 let held = std::mem::take(&mut sender.borrow_mut().held);
                 held.into_iter().for_each(|payment| self.ask(Ask { payment, has_waited: true }));
+                let now = self.mesh.clock.now();
+                let due = Vec::from_iter(sender.borrow_mut().retries.extract_if(.., |(at, _)| *at <= now));
+                due.into_iter().for_each(|(_, payment)| self.ask(Ask { payment, has_waited: false }));
             }
             self.progress.borrow_mut().count(&self.mesh);
         }
@@ -226,7 +232,7 @@ impl Load {
                 let mut held = std::mem::take(&mut broken.held);
                 held.extend(broken.asked.values().map(|ask| ask.payment));
                 held.sort_by_key(|payment| payment.number);
-                Sender { held, ..Sender::default() }
+                Sender { held, retries: std::mem::take(&mut broken.retries), ..Sender::default() }
             });
             sleep(RETRY).await;
         }
@@ -252,6 +258,11 @@ impl Load {
         match (outcome.payment, outcome.error.map(|problem| problem.code)) {
             (Some(told), _) if told.state != PaymentState::Pending => {
                 progress.answered(&self.mesh, payment, &told)
+            }
+            (_, Some(Cause::Busy))
+                if !has_waited && let Some(at) = payment.retry_at(&self.mesh.plan, self.mesh.clock.now()) =>
+            {
+                sender.borrow_mut().retries.push((at, payment));
             }
             (_, Some(cause)) if cause != Cause::Unavailable && !(cause == Cause::Busy && has_waited) => {
                 progress.refused(self.mesh.clock.now(), payment, format!("{cause:?}"));

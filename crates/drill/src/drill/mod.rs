@@ -4,6 +4,7 @@
 //! the faults that fall on it, and ends with a [`Record`].
 
 mod cast;
+mod churn;
 mod closing;
 mod cues;
 mod demo;
@@ -205,6 +206,7 @@ impl Drill {
         for node in mesh.nodes() {
             tokio::spawn(closing::keep_paying_out(mesh.clone(), node));
         }
+        churn::begin(&mesh);
         self.measure(rejoined.is_some()).await;
         self.say("waiting for the last answers");
         for thread in threads {

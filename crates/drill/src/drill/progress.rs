@@ -86,12 +86,12 @@ impl Progress {
             else {
                 return false;
             };
+            let &Ending { at, fulfilled, ref code, hops, cost_ppm } = ending;
+            let answer = Answer { at, fulfilled, code: code.as_deref(), hops, cost_ppm };
             if ends_up && payment.counts(&mesh.plan) {
-                let &Ending { at, fulfilled, ref code, hops, cost_ppm } = ending;
-                let answer = Answer { at, fulfilled, code: code.as_deref(), hops, cost_ppm };
                 self.tally.count(payment, &answer, hubs_up && payment.has_hubs(&mesh.plan));
             } else {
-                self.tally.exclude(payment);
+                self.tally.exclude(&mesh.plan, payment, &answer);
             }
             self.uncounted.pop_front();
         }

@@ -16,7 +16,7 @@ use tallow_wire::{WallTime, decode, encode};
 
 use crate::mesh::LastWords;
 
-const HEADER: &[u8] = b"tallow drill record 4\n";
+const HEADER: &[u8] = b"tallow drill record 5\n";
 const COMPRESSION: u8 = 6;
 const LARGEST: usize = 1 << 30;
 

@@ -117,9 +117,13 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
     part.brief.acts.iter().fold(node, |node, &act| match act {
         Act::CaptureAll => part.perform(act, CaptureAll::new(part), node),
         Act::NeverFund => part.perform(act, NeverFund::new(part), node),
-        Act::Overspend | Act::FulfilLate | Act::FulfilTwice | Act::BadPreimage | Act::Stall | Act::Skim => {
-            part.perform(act, Meddler::new(act, part), node)
-        }
+        Act::Overspend
+        | Act::FulfilLate
+        | Act::FulfilTwice
+        | Act::BadPreimage
+        | Act::Stall
+        | Act::StallMoney
+        | Act::Skim => part.perform(act, Meddler::new(act, part), node),
         Act::Jam | Act::Squeeze | Act::Dust | Act::QueueAhead => {
             part.perform(act, Ambusher::new(act, part), node)
         }

@@ -26,7 +26,7 @@ const FULLEST: usize = 2 << 20;
 /// A skimmer takes up to this much, so that some thefts fit inside the sender's slippage.
 const GREEDIEST_PPM: u64 = 30_000;
 
-/// Performs one of `stall`, `fulfil-late`, `fulfil-twice`, `bad-preimage`, `skim` and `overspend`.
+/// Performs one of `stall`, `stall-money`, `fulfil-late`, `fulfil-twice`, `bad-preimage`, `skim` and `overspend`.
 pub struct Meddler {
     act: Act,
     cue: Cue,
@@ -89,14 +89,15 @@ impl Meddler {
 impl Layer for Meddler {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         if let NetEvent::Frame(conn, frame) = event
-            && matches!(self.act, Act::Stall | Act::FulfilLate)
+            && matches!(self.act, Act::Stall | Act::StallMoney | Act::FulfilLate)
             && let Some(Frame::Prepare(bundle)) = self.read(wire, conn, frame, &[Kind::Prepare])
             && self.takes(bundle.id)
         {
-            if self.act == Act::Stall {
-                return Verdict::Drop;
+            match self.act {
+                Act::FulfilLate => _ = self.deadlines.insert((conn, bundle.id), bundle.deadline),
+                Act::StallMoney if bundle.value() == Ok(Amount::ZERO) => {}
+                _ => return Verdict::Drop,
             }
-            self.deadlines.insert((conn, bundle.id), bundle.deadline);
         }
         Verdict::Pass
     }

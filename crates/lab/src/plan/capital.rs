@@ -5,7 +5,7 @@ use tallow_money::Total;
 
 use super::flows::{Flows, offered};
 use super::{Lane, Plan, Target, WARM_UP};
-use crate::scenario::Sizing;
+use crate::scenario::{SizedFor, Sizing};
 
 /// The scenario's budget for holds assumes routes of this many hops.
 const BUDGET_HOPS: f64 = 4.0;
@@ -83,7 +83,7 @@ impl Plan {
         let usd = |payer: fn(&Lane, usize) -> usize| {
             self.lanes_in(node, method).map(|lane| lane.flows[payer(lane, node)].first.usd).sum::<f64>()
         };
-        usd(Lane::side).max(usd(|lane, node| 1 - lane.side(node))) * self.highest_surge()
+        usd(Lane::side).max(usd(|lane, node| 1 - lane.side(node))) * self.foreseen_surge()
     }
 
     pub fn lanes_in(&self, node: usize, method: usize) -> impl Iterator<Item = &Lane> {
@@ -93,7 +93,7 @@ impl Plan {
 
     /// The most that all hold limits may add up to, above their floors.
     pub fn hold_budget_usd(&self) -> f64 {
-        self.scenario.limits.hold_s * self.offered_usd() * self.highest_surge() * BUDGET_HOPS
+        self.scenario.limits.hold_s * self.offered_usd() * self.foreseen_surge() * BUDGET_HOPS
     }
 
     pub fn hold_limits_usd(&self) -> f64 {
@@ -139,6 +139,11 @@ impl Plan {
     /// The longest that traffic runs without the treasury.
     pub(super) fn unrestored_s(&self) -> f64 {
         self.treasury_period().as_secs_f64()
+    }
+
+    /// The surge for which limits are set.
+    pub(super) fn foreseen_surge(&self) -> f64 {
+        if self.scenario.limits.sized_for == SizedFor::Peak { self.highest_surge() } else { 1.0 }
     }
 
     pub fn highest_surge(&self) -> f64 {

@@ -29,6 +29,8 @@ pub struct Demand {
     groups: Vec<Group>,
     /// For each sending group, the draw of a receiving group.
     destinations: Vec<WeightedIndex<f64>>,
+    /// Each pair of a sending and a receiving group, from the busiest down.
+    corridors: Vec<[usize; 2]>,
 }
 
 /// The nodes of one country that use one method.
@@ -70,13 +72,32 @@ impl Demand {
         }
         let mut flows = corridors(scenario, &groups);
         (0..FITTING_ROUNDS).for_each(|_| fit(&mut flows, &groups, scenario.traffic.swap_share));
+        let corridors = ranked(flows.iter().flatten().copied()).into_iter();
+        let corridors = corridors.map(|place| [place / groups.len(), place % groups.len()]).collect();
         let destinations = flows.into_iter().map(weighted).collect();
-        Self { sends, receives, group_of, groups, destinations }
+        Self { sends, receives, group_of, groups, destinations, corridors }
     }
 
     /// Never the sender itself.
     pub fn draw_receiver(&self, sender: usize, rng: &mut ChaCha8Rng) -> usize {
-        let group = &self.groups[self.destinations[self.group_of[sender]].sample(rng)];
+        self.draw_in(self.destinations[self.group_of[sender]].sample(rng), sender, rng)
+    }
+
+    /// If these two are in one of the `busiest` corridors: a receiver where the next corridor that ends elsewhere does.
+    pub fn shifted(
+        &self,
+        [sender, receiver]: [usize; 2],
+        busiest: usize,
+        rng: &mut ChaCha8Rng,
+    ) -> Option<usize> {
+        let own = [sender, receiver].map(|node| self.group_of[node]);
+        let place = self.corridors.iter().take(busiest).position(|corridor| *corridor == own)?;
+        let [_, to] = self.corridors[place..].iter().find(|[_, to]| *to != own[1])?;
+        Some(self.draw_in(*to, sender, rng))
+    }
+
+    fn draw_in(&self, group: usize, sender: usize, rng: &mut ChaCha8Rng) -> usize {
+        let group = &self.groups[group];
         let receiver = group.nodes[group.receiver.sample(rng)];
         if receiver != sender {
             return receiver;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallow_wire::WallTime;
 
 use super::{Instance, Process};
-use crate::scenario::{Act, Disk, Fault};
+use crate::scenario::{Act, Disk, Fault, Limp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Target {
@@ -18,6 +18,7 @@ pub enum Target {
     /// The price of one method's asset.
     Price(usize),
     Traffic,
+    Corridors,
 }
 
 /// One fault on one target, on the run's clock.
@@ -46,6 +47,7 @@ pub struct Condition {
     /// With the disk of the earliest kill that is in force. Only the kill that finds the process alive counts.
     pub dead: Option<Disk>,
     pub paused: bool,
+    pub limp: Option<Limp>,
     /// Nothing that it sends arrives.
     pub mute: bool,
     /// Nothing that is sent to it arrives.
@@ -75,10 +77,16 @@ impl Condition {
                 Fault::FeedStall => now.feed_stalled = true,
                 Fault::ClockSkew { ms } => now.skew_ms += ms,
                 Fault::Hostile(ref acts) => now.acts.extend(acts),
-                Fault::Surge { .. } | Fault::PriceJump { .. } => {}
+                Fault::Limp(limp) => now.limp = Some(limp),
+                Fault::Surge { .. } | Fault::PriceJump { .. } | Fault::Shift { .. } => {}
             }
         }
         now
+    }
+
+    /// Whether it is paused, or in the still part of its limp.
+    pub fn stands_still(&self, at: Duration) -> bool {
+        self.paused || self.limp.is_some_and(|limp| limp.phase(at).0)
     }
 
     /// What the process's wall clock shows.

@@ -21,6 +21,8 @@ pub struct MachineEvents<'a> {
     instances: BTreeMap<Process, Vec<Instance>>,
     /// By machine: when it is back.
     back_at: BTreeMap<usize, Duration>,
+    /// No other event picks a machine while it limps.
+    limping: Vec<(usize, Episode)>,
     pub episodes: Vec<(Target, Episode)>,
     pub replacements: BTreeMap<Process, u8>,
     /// By machine: when it is lost for good.
@@ -37,6 +39,7 @@ impl<'a> MachineEvents<'a> {
             plan,
             instances,
             back_at: BTreeMap::new(),
+            limping: Vec::new(),
             episodes: Vec::new(),
             replacements: BTreeMap::new(),
             losses: BTreeMap::new(),
@@ -46,6 +49,10 @@ impl<'a> MachineEvents<'a> {
     /// Events must come in the order of their times.
     pub fn strike(&mut self, event: &Event, index: usize, Episode { from, until, fault }: Episode) {
         let machines = self.pick(event, index, from);
+        if matches!(fault, Fault::Limp(_)) {
+            let episode = Episode { from, until, fault };
+            return self.limping.extend(machines.into_iter().map(|machine| (machine, episode.clone())));
+        }
         self.back_at.extend(machines.iter().map(|machine| (*machine, until)));
         let (plan, is_loss) = (self.plan, fault != Fault::Pause);
         if is_loss && event.for_s.is_none() {
@@ -58,11 +65,7 @@ impl<'a> MachineEvents<'a> {
             let mut struck = instances.clone();
             struck.retain(|instance| machines.contains(&plan.placement.group_of(*instance)));
             for &instance in &struck {
-                let target = if plan.has_standby(process) {
-                    Target::Instance(instance)
-                } else {
-                    Target::Process(process)
-                };
+                let target = target_of(plan, instance);
                 // A lost machine is silent, so it is frozen. It is emptied only when the run brings it back.
                 self.episodes.push((target, Episode { from, until, fault: Fault::Pause }));
                 let emptied = Episode { from: until - INSTANT, until, fault: Fault::Kill(Disk::Empty) };
@@ -84,6 +87,37 @@ impl<'a> MachineEvents<'a> {
         }
     }
 
+    /// Once all machines are struck, since standbys that replace lost ones limp with the rest of their machine.
+    pub fn limp(&mut self) {
+        for &instance in self.instances.values().flatten() {
+            let own =
+                self.limping.iter().filter(|(machine, _)| *machine == self.plan.placement.group_of(instance));
+            self.episodes.extend(own.map(|(_, episode)| (target_of(self.plan, instance), episode.clone())));
+        }
+    }
+
+    /// Machine by machine, as an upgrade goes. An instance that is lost or frozen at its turn is passed over.
+    pub fn restart_in_turn(&mut self, start: Duration, over: Duration, each: Duration) {
+        let mut all = Vec::from_iter(self.instances.values().flatten().copied());
+        all.sort_by_key(|&instance| (self.plan.placement.group_of(instance), instance));
+        let mut away = BTreeMap::<_, Vec<_>>::new();
+        self.episodes
+            .iter()
+            .for_each(|(target, it)| away.entry(*target).or_default().push(it.from..it.until));
+        for (turn, &instance) in all.iter().enumerate() {
+            // In whole milliseconds, which every clock can show.
+            let after = Duration::from_millis(over.as_millis() as u64 * turn as u64 / all.len() as u64);
+            let (from, target) = (start + after, target_of(self.plan, instance));
+            let is_away = away
+                .get(&target)
+                .is_some_and(|spans| spans.iter().any(|it| it.start < from + each && from < it.end));
+            if from < self.plan.end() && !is_away {
+                self.episodes
+                    .push((target, Episode { from, until: from + each, fault: Fault::Kill(Disk::Kept) }));
+            }
+        }
+    }
+
     fn pick(&self, event: &Event, index: usize, at: Duration) -> Vec<usize> {
         let plan = self.plan;
         let runs_on = |process: Process| plan.placement.group_of(self.instances[&process][0]);
@@ -101,11 +135,23 @@ impl<'a> MachineEvents<'a> {
         }
         let mut picked = Vec::new();
         for machine in order {
-            if !picked.contains(&machine) && self.back_at.get(&machine).is_none_or(|back| *back <= at) {
+            let limps = self.limping.iter().any(|(it, episode)| *it == machine && at < episode.until);
+            if !picked.contains(&machine)
+                && !limps
+                && self.back_at.get(&machine).is_none_or(|back| *back <= at)
+            {
                 picked.push(machine);
             }
         }
         picked.truncate(event.count);
         picked
+    }
+}
+
+fn target_of(plan: &Plan, instance: Instance) -> Target {
+    if plan.has_standby(instance.process) {
+        Target::Instance(instance)
+    } else {
+        Target::Process(instance.process)
     }
 }

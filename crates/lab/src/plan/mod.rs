@@ -4,6 +4,7 @@
 //! run's clock, which starts when the network is ready: the measured time begins at [`WARM_UP`].
 
 mod capital;
+mod churn;
 mod demand;
 mod episode;
 mod fees;
@@ -24,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
+pub use churn::Churn;
 pub use demand::Demand;
 pub use episode::{Condition, Episode, Target};
 pub use fees::{DEAREST_SWAP, RELAY_FEE};

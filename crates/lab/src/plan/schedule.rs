@@ -21,8 +21,8 @@ impl Schedule {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut episodes = BTreeMap::<_, Vec<_>>::new();
         let mut of_machines = Vec::new();
-        for (index, event) in plan.scenario.events.iter().enumerate() {
-            let from = WARM_UP + Duration::from_secs_f64(event.at_s);
+        let mut in_turn = Vec::new();
+        for (index, event, from) in occurrences(plan) {
             // Even the shortest kill is a kill.
             let lasts = |for_s| Duration::from_secs_f64(for_s).max(Duration::from_millis(1));
             let until = event.for_s.map_or(Duration::MAX, |for_s| from + lasts(for_s));
@@ -35,11 +35,16 @@ impl Schedule {
             for target in targets(plan, event, index) {
                 episodes.entry(target).or_default().push(episode.clone());
             }
+            if let (Role::EachInTurn { ms }, Some(for_s)) = (event.role, event.for_s) {
+                in_turn.push((from, Duration::from_secs_f64(for_s), Duration::from_millis(ms.max(1).into())));
+            }
             of_machines.extend((event.role == Role::WholeMachine).then_some((event, index, episode)));
         }
         of_machines.sort_by_key(|(.., episode)| episode.from);
         let mut machines = MachineEvents::new(plan);
         of_machines.into_iter().for_each(|(event, index, episode)| machines.strike(event, index, episode));
+        in_turn.into_iter().for_each(|(from, over, each)| machines.restart_in_turn(from, over, each));
+        machines.limp();
         for (target, episode) in machines.episodes {
             episodes.entry(target).or_default().push(episode);
         }
@@ -132,10 +137,30 @@ impl Schedule {
         in_force(self.episodes(target), at).map(factor).product()
     }
 
+    /// How many corridors each shift in force takes, and what share of their payments.
+    pub fn shifts(&self, at: Duration) -> impl Iterator<Item = (usize, f64)> {
+        in_force(self.episodes(Target::Corridors), at).filter_map(|fault| match *fault {
+            Fault::Shift { corridors, share } => Some((corridors, share)),
+            _ => None,
+        })
+    }
+
     /// The first moment after `at` when [`Schedule::factor`] may change.
     pub fn next_change(&self, target: Target, at: Duration) -> Duration {
         Episode::next_edge(self.episodes(target), at).unwrap_or(Duration::MAX)
     }
+}
+
+/// Each time that an event begins, with a number that gives it draws of its own.
+fn occurrences(plan: &Plan) -> impl Iterator<Item = (usize, &Event, Duration)> {
+    let events = &plan.scenario.events;
+    events.iter().enumerate().flat_map(move |(index, event)| {
+        let times = std::iter::successors(Some(event.at_s), |at_s| {
+            Some(at_s + event.every_s?).filter(|next| *next < plan.scenario.traffic.seconds)
+        });
+        let at = |at_s| WARM_UP + Duration::from_secs_f64(at_s);
+        times.enumerate().map(move |(turn, at_s)| (index + turn * events.len(), event, at(at_s)))
+    })
 }
 
 fn targets(plan: &Plan, event: &Event, index: usize) -> Vec<Target> {
@@ -144,7 +169,8 @@ fn targets(plan: &Plan, event: &Event, index: usize) -> Vec<Target> {
         (Fault::PriceJump { .. }, _) => {
             return busiest_assets(plan).take(event.count).map(Target::Price).collect();
         }
-        (_, Role::WholeMachine) => return Vec::new(),
+        (Fault::Shift { .. }, _) => return vec![Target::Corridors],
+        (_, Role::WholeMachine | Role::EachInTurn { .. }) => return Vec::new(),
         (_, Role::Machine { index, of }) => return tenants(plan, index, of),
         (_, Role::Node) => (nodes(plan, event.pick, index), |node| Target::Process(Process::Node(node))),
         (_, Role::Hub) => (busiest_hubs(plan), |hub| Target::Process(Process::Hub(hub))),

@@ -216,7 +216,7 @@ impl Plan {
         Limits {
             cap: cap(usual.hold),
             cap_in: Some(cap(lane.hold[1 - side])),
-            count: usual.count.max((packets * self.highest_surge() * COUNT_S) as u32),
+            count: usual.count.max((packets * self.foreseen_surge() * COUNT_S) as u32),
             largest_packet: needed.max(usual.largest_packet.total()).min(cap(usual.hold)).saturating_amount(),
             ..usual
         }
@@ -234,7 +234,7 @@ impl Plan {
         let dollar = &self.methods[DOLLAR];
         let flow_usd = |method| match maker.volumes.get(&method) {
             Some(&volume) => volume,
-            None => maker.swaps.get(&method).map_or(0.0, |flows| flows.at_most().usd) * self.highest_surge(),
+            None => maker.swaps.get(&method).map_or(0.0, |flows| flows.at_most().usd) * self.foreseen_surge(),
         };
         let least_usd = DEPTH_PAYMENTS * self.largest_payment_usd();
         // Money that a peer has yet to capture shows as a position, so the holds count too.

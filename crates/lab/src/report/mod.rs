@@ -1,5 +1,6 @@
 //! The report of a drill or a simulation. What was not measured is `None`, and `null` in JSON: never zero.
 
+mod bad;
 mod histogram;
 mod takeovers;
 mod tally;
@@ -7,6 +8,7 @@ mod tally;
 use std::collections::BTreeMap;
 use std::fmt;
 
+pub use bad::{Bad, Share};
 pub use histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -37,6 +39,8 @@ pub struct Report {
     #[serde(default)]
     pub lost_machines: Vec<LostMachine>,
     pub payments: Payments,
+    #[serde(default)]
+    pub bad: Bad,
     pub senders_served_share: Option<f64>,
     pub capital: Capital,
     pub funding: Funding,
@@ -135,6 +139,12 @@ pub struct Second {
     pub fulfilled: u64,
     pub p99_ms: Option<f64>,
     pub rejected: BTreeMap<String, u64>,
+    /// The payments that were ordered in it.
+    #[serde(default)]
+    pub payments: Share,
+    /// The payments that arrived in full in it, whenever they were ordered.
+    #[serde(default)]
+    pub arrived: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -241,6 +251,11 @@ impl fmt::Display for Report {
             f,
             "payments  {complete} of {offered} ({share}%), {complete_per_s:.0}/s, {partial} partial; {served}% of senders served"
         )?;
+        let Bad { ordered, count, per_million, senders_served_share, answered_share, .. } = self.bad;
+        let (rate, served, answered) =
+            (figure(per_million, 0), percent(senders_served_share), percent(answered_share));
+        writeln!(f, "bad       {rate} in a million: {count} of {ordered} had not arrived in full after 5 s")?;
+        writeln!(f, "          {served}% of senders at 99.9%; {answered}% answered within 10 s")?;
         let Latency { p50, p99, p999, max } = self.latency_ms;
         let [p50, p99, p999, max] = [p50, p99, p999, max].map(|ms| figure(ms, 1));
         writeln!(f, "latency   p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")?;

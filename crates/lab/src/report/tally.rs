@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::bad::BadTally;
 use super::{Histogram, HubsUp, Latency, Payments, Report, Second, ratio};
-use crate::plan::WARM_UP;
+use crate::plan::{Plan, WARM_UP};
 use crate::traffic::Payment;
 
 /// A sender counts as served from this share of its packets.
@@ -40,6 +41,7 @@ pub struct Tally {
     complete: u64,
     partial: u64,
     cost_ppm: Histogram,
+    bad: BadTally,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,6 +100,7 @@ impl Tally {
     /// Counts a payment once, with its final answer or with none. One due in the warm-up counts nowhere.
     /// `hubs_up` is whether the hubs of both its methods were running when it was due.
     pub fn count(&mut self, payment: &Payment, answer: &Answer<'_>, hubs_up: bool) {
+        self.bad.count(payment, answer);
         let Some(since_start) = payment.due.checked_sub(WARM_UP) else { return };
         self.seconds.entry(since_start.as_secs() as u32).or_default().add(payment, answer);
         if hubs_up {
@@ -125,8 +128,12 @@ impl Tally {
         }
     }
 
-    /// Counts a payment with an end that was hostile, not running or cut off when it was due.
-    pub fn exclude(&mut self, payment: &Payment) {
+    /// Counts a payment with an end that was hostile, not running or cut off when it was due. One that was never
+    /// sent has the default answer.
+    pub fn exclude(&mut self, plan: &Plan, payment: &Payment, answer: &Answer<'_>) {
+        if payment.is_insured(plan) {
+            self.bad.count(payment, answer);
+        }
         if payment.due >= WARM_UP {
             self.excluded += u64::from(payment.packets);
         }
@@ -150,6 +157,7 @@ impl Tally {
         self.complete += other.complete;
         self.partial += other.partial;
         self.cost_ppm.merge(&other.cost_ppm);
+        self.bad.merge(&other.bad);
     }
 
     /// Links crossed by all fulfilled packets.
@@ -186,6 +194,7 @@ impl Tally {
                 complete_share: ratio(self.complete, self.payments),
                 cost_ppm_p50: self.cost_ppm.quantile(0.5),
             },
+            bad: self.bad.report(),
             senders_served_share: ratio(served.count() as u64, self.senders.len() as u64),
             timeline: (0..seconds.ceil() as u32).map(|s| self.second(s)).collect(),
             ..Report::default()
@@ -194,13 +203,15 @@ impl Tally {
 
     fn second(&self, s: u32) -> Second {
         let packets = self.seconds.get(&s).cloned().unwrap_or_default();
-        let p99_ms = packets.p99_ms();
+        let (p99_ms, (payments, arrived)) = (packets.p99_ms(), self.bad.second(s));
         Second {
             s,
             offered: packets.offered,
             fulfilled: packets.fulfilled,
             p99_ms,
             rejected: packets.rejected,
+            payments,
+            arrived,
         }
     }
 }
@@ -210,6 +221,9 @@ mod tests {
     use tallow_money::Amount;
 
     use super::*;
+    use crate::plan::tests::plan;
+
+    const SMALL: &str = "nodes = 10\nhubs = 1\nmethods = 2\ncountries = 2";
 
     fn payment(sender: usize, due: Duration) -> Payment {
         Payment { sender, receiver: 9, number: 0, due, packets: 4, packet: Amount(1), whole: false }
@@ -236,7 +250,7 @@ mod tests {
             &Answer { code: None, ..answer(9000, 0) },
             true,
         );
-        there.exclude(&payment(2, WARM_UP));
+        there.exclude(&plan(SMALL, "", 1), &payment(2, WARM_UP), &Answer::default());
         here.merge(&there);
 
         let report = here.report(2.0);
@@ -248,6 +262,30 @@ mod tests {
         assert_eq!(report.fulfilled_latency_ms.p50.map(f64::floor), Some(8.0));
         assert_eq!([report.fulfilled_latency_ms.max, report.latency_ms.max], [Some(1500.0), Some(8000.0)]);
         assert_eq!(Vec::from_iter(report.timeline.iter().map(|second| second.offered)), [8, 4]);
+    }
+
+    #[test]
+    fn a_payment_is_bad_unless_all_of_it_arrived_in_time_and_no_end_with_a_standby_is_excused() {
+        let (mut tally, due) = (Tally::default(), WARM_UP);
+        for (sender, answer) in
+            [(0, answer(5000, 4)), (1, answer(5001, 4)), (1, answer(10, 3)), (1, answer(10_001, 0))]
+        {
+            tally.count(&payment(sender, due), &answer, true);
+        }
+        tally.exclude(&plan(SMALL, "", 1), &payment(2, due), &Answer::default());
+        tally.exclude(
+            &plan(&format!("{SMALL}\nstandbys = 'all'"), "", 1),
+            &payment(3, due),
+            &Answer::default(),
+        );
+
+        let Report { bad, timeline, .. } = tally.report(6.0);
+        assert_eq!((bad.ordered, bad.per_million, bad.answered_share), (5, Some(800_000.0), Some(0.6)));
+        assert_eq!(
+            Vec::from_iter(bad.by_sender.iter().map(|(sender, it)| (*sender, it.bad))),
+            [(1, 3), (3, 1)]
+        );
+        assert_eq!((timeline[0].payments.bad, timeline[0].arrived, timeline[5].arrived), (4, 0, 2));
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! One `[[event]]` table: what goes wrong, to whom, and for how long.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_SECONDS, ScenarioError, within};
@@ -10,6 +12,8 @@ pub struct Event {
     pub at_s: f64,
     /// `None` is never undone.
     pub for_s: Option<f64>,
+    /// It happens again this much later, until the traffic ends.
+    pub every_s: Option<f64>,
     pub role: Role,
     pub pick: Pick,
     pub count: usize,
@@ -28,6 +32,10 @@ pub enum Role {
     },
     /// All that runs on one machine, which leaves the standbys on others standing.
     WholeMachine,
+    /// Every instance of every process, one after another over the event's time, each for this long.
+    EachInTurn {
+        ms: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -46,15 +54,50 @@ pub enum Pick {
 pub enum Fault {
     Kill(Disk),
     Pause,
-    Cut { one_way: bool },
-    DiskSlow { ms: f64 },
+    Cut {
+        one_way: bool,
+    },
+    DiskSlow {
+        ms: f64,
+    },
     DiskFull,
-    Short { funding: f64 },
-    Surge { times: f64 },
-    PriceJump { ppm: f64 },
+    Short {
+        funding: f64,
+    },
+    Surge {
+        times: f64,
+    },
+    PriceJump {
+        ppm: f64,
+    },
     FeedStall,
-    ClockSkew { ms: i64 },
+    ClockSkew {
+        ms: i64,
+    },
     Hostile(Vec<Act>),
+    Limp(Limp),
+    /// This share of the payments in the busiest `corridors` goes to other receivers.
+    Shift {
+        corridors: usize,
+        share: f64,
+    },
+}
+
+/// A process stands still for the first `share` of each period.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limp {
+    pub share: f64,
+    pub period_ms: u32,
+}
+
+impl Limp {
+    /// Whether it stands still at that time, and until when that stays so.
+    pub fn phase(self, at: Duration) -> (bool, Duration) {
+        let period = Duration::from_millis(self.period_ms.into());
+        let began = at - Duration::from_nanos((at.as_nanos() % period.as_nanos()) as u64);
+        let goes_on = began + Duration::from_micros((period.as_micros() as f64 * self.share) as u64);
+        if at < goes_on { (true, goes_on) } else { (false, began + period) }
+    }
 }
 
 /// What a killed process finds when it comes back.
@@ -96,6 +139,7 @@ pub enum Act {
     RobClient,
     QueueAhead,
     Deny,
+    StallMoney,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -112,6 +156,10 @@ enum Kind {
     MachineCut,
     MachineLoss,
     MachinePause,
+    MachineLimp,
+    MirrorDiskSlow,
+    RollingRestart,
+    Shift,
     DiskSlow,
     DiskFull,
     Short,
@@ -129,6 +177,7 @@ struct Table {
     at_s: f64,
     kind: Kind,
     for_s: Option<f64>,
+    every_s: Option<f64>,
     #[serde(default)]
     pick: Pick,
     count: Option<usize>,
@@ -139,6 +188,7 @@ struct Table {
     ms: Option<f64>,
     funding: Option<f64>,
     times: Option<f64>,
+    share: Option<f64>,
     ppm: Option<f64>,
     acts: Option<Vec<Act>>,
 }
@@ -151,7 +201,13 @@ impl Table {
     fn take_role(&mut self) -> Result<Role, String> {
         Ok(match self.kind {
             Kind::HubKill | Kind::HubPause | Kind::HubCut => Role::Hub,
-            Kind::MirrorKill | Kind::MirrorPause => Role::Mirror,
+            Kind::MirrorKill | Kind::MirrorPause | Kind::MirrorDiskSlow => Role::Mirror,
+            Kind::RollingRestart
+                if self.count.is_some() || self.pick != Pick::default() || self.for_s.is_none() =>
+            {
+                return Err("a rolling restart needs `for_s`, and takes no `pick` or `count`".into());
+            }
+            Kind::RollingRestart => Role::EachInTurn { ms: self.ms.take().unwrap_or(1000.0) as u32 },
             Kind::MachineCut if self.count.is_some() || self.pick != Pick::default() => {
                 return Err("a machine is named by `machine`, not by `pick` or `count`".into());
             }
@@ -159,7 +215,7 @@ impl Table {
                 index: needed(&mut self.machine, "machine")?,
                 of: needed(&mut self.machines, "machines")?,
             },
-            Kind::MachineLoss | Kind::MachinePause => Role::WholeMachine,
+            Kind::MachineLoss | Kind::MachinePause | Kind::MachineLimp => Role::WholeMachine,
             _ => Role::Node,
         })
     }
@@ -174,7 +230,15 @@ impl Table {
             Kind::Cut | Kind::HubCut | Kind::MachineCut => {
                 Fault::Cut { one_way: self.one_way.take().unwrap_or_default() }
             }
-            Kind::DiskSlow => Fault::DiskSlow { ms: needed(&mut self.ms, "ms")? },
+            Kind::RollingRestart => Fault::Kill(Disk::Kept),
+            Kind::MachineLimp => Fault::Limp(Limp {
+                share: needed(&mut self.share, "share")?,
+                period_ms: self.ms.take().unwrap_or(100.0) as u32,
+            }),
+            Kind::Shift => {
+                Fault::Shift { corridors: self.count.unwrap_or(1), share: needed(&mut self.share, "share")? }
+            }
+            Kind::DiskSlow | Kind::MirrorDiskSlow => Fault::DiskSlow { ms: needed(&mut self.ms, "ms")? },
             Kind::DiskFull => {
                 self.ms = None; // The two disk events share their keys.
                 Fault::DiskFull
@@ -197,6 +261,7 @@ impl Table {
             ("ms", self.ms.is_some()),
             ("funding", self.funding.is_some()),
             ("times", self.times.is_some()),
+            ("share", self.share.is_some()),
             ("ppm", self.ppm.is_some()),
             ("acts", self.acts.is_some()),
         ];
@@ -212,7 +277,7 @@ impl TryFrom<Table> for Event {
         if let Some(key) = table.left_over() {
             return Err(format!("this kind of event has no key `{key}`"));
         }
-        let Table { at_s, for_s, pick, count, .. } = table;
+        let Table { at_s, for_s, every_s, pick, count, .. } = table;
         match (role, pick) {
             (_, Pick::Random | Pick::Busiest) | (Role::WholeMachine, Pick::BusiestHub) => {}
             (Role::WholeMachine, _) => {
@@ -222,7 +287,7 @@ impl TryFrom<Table> for Event {
             (Role::Node, _) => {}
             _ => return Err("for hubs and mirrors, `pick` is \"random\" or \"busiest\"".into()),
         }
-        Ok(Self { at_s, for_s, role, pick, count: count.unwrap_or(1), fault })
+        Ok(Self { at_s, for_s, every_s, role, pick, count: count.unwrap_or(1), fault })
     }
 }
 
@@ -230,6 +295,7 @@ impl Event {
     pub(super) fn check(&self) -> Result<(), ScenarioError> {
         within("at_s", self.at_s, 0.0..=MAX_SECONDS)?;
         within("for_s", self.for_s.unwrap_or_default(), 0.0..=MAX_SECONDS)?;
+        within("every_s", self.every_s.unwrap_or(1.0), 1.0..=MAX_SECONDS)?;
         if let Role::Machine { index, of } = self.role {
             within("machines", of as f64, 1.0..=1e3)?;
             within("machine", index as f64, 0.0..=of as f64 - 1.0)?;
@@ -240,6 +306,10 @@ impl Event {
             Fault::Short { funding } => within("funding", funding, 0.0..=1e6),
             Fault::Surge { times } => within("times", times, 0.0..=1e6),
             Fault::PriceJump { ppm } => within("ppm", ppm, -999_999.0..=1e9),
+            Fault::Limp(Limp { share, period_ms }) => {
+                within("ms", period_ms.into(), 10.0..=60_000.0).and(within("share", share, 0.0..=1.0))
+            }
+            Fault::Shift { share, .. } => within("share", share, 0.0..=1.0),
             _ => Ok(()),
         }
     }

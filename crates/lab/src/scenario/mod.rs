@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-pub use event::{Act, Disk, Event, Fault, Pick, Role};
+pub use event::{Act, Disk, Event, Fault, Limp, Pick, Role};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
@@ -71,6 +71,9 @@ pub struct Network {
     pub standbys: Option<Standbys>,
     /// How many machines the processes are grouped into, on one host or in the simulator.
     pub machines: Option<usize>,
+    /// How often an operator somewhere changes a fee or closes a lane for a while.
+    #[serde(default)]
+    pub changes_per_s: f64,
 }
 
 /// Which processes have a standby. Without mirrors none can.
@@ -103,10 +106,21 @@ pub enum Sizing {
     Operator,
 }
 
+/// Which traffic the limits are worked out from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SizedFor {
+    /// That of the highest surge.
+    Peak,
+    /// That before any surge, as by an operator who knows only the past.
+    Usual,
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Limits {
     pub sizing: Sizing,
+    pub sized_for: SizedFor,
     pub hold_s: f64,
     pub hold_floor_usd: f64,
     pub cap_share: f64,
@@ -114,7 +128,13 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { sizing: Sizing::Planned, hold_s: 20.0, hold_floor_usd: 1000.0, cap_share: 0.5 }
+        Self {
+            sizing: Sizing::Planned,
+            sized_for: SizedFor::Peak,
+            hold_s: 20.0,
+            hold_floor_usd: 1000.0,
+            cap_share: 0.5,
+        }
     }
 }
 
@@ -160,6 +180,9 @@ pub struct Traffic {
     pub slippage_ppm: u32,
     #[serde(default = "default::whole_share")]
     pub whole_share: f64,
+    /// For how long after it was due a client sends a payment again that was refused as busy.
+    #[serde(default)]
+    pub retry_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -258,6 +281,7 @@ impl Network {
         within("funding", self.funding, 0.0..=1e6)?;
         within("treasury_s", self.treasury_s, 0.0..=f64::INFINITY)?;
         within("machines", self.machines.unwrap_or(1) as f64, 1.0..=1e3)?;
+        within("changes_per_s", self.changes_per_s, 0.0..=100.0)?;
         within("mirrors", self.mirrors as f64, 0.0..=8.0)?;
         ordered("wan_ms", self.wan_ms, 0.0..=60_000.0)
     }
@@ -273,6 +297,7 @@ impl Traffic {
         ordered("packets_per_payment", self.packets_per_payment.map(f64::from), 1.0..=1e6)?;
         ordered("packet_usd", self.packet_usd, 0.0..=1e9)?;
         within("slippage_ppm", self.slippage_ppm.into(), 0.0..=1e6)?;
+        within("retry_s", self.retry_s, 0.0..=30.0)?;
         within("whole_share", self.whole_share, 0.0..=1.0)
     }
 }

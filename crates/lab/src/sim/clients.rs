@@ -27,6 +27,8 @@ pub struct Clients<'a> {
     market: &'a Market,
     customers: Vec<Customer>,
     issued: u64,
+    /// Payments that were refused as busy, by when each is sent again.
+    retries: BTreeMap<(Duration, Ticket), Payment>,
     pub tally: Tally,
     pub evidence: Evidence,
 }
@@ -62,14 +64,32 @@ enum Ask {
 impl<'a> Clients<'a> {
     pub fn new(plan: &'a Plan, market: &'a Market) -> Self {
         let customers = plan.nodes.iter().map(|_| Customer::default()).collect();
-        Self { plan, market, customers, issued: 0, tally: Tally::default(), evidence: Evidence::default() }
+        Self {
+            plan,
+            market,
+            customers,
+            issued: 0,
+            retries: BTreeMap::new(),
+            tally: Tally::default(),
+            evidence: Evidence::default(),
+        }
     }
 
     pub fn pay(&mut self, mesh: &mut Mesh, payment: Payment) {
         if payment.counts(self.plan) || mesh.is_ready(Process::Node(payment.sender)) {
             self.ask(mesh, payment.sender, Ask::Pay(payment));
         } else {
-            self.tally.exclude(&payment);
+            self.tally.exclude(self.plan, &payment, &Answer::default());
+        }
+    }
+
+    pub fn next_retry(&self) -> Option<Duration> {
+        self.retries.first_key_value().map(|((at, _), _)| *at)
+    }
+
+    pub fn retry(&mut self, mesh: &mut Mesh) {
+        if let Some((_, payment)) = self.retries.pop_first() {
+            self.ask(mesh, payment.sender, Ask::Pay(payment));
         }
     }
 
@@ -122,10 +142,11 @@ impl<'a> Clients<'a> {
 
     /// Whether the honest nodes have answered everything.
     pub fn is_idle(&self) -> bool {
-        self.customers.iter().flat_map(|customer| customer.asked.values()).all(|ask| match ask {
-            Ask::Pay(payment) => !payment.is_honest(self.plan),
-            _ => false,
-        })
+        self.retries.is_empty()
+            && self.customers.iter().flat_map(|customer| customer.asked.values()).all(|ask| match ask {
+                Ask::Pay(payment) => !payment.is_honest(self.plan),
+                _ => false,
+            })
     }
 
     /// Stops waiting, and returns the payments that never ended.
@@ -165,6 +186,11 @@ impl<'a> Clients<'a> {
         let Some(ask) = self.customers[node].asked.remove(&ticket) else { return };
         match (ask, reply) {
             (Ask::Pay(payment), Ok(Reply::Payment(told))) => self.on_end(at, payment, told),
+            (Ask::Pay(payment), Err(Refusal::Busy(_)))
+                if let Some(next) = payment.retry_at(self.plan, at) =>
+            {
+                self.retries.insert((next, ticket), payment);
+            }
             (Ask::Pay(payment), Err(refusal)) => {
                 self.count(&payment, &Answer { at, code: Some(code_of(&refusal)), ..Answer::default() });
             }
@@ -263,7 +289,7 @@ impl<'a> Clients<'a> {
         if payment.counts(self.plan) {
             self.tally.count(payment, answer, payment.has_hubs(self.plan));
         } else {
-            self.tally.exclude(payment);
+            self.tally.exclude(self.plan, payment, answer);
         }
     }
 

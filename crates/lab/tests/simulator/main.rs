@@ -1,6 +1,7 @@
 //! The simulator and the audit, and the bugs that they have found.
 
 mod audit;
+mod bad_hour;
 mod edge;
 mod found;
 mod overload;

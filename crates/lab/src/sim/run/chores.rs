@@ -9,7 +9,7 @@ use tallow_money::{Method, Total};
 use tallow_wire::{Time, earliest};
 
 use super::{OWN, Run};
-use crate::plan::{Process, Target, WARM_UP};
+use crate::plan::{Churn, Condition, Process, Target, WARM_UP};
 use crate::scenario::{Disk, Fault};
 use crate::sim::Notice;
 use crate::treasury::READING_PERIOD;
@@ -26,7 +26,9 @@ pub(super) enum Chore {
     CopyDisk(Process),
     Reset,
     Tinker,
-    Undo(usize, Box<Request>),
+    Operate(usize, Box<Request>),
+    /// The next stop or go of a process that limps.
+    Limp(Process),
 }
 
 impl Run<'_> {
@@ -40,6 +42,19 @@ impl Run<'_> {
         for (at, process) in self.plan.schedule.changes() {
             self.chores.add(origin + at, Chore::Change(process));
         }
+        for process in self.plan.processes() {
+            let episodes = self.plan.instances_of(process).flat_map(|it| self.plan.schedule.episodes_of(it));
+            for limp in episodes.filter(|episode| matches!(episode.fault, Fault::Limp(_))) {
+                self.chores.add(origin + limp.from, Chore::Limp(process));
+            }
+        }
+        for (at, node, churn) in self.plan.churn() {
+            let change = match churn {
+                Churn::Fee(fee) => Change::Fee(fee),
+                Churn::Lane(peer, method, limits) => Change::Lane(peer, method, limits),
+            };
+            self.chores.add(origin + at, Chore::Operate(node, Box::new(Request::Change(change))));
+        }
         self.chores.add(origin + self.plan.treasury_period(), Chore::Treasury);
         self.chores.add(origin + WARM_UP, Chore::ReadHolds);
         self.chores.add(origin, Chore::Check);
@@ -50,13 +65,19 @@ impl Run<'_> {
     pub(super) fn advance(&mut self, limit: Time) {
         loop {
             let payment_due = self.origin.zip(self.traffic.next_due()).map(|(origin, due)| origin + due);
-            let next = earliest([self.chores.next_due(), payment_due]).filter(|next| *next <= limit);
-            while let Some((process, notice)) = self.mesh.run_until(next.unwrap_or(limit)) {
+            let retry_due = self.origin.zip(self.clients.next_retry()).map(|(origin, due)| origin + due);
+            let next =
+                earliest([self.chores.next_due(), payment_due, retry_due]).filter(|next| *next <= limit);
+            // A notice may bring an earlier retry, so the next thing is worked out again after each.
+            if let Some((process, notice)) = self.mesh.run_until(next.unwrap_or(limit)) {
                 self.on_notice(process, notice);
+                continue;
             }
             let Some(next) = next else { return };
             if let Some(chore) = self.chores.pop_due(next) {
                 self.perform(chore);
+            } else if retry_due == Some(next) {
+                self.clients.retry(&mut self.mesh);
             } else if let Some(payment) = self.traffic.pop(self.plan, Duration::MAX) {
                 self.clients.pay(&mut self.mesh, payment);
             }
@@ -132,6 +153,15 @@ impl Run<'_> {
             }
             Chore::Check => self.check(),
             Chore::Change(process) => self.change(process),
+            Chore::Limp(process) => {
+                self.change(process);
+                let (plan, at) = (self.plan, self.clock());
+                let limps =
+                    plan.instances_of(process).filter_map(|it| plan.schedule.condition_of(it, at).limp);
+                if let Some(next) = limps.map(|limp| limp.phase(at).1).min() {
+                    self.chores.add(now + (next - at), Chore::Limp(process));
+                }
+            }
             Chore::CopyDisk(process) => {
                 self.plan.instances_of(process).for_each(|it| self.mesh.copy_disk(it))
             }
@@ -145,7 +175,7 @@ impl Run<'_> {
                 self.repeat(Chore::Tinker, self.options.changes_per_s);
             }
             Chore::Reset | Chore::Tinker => {}
-            Chore::Undo(node, request) => self.clients.operate(&mut self.mesh, node, request),
+            Chore::Operate(node, request) => self.clients.operate(&mut self.mesh, node, request),
         }
     }
 
@@ -157,7 +187,11 @@ impl Run<'_> {
             self.shorts[node].funding.set(condition.short);
         }
         for instance in self.plan.instances_of(process) {
-            self.mesh.set_condition(instance, self.plan.schedule.condition_of(instance, self.clock()));
+            let condition = self.plan.schedule.condition_of(instance, self.clock());
+            self.mesh.set_condition(
+                instance,
+                Condition { paused: condition.stands_still(self.clock()), ..condition },
+            );
         }
     }
 
@@ -173,7 +207,7 @@ impl Run<'_> {
         };
         self.clients.operate(&mut self.mesh, node, Box::new(change));
         let lasts = Duration::from_millis(self.rng.random_range(0..2_000));
-        self.chores.add(self.mesh.now() + lasts, Chore::Undo(node, Box::new(undo)));
+        self.chores.add(self.mesh.now() + lasts, Chore::Operate(node, Box::new(undo)));
     }
 
     fn repeat(&mut self, chore: Chore, per_s: f64) {

@@ -1,0 +1,94 @@
+//! Bad payments: those that had not arrived in full 5 s after they were ordered, whatever the reason.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, ratio};
+use crate::plan::WARM_UP;
+use crate::traffic::Payment;
+
+const IN_TIME: Duration = Duration::from_secs(5);
+const ANSWERED_IN: Duration = Duration::from_secs(10);
+/// A sender counts as served if no more than one in this many of its payments are bad.
+const SERVED: u64 = 1_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bad {
+    pub ordered: u64,
+    pub count: u64,
+    pub per_million: Option<f64>,
+    /// Senders of whose payments 99.9% or more were good.
+    pub senders_served_share: Option<f64>,
+    /// Payments with a final answer, of any kind, within 10 s.
+    pub answered_share: Option<f64>,
+    /// Each sender that had any.
+    pub by_sender: BTreeMap<usize, Share>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub ordered: u64,
+    pub bad: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct BadTally {
+    /// By the second in which the payments were ordered.
+    seconds: BTreeMap<u32, Share>,
+    senders: BTreeMap<usize, Share>,
+    /// Complete payments, by the second in which they arrived.
+    arrivals: BTreeMap<u32, u64>,
+    answered: u64,
+}
+
+impl Share {
+    fn add(&mut self, other: Self) {
+        (self.ordered, self.bad) = (self.ordered + other.ordered, self.bad + other.bad);
+    }
+}
+
+impl BadTally {
+    pub fn count(&mut self, payment: &Payment, answer: &Answer<'_>) {
+        let second = |at: Duration| Some(at.checked_sub(WARM_UP)?.as_secs() as u32);
+        let (took, is_whole) = (answer.at.saturating_sub(payment.due), answer.fulfilled >= payment.packets);
+        if let Some(arrived) = second(answer.at).filter(|_| is_whole) {
+            *self.arrivals.entry(arrived).or_default() += 1;
+        }
+        let Some(ordered) = second(payment.due) else { return };
+        let share = Share { ordered: 1, bad: u64::from(!is_whole || took > IN_TIME) };
+        self.seconds.entry(ordered).or_default().add(share);
+        self.senders.entry(payment.sender).or_default().add(share);
+        self.answered += u64::from(answer.code.is_some() && took <= ANSWERED_IN);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.seconds.iter().for_each(|(second, share)| self.seconds.entry(*second).or_default().add(*share));
+        other.senders.iter().for_each(|(sender, share)| self.senders.entry(*sender).or_default().add(*share));
+        other.arrivals.iter().for_each(|(second, count)| *self.arrivals.entry(*second).or_default() += count);
+        self.answered += other.answered;
+    }
+
+    /// What was ordered in that second, and how many payments arrived in it.
+    pub fn second(&self, s: u32) -> (Share, u64) {
+        (
+            self.seconds.get(&s).copied().unwrap_or_default(),
+            self.arrivals.get(&s).copied().unwrap_or_default(),
+        )
+    }
+
+    pub fn report(&self) -> Bad {
+        let mut all = Share::default();
+        self.senders.values().for_each(|share| all.add(*share));
+        let served = self.senders.values().filter(|share| share.bad * SERVED <= share.ordered).count();
+        Bad {
+            ordered: all.ordered,
+            count: all.bad,
+            per_million: ratio(all.bad * 1_000_000, all.ordered),
+            senders_served_share: ratio(served as u64, self.senders.len() as u64),
+            answered_share: ratio(self.answered, all.ordered),
+            by_sender: self.senders.iter().filter(|(_, it)| it.bad > 0).map(|(at, it)| (*at, *it)).collect(),
+        }
+    }
+}
