@@ -9,7 +9,7 @@ use tallow_money::{Method, Total};
 use tallow_wire::{Time, earliest};
 
 use super::{OWN, Run};
-use crate::plan::{Process, Target, WARM_UP};
+use crate::plan::{Churn, Condition, Process, Target, WARM_UP};
 use crate::scenario::{Disk, Fault};
 use crate::sim::Notice;
 use crate::sim::shadow::BROKEN;
@@ -28,7 +28,9 @@ pub(super) enum Chore {
     CopyDisk(Process),
     Reset,
     Tinker,
-    Undo(usize, Box<Request>),
+    Operate(usize, Box<Request>),
+    /// The next stop or go of a process that limps.
+    Limp(Process),
 }
 
 impl Run<'_> {
@@ -42,6 +44,19 @@ impl Run<'_> {
         for (at, process) in self.plan.schedule.changes() {
             self.chores.add(origin + at, Chore::Change(process));
         }
+        for process in self.plan.processes() {
+            let episodes = self.plan.instances_of(process).flat_map(|it| self.plan.schedule.episodes_of(it));
+            for limp in episodes.filter(|episode| matches!(episode.fault, Fault::Limp(_))) {
+                self.chores.add(origin + limp.from, Chore::Limp(process));
+            }
+        }
+        for (at, node, churn) in self.plan.churn() {
+            let change = match churn {
+                Churn::Fee(fee) => Change::Fee(fee),
+                Churn::Lane(peer, method, limits) => Change::Lane(peer, method, limits),
+            };
+            self.chores.add(origin + at, Chore::Operate(node, Box::new(Request::Change(change))));
+        }
         self.chores.add(origin + self.plan.treasury_period(), Chore::Treasury);
         self.chores.add(origin + WARM_UP, Chore::ReadHolds);
         self.chores.add(origin, Chore::Check);
@@ -52,9 +67,10 @@ impl Run<'_> {
     pub(super) fn advance(&mut self, limit: Time) {
         loop {
             let payment_due = self.origin.zip(self.traffic.next_due()).map(|(origin, due)| origin + due);
+            let retry_due = self.origin.zip(self.clients.next_retry()).map(|(origin, due)| origin + due);
             let script_due = self.troupe.as_ref().and_then(Troupe::next_due);
-            let next =
-                earliest([self.chores.next_due(), payment_due, script_due]).filter(|next| *next <= limit);
+            let next = earliest([self.chores.next_due(), payment_due, script_due, retry_due])
+                .filter(|next| *next <= limit);
             match (self.mesh.run_until(next.unwrap_or(limit)), next) {
                 (Some((process, notice)), _) => self.on_notice(process, notice),
                 (None, None) => return,
@@ -62,6 +78,8 @@ impl Run<'_> {
                 (None, Some(next)) => {
                     if let Some(chore) = self.chores.pop_due(next) {
                         self.perform(chore);
+                    } else if retry_due == Some(next) {
+                        self.clients.retry(&mut self.mesh);
                     } else if let Some(payment) = self.traffic.pop(self.plan, Duration::MAX) {
                         self.clients.pay(&mut self.mesh, payment);
                     }
@@ -155,6 +173,15 @@ impl Run<'_> {
             }
             Chore::Check if self.put_back.is_empty() => self.check(),
             Chore::Change(process) => self.change(process),
+            Chore::Limp(process) => {
+                self.change(process);
+                let (plan, at) = (self.plan, self.clock());
+                let limps =
+                    plan.instances_of(process).filter_map(|it| plan.schedule.condition_of(it, at).limp);
+                if let Some(next) = limps.map(|limp| limp.phase(at).1).min() {
+                    self.chores.add(now + (next - at), Chore::Limp(process));
+                }
+            }
             Chore::CopyDisk(process) => {
                 self.plan.instances_of(process).for_each(|it| self.mesh.copy_disk(it))
             }
@@ -168,7 +195,7 @@ impl Run<'_> {
                 self.repeat(Chore::Tinker, self.options.changes_per_s);
             }
             Chore::Check | Chore::Reset | Chore::Tinker => {}
-            Chore::Undo(node, request) => self.clients.operate(&mut self.mesh, node, request),
+            Chore::Operate(node, request) => self.clients.operate(&mut self.mesh, node, request),
         }
     }
 
@@ -184,7 +211,10 @@ impl Run<'_> {
                 Some(troupe) => troupe.condition(instance, self.clock()),
                 None => self.plan.schedule.condition_of(instance, self.clock()),
             };
-            self.mesh.set_condition(instance, condition);
+            self.mesh.set_condition(
+                instance,
+                Condition { paused: condition.stands_still(self.clock()), ..condition },
+            );
         }
     }
 
@@ -200,7 +230,7 @@ impl Run<'_> {
         };
         self.clients.operate(&mut self.mesh, node, Box::new(change));
         let lasts = Duration::from_millis(self.rng.random_range(0..2_000));
-        self.chores.add(self.mesh.now() + lasts, Chore::Undo(node, Box::new(undo)));
+        self.chores.add(self.mesh.now() + lasts, Chore::Operate(node, Box::new(undo)));
     }
 
     fn repeat(&mut self, chore: Chore, per_s: f64) {
