@@ -184,7 +184,9 @@ impl Hub {
             {
                 Err(Refusal::NotAllowed)
             }
-            Request::Statement { account, .. } if role != Role::Operator && *account != caller => {
+            Request::Statement { account, .. } | Request::Summary { account }
+                if role != Role::Operator && *account != caller =>
+            {
                 Err(Refusal::NotAllowed)
             }
             Request::Status | Request::DepositFor(_) | Request::HandOver { .. } if role != Role::Operator => {
@@ -215,14 +217,16 @@ impl Hub {
 
     /// Roughly in proportion to the work. A movement is dear because it is stored for ever.
     fn cost(&self, caller: PublicKey, request: &Request) -> Cost {
+        let all_holds_of = |key| {
+            let holds = self.ledger.account(key).map_or(0, |account| account.holds.len());
+            Cost::Reading((200 + holds / 16).min(MAX_COST as usize) as u32)
+        };
         match request {
             Request::Batch { orders, .. } => {
                 Cost::Orders(10 + orders.iter().map(|order| order.movement().map_or(1, |_| 10)).sum::<u32>())
             }
-            Request::Subscribe { .. } => {
-                let holds = self.ledger.account(caller).map_or(0, |account| account.holds.len());
-                Cost::Reading((200 + holds / 16).min(MAX_COST as usize) as u32)
-            }
+            Request::Subscribe { .. } => all_holds_of(caller),
+            Request::Summary { account } => all_holds_of(*account),
             Request::Balances { .. } | Request::Holds { .. } => Cost::Reading(200),
             Request::Standing { .. } => Cost::Reading(40),
             Request::Statement { account, after } => {
@@ -267,8 +271,14 @@ impl Hub {
                 Reply::Status(status)
             }
             Request::Balances { account, after } => {
-                Reply::Balances(self.ledger.balances_after(account, after).take(PAGE).collect())
+                self.attribute(cx);
+                if self.unattributed().is_some() {
+                    return Reply::Refused(Refusal::Busy);
+                }
+                let page = self.ledger.balances_after(account, after).take(PAGE);
+                Reply::Balances(page.map(|row| self.ledger.with_attributions(row)).collect())
             }
+            Request::Summary { account } => Reply::Summary(self.ledger.summary(account)),
             Request::Holds { account, after } => {
                 Reply::Holds(self.ledger.holds_after(account, after).take(PAGE).collect())
             }
@@ -346,11 +356,13 @@ impl Machine for Hub {
         if !self.ledger.has_imported_keys() {
             self.import_keys(cx);
         }
+        self.attribute(cx);
         self.sessions.end_round(cx, &self.ledger);
     }
 
     fn deadline(&self) -> Option<Time> {
-        if self.ledger.has_imported_keys() { self.sessions.deadline() } else { Some(Time(0)) }
+        let is_idle = self.ledger.has_imported_keys() && self.unattributed().is_none();
+        if is_idle { self.sessions.deadline() } else { Some(Time(0)) }
     }
 
     fn halted(&self) -> Option<&str> {

@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use tallow_money::{Name, Total};
+use tallow_money::{Name, Signed, Total};
 use tallow_wire::{PublicKey, WallTime};
 
 use crate::marks::Run;
-use crate::{Balance, Hold, HoldId, Posting, Refusal};
+use crate::{Balance, Hold, HoldId, Posting, Refusal, Summary, Totals};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Account {
@@ -48,6 +48,17 @@ pub(crate) enum Change {
     Lost(WallTime),
     /// Of the key in office.
     Standing(Standing),
+    /// An addition to what is counted as this account's, though it came or went through another.
+    Attribute(PublicKey, Name, Outside),
+    /// This operator's statement has been followed for that up to this line.
+    Attributed(PublicKey, u64),
+}
+
+/// Money that entered or left the hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Outside {
+    pub deposited: Signed,
+    pub withdrawn: Signed,
 }
 
 /// How sure it is that the key in office is the right one.
@@ -79,6 +90,8 @@ pub struct Ledger {
     runs: Vec<Run>,
     /// Until the loss is accepted.
     lost_run: Option<WallTime>,
+    attributions: BTreeMap<(PublicKey, Name), Outside>,
+    attributed: BTreeMap<PublicKey, u64>,
 }
 
 /// Both sides of the equation `deposited = available + locked + withdrawn`.
@@ -124,6 +137,47 @@ impl Ledger {
             .take_while(move |(key, _)| of.is_none_or(|of| of == **key))
             .flat_map(|(key, account)| account.balances.iter().map(|(asset, row)| ((*key, *asset), *row)))
             .filter(move |(id, _)| Some(*id) > after)
+    }
+
+    /// The balance as people are shown it, with its customers' deposits.
+    pub(crate) fn with_attributions(
+        &self,
+        (id, balance): ((PublicKey, Name), Balance),
+    ) -> ((PublicKey, Name), Balance) {
+        let more = self.attributions.get(&id).copied().unwrap_or_default();
+        let sum = |own: Total, more: Signed| {
+            Total((more + own).0.try_into().expect("only what was booked is attributed"))
+        };
+        let (deposited, withdrawn) =
+            (sum(balance.deposited, more.deposited), sum(balance.withdrawn, more.withdrawn));
+        (id, Balance { deposited, withdrawn, ..balance })
+    }
+
+    pub(crate) fn attributed(&self, operator: PublicKey) -> u64 {
+        self.attributed.get(&operator).copied().unwrap_or_default()
+    }
+
+    /// For a checkpoint.
+    pub(crate) fn attributions(&self) -> impl Iterator<Item = Change> {
+        let sums = self.attributions.iter().map(|(&(key, asset), sum)| Change::Attribute(key, asset, *sum));
+        sums.chain(self.attributed.iter().map(|(key, lines)| Change::Attributed(*key, *lines)))
+    }
+
+    pub(crate) fn summary(&self, key: PublicKey) -> Summary {
+        let mut assets = BTreeMap::<Name, Totals>::new();
+        for ((_, asset), balance) in self.balances_after(Some(key), None) {
+            assets.entry(asset).or_default().available = balance.available;
+        }
+        for (id, hold) in self.holds_after(Some(key), None) {
+            let totals = assets.entry(id.asset).or_default();
+            if id.payer == key {
+                totals.funded += hold.funded;
+                totals.released += hold.released;
+            } else {
+                totals.captured += hold.captured;
+            }
+        }
+        Summary { lines: self.account(key).map_or(0, |account| account.lines), assets }
     }
 
     pub(crate) fn holds_after(
@@ -210,6 +264,12 @@ impl Ledger {
                 (self.standing, self.newest) = (Standing::Unused, None);
             }
             Change::Standing(standing) => self.standing = *standing,
+            Change::Attribute(key, asset, more) => {
+                let sum = self.attributions.entry((*key, *asset)).or_default();
+                sum.deposited += more.deposited;
+                sum.withdrawn += more.withdrawn;
+            }
+            Change::Attributed(operator, lines) => _ = self.attributed.insert(*operator, *lines),
         }
         let after = self.tally(change);
         assert_eq!(

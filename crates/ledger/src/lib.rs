@@ -3,6 +3,7 @@
 //! A hub promises that only an owner or the operator moves an account's money, that only a hold's payee
 //! captures or releases it, that an order takes effect once, and that all it says is on disk.
 
+mod attribution;
 mod budgets;
 mod deposits;
 mod guests;

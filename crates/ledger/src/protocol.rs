@@ -242,6 +242,28 @@ pub enum Request {
         /// When the last line that it has read was booked.
         line_at: Option<WallTime>,
     },
+    /// What an account's statement comes to with its holds, at one moment.
+    Summary {
+        account: PublicKey,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The statement's last line at that moment.
+    pub lines: u64,
+    pub assets: BTreeMap<Name, Totals>,
+}
+
+/// One account's money in one asset. Its statement's lines, less `funded`, with the next two, make `available`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// What it has put into holds, and what their payees have released back to it.
+    pub funded: Total,
+    pub released: Total,
+    /// What it has taken from others' holds.
+    pub captured: Total,
+    pub available: Total,
 }
 
 /// Statement lines, and then the sum of all holds' counters. Both only grow.
@@ -307,6 +329,7 @@ pub enum Reply {
     Done,
     Deposited(Fate),
     Standing(Standing),
+    Summary(Summary),
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.

@@ -8,7 +8,7 @@ use std::{io, iter, thread};
 use tallow_journal::JournalStatus;
 use tallow_ledger::{
     Balance, CustomerDeposit, Fate, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Line, Movement, MovementKey,
-    Order, Outcome, PAGE, Refusal, Reply, Request, ToHub,
+    Order, Outcome, PAGE, Refusal, Reply, Request, Summary, ToHub,
 };
 use tallow_money::{Name, Total};
 use tallow_net::Client;
@@ -131,6 +131,16 @@ impl HubClient {
                 _ => Err(mismatch()),
             }
         })
+    }
+
+    /// `None` from a hub of the release before, which cannot say.
+    pub fn summary(&mut self, account: PublicKey) -> Result<Option<Summary>, HubError> {
+        match self.request(Request::Summary { account }) {
+            Ok(Reply::Summary(summary)) => Ok(Some(summary)),
+            Ok(_) => Err(mismatch()),
+            Err(HubError::Refused(Refusal::Unsupported)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     pub fn status(&mut self) -> Result<JournalStatus, HubError> {

@@ -1,6 +1,7 @@
 //! Tables for people and JSON for programs.
 
 mod listing;
+mod totals;
 
 use std::fmt::Display;
 use std::io::{self, Write};

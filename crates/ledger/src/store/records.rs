@@ -1,11 +1,12 @@
 //! From the ledger to the journal, and back.
 
 use tallow_journal::{Checkpoint, Context, Urgency};
+use tallow_money::Signed;
 use tallow_wire::{Malformed, decode, encode};
 
 use super::unknown_version;
 use super::v1::{self, Record};
-use crate::ledger::{Account, Change, Ledger, Standing};
+use crate::ledger::{Account, Change, Ledger, Outside, Standing};
 use crate::marks::Run;
 
 pub fn append(cx: &mut Context<'_>, change: Change) {
@@ -41,7 +42,7 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
     let operators = operators.chain(standing.map(|it| Change::Standing(it).into()));
     let changes = operators.chain(ledger.has_imported_keys().then_some(v1::Change::KeysImported));
     let runs = ledger.runs().iter().copied().map(Change::Run).chain(ledger.lost_run().map(Change::Lost));
-    let changes = changes.chain(runs.map(Into::into));
+    let changes = changes.chain(runs.chain(ledger.attributions()).map(Into::into));
     let accounts = ledger.accounts().map(|(key, &Account { ref balances, lines, sequence, .. })| {
         let balances = balances.iter().map(|(asset, balance)| (*asset, (*balance).into())).collect();
         Record::Account(*key, v1::Account { balances, lines, last_receipt: lines, sequence })
@@ -69,6 +70,10 @@ impl From<Change> for v1::Change {
                 Self::Run { at, from, is_doubtful, accepts_loss }
             }
             Change::Lost(run) => Self::Lost(run),
+            Change::Attribute(account, asset, Outside { deposited, withdrawn }) => {
+                Self::Attribute { account, asset, deposited: deposited.0, withdrawn: withdrawn.0 }
+            }
+            Change::Attributed(operator, lines) => Self::Attributed(operator, lines),
             Change::Standing(standing) => Self::Standing(match standing {
                 Standing::Unused => v1::Standing::Unused,
                 Standing::Used => v1::Standing::Used,
@@ -91,6 +96,12 @@ impl From<v1::Change> for Change {
                 Self::Run(Run { at, from, is_doubtful, accepts_loss })
             }
             v1::Change::Lost(run) => Self::Lost(run),
+            v1::Change::Attribute { account, asset, deposited, withdrawn } => Self::Attribute(
+                account,
+                asset,
+                Outside { deposited: Signed(deposited), withdrawn: Signed(withdrawn) },
+            ),
+            v1::Change::Attributed(operator, lines) => Self::Attributed(operator, lines),
             v1::Change::Standing(standing) => Self::Standing(match standing {
                 v1::Standing::Unused => Standing::Unused,
                 v1::Standing::Used => Standing::Used,

@@ -28,6 +28,8 @@ pub enum Change {
     Run { at: WallTime, from: (u64, u128), is_doubtful: bool, accepts_loss: bool },
     Lost(WallTime),
     Standing(Standing),
+    Attribute { account: PublicKey, asset: Name, deposited: i128, withdrawn: i128 },
+    Attributed(PublicKey, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

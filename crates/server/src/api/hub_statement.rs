@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tallow_engine::Request;
-use tallow_ledger::{Line, PAGE, Posting};
-use tallow_money::{Name, Signed};
+use tallow_ledger::{Line, PAGE, Posting, Summary, Totals};
+use tallow_money::{Name, Signed, Total};
 use tallow_wire::{PublicKey, WallTime};
 use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
@@ -30,6 +30,33 @@ pub struct HubStatement {
     pub lines: Vec<HubLine>,
     /// The `after` of the next page, if there may be one.
     pub next: Option<u64>,
+    /// On the last page, and as of its last line. A hub of the release before gives none.
+    pub totals: Option<Vec<HubTotals>>,
+}
+
+/// `lines - funded + released + captured = available`, exactly.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HubTotals {
+    pub asset: Name,
+    /// The sum of all the statement's lines.
+    pub lines: Signed,
+    /// What the account has put into holds, and what their payees have released back to it.
+    pub funded: Total,
+    pub released: Total,
+    /// What it has taken from others' holds.
+    pub captured: Total,
+    /// In the account, and in no hold.
+    pub available: Total,
+}
+
+impl HubTotals {
+    pub fn of(summary: &Summary) -> Vec<Self> {
+        let of = |(&asset, &Totals { funded, released, captured, available })| {
+            let lines = Signed::from(available + funded) - released - captured;
+            Self { asset, lines, funded, released, captured, available }
+        };
+        summary.assets.iter().map(of).collect()
+    }
 }
 
 /// Money that entered or left the node's hub account other than through a hold.
@@ -54,7 +81,7 @@ struct Paging {
     after: u64,
 }
 
-/// A page of the node's statement at a hub: deposits, withdrawals and transfers
+/// A page of the node's statement at a hub: deposits, withdrawals and transfers, and what holds have moved
 #[utoipa::path(get, path = "/v1/hubs/{hub}/statement", params(Paging), responses((status = OK, body = HubStatement)))]
 async fn hub_statement(
     _: Operator,
@@ -68,17 +95,21 @@ async fn hub_statement(
     // One at a time, since it draws on the allowance with which the node reads its deposits.
     let key = api.hub_key.clone().lock_owned().await;
     let own = key.public();
-    let read =
-        move || HubClient::new(&key, endpoint, TIMEOUT)?.statement_pages(own, after).next().transpose();
-    let page: Result<_, HubError> =
+    let read = move || {
+        let mut hub = HubClient::new(&key, endpoint, TIMEOUT)?;
+        Ok((hub.summary(own)?, hub.statement_pages(own, after).next().transpose()?.unwrap_or_default()))
+    };
+    let answers: Result<_, HubError> =
         spawn_blocking(read).await.unwrap_or_else(|error| Err(io::Error::other(error).into()));
-    let page =
-        page.map_err(|error| ApiError::new(Cause::Unreachable, error.to_string()))?.unwrap_or_default();
+    let (summary, mut page) =
+        answers.map_err(|error| ApiError::new(Cause::Unreachable, error.to_string()))?;
+    page.retain(|line| summary.as_ref().is_none_or(|summary| line.number <= summary.lines));
     let next = page.last().filter(|_| page.len() == PAGE).map(|last| last.number);
+    let totals = summary.as_ref().filter(|_| next.is_none()).map(HubTotals::of);
     let line = |Line { number, at, posting: Posting { from, to, asset, amount }, memo, .. }| {
         let moved = |end| if end == Some(own) { amount.into() } else { Signed::ZERO };
         let counterparty = if to == Some(own) { from } else { to };
         HubLine { number, at, asset, amount: moved(to) - moved(from), counterparty, memo }
     };
-    Ok(Json(HubStatement { lines: page.into_iter().map(line).collect(), next }))
+    Ok(Json(HubStatement { lines: page.into_iter().map(line).collect(), next, totals }))
 }

@@ -62,7 +62,7 @@ pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
 pub use health::Health;
 pub use history::HistoryPage;
-pub use hub_statement::{HubLine, HubStatement};
+pub use hub_statement::{HubLine, HubStatement, HubTotals};
 pub use invoices::{InvoiceView, NewInvoice};
 pub use keys::key_query;
 pub(crate) use listener::listen;

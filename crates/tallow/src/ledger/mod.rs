@@ -11,9 +11,10 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tallow_journal::JournalStatus;
-use tallow_ledger::{Posting, Request};
+use tallow_ledger::{Line, Posting, Request};
 use tallow_money::Name;
 use tallow_server::HubClient;
+use tallow_server::api::HubTotals;
 use tallow_server::config::{Config, HubConfig, read_key};
 use tallow_wire::{Endpoint, PublicKey};
 
@@ -65,10 +66,13 @@ enum Action {
         #[arg(value_parser = owner)]
         owner: Option<PublicKey>,
     },
-    /// List an account's deposits, withdrawals and transfers
+    /// List an account's deposits, withdrawals and transfers, and what they come to with its holds
     Statement {
         #[arg(value_parser = owner)]
         owner: PublicKey,
+        /// Show only what the lines and the holds come to
+        #[arg(long)]
+        totals: bool,
     },
 }
 
@@ -112,7 +116,7 @@ impl Ledger {
             Action::Withdraw(movement) => operator.withdraw(movement),
             Action::Balances { owner } => operator.balances(owner),
             Action::Holds { owner } => operator.holds(owner),
-            Action::Statement { owner } => operator.statement(owner),
+            Action::Statement { owner, totals } => operator.statement(owner, totals),
         }
     }
 }
@@ -167,12 +171,21 @@ impl Operator {
         })
     }
 
-    fn statement(&mut self, owner: PublicKey) -> anyhow::Result<()> {
+    fn statement(&mut self, owner: PublicKey, only_totals: bool) -> anyhow::Result<()> {
+        let summary = self.hub.summary(owner)?;
+        let (totals, last) = (summary.as_ref().map(HubTotals::of), summary.map_or(u64::MAX, |it| it.lines));
+        if only_totals {
+            return self.format.hub_totals(totals);
+        }
+        let up_to_totals =
+            |page: Vec<Line>| Vec::from_iter(page.into_iter().filter(|line| line.number <= last));
+        let pages = self.hub.statement_pages(owner, 0).map(|page| page.map(up_to_totals));
         let party = |key: Option<PublicKey>| key.map_or("outside".into(), |key| format!("{key:.12}"));
         let header = ["line", "time", "from", "to", "amount", "asset", "memo"];
-        list(&self.format, header, self.hub.statement_pages(owner, 0), |line| {
+        list(&self.format, header, pages, |line| {
             let Posting { from, to, asset, amount } = line.posting;
             row![line.number, timestamp(line.at), party(from), party(to), amount, asset, or_dash(line.memo)]
-        })
+        })?;
+        self.format.hub_totals_after_lines(totals)
     }
 }

@@ -28,6 +28,9 @@ pub struct AtHub {
     /// Start after the line with this number
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     after: u64,
+    /// Show only what the lines and the holds come to
+    #[arg(long, conflicts_with = "after")]
+    totals: bool,
 }
 
 pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
@@ -49,17 +52,21 @@ pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
 
 impl AtHub {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let path = |after| format!("/v1/hubs/{}/statement?after={after}", self.hub);
+        if self.totals {
+            return node.format.hub_totals(node.get::<HubStatement>(&path(u64::MAX)).await?.totals);
+        }
         let mut listing = node.format.listing(["line", "time", "amount", "asset", "counterparty", "memo"]);
-        let mut next = Some(self.after);
+        let (mut next, mut totals) = (Some(self.after), None);
         while let Some(after) = next.filter(|_| listing.has_reader()) {
-            let page: HubStatement =
-                node.get(&format!("/v1/hubs/{}/statement?after={after}", self.hub)).await?;
+            let page: HubStatement = node.get(&path(after)).await?;
             for line @ HubLine { number, at, asset, amount, counterparty, memo } in &page.lines {
                 let other = counterparty.map_or_else(|| "outside the hub".into(), |key| key.to_string());
                 listing.add(line, || [row![number, timestamp(*at), amount, asset, other, or_dash(*memo)]])?;
             }
-            next = page.next;
+            (next, totals) = (page.next, page.totals);
         }
-        listing.finish([])
+        listing.finish([])?;
+        node.format.hub_totals_after_lines(totals)
     }
 }
