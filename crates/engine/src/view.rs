@@ -45,6 +45,9 @@ pub struct Status {
     pub hung_hubs: Vec<Name>,
     /// This node is a maker, and has no reading of prices that is fresh enough to trade on.
     pub feed_stalled: bool,
+    /// Whatever else makes this maker refuse swaps, in sentences.
+    #[serde(default)]
+    pub maker_stops: Vec<String>,
 }
 
 /// This node's own money in one method, as the hub last reported it. What it has put into holds is in the lanes.

@@ -58,6 +58,7 @@ impl Node {
             down_hubs: self.funding.down_hubs(),
             hung_hubs: self.funding.hung_hubs(cx.now.time),
             feed_stalled: self.prices.is_feed_stalled(cx.now),
+            maker_stops: self.prices.stops(),
         }
     }
 

@@ -10,7 +10,7 @@ use tallow_wire::{Now, SecretKey, Time};
 use super::Prices;
 use super::board::{Board, Ladder, Limit, MAX_PRICES, Refusal, Sides};
 use super::cache::Cache;
-use super::port::{Port, PriceEvent, Record};
+use super::port::{Halt, Port, PriceEvent, Record};
 use super::price::Reading;
 use super::risk::{Adjustment, Fill, Risk, worth};
 use super::sequence::Sequence;
@@ -132,6 +132,10 @@ impl Maker {
             port.append(Urgency::Soon, Record::Cover(self.risk.cover.clone()));
         }
         repriced
+    }
+
+    pub fn halts(&self) -> impl Iterator<Item = (Name, Halt)> {
+        self.halted.iter().map(|asset| (*asset, self.source.halt_of(*asset)))
     }
 
     fn reprice(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {

@@ -22,6 +22,7 @@ mod sequence;
 mod settings;
 mod snapshot;
 mod source;
+mod stops;
 mod unsynced;
 mod view;
 
@@ -369,6 +370,10 @@ impl Prices {
 
     pub fn is_feed_stalled(&self, now: Now) -> bool {
         self.maker.settings.is_some() && self.maker.live(now.time).is_none()
+    }
+
+    pub fn stops(&self) -> Vec<String> {
+        self.maker.stops()
     }
 
     pub fn view(&self, now: Now) -> PricesView {

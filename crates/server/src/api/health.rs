@@ -184,8 +184,13 @@ impl Api {
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
         let problems = obstacle(&journal).into_iter().chain(disk).chain(mirrors).chain(standby).chain(hubs);
         let losses = status.hub_accounts.iter().filter_map(|account| account.loss());
-        let problems: Vec<_> =
-            problems.chain(losses).chain(self.draining()).chain(hung).chain(feed).collect();
+        let problems: Vec<_> = problems
+            .chain(losses)
+            .chain(self.draining())
+            .chain(hung)
+            .chain(feed)
+            .chain(status.maker_stops.clone())
+            .collect();
         if self.signs.has_standbys && !is_durable {
             return Err(ApiError::new(
                 Cause::Unavailable,

@@ -1,0 +1,43 @@
+//! Why a maker whose feed is live refuses swaps until someone acts.
+
+use std::collections::BTreeSet;
+
+use tallow_money::{Method, Total};
+
+use super::maker::Maker;
+use super::port::Halt;
+
+/// A position with less than one such part of its limit left takes no swap of any size that matters.
+const NEARLY_FULL: u128 = 100;
+
+impl Maker {
+    /// In sentences.
+    pub fn stops(&self) -> Vec<String> {
+        let Some(settings) = &self.settings else { return Vec::new() };
+        let mut stops = Vec::from_iter(self.halts().map(|(asset, reason)| {
+            let cause = match reason {
+                Halt::NoPrice => "it has no usable price for it",
+                Halt::UnconfirmedMove => "its price has jumped, and has yet to hold still",
+            };
+            format!("this maker does not trade {asset}: {cause}")
+        }));
+        if self.risk.is_over_budget(settings) {
+            stops.push("this maker has spent its loss budget, and converts nothing".into());
+        }
+        if self.risk.positions.is_paused {
+            stops.push("this maker is paused, and converts nothing".into());
+        }
+        for asset in BTreeSet::from_iter(settings.methods.iter().map(Method::asset)) {
+            let (room, least) =
+                (self.risk.room(settings, asset), Total(settings.position_limit(asset).0 / NEARLY_FULL));
+            for (room, trade) in [(room.inward, "buy"), (room.outward, "sell")] {
+                if room < least {
+                    stops.push(format!(
+                        "this maker's position limit lets it {trade} only {room} {asset} more"
+                    ));
+                }
+            }
+        }
+        stops
+    }
+}
