@@ -88,7 +88,8 @@ fn deposits_made_side_by_side_all_succeed() {
     eventually("all are credited", || world.balance("bob") == "5235.50");
     let lines = world.json("hub", "tallow ledger statement $BOB_INVITE");
     assert_eq!(lines.as_array().unwrap().len(), 210);
-    assert_eq!(world.run("hub", "tallow ledger statement $BOB_INVITE").lines().count(), 211);
+    let text = world.run("hub", "tallow ledger statement $BOB_INVITE");
+    assert_eq!(Vec::from_iter(text.split("\n\n").map(|table| table.lines().count())), [211, 2]);
     assert_eq!(world.json("hub", "tallow ledger statement $HUB_KEY"), Value::Array(Vec::new()));
 }
 
