@@ -55,7 +55,7 @@ test("a changed limit keeps the others, and a lane at 97% comes before those at 
   assert.deepEqual(await firstCells(page, "#lanes"), ["east", "west"]);
   await page.keyboard.press("Enter");
   assert.deepEqual(await firstCells(page, "#lanes"), ["west", "east"]);
-  await page.locator("#lanes").getByRole("button", { name: "Exposure" }).click();
+  await page.locator("#lanes").getByRole("button", { name: "Bound", exact: true }).click();
   assert.deepEqual(await firstCells(page, "#lanes"), ["east", "west"]);
   await goTo(page, "Overview");
   await shown(page, "#exposures tr:first-child", /west.*97%/);

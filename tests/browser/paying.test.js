@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { KES, units, USD } from "../interop/support/mesh.js";
 import { kill } from "../interop/support/processes.js";
-import { fill, open, press, screenshot, setUpCorridor, shown } from "./support.js";
+import { confirm, fill, open, press, screenshot, setUpCorridor, shown } from "./support.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -132,6 +132,7 @@ test("a payment whose answer is lost outlasts an edit, a new quote, a reload and
   await press(second, "Dismiss");
   await second.getByRole("link", { name: "Pay" }).click();
   await pay(second, "3");
+  await confirm(second, "Pay again");
   await shown(second, "#outcome", "Paid 3.00 USD");
   assert.equal(before - (await amina.balance()), units("6"));
 });

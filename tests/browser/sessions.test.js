@@ -18,9 +18,10 @@ const west = await mesh.addNode("west", [await mesh.addHub(USD)]);
 const amina = await west.openAccount("amina", { method: USD }, "500");
 const bruno = await west.openAccount("bruno", { method: USD });
 const carol = await west.openAccount("carol", { method: USD });
+const erin = await west.openAccount("erin", { method: USD });
 
 const order = { to: carol.address, amount: "77", memo: "private matter" };
-const HERS = /amina|carol|77\.00|private matter/;
+const HERS = /amina|carol|erin|77\.00|private matter/;
 const home = `${west.url}/console/`;
 const consoleOf = (t, { name, token }) => open(t, browser, `${home}#account=${name}&token=${token}`);
 
@@ -35,10 +36,10 @@ const ALL_THAT_IS_KEPT = `JSON.stringify([document.body.textContent, localStorag
   [...document.querySelectorAll("input")].map((input) => input.value)])`;
 
 /** The node takes the payment, and the page hears nothing of it. */
-async function payUnheard(page) {
+async function payUnheard(page, to = carol.address) {
   await page.route("**/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
   await page.route("**/payments/*", (route) => route.abort());
-  await pay(page, order);
+  await pay(page, { ...order, to });
   await shown(page, "#outbox", "The outcome is unknown");
 }
 
@@ -154,13 +155,13 @@ async function proxyWithTls(t) {
 }
 
 test("through a proxy with TLS and a prefix, a customer pays, signs out and leaves nothing", async (t) => {
-  const [url, before] = [await proxyWithTls(t), await carol.balance()];
+  const [url, before] = [await proxyWithTls(t), await erin.balance()];
   const page = await open(t, browser, url, { ignoreHTTPSErrors: true });
   await signIn(page, amina);
-  await payUnheard(page);
+  await payUnheard(page, erin.address);
   await page.unroute("**/payments/*");
   await shown(page, "#outbox", "Paid 77.00 USD");
-  assert.equal((await carol.balance()) - before, units("77"));
+  assert.equal((await erin.balance()) - before, units("77"));
   await press(page, "Sign out");
   await shown(page, "#sign-in");
   assert.equal(page.url(), `${url}console/`);

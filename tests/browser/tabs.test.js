@@ -77,12 +77,12 @@ test("two tabs both show how a payment ended within 40 s, and neither pays it ag
 });
 
 // A standby's console has another origin, so it shares no storage with the primary's, just as another browser.
-test("a console that did not send a pending payment does not offer it again", async (t) => {
+test("a console that did not send a pending payment does not pay it again", async (t) => {
   const [first, second, before] = [await payPage(t), await payPage(t), await amina.balance()];
   const wake = await payHungReceiver(t, first, { amount: "31" });
-  await fill(second, { to: bruno.address, amount: "31" });
-  await press(second, "Get a quote");
-  await shown(second, "#outcome", /No quote: the same amount is still on its way to this receiver.*console-/);
+  await pay(second, { to: bruno.address, amount: "31" });
+  await shown(second, "dialog", /The same amount is still on its way.*console-/);
+  await press(second, "Cancel");
   wake();
   await shown(first, "#outbox", "Paid 31.00 USD");
   assert.equal(before - (await amina.balance()), units("31"));

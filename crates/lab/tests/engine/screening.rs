@@ -234,7 +234,8 @@ fn an_abandoned_return_is_over_if_it_is_charged_and_can_be_made_again_if_it_is_w
 
         rig.ask(1, Request::Change(Change::Account(till(), Some(Account::new(Rig::method(), "till")))))
             .unwrap();
-        rig.ask(1, send_back(id, Some(Address { account: till(), ..Rig::address(1) }))).unwrap();
+        let elsewhere = rig.ask(1, send_back(id, Some(Address { account: till(), ..Rig::address(1) })));
+        assert_eq!(elsewhere.is_ok(), doubt == Doubt::WriteOff, "{elsewhere:?}");
         let expected = Total::whole(if doubt == Doubt::WriteOff { 20 } else { 0 });
         assert_eq!(
             (held(&mut rig, 1, till(), Rig::method()), open_reviews(&mut rig, 1)),
