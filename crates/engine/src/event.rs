@@ -3,10 +3,12 @@
 use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
+use utoipa::ToSchema;
 
 use crate::prices::Halt;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = Notice)]
 #[serde(tag = "type", content = "data", rename_all = "snake_case")]
 pub enum Event {
     PeerUp {

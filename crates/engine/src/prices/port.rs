@@ -56,7 +56,7 @@ pub enum PriceEvent {
 }
 
 /// Why a maker does not trade an asset, while it has live prices for others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Halt {
     /// Its feed has no usable price for it, or too few of the makers that it follows agree on one.

@@ -94,7 +94,7 @@ impl FromRequestParts<Arc<Api>> for NotStarting {
     get,
     path = "/v1/events",
     params(Resume),
-    responses((status = OK, body = String, content_type = "text/event-stream")),
+    responses((status = OK, body = String, content_type = "text/event-stream", description = "Each `data:` line is an `Event`.")),
 )]
 async fn all_events(
     _: NotStarting,
@@ -112,7 +112,7 @@ async fn all_events(
     get,
     path = "/v1/accounts/{account}/events",
     params(Resume),
-    responses((status = OK, body = String, content_type = "text/event-stream")),
+    responses((status = OK, body = String, content_type = "text/event-stream", description = "Each `data:` line is an `Event`.")),
 )]
 async fn account_events(
     _: NotStarting,
@@ -125,7 +125,7 @@ async fn account_events(
 }
 
 /// The latest 100 events that moved no money, newest first
-#[utoipa::path(get, path = "/v1/notices", responses((status = OK, body = Vec<Object>)))]
+#[utoipa::path(get, path = "/v1/notices", responses((status = OK, body = Vec<Event>)))]
 async fn notices(_: Operator, State(api): Shared) -> Result<Json<Vec<Event>>, ApiError> {
     // Until then it is not certain which tokens are revoked.
     api.node.ready()?;

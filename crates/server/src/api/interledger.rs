@@ -75,14 +75,19 @@ impl btp::Slot for Arc<Place> {
     }
 }
 
+/// An ILP packet, in OER.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+struct Packet(());
+
 /// Send one ILP Prepare, or the Fulfill or Reject of one that was accepted with a 202
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/ilp",
     params(("Request-Id" = Option<String>, Header), ("Callback-Url" = Option<String>, Header)),
-    request_body(content_type = "application/octet-stream"),
+    request_body(content = inline(Packet), content_type = "application/octet-stream"),
     responses(
-        (status = OK, content_type = "application/octet-stream", description = "The answer to a Prepare."),
+        (status = OK, body = inline(Packet), content_type = "application/octet-stream", description = "The answer to a Prepare."),
         (status = ACCEPTED, description = "The answer will be posted to the Callback-Url."),
     ),
 )]

@@ -1,5 +1,7 @@
 //! The OpenAPI document. It comes from the same declarations as the router, so the two cannot differ.
 
+mod unions;
+
 use std::sync::LazyLock;
 
 use axum::http::StatusCode;
@@ -24,8 +26,16 @@ pub fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/openapi.json", security(()), responses((status = OK, body = Object)))]
 async fn openapi() -> Response {
     // Building it takes milliseconds, which no stranger may have for the asking.
-    static TEXT: LazyLock<Vec<u8>> = LazyLock::new(|| to_json(&document()));
+    static TEXT: LazyLock<Vec<u8>> = LazyLock::new(|| to_json(&for_generators(document())));
     in_pieces(TEXT.as_slice().into(), || ())
+}
+
+fn for_generators(document: OpenApi) -> serde_json::Value {
+    let mut document = serde_json::json!(document);
+    let schemas = document["components"]["schemas"].as_object_mut().expect("the routes have types");
+    unions::flatten_events(schemas);
+    unions::name_variants(schemas);
+    document
 }
 
 fn document() -> OpenApi {
@@ -42,8 +52,9 @@ fn document() -> OpenApi {
     components.add_security_scheme(SCHEME, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
 
     for (path, item) in &mut document.paths.paths {
-        for operation in
-            [&mut item.get, &mut item.put, &mut item.post, &mut item.delete].into_iter().flatten()
+        for operation in [&mut item.get, &mut item.put, &mut item.post, &mut item.delete, &mut item.options]
+            .into_iter()
+            .flatten()
         {
             complete(operation, path);
         }
@@ -65,8 +76,12 @@ fn complete(operation: &mut Operation, path: &str) {
     let refused = ResponseBuilder::new().description("An error").content("application/json", error);
     operation.responses.responses.insert("default".into(), refused.into());
     for name in path.split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}')) {
+        let parameters = operation.parameters.get_or_insert_default();
+        if parameters.iter().any(|it| matches!(it, RefOr::T(it) if it.name == name)) {
+            continue;
+        }
         let parameter = ParameterBuilder::new().name(name).parameter_in(ParameterIn::Path);
         let parameter = parameter.required(Required::True).schema(Some(String::schema()));
-        operation.parameters.get_or_insert_default().push(parameter.build().into());
+        parameters.push(parameter.build().into());
     }
 }

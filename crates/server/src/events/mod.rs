@@ -21,6 +21,7 @@ use tallow_journal::Entry;
 use tallow_money::{Name, Total};
 use tallow_wire::{SecretKey, WallTime};
 use tokio::task::spawn_blocking;
+use utoipa::ToSchema;
 
 pub use cursor::Cursor;
 pub use notices::{Notice, Notices};
@@ -32,7 +33,7 @@ use crate::storage::HistoryReader;
 /// A follower that has caught up rests this long, so that a busy node gives it batches and is seldom interrupted.
 const GATHER: Duration = Duration::from_millis(50);
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, ToSchema)]
 pub struct Event {
     /// The same in every stream and every retry.
     pub id: String,
@@ -48,7 +49,8 @@ pub struct Event {
     pub cursor: Cursor,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, ToSchema)]
+#[schema(as = EventBody)]
 #[serde(tag = "type", content = "data", rename_all = "snake_case")]
 pub enum Body {
     PaymentFinished(Box<Payment>),
