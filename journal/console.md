@@ -39,3 +39,27 @@ replacement kept empty and unreachable lanes ahead of healthy ones, and put a la
 
 We expected one count by code to do. But a receiver's refusal travels as F99 with its reason sealed, and a payment with no route
 sends no bundle. So the status counts both the bundles that came back and the payments' own failures.
+
+## The node asks about repeats
+
+Paying twice under two keys had been mended twice in the page, with shared storage and then a check at the quote. At 0873548 two tabs
+still paid twice, so did two browsers, and a reload just after Pay left an empty form in 9 tries of 9. A page cannot see another device,
+and a check at the quote is stale by the time of the press.
+
+| Option | Why not |
+|---|---|
+| A quote pays once | Two tabs have two quotes, and the manual lets a program name one many times |
+| Refuse every like payment that names a quote | It breaks programs that pay equal amounts on purpose |
+| A table of recent payments in the engine | It costs every payment memory, and needs a stored layout to outlast a restart |
+| A confirmation that is a flag | Two tabs that both confirm would pay three times in all |
+
+So a request asks for the check. The API takes such requests of one account in turn, and reads the pending payments and the last ten
+minutes of history, which a restart or a takeover keeps. A confirmation names the payment that was seen, and is good only while
+that is the latest. Of 20 checked requests at once, one is paid, and so with 20 confirmations. The cost falls only on checked
+payments, and grows with what the account has done in those ten minutes.
+
+## A row stays under the pointer
+
+Rows kept their places within a table, but a banner or a held payment moved the whole table. Scrolling to make up for it fails at the top of the
+page, and holding the banner back would hide an alarm for as long as a pointer rests. So the page slides by the difference until the
+pointer leaves the table. Where that cannot help, as when the table itself goes, a click on another button than was aimed at does nothing.

@@ -63,6 +63,27 @@ test("a sign-out leaves nothing of a payment, whose card comes back for its owne
   assert.equal(before - (await amina.balance()), units("77"));
 });
 
+test("signing out also signs out a duplicate of the tab, even one that is away", async (t) => {
+  const first = await consoleOf(t, amina);
+  await shown(first, "#balances", "Account amina");
+  const copies = [];
+  while (copies.length < 2) {
+    // A page that opens another gives it a copy of its session storage, as Duplicate does.
+    const [copy] = await Promise.all([
+      first.waitForEvent("popup"),
+      first.evaluate(() => void open(location.href)),
+    ]);
+    await shown(copy, "#balances", "Account amina");
+    copies.push(copy);
+  }
+  await copies[1].goto(`${west.url}/v1/openapi.json`);
+  await press(first, "Sign out");
+  await shown(copies[0], "#sign-in");
+  await copies[1].goto(home);
+  await shown(copies[1], "#sign-in");
+  for (const copy of copies) assert.doesNotMatch(await copy.evaluate(ALL_THAT_IS_KEPT), HERS);
+});
+
 test("what a closed tab left is not shown for a token that the node has not taken", async (t) => {
   const first = await consoleOf(t, amina);
   await payUnheard(first);

@@ -2,7 +2,7 @@
 
 import { accountPath, call, ignoreUnknownName, refreshNow } from "./client.js";
 import { ask } from "./dialog.js";
-import { badge, button, byId, el, onPress, show, table } from "./dom.js";
+import { aimedSubjects, badge, button, byId, el, onPress, show, table } from "./dom.js";
 import { figure, inFull, money } from "./format.js";
 import { chooseAccount } from "./pay.js";
 import { showReviews } from "./reviews.js";
@@ -15,15 +15,43 @@ let earlier = [];
 /** @type {Api.Account[]} */
 let listed = [];
 
-/** The names that start with `prefix` and come after `after`, and perhaps more. @param {string} prefix @param {string} [after] */
-async function read(prefix, after) {
-  const start = after ?? prefix;
-  /** @type {[Api.Account | undefined, { accounts: Api.Account[] } | undefined]} */
-  const [same, page] = await Promise.all([
-    prefix && !after ? call(accountPath(prefix)).catch(ignoreUnknownName) : undefined,
-    call(`/v1/accounts?${new URLSearchParams(start ? { after: start } : {})}`).catch(ignoreUnknownName),
-  ]);
-  return [same ?? [], page?.accounts ?? []].flat().filter(({ name }) => name?.startsWith(prefix));
+/**
+ * The first way to write `prefix`, in any case, that names after `floor` may begin with.
+ * @param {string} prefix @param {string} floor @returns {string | undefined}
+ */
+function spellingFrom(prefix, floor) {
+  if (!prefix) return "";
+  for (const letter of new Set([prefix[0].toUpperCase(), prefix[0].toLowerCase()])) {
+    if (letter < floor.slice(0, 1)) continue;
+    const rest = spellingFrom(prefix.slice(1), letter === floor[0] ? floor.slice(1) : "");
+    if (rest !== undefined) return letter + rest;
+  }
+}
+
+/**
+ * A page of the names after `after` that start with `prefix`, and perhaps more. People do not remember a name's case,
+ * and the node lists capitals apart, so it skips from one spelling to the next.
+ * @param {string} prefix
+ */
+async function find(prefix, after = "") {
+  /** @type {Api.Account[]} */
+  const found = [];
+  while (found.length <= ROWS) {
+    const spelling = spellingFrom(prefix, after);
+    if (spelling === undefined) break;
+    const start = spelling > after ? spelling : after;
+    /** @type {[Api.Account | undefined, { accounts: Api.Account[] } | undefined]} */
+    const [same, page] = await Promise.all([
+      start > after ? call(accountPath(start)).catch(ignoreUnknownName) : undefined,
+      call(`/v1/accounts?${new URLSearchParams(start ? { after: start } : {})}`).catch(ignoreUnknownName),
+    ]);
+    const accounts = [same ?? [], page?.accounts ?? []].flat();
+    found.push(...accounts.filter(({ name }) => name?.toLowerCase().startsWith(prefix.toLowerCase())));
+    const last = page?.accounts.at(-1);
+    if (!last) break;
+    after = last.name;
+  }
+  return found;
 }
 
 /** @param {Api.Account} account */
@@ -58,17 +86,12 @@ function row({ name, closed, frozen, screened, balances, fee }) {
   ];
 }
 
-/** Names are told apart by their case, which people do not remember. @param {string} prefix @param {string} [after] */
-async function find(prefix, after) {
-  const [found, lower] = [await read(prefix, after), prefix.toLowerCase()];
-  return found.length > 0 || lower === prefix ? found : read(lower, after);
-}
-
 export async function showAccounts() {
   const [prefix, after] = [search.value.trim(), earlier.at(-1)];
   const [found] = await Promise.all([find(prefix, after), showReviews()]);
   if (prefix !== search.value.trim() || after !== earlier.at(-1)) return;
-  listed = found.slice(0, ROWS);
+  const aimed = aimedSubjects(byId("account-list"));
+  listed = found.filter(({ name }, place) => place < ROWS || aimed.has(name));
   show(
     byId("account-list"),
     table(

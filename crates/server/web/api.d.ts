@@ -130,6 +130,7 @@ declare namespace Api {
   type Hop = { node: string; method: string; amount: Amount };
 
   type NewPayment = {
+    repeat_check: { confirmed?: string };
     key: string;
     from: string;
     to: string;
@@ -197,7 +198,7 @@ declare namespace Api {
     at: number;
     state: string;
     is_arriving: boolean;
-    deposit: object | null;
+    deposit: { from: string | null } | null;
     memo: string;
     payer: Payer | null;
     return_address: string | null;

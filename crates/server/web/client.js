@@ -20,10 +20,11 @@ const PARSERS_WORDS = /^Failed to deserialize [^:]*: (\w+: )?| at line \d+ colum
 
 /** The server answered, and said no. */
 export class Refused extends Error {
-  /** @param {number} status @param {string} message */
-  constructor(status, message) {
+  /** @param {number} status @param {string} message @param {Api.Payment} [earlier] The one that a payment may repeat. */
+  constructor(status, message, earlier) {
     super(message);
     this.status = status;
+    this.earlier = earlier;
   }
 }
 
@@ -45,7 +46,7 @@ export async function call(path, body, method = "POST") {
   }
   const answer = await response.json().catch(() => undefined);
   const message = answer?.error?.message ?? `the server answered ${response.status}`;
-  throw new Refused(response.status, message.replace(PARSERS_WORDS, ""));
+  throw new Refused(response.status, message.replace(PARSERS_WORDS, ""), answer?.earlier);
 }
 
 /**

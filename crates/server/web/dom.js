@@ -54,7 +54,12 @@ export const byId = (id) => /** @type {HTMLElement} */ (root.querySelector(`#${i
 export function show(parent, ...children) {
   const focused = document.activeElement;
   const was = focused instanceof HTMLButtonElement && parent.contains(focused) && purposeOf(focused);
+  const top = aim?.row.getBoundingClientRect().top;
   reconcile(parent, nodes(children));
+  if (aim?.row.isConnected && top !== undefined) {
+    aim.shift += top - aim.row.getBoundingClientRect().top;
+    aim.page.style.top = `${aim.shift}px`;
+  }
   // Rows change places, and the keyboard must stay with its row.
   if (was)
     [...parent.querySelectorAll("button")]
@@ -65,19 +70,39 @@ export function show(parent, ...children) {
 /** @param {HTMLButtonElement} button */
 const purposeOf = ({ name, value }) => `${name} ${value}`;
 
-/** The rows with buttons at which the pointer is aiming. @type {Element | null} */
-let aimedAt = null;
-for (const type of ["pointermove", "pointerdown"]) {
-  addEventListener(type, ({ target }) => {
-    aimedAt = target instanceof Element ? target.closest("tbody:has(button)") : null;
-  });
+/**
+ * Where the pointer is aiming, in a table with buttons. The page is shifted to keep that row still, whatever comes or
+ * goes above it.
+ * @type {{ rows: Element, row: Element, purpose: string | false, page: HTMLElement, shift: number } | undefined}
+ */
+let aim;
+
+function dropAim() {
+  aim?.page.style.removeProperty("top");
+  aim = undefined;
 }
-for (const type of ["click", "keydown", "input", "pointercancel"]) {
-  addEventListener(type, () => (aimedAt = null), { capture: true });
+
+/** @param {PointerEvent} event */
+function takeAim({ target }) {
+  const row = target instanceof Element ? target.closest("tbody:has(button) > tr") : null;
+  const [rows, page] = [row?.parentElement, row?.closest("main")];
+  if (rows !== aim?.rows) dropAim();
+  const purpose = target instanceof HTMLButtonElement && purposeOf(target);
+  if (row && rows && page) aim = { rows, row, purpose, page, shift: aim?.shift ?? 0 };
 }
+
+addEventListener("pointermove", takeAim);
+addEventListener("pointerdown", (event) => (event.pointerType !== "mouse" || !aim) && takeAim(event));
+// Scrolling brings another button under the pointer on purpose.
+addEventListener("wheel", () => aim && (aim.purpose = false), { passive: true });
+for (const type of ["keydown", "input", "pointercancel"]) addEventListener(type, dropAim, { capture: true });
 
 /** @param {Node} row */
 const subjectOf = (row) => /** @type {Element} */ (row).querySelector("button")?.value;
+
+/** The buttons' values in the rows that are aimed at. A list that is cut short must keep them. @param {Element} parent */
+export const aimedSubjects = (parent) =>
+  new Set(aim && parent.contains(aim.rows) ? [...aim.rows.children].map(subjectOf) : []);
 
 /** Each row stays in its place, struck out if it has gone, and new ones come last. @param {Node[]} old @param {Node[]} wanted */
 function inOldPlaces(old, wanted) {
@@ -96,7 +121,7 @@ function inOldPlaces(old, wanted) {
 /** @param {Element} parent @param {Node[]} latest */
 function reconcile(parent, latest) {
   const old = [...parent.childNodes];
-  const wanted = parent === aimedAt && parent.matches(":hover") ? inOldPlaces(old, latest) : latest;
+  const wanted = parent === aim?.rows && parent.matches(":hover") ? inOldPlaces(old, latest) : latest;
   wanted.forEach((node, index) => (index < old.length ? patch(old[index], node) : parent.append(node)));
   old.slice(wanted.length).forEach((node) => node.remove());
 }
@@ -154,13 +179,16 @@ export function onPress(parent, actions) {
 /** @type {EventTarget | null} */
 let lastClicked = null;
 // The first click of a double click may open a dialog, close one or move a row, and so put another button under
-// the second.
+// the second. So may a table that goes as a whole, or a column that grows, under a pointer at rest.
 addEventListener(
   "click",
   (event) => {
     const { target, detail: count } = event;
     if (count < 2) lastClicked = target;
-    if (target === lastClicked || !(target instanceof HTMLButtonElement)) return;
+    const meant = aim?.purpose;
+    dropAim();
+    if (!(target instanceof HTMLButtonElement)) return;
+    if (target === lastClicked && (!meant || meant === purposeOf(target))) return;
     event.preventDefault();
     event.stopPropagation();
   },

@@ -164,8 +164,9 @@ function invoiced({ id, at, address, amount, received, state, reference, expires
   };
 }
 
-/** Each part is set apart, so that one which turns the direction of writing turns no other. @param {{ payer: Api.Payer | null }} it */
-export function payerOf({ payer }) {
+/** Each part is set apart, so that one which turns the direction of writing turns no other. @param {Pick<Api.Review, "payer"> & Partial<Api.Review>} it */
+export function payerOf({ payer, deposit }) {
+  if (deposit?.from) return el("span", "hub account ", el("code", deposit.from));
   const parts = Object.values(payer ?? {}).filter(Boolean);
   return (
     parts.length > 0 &&

@@ -2,9 +2,10 @@
 
 import { accountPath, call, explain, pendingOf } from "./client.js";
 import { inform } from "./dialog.js";
-import { badge, button, byId, el, facts, offer, onPress, show, table } from "./dom.js";
+import { aimedSubjects, badge, button, byId, el, facts, offer, onPress, show, table } from "./dom.js";
 import { entriesOf } from "./entries.js";
 import { methodsOf, money, when } from "./format.js";
+import { nodesNamed } from "./names.js";
 import { openStatement } from "./statement.js";
 
 const ROWS = 12;
@@ -49,8 +50,9 @@ const mentions = (texts, wanted) => texts.some((text) => text?.toLowerCase().inc
 const accountIn = (search) => search?.match(/^([\w-]+) at \S/i)?.[1];
 
 /** @param {import("./entries.js").Entry} entry @param {string} search */
-const readsAs = ({ party, text }, search) =>
-  mentions([party instanceof Node ? party.textContent : null, text], search);
+const readsAs = ({ party, text, amount, method }, search) =>
+  mentions([party instanceof Node ? party.textContent : null, text], search) ||
+  `${money(amount).textContent} ${method}`.replaceAll(",", "").startsWith(search.replaceAll(",", ""));
 
 /** No history has them yet, so they are searched here. @param {typeof view} asked @param {string} path */
 async function readPending({ filter: { search = "", state, since, until }, cursors }, path) {
@@ -75,10 +77,17 @@ async function readPage(asked, path) {
   /** @type {import("./entries.js").Entry[]} */
   const entries = [];
   const search = accountIn(asked.filter.search);
+  const aliases = !search && asked.filter.search && nodesNamed(asked.filter.search).join();
   let before = asked.cursors.at(-1) ?? null;
   do {
     const limit = String(ROWS - entries.length);
-    const query = { ...asked.filter, ...(search && { search }), limit, ...(before && { before }) };
+    const query = {
+      ...asked.filter,
+      ...(search && { search }),
+      ...(aliases && { aliases }),
+      limit,
+      ...(before && { before }),
+    };
     /** @type {{ entries: Api.Activity[], next: string | null }} */
     const page = await call(`${path}/history?${new URLSearchParams(query)}`);
     // A key may have such words too, and the node has then found it by the first.
@@ -120,6 +129,9 @@ async function draw() {
   if (asked !== view) return;
   // One that ended between the two answers is in both, and the later one is right.
   const all = [...pending.slice(0, ROWS).flatMap((sent) => entriesOf({ sent })), ...entries];
+  // An entry leaves a page only because newer ones have come.
+  const aimed = aimedSubjects(byId("history"));
+  all.push(...shown.filter(({ id }) => aimed.has(id) && all.every((entry) => entry.id !== id)));
   [shown, next] = [[...new Map(all.map((entry) => [entry.id, entry])).values()], before];
   const entry = shown.find(({ id }) => id === opened?.id);
   if (opened && entry) show(opened.content, factsOf(entry));

@@ -33,6 +33,13 @@ export function nameOf(idOrKey) {
   return name ? elWith("span", { title: peer?.id ?? ownId }, name) : shortId(peer?.id ?? idOrKey);
 }
 
+/** The ids and keys of the first 15 nodes whose names have this in them. @param {string} text */
+export function nodesNamed(text) {
+  const nodes = [{ name: "this node", id: ownId, key: ownId }, ...peers];
+  const named = nodes.filter(({ name }) => name?.toLowerCase().includes(text.toLowerCase()));
+  return named.slice(0, 15).flatMap(({ id, key }) => [id, key]);
+}
+
 /** Such as "bruno at east". @param {string} address */
 export function payee(address) {
   const account = address.match(/^g\.tallow(?:\.[^.]+){3}\.([^.]+)$/)?.[1];

@@ -30,7 +30,15 @@ export function explainNoQuote(error) {
 }
 
 /** A quote is given whoever asks, and whatever the account holds. @param {Api.Account} account @param {Api.Quote} quote */
-export function checkCanPay({ frozen, balances }, { from, amount }) {
+export function checkCanPay({ address, frozen, balances }, { from, to, amount }) {
+  if (
+    to ===
+    address
+      .split(".")
+      .toSpliced(3, 2, ...from.split("@"))
+      .join(".")
+  )
+    throw new Refused(400, "it would come back to the same balance, so choose another receiver or currency");
   if (frozen) throw new Refused(403, "the account is frozen, so ask the node's operator");
   const balance = balances.find(({ method }) => method === from)?.balance ?? "0.00";
   if (toUnits(balance) < toUnits(amount))

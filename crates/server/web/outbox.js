@@ -3,7 +3,7 @@
 // Each is written to local storage before it is sent. So its key outlives a lost answer, a reload and a closed tab,
 // and every tab shows it. Signing out leaves little but the key, for which the node tells the rest to its owner.
 
-import { accountPath, call, explain, pendingOf, Refused } from "./client.js";
+import { accountPath, call, explain, Refused } from "./client.js";
 import { byId, card, el, elWith, onPress, show } from "./dom.js";
 import { adviceFor } from "./entries.js";
 import { inFull, methodOf, moneyIn, when } from "./format.js";
@@ -12,6 +12,8 @@ import { customer, isAccepted } from "./session.js";
 const PREFIX = `payment from ${location.pathname} `;
 /** A request that the node has not seen may still be on its way. The node waits 30 s for a body. */
 const IN_TRANSIT_MS = 35_000;
+/** In the tab's own storage: the entry whose outcome is beside the form, where a reload would wipe it unseen. */
+const TOLD = `outcome at ${location.pathname}`;
 
 /**
  * @typedef {object} Entry
@@ -77,7 +79,18 @@ function adopt(account) {
   }
 }
 
+/** The payer has gone on to something else. */
+export const noteOutcomeSeen = () => sessionStorage.removeItem(TOLD);
+
+function recallOutcome() {
+  const told = sessionStorage.getItem(TOLD);
+  if (told) save(JSON.parse(told));
+  noteOutcomeSeen();
+}
+recallOutcome();
+
 addEventListener("signout", () => {
+  noteOutcomeSeen();
   for (const { key, node: to, sentAt, account, refusal } of entries()) {
     const whose = customer() ? { account: "", owner: markOf(key, account) } : { account };
     if (refusal) forget(key);
@@ -98,17 +111,6 @@ function update(key, news) {
 export function isOutstanding(account, to) {
   adopt(account);
   return entries().some((entry) => entry.account === account && (orderOf(entry)?.to ?? to) === to);
-}
-
-/**
- * Another browser, or the console of another instance, has its own storage. Only the node knows what that has sent.
- * @param {string} account @param {Api.Quote} quote
- */
-export async function checkNotOnItsWay(account, { from, to, amount }) {
-  for await (const { order } of pendingOf(accountPath(account))) {
-    if (order.from !== from || order.to !== to || order.amount !== amount || load(order.key)) continue;
-    throw new Refused(409, `the same amount is still on its way to this receiver, with the key ${order.key}`);
-  }
 }
 
 /** @param {Api.Payment} payment */
@@ -161,7 +163,12 @@ export async function send(account, order) {
   const isRefused = !payment && error instanceof Refused && error.status < 500 && error.status !== 429;
   if (isRefused) update(key, { refusal: explain(error) });
   const isAwaitedElsewhere = watched.delete(key) || document.hidden || byId("pay-page").hidden;
-  if ((isRefused || hasEnded(payment)) && !isAwaitedElsewhere) forget(key);
+  // A repeat is asked about beside the form.
+  const isRepeat = isRefused && error.earlier;
+  if (isRepeat || ((isRefused || hasEnded(payment)) && !isAwaitedElsewhere)) {
+    if (!isRepeat && load(key)?.account) sessionStorage.setItem(TOLD, JSON.stringify(load(key)));
+    forget(key);
+  }
   showOutbox();
   if (isRefused) throw error;
   if (hasEnded(payment)) return payment;
@@ -240,7 +247,11 @@ onPress(byId("outbox"), {
     update(key, { sentAt: Date.now(), isLost: false });
     const answered = post(entry);
     showOutbox();
-    await answered;
+    const error = await answered;
+    // The node has found no payment under the key, and would refuse one that is still in transit in the same way.
+    if (error instanceof Refused && (error.earlier || error.message.includes("the quote has expired"))) {
+      update(key, { refusal: explain(error) });
+    }
     showOutbox();
   },
   async discard(key) {

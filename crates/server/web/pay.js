@@ -1,6 +1,15 @@
 // Quote, then pay. The Pay button sends the order that the quote shows, and goes when the form no longer matches it.
 
-import { accountPath, call, explain, ignoreUnknownName, refreshNow, refuseAmbiguous } from "./client.js";
+import {
+  accountPath,
+  call,
+  explain,
+  ignoreUnknownName,
+  refreshNow,
+  refuseAmbiguous,
+  Refused,
+} from "./client.js";
+import { ask } from "./dialog.js";
 import { badge, byId, el, facts, offer as offerOptions, show, table, tile } from "./dom.js";
 import {
   assetOf,
@@ -17,7 +26,7 @@ import {
 import { showHistory } from "./history.js";
 import { nameOf, payee, readNames } from "./names.js";
 import { checkCanPay, checkTyped, explainNoQuote } from "./order.js";
-import { checkNotOnItsWay, describe, isOutstanding, send, showOutbox } from "./outbox.js";
+import { describe, isOutstanding, noteOutcomeSeen, send, showOutbox } from "./outbox.js";
 import { customer } from "./session.js";
 
 const MILLION = 1_000_000n;
@@ -71,11 +80,10 @@ async function quote() {
   /** @type {Api.Quote} */
   const quoted = await call(`${accountPath(name)}/quote?${query}`).catch(explainNoQuote);
   checkCanPay(account, quoted);
-  await checkNotOnItsWay(name, quoted);
   const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
   const minimum = fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
   // Naming the quote holds the node to its fee, and has it refuse the order once the quote has expired.
-  const terms = { quote: quoted.id, minimum };
+  const terms = { quote: quoted.id, minimum, repeat_check: {} };
   const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, mode, memo, ...terms };
   offer = { account: name, order, formValues: asked };
   show(byId("quote"), quoteView(name, { ...quoted, minimum }));
@@ -120,7 +128,7 @@ async function pay() {
     withdrawOffer();
     return say("Nothing was sent: the form has changed since the quote.", "warn");
   }
-  const { account, order } = offer;
+  const [offered, { account, order }] = [offer, offer];
   if (isOutstanding(account, order.to)) {
     withdrawOffer();
     showOutbox();
@@ -132,15 +140,42 @@ async function pay() {
   }
   withdrawOffer();
   say(`Paying ${inFull(order.amount, order.from)}…`, "plain");
-  const payment = await send(account, order);
-  if (payment) show(byId("outcome"), describe(payment));
-  else show(byId("outcome"));
+  try {
+    const payment = await send(account, order);
+    show(byId("outcome"), payment && describe(payment));
+  } catch (error) {
+    if (!(error instanceof Refused && error.earlier)) throw error;
+    show(byId("outcome"));
+    askAboutRepeat(error.earlier, offered);
+  }
+}
+
+/** It asks in the dialog, where no press that was meant for Pay can land. @param {Api.Payment} earlier @param {NonNullable<typeof offer>} offered */
+function askAboutRepeat(earlier, offered) {
+  const { key, amount, from, to, memo } = earlier.order;
+  const what = earlier.state === "pending" ? "is still on its way" : "has just gone";
+  say(`Nothing was sent: the same amount ${what} to this receiver.`, "warn");
+  const subject = [
+    facts([
+      ["Earlier payment", [inFull(amount, from), " to ", payee(to)]],
+      ["Time", when(earlier.at)],
+      ["Memo", memo && el("bdi", memo)],
+      ["Key", el("code", key)],
+      ["So far", describe(earlier)],
+    ]),
+  ];
+  const text = "Nothing has been sent now. If you go on, the receiver is paid a second time.";
+  ask({ title: `The same amount ${what}`, subject, text, verb: "Pay again" }, async () => {
+    offer = { ...offered, order: { ...offered.order, repeat_check: { confirmed: key } } };
+    void locked(pay, "Refused");
+  });
 }
 
 /** The form cannot change under a request that was made from it. @param {() => Promise<void>} work @param {string} failure */
 async function locked(work, failure) {
   const focused = document.activeElement;
   fields.disabled = confirmation.disabled = true;
+  noteOutcomeSeen();
   show(byId("outcome"));
   await work().catch((error) => say(`${failure}: ${explain(error)}.`, "bad"));
   fields.disabled = confirmation.disabled = false;
@@ -152,6 +187,7 @@ async function locked(work, failure) {
 
 function noteEdit() {
   withdrawOffer();
+  noteOutcomeSeen();
   show(byId("outcome"));
   chooser.value = accountName();
   if (methodsOwner === accountName()) return;

@@ -2,8 +2,8 @@
 
 import { call, Refused } from "./client.js";
 import { ask } from "./dialog.js";
-import { button, byId, el, onPress, show, table } from "./dom.js";
-import { assetOf, figure, money, moneyIn, toUnits, total } from "./format.js";
+import { aimedSubjects, button, byId, el, onPress, show, table } from "./dom.js";
+import { assetOf, figure, money, moneyIn, sum, toUnits, total } from "./format.js";
 import { exposureBar, laneLabel, lanesByUrgency, NAMES, shareOf } from "./lanes.js";
 import { peerLabel, readPeers } from "./names.js";
 
@@ -11,50 +11,64 @@ import { peerLabel, readPeers } from "./names.js";
 /** @typedef {{ peer: Api.Peer, lane: Api.Lane }} Row */
 /** @typedef {{ peer: Api.Peer, lane?: Api.Lane }} Total The lane is its most urgent, if it has any. */
 /** @template [R=Total] @typedef {[head: string, cell: (row: R) => Child | Child[], key?: (row: R) => string | number]} Column */
-/** @typedef {"exposure" | "bound" | "loss"} Figure */
 
 /** The filter finds the rest. */
 const MAX_ROWS = 100;
 const MAX_TOTALS = 12;
 
 const filter = /** @type {HTMLInputElement} */ (byId("filter"));
-/** @type {{ peers: Api.Peer[], status: Api.Status, prices: Api.Snapshot | undefined }} */
+/** @type {{ peers: Api.Peer[], status: Api.Status, prices: Api.Snapshot | undefined, isPriced?: boolean, isMixed?: boolean }} */
 let known;
 
-/** In the unit of the latest prices, if they cover every lane. @param {Api.Peer} peer @param {Figure} what */
-function valueOf({ lanes }, what) {
-  /** @param {string} asset */
-  const mid = (asset) =>
-    known.prices?.ladders.find(({ method, mid }) => mid && assetOf(method) === asset)?.mid;
-  const value = lanes.reduce((all, lane) => all + Number(lane[what]) * Number(mid(assetOf(lane.method))), 0);
-  return Number.isFinite(value) ? value : undefined;
+/** @typedef {(lane: Api.Lane) => string} Reading */
+
+/** @param {Api.Lane} lane */
+const midOf = (lane) =>
+  known.prices?.ladders.find(({ method, mid }) => mid && assetOf(method) === assetOf(lane.method))?.mid;
+
+/** In the unit of the latest prices. It is NaN unless they cover every lane. @param {Api.Lane[]} lanes @param {Reading} read */
+const worthOf = (lanes, read) => sum(lanes.map((lane) => Number(read(lane)) * Number(midOf(lane))));
+
+/**
+ * Amounts in different currencies sort by their worth. Without prices, they sort within each currency, except an
+ * exposure, which has its share of the bound.
+ * @param {Api.Lane[]} lanes @param {Reading} read
+ */
+function rankOf(lanes, read) {
+  if (known.isPriced) return worthOf(lanes, read);
+  if (read === exposureOf && known.isMixed) return Math.max(0, ...lanes.map(shareOf));
+  const assets = [...new Set(lanes.map(({ method }) => assetOf(method)))].toSorted();
+  return `${assets} ${toUnits(total(lanes.map((lane) => toUnits(read(lane)))))}`;
 }
 
-/** Exact in each currency, since no price is exact. @param {Api.Peer} peer @param {Figure} what */
-function totalOf(peer, what) {
+/** @type {Reading} */
+const exposureOf = (lane) => lane.exposure;
+
+/** Exact in each currency, since no price is exact. @param {Api.Peer} peer @param {Reading} read */
+function totalOf(peer, read) {
   const byAsset = [...Map.groupBy(peer.lanes, ({ method }) => assetOf(method))];
   const sums = byAsset.map(([asset, lanes]) =>
-    el("div", moneyIn(total(lanes.map((lane) => toUnits(lane[what]))), asset)),
+    el("div", moneyIn(total(lanes.map((lane) => toUnits(read(lane)))), asset)),
   );
-  const value = byAsset.length > 1 && valueOf(peer, what);
+  const value = byAsset.length > 1 && worthOf(peer.lanes, read);
   return [...sums, !!value && el("div.note", `about ${figure(value)} ${known.prices?.unit} in all`)];
 }
 
 /** @type {Column} */
 const PEER = ["Peer", ({ peer }) => peerLabel(peer, known.status), ({ peer }) => peer.name ?? peer.id];
 
-/** @param {string} head @param {Figure} what @returns {Column} */
-const totalColumn = (head, what) => [
+/** @param {string} head @param {Reading} read @returns {Column} */
+const totalColumn = (head, read) => [
   `>${head}`,
-  ({ peer }) => totalOf(peer, what),
-  ({ peer }) => valueOf(peer, what) ?? Number(total(peer.lanes.map((lane) => toUnits(lane[what])))),
+  ({ peer }) => totalOf(peer, read),
+  ({ peer }) => rankOf(peer.lanes, read),
 ];
 
-/** @param {string} head @param {(lane: Api.Lane) => string} read @returns {Column<Row>} */
+/** @param {string} head @param {Reading} read @returns {Column<Row>} */
 const laneColumn = (head, read) => [
   `>${head}`,
   ({ lane }) => money(read(lane)),
-  ({ lane }) => Number(read(lane)),
+  ({ lane }) => rankOf([lane], read),
 ];
 
 /** @param {Row} row */
@@ -69,8 +83,9 @@ function freezeButton({ peer: { name, frozen } }) {
 /**
  * A table that its headings sort. Until one is pressed, the rows stay as they are given.
  * @template R @param {string} id @param {Column<R>[]} columns @param {number} limit
+ * @param {(row: R) => string} subjectOf The value of its button.
  */
-function sortedTable(id, columns, limit) {
+function sortedTable(id, columns, limit, subjectOf) {
   let order = { by: "", isDescending: false };
   /** @param {string} label */
   const keyOf = (label) => columns.find(([head]) => head.replace(/^[>~]/, "") === label)?.[2];
@@ -89,9 +104,12 @@ function sortedTable(id, columns, limit) {
         ({ value: one }, { value: other }) =>
           sign * (typeof one === "string" ? NAMES.compare(one, String(other)) : one - Number(other)),
       );
-    const cells = sorted.slice(0, limit).map(({ row }) => columns.map(([, cell]) => cell(row)));
+    const aimed = aimedSubjects(byId(id));
+    const listed = sorted.filter(({ row }, place) => place < limit || aimed.has(subjectOf(row)));
+    const cells = listed.map(({ row }) => columns.map(([, cell]) => cell(row)));
     const more =
-      rows.length > limit && el("p.empty", `${rows.length - limit} more: sort or filter to see them.`);
+      rows.length > cells.length &&
+      el("p.empty", `${rows.length - cells.length} more: sort or filter to see them.`);
     show(
       byId(id),
       table(
@@ -115,12 +133,13 @@ const showTotals = sortedTable(
       ({ lane }) => (lane ? shareOf(lane) : 0),
     ],
     [">Lanes", ({ peer }) => peer.lanes.length, ({ peer }) => peer.lanes.length],
-    totalColumn("Exposure", "exposure"),
-    totalColumn("Bound", "bound"),
-    totalColumn("Lost", "loss"),
+    totalColumn("Exposure", exposureOf),
+    totalColumn("Bound", (lane) => lane.bound),
+    totalColumn("Lost", (lane) => lane.loss),
     [">", freezeButton],
   ],
   MAX_TOTALS,
+  ({ peer }) => peer.name ?? "",
 );
 
 const showLanes = sortedTable(
@@ -129,12 +148,12 @@ const showLanes = sortedTable(
     PEER,
     ["Method", ({ lane }) => laneLabel(lane), ({ lane }) => lane.method],
     ["~Of its bound", ({ lane }) => exposureBar(lane), ({ lane }) => shareOf(lane)],
-    laneColumn("Exposure", (lane) => lane.exposure),
+    laneColumn("Exposure", exposureOf),
     laneColumn("Bound", (lane) => lane.bound),
     [
       ">Lost",
       ({ lane }) => el(Number(lane.loss) > 0 ? "span.bad" : "span", money(lane.loss)),
-      ({ lane }) => Number(lane.loss),
+      ({ lane }) => rankOf([lane], (it) => it.loss),
     ],
     laneColumn("Sent", (lane) => lane.counters.owed),
     laneColumn("Received", (lane) => lane.counters.earned),
@@ -146,6 +165,7 @@ const showLanes = sortedTable(
     ],
   ]),
   MAX_ROWS,
+  ({ peer, lane }) => `${peer.name} ${lane.method}`,
 );
 
 function draw() {
@@ -172,6 +192,9 @@ export async function showPeers(status) {
   /** @type {[Api.Peer[], Api.Prices]} */
   const [peers, { snapshots }] = await Promise.all([readPeers(), call("/v1/prices?fetch=true")]);
   known = { peers, status, prices: snapshots.find(({ left_ms }) => left_ms > 0) };
+  const lanes = peers.flatMap((peer) => peer.lanes);
+  known.isPriced = lanes.every(midOf);
+  known.isMixed = new Set(lanes.map(({ method }) => assetOf(method))).size > 1;
   draw();
 }
 

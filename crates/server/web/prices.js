@@ -135,6 +135,7 @@ function riskCard({ unit, loss, loss_budget, bound, paused, positions }) {
 export async function showPrices({ feed_stalled: isStalled }) {
   /** @type {[Api.Prices, void]} */
   const [{ snapshots, risk }] = await Promise.all([call("/v1/prices?fetch=true"), readNames()]);
+  snapshots.sort((one, other) => Number(other.left_ms > 0) - Number(one.left_ms > 0));
   known = snapshots;
   // The dearest first, so that the rate which comes up is above 1.
   const ladders = snapshots.flatMap((it) =>

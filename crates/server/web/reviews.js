@@ -63,8 +63,8 @@ function turnTo(path) {
   refreshNow();
 }
 
-/** @param {Api.Review} review @param {"release" | "return"} action */
-function questionOf({ account, deposit, return_address: address }, action) {
+/** @param {Api.Review} review @param {"release" | "return"} action @param {Record<string, string>} typed */
+function questionOf({ account, deposit, return_address: address }, action, typed) {
   if (action === "release") return { verb: "Release", text: `It goes into the balance of ${account}.` };
   const text = `It goes back to ${deposit ? "its sender at the hub" : "this address"}, and can no longer be released.`;
   const label = address ? "Return address" : "Return address, which the payer did not give";
@@ -74,11 +74,11 @@ function questionOf({ account, deposit, return_address: address }, action) {
     fields: deposit
       ? []
       : [
-          { name: "to", label, value: address ?? "", isText: true },
+          { name: "to", label, value: typed.to ?? address ?? "", isText: true },
           {
             name: "minimum",
             label: "The least that must arrive, if not 1% under the quote",
-            value: "",
+            value: typed.minimum ?? "",
             isOptional: true,
           },
         ],
@@ -88,10 +88,11 @@ function questionOf({ account, deposit, return_address: address }, action) {
 /**
  * The node is told the amount that the dialog names, and refuses any other.
  * @param {Api.Review} review @param {"release" | "return"} action @param {string} [warning]
+ * @param {Record<string, string>} [earlier] What was typed before it was asked again.
  */
-function decide(review, action, warning) {
+function decide(review, action, warning, earlier = {}) {
   const { account, id, at, amount, method, memo, return_address: address } = review;
-  const [path, question] = [`${accountPath(account)}/reviews/${id}`, questionOf(review, action)];
+  const [path, question] = [`${accountPath(account)}/reviews/${id}`, questionOf(review, action, earlier)];
   const subject = [
     warning && el("p.warn", warning),
     facts([
@@ -102,8 +103,8 @@ function decide(review, action, warning) {
       ["Id", el("code", id)],
     ]),
   ];
-  /** @param {unknown} error */
-  async function askAgainIfGrown(error) {
+  /** @param {unknown} error @param {Record<string, string>} typed */
+  async function askAgainIfGrown(error, typed) {
     /** @type {Api.Review | false} */
     const latest = error instanceof Refused && error.status < 500 && (await call(path).catch(() => false));
     if (!latest || latest.state !== "held" || latest.amount === amount) throw error;
@@ -111,14 +112,18 @@ function decide(review, action, warning) {
       latest,
       action,
       `Nothing was changed: it was ${inFull(amount, method)}, and more has arrived since.`,
+      typed,
     );
     return {};
   }
   ask({ ...question, title: `${question.verb} ${inFull(amount, method)}`, subject }, async (edits) => {
-    const to = action === "return" && (edits.to ?? address);
-    const query = new URLSearchParams({ amount, ...edits, ...(to && { to }) });
+    /** @type {Record<string, string>} */
+    const typed = { ...(action === "return" && address && { to: address }), ...earlier, ...edits };
+    const query = new URLSearchParams(Object.entries({ amount, ...typed }).filter(([, value]) => value));
     /** @type {{ payment?: Api.Payment | null, state?: string }} */
-    const { payment, state } = await call(`${path}/${action}?${query}`, {}).catch(askAgainIfGrown);
+    const { payment, state } = await call(`${path}/${action}?${query}`, {}).catch((error) =>
+      askAgainIfGrown(error, typed),
+    );
     if (payment && payment.state !== "complete") {
       throw new Unfinished(
         `The payment back is ${payment.state}${payment.failure ? `: ${payment.failure.message}` : ""}. It is safe to repeat.`,

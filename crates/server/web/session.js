@@ -2,14 +2,27 @@
 
 import { byId, el, show } from "./dom.js";
 
-const [TOKEN, ACCOUNT, ACCEPTED, COMPLAINT] = ["token", "account", "accepted", "complaint"].map(
-  (name) => `${name} for ${location.pathname}`,
-);
+const [TOKEN, ACCOUNT, ACCEPTED, COMPLAINT, ID, ENDED] = [
+  "token",
+  "account",
+  "accepted",
+  "complaint",
+  "session",
+  "ended sessions",
+].map((name) => `${name} for ${location.pathname}`);
+const MAX_ENDED = 100;
 /** What comes along when a token is copied from a letter or a chat. */
 const PASTED = /[\p{Cf}\p{Pi}\p{Pf}„]/gu;
 
 /** It is `undefined` once this document has been given up. */
 let session = read();
+
+/** A duplicated tab has a copy of the session, so every tab is told which have ended. */
+const ended = () => localStorage.getItem(ENDED)?.split(" ") ?? [];
+
+function leaveIfEnded() {
+  if (session && ended().includes(sessionStorage.getItem(ID) ?? "")) signOut();
+}
 
 function read() {
   const token = sessionStorage.getItem(TOKEN);
@@ -35,10 +48,12 @@ function giveUpDocument() {
 /** Whoever keeps something of a session outside the document listens for `signout`. @param {string} [complaint] */
 export function signOut(complaint = "") {
   if (isAccepted()) dispatchEvent(new Event("signout"));
-  for (const name of [TOKEN, ACCOUNT, ACCEPTED]) sessionStorage.removeItem(name);
+  const id = isAccepted() && sessionStorage.getItem(ID);
+  for (const name of [TOKEN, ACCOUNT, ACCEPTED, ID]) sessionStorage.removeItem(name);
   sessionStorage.setItem(COMPLAINT, complaint);
   giveUpDocument();
   location.reload();
+  if (id) localStorage.setItem(ENDED, [...new Set([...ended(), id])].slice(-MAX_ENDED).join(" "));
 }
 
 export const refuseToken = () =>
@@ -50,6 +65,7 @@ function signIn(typed, account) {
   if (isUsed) signOut();
   sessionStorage.setItem(TOKEN, typed.replace(PASTED, "").trim());
   sessionStorage.setItem(ACCOUNT, account.trim());
+  sessionStorage.setItem(ID, String(crypto.getRandomValues(new BigUint64Array(1))));
   if (!isUsed) session = read();
 }
 
@@ -89,6 +105,8 @@ export function startSession(onSignIn) {
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
   const complaint = sessionStorage.getItem(COMPLAINT);
   sessionStorage.removeItem(COMPLAINT);
+  addEventListener("storage", leaveIfEnded);
+  leaveIfEnded();
   takeTokenFromLink();
   if (!sessionStorage.getItem(TOKEN)) askForToken(complaint);
 }

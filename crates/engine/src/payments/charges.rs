@@ -31,7 +31,11 @@ impl Payments {
         let Some(schedule) = host.parts.accounts.policies.fee(order.account) else { return Ok(()) };
         let tariff = quoted.unwrap_or_else(|| schedule.tariff(order.from));
         let tariff = if is_remainder { Tariff { fixed: Total::ZERO, ..tariff } } else { tariff };
-        progress.payment.fee = tariff.fee_within(order.amount).map_err(Refusal::Invalid)?;
+        let fee = tariff.fee_within(order.amount).map_err(Refusal::Invalid)?;
+        if fee > Total::ZERO && order.is_circle(host.parts.id) {
+            return Err(Refusal::Invalid("it would come back to the same balance, less the fee".into()));
+        }
+        progress.payment.fee = fee;
         progress.charge = Some(Box::new((tariff, schedule.credit_to)));
         Ok(())
     }

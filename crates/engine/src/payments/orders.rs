@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::{Amount, Method, Name, Total};
-use tallow_wire::{Time, WallTime};
+use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Payments;
 use super::sending::Sending;
@@ -381,8 +381,7 @@ impl Payments {
 impl Host<'_> {
     /// A payment to its own account and method costs only its fee.
     fn count_row(&mut self, now: Time, Payment { order, sent, fee, .. }: &Payment) {
-        let own = (self.parts.id, order.account, order.from);
-        let is_circle = order.to.address().is_some_and(|to| (to.node, to.account, to.method) == own);
+        let is_circle = order.is_circle(self.parts.id);
         let (cost, rows) = (if is_circle { *fee } else { *sent }, &mut self.parts.accounts.free_rows);
         if cost == Total::ZERO {
             rows.add(now, order.account, Free::Payment);
@@ -400,6 +399,12 @@ fn has_slot(own: usize, pending: usize) -> bool {
 }
 
 impl Order {
+    pub(super) fn is_circle(&self, home: NodeId) -> bool {
+        self.to
+            .address()
+            .is_some_and(|to| (to.node, to.account, to.method) == (home, self.account, self.from))
+    }
+
     pub(super) fn entry_key(&self) -> EntryKey {
         entry_key(KIND, self.account, &self.key)
     }

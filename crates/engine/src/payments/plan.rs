@@ -334,8 +334,11 @@ impl Surveyor<'_, '_> {
             .minimum
             .is_some_and(|(least, of)| plan.delivered.total() < least.share(value.total(), of, Round::Up))
         {
-            let message =
-                format!("the best route delivers {} for {value}, which is under the minimum", plan.delivered);
+            let (sold, bought) = (shipment.want.from.asset(), shipment.want.to_method.asset());
+            let message = format!(
+                "the best route delivers {} {bought} for {value} {sold}, which is under the minimum",
+                plan.delivered
+            );
             return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
         }
         if let Some((least, all)) = shipment.minimum

@@ -87,6 +87,15 @@ impl Payments {
         let (mut usual, mut completed) = (return_address.map(|it| *it), None);
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
+                // To answer with this try would pass for having sent it to the address that is named.
+                if to.is_some_and(|to| Some(&to) != it.order.to.address()) {
+                    let state = if sent + it.sent >= amount {
+                        "has already been returned"
+                    } else {
+                        "is already on its way"
+                    };
+                    return Err(Refusal::Invalid(format!("it {state} to {}", it.order.to)));
+                }
                 return Ok(it.order);
             }
             // The shortcut never skips a try that was written off.

@@ -59,6 +59,7 @@ impl JournalStatus {
         let is_sound = |link: &Link| link.connection.as_ref().is_some_and(|to| is_sound(to, is_standby, now));
         let status = |link: &Link| MirrorStatus {
             key: link.endpoint.key,
+            address: link.endpoint.address.clone(),
             connected: link.connection.is_some(),
             caught_up: is_sound(link),
             refusal: link.connection.as_ref().and_then(|connection| connection.refusal.clone()),
@@ -129,6 +130,8 @@ impl StandbyStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MirrorStatus {
     pub key: PublicKey,
+    #[serde(default)]
+    pub address: String,
     pub connected: bool,
     /// It takes writes, has no known damage, and lacks nothing that is over a few seconds old.
     pub caught_up: bool,

@@ -21,6 +21,8 @@ pub enum Cause {
     WrongMethod,
     TooSlow,
     KeyReused,
+    /// Only for a payment with a `repeat_check`.
+    PossibleRepeat,
     TooLarge,
     InsufficientBalance,
     /// No route or no price.
@@ -44,7 +46,7 @@ pub struct ApiError {
 }
 
 impl Cause {
-    fn status(self) -> StatusCode {
+    pub(super) fn status(self) -> StatusCode {
         match self {
             Self::Invalid => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
@@ -52,7 +54,7 @@ impl Cause {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Self::KeyReused => StatusCode::CONFLICT,
+            Self::KeyReused | Self::PossibleRepeat => StatusCode::CONFLICT,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::InsufficientBalance | Self::Unreachable => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,

@@ -170,7 +170,7 @@ impl Api {
         let mirrors = mirrors.map(|mirror| {
             let state = if mirror.connected { "behind" } else { "down" };
             let note = if mirror.is_awaited { ", and the journal cannot count on it yet" } else { "" };
-            format!("mirror {} is {state}{note}", mirror.key)
+            format!("mirror {} is {state}{note}: it is at {}", mirror.key, mirror.address)
         });
         let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
         let hubs = status.down_hubs.iter().map(|hub| format!("hub {hub} is down"));

@@ -30,6 +30,7 @@ use crate::storage::PageCursor;
 const MAX_PAGE: usize = 10_000;
 /// Customers are many, and each page stays in memory until it has been read.
 const MAX_CUSTOMER_PAGE: usize = 1000;
+const MAX_ALIASES: usize = 32;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(history))
@@ -63,8 +64,10 @@ pub struct Paging {
     reference: Option<String>,
     /// Part of the receiver's address, or of the payer's address or name.
     counterparty: Option<String>,
-    /// Part of either.
+    /// Part of either, or an amount.
     search: Option<String>,
+    /// With commas between them, up to 32 nodes' ids or keys whose entries `search` finds too.
+    aliases: Option<String>,
 }
 
 /// A page of the account's ended payments, receipts, credits and payouts
@@ -89,14 +92,19 @@ async fn history(
 pub async fn page(
     api: Arc<Api>,
     pager: Pager,
-    Paging { before, limit, since, until, kind, state, reference, counterparty, search }: Paging,
+    Paging { before, limit, since, until, kind, state, reference, counterparty, search, aliases }: Paging,
     query: Option<String>,
 ) -> Result<impl IntoResponse, ApiError> {
     let (account, limit) = (pager.viewer().map(|it| it.name), page_size_for(limit, pager.viewer())?);
     period(since, until)?;
     let [reference, counterparty, either] =
         [reference, counterparty, search].map(|it| Some(it?.to_lowercase()));
-    let search = Search { kind, state, reference, counterparty, either };
+    let aliases: Vec<_> =
+        aliases.iter().flat_map(|list| list.split_terminator(',')).map(str::to_lowercase).collect();
+    if aliases.len() > MAX_ALIASES {
+        return Err(ApiError::invalid(format!("there are over {MAX_ALIASES} aliases")));
+    }
+    let search = Search { kind, state, reference, counterparty, either, aliases };
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;

@@ -70,6 +70,7 @@ pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, Retirement, WriteOff};
 pub use payments::Enquiry;
+pub use payments::repeats::RepeatCheck;
 pub use reviews::{Return, ReviewPage, Screening};
 pub use search::Search;
 pub(crate) use settings::ApiSettings;

@@ -11,6 +11,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
 use super::auth::Sender;
+use super::payments::repeats::RepeatCheck;
 use super::{Api, ApiError};
 use crate::interledger::pointer::{is_pointer, stream_details};
 
@@ -73,6 +74,9 @@ pub struct NewPayment {
     /// Who pays. Only the receiver's node can read it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payer: Option<Box<Payer>>,
+    /// Has it refused with `possible_repeat` if the same amount is on its way to this receiver, or went in the last 10 minutes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repeat_check: Option<Box<RepeatCheck>>,
 }
 
 impl FromStr for Destination {
@@ -146,6 +150,7 @@ impl NewPayment {
             invoice: None,
             refundable: None,
             payer: None,
+            repeat_check: None,
         }
     }
 
@@ -180,6 +185,9 @@ impl NewPayment {
     }
 
     pub(super) fn into_order(self, api: &Api, sender: &Sender) -> Result<Order, ApiError> {
+        if self.repeat_check.is_some() {
+            return Err(ApiError::invalid("repeat_check is for one payment to a Tallow address, or a swap"));
+        }
         let (from, to) = (self.from.unwrap_or(sender.home), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
         let quoted = match self.quote.as_ref().map(|quote| (quote.kind(), quote.minimum())) {
@@ -247,6 +255,7 @@ impl From<Order> for NewPayment {
             quote: order.quote,
             invoice: order.invoice,
             payer: order.payer,
+            repeat_check: None,
             refundable: (order.refundable != order.invoice.is_some()).then_some(order.refundable),
         }
     }

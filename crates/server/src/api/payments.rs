@@ -2,11 +2,13 @@
 
 mod outside;
 pub(super) mod pending;
+pub(super) mod repeats;
 
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Doubt, Mode, Payee, Payment, PaymentState, Quote, Request, business};
 use tallow_money::{Method, Name, Total};
@@ -103,6 +105,7 @@ async fn quote(
     responses(
         (status = OK, body = Payment, description = "The payment has ended. Its state says how."),
         (status = ACCEPTED, body = Payment, description = "The payment is durable, and still pending."),
+        (status = CONFLICT, body = repeats::Conflict, description = "The key names another request, or it may be a repeat."),
     ),
 )]
 async fn pay(
@@ -111,12 +114,17 @@ async fn pay(
     Query(wait): Query<Wait>,
     key: KeyHeader,
     Json(new): Json<NewPayment>,
-) -> Result<(StatusCode, Json<Payment>), ApiError> {
-    let (new, wait) = (NewPayment { key: key.or_field(new.key)?, ..new }, wait.duration()?);
-    if new.is_to_pointer() {
-        return outside::pay(&api, &sender, new, wait).await.map(answer);
+) -> Result<Response, ApiError> {
+    let (mut new, wait) = (NewPayment { key: key.or_field(new.key)?, ..new }, wait.duration()?);
+    if let Some(check) = new.repeat_check.take_if(|_| !matches!(new.to, Destination::Outside(_))) {
+        return repeats::pay(&api, &sender, new, *check, wait).await;
     }
-    Ok(answer(*ask!(api, new.into_request(&api, &sender, wait, |request| request)? => Payment)))
+    let payment = if new.is_to_pointer() {
+        outside::pay(&api, &sender, new, wait).await?
+    } else {
+        *ask!(api, new.into_request(&api, &sender, wait, |request| request)? => Payment)
+    };
+    Ok(answer(payment).into_response())
 }
 
 pub fn answer(payment: Payment) -> (StatusCode, Json<Payment>) {

@@ -2,6 +2,7 @@
 
 use tallow_engine::Activity;
 use tallow_engine::statement::{Kind, State};
+use tallow_money::Total;
 
 /// The texts are in lower case.
 #[derive(Default)]
@@ -11,11 +12,16 @@ pub struct Search {
     pub reference: Option<String>,
     pub counterparty: Option<String>,
     pub either: Option<String>,
+    /// Ids and keys that `either` stands for too, since only the caller knows its names for them.
+    pub aliases: Vec<String>,
 }
 
 impl Search {
     pub fn is_empty(&self) -> bool {
-        matches!(self, Self { kind: None, state: None, reference: None, counterparty: None, either: None })
+        matches!(
+            self,
+            Self { kind: None, state: None, reference: None, counterparty: None, either: None, .. }
+        )
     }
 
     /// Whether this version of an entry, or a later one, could match.
@@ -44,8 +50,38 @@ impl Search {
         self.kind.is_none_or(|kind| kind == activity.kind())
             && self.counterparty.as_deref().is_none_or(in_counterparty)
             && self.reference.as_deref().is_none_or(in_reference)
-            && self.either.as_deref().is_none_or(|wanted| in_reference(wanted) || in_counterparty(wanted))
+            && self.either.as_deref().is_none_or(|wanted| {
+                in_reference(wanted)
+                    || in_counterparty(wanted)
+                    || self.aliases.iter().any(|alias| in_counterparty(alias))
+                    || amounts(activity).into_iter().flatten().any(|amount| reads_as(amount, wanted))
+            })
     }
+}
+
+fn amounts(activity: &Activity) -> [Option<Total>; 2] {
+    match activity {
+        Activity::Sent(payment) => [Some(payment.order.amount), Some(payment.sent)],
+        Activity::Received(receipt) => {
+            [Some(receipt.delivered), Some(receipt.delivered.saturating_sub(receipt.withheld))]
+        }
+        Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) => [Some(it.amount), None],
+        Activity::Payout(payout) => [Some(payout.amount), None],
+        Activity::Review(review) => [Some(review.amount), None],
+        Activity::Invoice(invoice) => [invoice.amount, Some(invoice.received)],
+        _ => [None, None],
+    }
+}
+
+/// As a list shows it, with or without its sign, commas and currency, and with its later decimals cut off.
+fn reads_as(amount: Total, wanted: &str) -> bool {
+    let number =
+        wanted.trim_start_matches(['+', '-', '−']).split(' ').next().unwrap_or_default().replace(',', "");
+    number.starts_with(|first: char| first.is_ascii_digit())
+        && amount
+            .to_string()
+            .strip_prefix(&number)
+            .is_some_and(|rest| number.contains('.') || rest.starts_with('.'))
 }
 
 fn other_names(activity: &Activity) -> [Option<String>; 2] {

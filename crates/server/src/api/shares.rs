@@ -24,6 +24,8 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 pub struct Share {
     /// Held by the batch whose lines are being parsed.
     pub parsing: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the payment that is being checked for a repeat.
+    pub checking: tokio::sync::Mutex<()>,
     /// Its batches' payments whose outcomes have not been written.
     pub open: AtomicUsize,
     /// For the operator and for the owner, who must not keep the operator out by reading slowly.
@@ -89,9 +91,9 @@ impl Shares {
         if shares.len() == shares.capacity() {
             shares.retain(|_, share| share.strong_count() > 0);
         }
-        let (parsing, open) = Default::default();
+        let (parsing, checking, open) = Default::default();
         let pages = |()| Pages { turns: Semaphore::new(MAX_PAGES).into(), pieces_sent: Arc::default() };
-        let share = Arc::new(Share { parsing, open, pages: [(); 2].map(pages) });
+        let share = Arc::new(Share { parsing, checking, open, pages: [(); 2].map(pages) });
         shares.insert(account, Arc::downgrade(&share));
         share
     }

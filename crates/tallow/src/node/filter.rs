@@ -73,6 +73,6 @@ impl Filter {
     fn search(&self) -> Search {
         let [reference, counterparty] =
             [&self.reference, &self.counterparty].map(|text| text.as_deref().map(str::to_lowercase));
-        Search { kind: self.kind, state: self.state, reference, counterparty, either: None }
+        Search { kind: self.kind, state: self.state, reference, counterparty, ..Search::default() }
     }
 }
