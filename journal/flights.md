@@ -61,6 +61,26 @@ Each figure is the median and range of three alternating runs of 15 s.
 - **A peer of 0873548 is only ever asked,** with a deadline that has passed. So its question needs no data, and one path serves a cut and a restart.
 - **What version 3 had in doubt becomes blame.** It had no ids for most of it. After a clean stop there is none.
 
+## What the second commit did to congestion control
+
+Two constants of the sender assumed one commit a hop, and two tests of `simulator/overload.rs` failed. These are their scenarios on seeds 1 to 6, each change by itself.
+
+| Hops that hiccup | Delivered, % | Mean |
+|---|---|---|
+| 0873548 | 97.0, 89.2, 93.1, 96.0, 93.8, 92.5 | 93.6 |
+| Flights, where refusals narrow a corridor after 300 ms | 95.0, 83.5, 92.1, 94.9, 94.6, 93.1 | 92.2 |
+| After 450 ms | 96.7, 84.4, 90.9, 95.9, 95.0, 94.2 | 92.9 |
+| **After 600 ms** | 97.5, 84.7, 93.1, 95.9, 95.2, 95.3 | 93.6 |
+| After 300 ms, with twice the tolerance for a late round trip | 95.0, 84.4, 90.3, 94.9, 94.6, 93.1 | 92.1 |
+
+| Short of cores | The worst second's p99, ms | The fewest payments in a second |
+|---|---|---|
+| 0873548 | 844 to 1,343 | 5,576 |
+| Flights, where a commit is late at 94 ms, or 62 with a full window | 909 to 1,851 | 4,073 |
+| At 78 and 50 | 852 to 1,016 | 5,241 |
+| At 62 and 42 | 745 to 811 | 4,729 |
+| **At 62 always** | 852 to 918 | 5,812 |
+
 ## Wrong guesses
 
 - A late Fulfill to an outside receiver was first charged at once, at the packet's minimum. The receiver had 99.99 and the payment said 99.79. It now asks for the receiver's total first.

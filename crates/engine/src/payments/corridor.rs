@@ -18,7 +18,7 @@ use crate::routes::Path;
 
 /// The least window, and that of a corridor on which the receiver has not answered lately.
 const MIN_WINDOW: f32 = 4.0;
-/// Refusals last once they have held up a payment for this long. The window halves no more often.
+/// Trouble that goes on for this long is no hiccup. The window halves no more often.
 pub(super) const LASTING: Duration = Duration::from_millis(300);
 /// What a corridor has shown counts for this long.
 pub(super) const MEMORY: Duration = Duration::from_secs(3);
