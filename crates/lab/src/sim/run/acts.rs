@@ -53,6 +53,7 @@ impl Run<'_> {
         self.wait(LONGEST_ACT, is_done);
         self.begin(act, &AT_REST);
         self.wait(LONGEST_ACT, is_done);
-        self.troupe.as_mut().expect("a world has one").end_act()
+        let findings = self.troupe.as_mut().expect("a world has one").end_act();
+        if self.is_broken { Findings::default() } else { findings }
     }
 }

@@ -96,6 +96,7 @@ impl Run<'_> {
         let at = self.clock();
         if let Notice::Halted { cause, .. } = &notice {
             tracing::debug!(?at, %process, cause, "it has stopped");
+            self.is_broken |= cause.starts_with(BROKEN);
         }
         let notice = match &mut self.troupe {
             Some(troupe) => troupe.hear(&mut self.mesh, process, notice),

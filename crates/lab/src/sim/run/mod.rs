@@ -80,6 +80,8 @@ struct Run<'a> {
     violations: Vec<String>,
     in_flight_at_kills_usd: f64,
     troupe: Option<Troupe>,
+    /// A node has broken an invariant. It would do so at each start, so the run waits for nothing more.
+    is_broken: bool,
     /// Those whose books may go back, once that has begun. The audit is then over.
     put_back: Vec<Process>,
 }
@@ -119,6 +121,7 @@ impl<'a> Run<'a> {
             violations: Vec::new(),
             in_flight_at_kills_usd: 0.0,
             troupe: None,
+            is_broken: false,
             put_back: Vec::new(),
         })
     }
@@ -301,7 +304,7 @@ impl<'a> Run<'a> {
 
     fn wait(&mut self, longest: Duration, mut done: impl FnMut(&mut Self) -> bool) {
         let limit = self.mesh.now() + longest;
-        while self.mesh.now() < limit && !done(self) {
+        while self.mesh.now() < limit && !self.is_broken && !done(self) {
             self.advance(self.mesh.now() + GLANCE);
         }
     }

@@ -19,6 +19,15 @@ pub async fn check(stage: Stage) -> Result<()> {
 
 async fn check_node(stage: &Stage, node: usize) -> Result<()> {
     let peers = reply!(Peers, stage.must(node, Request::Peers).await?);
+    // The audit holds each lane's drift to its lost flights.
+    if stage.is_prompt() {
+        stage.count("nodes that crashes must have cost nothing");
+        let lost = peers
+            .iter()
+            .flat_map(|peer| &peer.lanes)
+            .find(|lane| lane.counters.lost + lane.loss > Total::ZERO);
+        ensure!(lost.is_none(), "nothing had to expire, and node{node} has a loss: {lost:?}");
+    }
     let mut accounts = reply!(Accounts, stage.must(node, Request::Accounts { after: None }).await?);
     accounts.retain(|it| it.name != own_account());
     let reviews = reply!(Reviews, stage.must(node, Business::Reviews { after: None, limit: 1_000 }).await?);

@@ -61,15 +61,30 @@ impl Stage {
 
     /// In the home method. A closed account that is empty has none.
     pub async fn balance(&self, (node, account): Who) -> Result<BalanceView> {
-        let (method, (balance, overdrawn, held, reserved)) =
-            (self.plan().home(node).name, Default::default());
+        let method = self.plan().home(node).name;
+        let (balance, overdrawn, held, reserved, overdue, lost) = Default::default();
         let balances = match self.ask(node, Request::Account(account)).await {
             Err(Refusal::NotFound(_)) => Vec::new(),
             answer => reply!(Account, answer?).balances,
         };
-        let none =
-            BalanceView { method, balance, overdrawn, held, reserved, overdue: reserved, lost: reserved };
+        let none = BalanceView { method, balance, overdrawn, held, reserved, overdue, lost };
         Ok(balances.into_iter().find(|it| it.method == method).unwrap_or(none))
+    }
+
+    /// Waits until the account has nothing overdue, and has the operator charge what is lost. Gives that.
+    pub async fn charge_lost(&self, who @ (node, account): Who) -> Result<Total> {
+        let look = async || Ok(Some(self.balance(who).await?).filter(|it| it.overdue == Total::ZERO));
+        let BalanceView { method, lost, .. } =
+            self.until(&format!("{who:?} had nothing overdue"), look).await?;
+        if lost > Total::ZERO {
+            self.count("lost packets charged");
+            self.must(
+                node,
+                Request::SettleLost { key: "lost".into(), account, method, amount: lost, charges: true },
+            )
+            .await?;
+        }
+        Ok(lost)
     }
 
     /// A stated minimum for a swap, unless the node has makers whose quotes it may believe.

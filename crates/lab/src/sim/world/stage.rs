@@ -168,6 +168,16 @@ impl Stage {
         self.shared.state.borrow_mut().touched.insert(process, now);
     }
 
+    /// Notes that somebody outside sits on a packet, which may then expire.
+    pub fn stall(&self) {
+        self.shared.state.borrow_mut().has_stalled = true;
+    }
+
+    /// Whether no bundle has had any reason to expire.
+    pub fn is_prompt(&self) -> bool {
+        self.is_calm() && !self.shared.state.borrow().has_stalled
+    }
+
     /// From now on a payment may fail.
     fn trouble(&self) {
         let (now, from) = (self.now(), &mut self.shared.state.borrow_mut().troubled_from);

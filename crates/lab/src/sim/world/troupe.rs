@@ -65,6 +65,7 @@ pub(super) struct State {
     pub troubled_from: Duration,
     /// When a script last did something else to a process that may take its links down.
     pub touched: BTreeMap<Process, Duration>,
+    pub has_stalled: bool,
     pub findings: Findings,
 }
 

@@ -134,9 +134,9 @@ impl Edge<'_> {
         stage.until("the operator had settled a doubt", settle).await
     }
 
-    /// A Fulfill is charged and a Reject is not. After silence, only a packet that was taken may be.
+    /// A Fulfill is charged and a Reject is not. After silence, only a packet that was taken may be, or be lost.
     async fn check_client(&self, sent: &[(Prepare, Option<Answer>)]) -> Result<()> {
-        let (stage, mut charges) = (self.stage, BTreeSet::from([0]));
+        let (stage, mut charges, mut losses) = (self.stage, BTreeSet::from([0]), BTreeSet::from([0]));
         for (prepare, answer) in sent {
             let is_taken =
                 self.given.borrow().iter().any(|it| it.is_taken && it.prepare.condition == prepare.condition);
@@ -156,13 +156,24 @@ impl Edge<'_> {
                         is_open || !is_taken || self.has_hostile_nodes(),
                         "a packet was taken, and got {reject:?}"
                     );
+                    if is_taken {
+                        losses.extend(with(&losses));
+                    }
                 }
-                _ if is_taken => charges.extend(with(&charges)),
+                _ if is_taken => {
+                    charges.extend(with(&charges));
+                    losses.extend(with(&losses));
+                }
                 _ => {}
             }
         }
-        let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance;
-        stage.book(self.client.0, charged, Total::ZERO);
+        let lost = stage.charge_lost(self.client).await?;
+        ensure!(
+            losses.contains(&lost.saturating_amount().0),
+            "the client has lost {lost}, and not one of {losses:?}"
+        );
+        let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance - lost;
+        stage.book(self.client.0, charged + lost, Total::ZERO);
         ensure!(
             charges.contains(&charged.saturating_amount().0),
             "the client was charged {charged}, and not one of {charges:?}"

@@ -102,6 +102,7 @@ impl Edge<'_> {
     fn mishap(&self, chances: u32) -> Option<u32> {
         (self.mishaps.get() > 0 && self.stage.once_in(chances)).then(|| {
             self.mishaps.update(|left| left - 1);
+            self.stage.stall();
             self.stage.within(0..4)
         })
     }
