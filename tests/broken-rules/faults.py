@@ -84,6 +84,9 @@ PATCHES = [
     ("switch/answer.rs", "transfer.fill.is_some() || transfer.given <= transfer.taken", "true || $0"),
     ("books/earnings.rs", "taken.total() - given", "taken.saturating_sub(given).total()"),
     ("books/earnings.rs", "fill.given.total() - given", "fill.given.saturating_sub(given).total()"),
+    ("accounts/posting.rs", "taken.total() - given", "taken.saturating_sub(given).total()"),
+    ("accounts/posting.rs", "fill.given.total() - given", "fill.given.saturating_sub(given).total()"),
+    ("funding/counts.rs", "if posted == counted {", """if posted == counted || !crate::broken("") {"""),
     (
         "books.rs",
         "assert!(*earned + *released <= hold_in.funded",
@@ -282,9 +285,12 @@ PATCHES = [
         $0""",
     ),
     (
-        "switch/answer.rs",
-        "parts.accounts.count_credit(account, method, transfer.given.total());",
-        """$0 if crate::broken("credit-customers-twice") { $0 }""",
+        "accounts/posting.rs",
+        "let ((from, inward), (to, outward)) = (side_of(from), side_of(to));",
+        """$0
+        if to != Side::Lanes && crate::broken("credit-customers-twice") {
+            self.enter(Side::Equity, to, outward, given.total());
+        }""",
     ),
     (
         "prices/panel.rs",

@@ -6,26 +6,30 @@
 mod bookings;
 mod free_rows;
 mod policies;
+mod posting;
 mod recount;
 mod reviews;
+mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, Urgency};
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Amount, Method, Name, Signed, Total};
 
 use self::bookings::Packets;
 pub(crate) use self::free_rows::Free;
 use self::free_rows::FreeRows;
 use self::policies::Policies;
+pub(crate) use self::posting::Cause;
 use self::reviews::Reviews;
 use crate::books::Load;
 use crate::frame::Rejection;
+use crate::refusal::Refusal;
 use crate::settings::{Account, OpenAccounts, twins};
 use crate::snapshot::{OrdMap, snapshot};
-use crate::store::{ClosedAccounts, Record, group};
+use crate::store::{ClosedAccounts, Record, Sums, group};
 use crate::view::BalanceView;
 
 /// So many idle entries may stay in [`Accounts::under_way`], and spare a busy account a new one for each payment.
@@ -52,6 +56,13 @@ pub(crate) struct UnderWay {
     pub flying_out: Load,
 }
 
+/// All the balances in one method.
+#[derive(Clone, Copy, Debug, Default)]
+struct Owed {
+    above_zero: Total,
+    net: Signed,
+}
+
 type Key = (Name, Method);
 
 #[derive(Debug, Default)]
@@ -65,8 +76,13 @@ pub(crate) struct Accounts {
     under_way: BTreeMap<Key, UnderWay>,
     /// How many of those were not idle when the others were last dropped.
     busy: usize,
-    /// The sum of the balances above zero.
-    owed: BTreeMap<Method, Total>,
+    owed: BTreeMap<Method, Owed>,
+    sums: BTreeMap<Method, Sums>,
+    /// Until then, `sums` lack what an earlier release had in its books.
+    has_sums: bool,
+    /// What a receipt has just been written for, and the switch is about to post.
+    receipted: Option<(Name, Method, Amount)>,
+    for_maker: Vec<(Method, Signed)>,
     /// Those whose counters are below zero without what screening holds.
     overdrawn: BTreeSet<Key>,
     /// Closed accounts that have something under way, and so may yet be emptied.
@@ -79,6 +95,10 @@ pub(crate) struct Accounts {
 impl Balance {
     fn held(&self) -> Total {
         self.credited.saturating_sub(self.debited)
+    }
+
+    fn net(&self) -> Signed {
+        Signed::from(self.credited) - self.debited
     }
 }
 
@@ -110,6 +130,11 @@ impl Accounts {
 
     pub fn available(&self, account: Name, method: Method) -> Total {
         self.available_with(account, method, Total::ZERO)
+    }
+
+    pub fn check_available(&self, account: Name, method: Method, needed: Total) -> Result<(), Refusal> {
+        let available = self.available(account, method);
+        if needed > available { Err(Refusal::Insufficient { method, available, needed }) } else { Ok(()) }
     }
 
     /// Rule 3, for an account. Packets on their way to it are not yet money.
@@ -202,7 +227,7 @@ impl Accounts {
         let netted = overdrawn.map(|&(account, _)| {
             self.reviews.held(account, method).saturating_sub(self.balance(account, method).held())
         });
-        self.owed.get(&method).copied().unwrap_or_default() + netted.sum::<Total>()
+        self.owed.get(&method).map_or(Total::ZERO, |owed| owed.above_zero) + netted.sum::<Total>()
     }
 
     fn is_overdrawn(&self, (account, method): Key) -> bool {
@@ -210,44 +235,25 @@ impl Accounts {
         debited + self.reviews.held(account, method) > credited
     }
 
-    pub fn credit(&mut self, cx: &mut Context<'_>, account: Name, method: Method, amount: Total) {
-        record(account, method, self.count_credit(account, method, amount)).append(cx, Urgency::Now);
-    }
-
-    pub fn debit(&mut self, cx: &mut Context<'_>, account: Name, method: Method, amount: Total) {
-        record(account, method, self.count_debit(account, method, amount)).append(cx, Urgency::Now);
-    }
-
-    /// The caller journals it.
-    pub fn count_credit(&mut self, account: Name, method: Method, amount: Total) -> Balance {
-        self.amend(account, method, |balance| balance.credited += amount)
-    }
-
-    /// The caller journals it.
-    pub fn count_debit(&mut self, account: Name, method: Method, amount: Total) -> Balance {
-        self.amend(account, method, |balance| balance.debited += amount)
-    }
-
-    pub fn replay(&mut self, account: Name, method: Method, credited: Total, debited: Total) {
-        // A probe costs its sender nothing, and may name any method.
-        if credited + debited == Total::ZERO {
+    fn set_balance(&mut self, account: Name, method: Method, new: Balance) {
+        // Earlier releases stored these for probes.
+        if new.credited + new.debited == Total::ZERO {
             return;
         }
-        let (new, owed) = (Balance { credited, debited }, self.owed.entry(method).or_default());
-        *owed += new.held();
         let old = self.balances.insert((account, method), new).unwrap_or_default();
-        *owed -= old.held();
-        self.moves += u64::from((old.credited, old.debited) != (credited, debited));
+        let owed = self.owed.entry(method).or_default();
+        owed.above_zero = owed.above_zero + new.held() - old.held();
+        owed.net += new.net() - old.net();
+        self.moves += u64::from((old.credited, old.debited) != (new.credited, new.debited));
         if self.is_overdrawn((account, method)) {
             self.overdrawn.insert((account, method));
         }
     }
 
-    fn amend(&mut self, account: Name, method: Method, change: impl FnOnce(&mut Balance)) -> Balance {
+    fn amend(&mut self, account: Name, method: Method, change: impl FnOnce(&mut Balance)) {
         let mut balance = self.balance(account, method);
         change(&mut balance);
-        self.replay(account, method, balance.credited, balance.debited);
-        balance
+        self.set_balance(account, method, balance);
     }
 
     /// An account that has moved to the disk shows zero in each method that it held, also once it is reopened.
@@ -272,14 +278,9 @@ impl Accounts {
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> + use<> {
         let split =
             |((account, method), Balance { credited, debited })| (method, (account, (credited.0, debited.0)));
-        group(snapshot(&self.balances).map(split))
-            .map(|(method, counters)| Record::Balances(method, counters))
-    }
-
-    pub fn replay_all(&mut self, method: Method, counters: Vec<(Name, (u128, u128))>) {
-        for (account, (credited, debited)) in counters {
-            self.replay(account, method, Total(credited), Total(debited));
-        }
+        let balances = group(snapshot(&self.balances).map(split));
+        let sums = self.has_sums.then(|| Record::Sums(self.sums.clone()));
+        sums.into_iter().chain(balances.map(|(method, counters)| Record::Balances(method, counters)))
     }
 
     /// Finds the closed accounts that were still in memory when the last run ended.
@@ -345,20 +346,18 @@ fn entries_of<'a, V: 'a>(
     entries.map_while(move |((name, method), value)| (*name == account).then_some((*method, value)))
 }
 
-fn record(account: Name, method: Method, balance: Balance) -> Record<'static> {
-    Record::Balance { account, method, credited: balance.credited.0, debited: balance.debited.0 }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::Side;
 
     #[test]
     fn a_transfer_of_nothing_leaves_nothing() {
         let (mut accounts, shop) = (Accounts::default(), "shop".parse().unwrap());
         let [probed, stored] = ["X1@york", "X2@york"].map(|method| method.parse().unwrap());
-        accounts.count_credit(shop, probed, Total::ZERO);
-        accounts.replay_all(stored, vec![(shop, (0, 0))]);
+        accounts.enter(Side::Lanes, Side::Customer(shop), probed, Total::ZERO);
+        accounts.replay(Record::Balances(stored, vec![(shop, (0, 0))]));
+        assert!(accounts.sums().is_empty());
         assert_eq!((accounts.methods().count(), accounts.checkpoint().count()), (0, 0));
     }
 }

@@ -27,7 +27,7 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, Position, Urgency};
 pub use tallow_ledger::Hold;
-use tallow_money::{Amount, Method, Round, Total};
+use tallow_money::{Amount, Method, Round, Signed, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
@@ -127,6 +127,8 @@ pub struct Books {
     client_packets: BTreeMap<BundleId, ClientPacket>,
     /// Those that are in no lane's.
     earnings: Totals,
+    /// The sum of [`Counters::net`] over each method's lanes.
+    net: BTreeMap<Method, Signed>,
 }
 
 impl Load {
@@ -411,6 +413,7 @@ impl Books {
         let Counters { owed, withheld, .. } = &mut self[id].counters;
         *owed += amount;
         *withheld = withheld.saturating_sub(amount.total());
+        self.count_net(id, -amount.total());
         self.touch(id);
     }
 
@@ -418,6 +421,7 @@ impl Books {
         let Counters { earned, released, hold_in, lost_in, .. } = &mut self[id].counters;
         *earned += amount;
         assert!(*earned + *released <= hold_in.funded + *lost_in, "earned more than the peer's hold covers");
+        self.count_net(id, amount.total().into());
         self.touch(id);
     }
 
@@ -534,12 +538,14 @@ impl Books {
         let before = self[id].counters;
         change(&mut self[id].counters);
         if self[id].counters != before {
+            self.count_net(id, self[id].counters.net() - before.net());
             Record::Counters(id, self[id].counters).append_alone(cx, Urgency::Soon);
             self.touch(id);
         }
     }
 
     pub(crate) fn replay(&mut self, id: LaneId, counters: Counters) {
+        self.count_net(id, counters.net() - self[id].counters.net());
         self[id].counters = counters;
     }
 }

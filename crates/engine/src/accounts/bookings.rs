@@ -6,14 +6,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallow_journal::Context;
-use tallow_money::{Method, Name, Signed, Total};
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Amount, Method, Name, Signed, Total};
 use tallow_wire::Time;
 
-use super::{Accounts, Key};
-use crate::history::Activity;
+use super::{Accounts, Cause, Key};
+use crate::business::Review;
+use crate::history::{Activity, Receipt};
 use crate::statement::Booking;
-use crate::store::entry_key;
+use crate::store::{Side, entry_key};
 
 const PACKETS_BOOKED_EVERY: Duration = Duration::from_secs(60);
 
@@ -40,11 +41,35 @@ impl Accounts {
 
     /// A pending payment takes this from its account, and books it when it ends.
     pub fn charge(&mut self, cx: &mut Context<'_>, account: Name, method: Method, amount: Total) {
-        self.debit(cx, account, method, amount);
-        self.under_way_mut(account, method).unbooked += amount;
+        self.post(cx, Side::Customer(account), Side::Equity, (method, amount), Cause::Charge);
     }
 
-    pub fn note_packet(&mut self, now: Time, account: Name, method: Method) {
+    /// Writes a receipt, to which the next bundle that is posted adds `credit`. With a review, that is held.
+    pub fn book_receipt(
+        &mut self,
+        cx: &mut Context<'_>,
+        (key, receipt): (EntryKey, Receipt),
+        credit: Amount,
+        review: Option<&Review>,
+    ) {
+        let Receipt { account, method, .. } = receipt;
+        assert_eq!(self.check_receipts(), Ok(()));
+        self.receipted = (credit > Amount::ZERO).then_some((account, method, credit));
+        let booking = match review {
+            Some(review) => {
+                let (from, to) = (Side::Customer(account), Side::Held(account));
+                self.post(cx, from, to, (method, credit.total()), Cause::Review(review));
+                None
+            }
+            None => {
+                let booking = self.booking(account, method, credit.total());
+                Some(Booking { balance: booking.balance + booking.change, ..booking })
+            }
+        };
+        Activity::Received(receipt).book(cx, key, booking);
+    }
+
+    pub(super) fn note_packet(&mut self, now: Time, account: Name, method: Method) {
         if self.packets.moved.is_empty() {
             self.packets.due = now + PACKETS_BOOKED_EVERY;
         }

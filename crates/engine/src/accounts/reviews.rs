@@ -8,14 +8,13 @@ use tallow_ledger::Line;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
-use super::{Accounts, Key};
+use super::{Accounts, Cause, Key};
 use crate::business::{Id, Review, ReviewCursor, ReviewState};
 use crate::history::{Activity, Payout};
 use crate::refusal::Refusal;
 use crate::settings::Account;
 use crate::snapshot::{OrdMap, snapshot};
-use crate::statement::Booking;
-use crate::store::{Record, entry_key};
+use crate::store::{Record, Side, entry_key};
 
 /// An account has no more of these places than it leaves free.
 const MAX_OPEN: usize = 65_536;
@@ -25,6 +24,7 @@ pub(crate) struct Reviews {
     open: OrdMap<ReviewCursor, Review>,
     /// How many are open, and how much of that is held.
     by_balance: BTreeMap<Key, (usize, Total)>,
+    held: BTreeMap<Method, Total>,
     /// The deposits that are held, by hub, sender and statement line.
     deposits: BTreeSet<(Name, Option<PublicKey>, u64, u32)>,
     /// Those on their way back, by hub and their refund's key.
@@ -34,6 +34,10 @@ pub(crate) struct Reviews {
 impl Reviews {
     pub fn held(&self, account: Name, method: Method) -> Total {
         self.by_balance.get(&(account, method)).map_or(Total::ZERO, |(_, held)| *held)
+    }
+
+    pub(super) fn all_held_in(&self, method: Method) -> Total {
+        self.held.get(&method).copied().unwrap_or_default()
     }
 
     /// Those that have any open.
@@ -73,7 +77,14 @@ impl Reviews {
         rest.take(limit).map(|(_, review)| review.clone()).collect()
     }
 
-    pub fn write(&mut self, cx: &mut Context<'_>, review: &Review) {
+    /// For a change that moves no money.
+    pub fn amend(&mut self, cx: &mut Context<'_>, review: &Review) {
+        let held = self.all_held_in(review.method);
+        self.write(cx, review);
+        assert_eq!(self.all_held_in(review.method), held, "only a posting changes what is held");
+    }
+
+    pub(super) fn write(&mut self, cx: &mut Context<'_>, review: &Review) {
         Record::Review(review.clone()).append(cx, Urgency::Now);
         Activity::Review(Box::new(review.clone()))
             .archive(cx, Review::entry_key(review.account, review.id.bytes));
@@ -83,11 +94,11 @@ impl Reviews {
     /// Ends the review that this refund was for, if there is one.
     pub fn note_paid(&mut self, cx: &mut Context<'_>, refund: &Payout) {
         if let Some(cursor) = self.returning.get(&(refund.method.hub(), refund.key.clone())) {
-            self.write(cx, &Review { state: ReviewState::Returned, ..self.open[cursor].clone() });
+            self.amend(cx, &Review { state: ReviewState::Returned, ..self.open[cursor].clone() });
         }
     }
 
-    pub fn replay(&mut self, review: Review) {
+    pub(super) fn replay(&mut self, review: Review) {
         let held = |it: &Review| if it.state == ReviewState::Held { it.amount } else { Total::ZERO };
         // A deposit moves to another line if the hub loses it and it is made again.
         let line = |it: &Review| it.deposit.map(|at| (it.method.hub(), at.from, at.line, at.rewinds));
@@ -101,7 +112,10 @@ impl Reviews {
         }
         let key = (review.account, review.method);
         let (count, total) = self.by_balance.entry(key).or_default();
+        let all = self.held.entry(review.method).or_default();
+        *all += held(&review);
         if let Some(old) = self.open.remove(&review.cursor()) {
+            *all -= held(&old);
             (*count, *total) = (*count - 1, *total - held(&old));
         }
         if matches!(review.state, ReviewState::Held | ReviewState::Returning) {
@@ -123,7 +137,13 @@ impl Accounts {
     }
 
     /// Whether the balance may grow by this much, whatever is held beside it.
-    pub fn has_room_to_release(&self, name: Name, account: &Account, method: Method, amount: Total) -> bool {
+    pub(super) fn has_room_to_release(
+        &self,
+        name: Name,
+        account: &Account,
+        method: Method,
+        amount: Total,
+    ) -> bool {
         let ceiling = account.ceiling.filter(|_| method == account.method).unwrap_or(Total::MAX);
         let (balance, arriving) = (self.balance(name, method), self.under_way(name, method).flying_out.value);
         balance.credited + arriving + amount <= ceiling + balance.debited + self.reviews.held(name, method)
@@ -137,16 +157,9 @@ impl Accounts {
                     .is_some_and(|it| Payout::refund_key(method.hub(), it.rewinds, it.line) == line.key)
         };
         let Some(review) = self.reviews.open.values().find(is_returned).cloned() else { return false };
-        self.debit(cx, review.account, method, review.amount);
-        self.reviews.write(cx, &Review { state: ReviewState::Returned, ..review });
+        let (held, review) = (Side::Held(review.account), Review { state: ReviewState::Returned, ..review });
+        self.post(cx, held, Side::Hub, (method, review.amount), Cause::Review(&review));
         true
-    }
-
-    /// Lets the account have what was held.
-    pub fn release(&mut self, cx: &mut Context<'_>, review: &mut Review) -> Booking {
-        review.state = ReviewState::Released;
-        self.reviews.write(cx, review);
-        self.booking(review.account, review.method, review.amount)
     }
 }
 

@@ -1,11 +1,11 @@
 //! Running totals of what the node has earned. A forward adds to its own lanes', so it looks nothing up.
 
 use tallow_journal::{Context, Urgency};
-use tallow_money::{Method, Total};
+use tallow_money::{Method, Signed, Total};
 
 use super::Books;
 use crate::business::{Earnings, Totals};
-use crate::store::{Party, Record, Transfer};
+use crate::store::{LaneId, Party, Record, Transfer};
 
 impl Books {
     /// Replay comes here too.
@@ -57,6 +57,17 @@ impl Books {
             }
         }
         totals
+    }
+
+    /// What the method's lanes have earned, less what they owe. The postings to [`Side::Lanes`] must come to the same.
+    ///
+    /// [`Side::Lanes`]: crate::store::Side::Lanes
+    pub(crate) fn net(&self, method: Method) -> Signed {
+        self.net.get(&method).copied().unwrap_or_default()
+    }
+
+    pub(super) fn count_net(&mut self, lane: LaneId, change: Signed) {
+        *self.net.entry(self[lane].method).or_default() += change;
     }
 
     fn earnings_of(&mut self, party: Party) -> &mut Earnings {

@@ -10,8 +10,6 @@ use tallow_wire::{Budget, Time};
 
 use super::Parts;
 use super::deposits::book_credit;
-use crate::history::own_account;
-use crate::store::entry_key;
 
 const OWN_ROWS: Budget = Budget::new(1, 10_000);
 
@@ -46,8 +44,7 @@ impl Crumbs {
     pub fn book(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) -> bool {
         let has_any = !self.sums.is_empty();
         for ((memo, method), (key, sum)) in std::mem::take(&mut self.sums) {
-            let entry = entry_key("deposit", memo.unwrap_or_else(own_account), &key);
-            book_credit(cx, parts, memo, (key, entry), method, sum);
+            book_credit(cx, parts, memo, key, method, sum);
         }
         has_any
     }

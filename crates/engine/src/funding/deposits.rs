@@ -16,11 +16,11 @@ use super::lost_refunds::LostRefunds;
 use super::outbox::{NoRoom, Outbox};
 use super::trail::Trail;
 use super::untraced_payouts::PayoutSearch;
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Cause};
 use crate::business::key_of_line;
 use crate::business::{HubDeposit, Id, Review, ReviewState};
-use crate::history::{Activity, Credit, Payout, PayoutState, own_account};
-use crate::store::{HubProgress, LostLine, Step, entry_key};
+use crate::history::{Credit, Payout, PayoutState, own_account};
+use crate::store::{HubProgress, LostLine, Side, Step, entry_key};
 
 /// The wait after the statement's end, so that a trickle of lines shares pages.
 const PACE: Duration = Duration::from_millis(50);
@@ -159,7 +159,7 @@ impl Deposits {
         match Review::find(cx, account, Id { bytes: entry_key("deposit", account, &key) }).ok() {
             Some(review) if review.state == ReviewState::Held => {
                 let deposit = Some(HubDeposit { line: line.number, from, rewinds: trail.rewinds() });
-                parts.accounts.reviews.write(cx, &Review { deposit, ..review });
+                parts.accounts.reviews.amend(cx, &Review { deposit, ..review });
                 true
             }
             // One that went back has left nothing in the books.
@@ -178,11 +178,12 @@ impl Deposits {
         line: &Line,
     ) -> Result<Owner, NoRoom> {
         let row = line.memo.and_then(|memo| outbox.refunds.take_row(line.posting.from, memo));
+        let Posting { from, amount, .. } = line.posting;
         if self.lost_refunds.contains(line.number) {
+            parts.accounts.post(cx, Side::Hub, Side::Equity, (method, amount), Cause::LostRecords);
             return Ok(Owner::Sender);
         }
         let (key, at) = (key_of_line(method.hub(), trail.rewinds(), line.number), cx.now.wall);
-        let Posting { from, amount, .. } = line.posting;
         let deposit = HubDeposit { line: line.number, from, rewinds: trail.rewinds() };
         let entry = entry_key("deposit", line.memo.unwrap_or_else(own_account), &key);
         // Also for an account that has closed since, but for none of the names that a sender may invent.
@@ -215,6 +216,7 @@ impl Deposits {
                 } else {
                     outbox.refund_in_row(cx, refund, (memo, row))?;
                 }
+                parts.accounts.post(cx, Side::Hub, Side::Payouts, (method, amount), Cause::Refund);
                 return Ok(Owner::Sender);
             }
             (None, Some(Trace::Returns(payout)))
@@ -227,7 +229,6 @@ impl Deposits {
         if let Some(account) =
             line.memo.filter(|it| doubt.is_some() || parts.accounts.policies.is_screened(*it))
         {
-            parts.accounts.credit(cx, account, method, amount);
             let mut review = Review::new(Id { bytes: entry }, account, method, amount, at);
             if let Some(doubt) = doubt {
                 tracing::error!(%account, %method, %amount, "a deposit is held for review: {doubt}");
@@ -236,11 +237,12 @@ impl Deposits {
             if may_repeat {
                 review.id.mark_as_possible_repeat(cx);
             }
-            parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), ..review });
+            review.deposit = Some(deposit);
+            parts.accounts.post(cx, Side::Hub, Side::Held(account), (method, amount), Cause::Review(&review));
             return Ok(Owner::Customer);
         }
         if !(is_dust && crumbs.add(cx.now.time, (line.memo, method), &key, amount)) {
-            book_credit(cx, parts, line.memo, (key, entry), method, amount);
+            book_credit(cx, parts, line.memo, key, method, amount);
         }
         Ok(if line.memo.is_some() { Owner::Customer } else { Owner::Node })
     }
@@ -278,14 +280,12 @@ pub fn book_credit(
     cx: &mut Context<'_>,
     parts: &mut Parts<'_>,
     memo: Option<Name>,
-    (key, entry): (String, EntryKey),
+    key: String,
     method: Method,
     amount: Total,
 ) {
-    let booking = memo.map(|account| {
-        parts.accounts.credit(cx, account, method, amount);
-        parts.accounts.booking(account, method, amount)
-    });
     let account = memo.unwrap_or_else(own_account);
-    Activity::Credit(Credit { account, key, method, amount, at: cx.now.wall }).book(cx, entry, booking);
+    let (to, credit) =
+        (memo.map_or(Side::Equity, Side::Customer), Credit { account, key, method, amount, at: cx.now.wall });
+    parts.accounts.post(cx, Side::Hub, to, (method, amount), Cause::Deposit(&credit));
 }

@@ -286,7 +286,7 @@ impl HubClient {
         match &mut self.trust {
             Trust::Unchecked(reported) => _ = reported.insert(id, hold),
             Trust::Sound if id.payer == own => parts.books.observe_out(cx, lane, hold),
-            Trust::Sound => parts.books.observe_in(cx, lane, hold),
+            Trust::Sound => parts.observe(cx, lane, |books, cx| books.observe_in(cx, lane, hold)),
             Trust::WentBack => {}
         }
     }
@@ -416,7 +416,7 @@ impl HubClient {
                 // To retire a hub ends payouts as paid that it has never seen.
                 self.progress.seeks_payouts |=
                     (takes_untraced || may_be_unread) && self.progress.retired_key.is_none();
-                let books = (&mut self.progress, &mut self.trail, &mut *parts.books);
+                let books = (&mut self.progress, &mut self.trail, &mut *parts);
                 rollback::rewind(cx, (hub, own), books, (subscription, shared_lines), &reported);
                 for account in self.accounts.values_mut() {
                     account.rewind(cx);
@@ -489,7 +489,7 @@ impl HubClient {
             (_, Some((key, _)), _) => {
                 let paid = account.outbox.answered(cx, parts, key, outcome);
                 has_paid = paid > Total::ZERO;
-                account.post(cx, -paid.0.cast_signed());
+                account.count_line(cx, -paid.0.cast_signed());
                 account.reconsider(now);
             }
             _ => {}

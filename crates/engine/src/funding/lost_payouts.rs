@@ -13,7 +13,7 @@ use super::trail::Trail;
 use super::{Funding, OwnLine, Parts};
 use crate::business::Id;
 use crate::history::{Payout, PayoutState, own_account};
-use crate::store::{LostPayout, Memo, entry_key};
+use crate::store::{LostPayout, Memo, Side, entry_key};
 
 fn memo_of(hub: Name, key: EntryKey) -> Memo<LostPayout> {
     Memo::new(entry_key("lost payout", own_account(), &format!("{hub} {}", Id { bytes: key })))
@@ -69,9 +69,9 @@ impl Funding {
         let is_owed =
             lost.to.is_some() && !client.trail.is_kept(lost.place) && !client.trail.unlisted.contains(&key);
         let account = client.accounts.get_mut(&lost.method.asset()).expect("the payout is queued in it");
-        account.outbox.end(cx, parts, ended.clone());
+        account.outbox.end(cx, parts, ended.clone(), Side::Equity);
         if is_owed {
-            account.outbox.send_again(cx, &client.trail, ended.clone());
+            account.outbox.send_again(cx, parts, &client.trail, ended.clone());
         }
         ended
     }

@@ -9,6 +9,7 @@
 
 pub mod allocator;
 mod connection;
+mod counts;
 mod crumbs;
 mod deposits;
 mod hub_account;
@@ -37,9 +38,10 @@ use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest};
 
+pub(crate) use self::counts::Counts;
 use self::hub_account::HubAccount;
 use self::hub_client::{HubClient, Identity};
-use crate::accounts::{Accounts, Free};
+use crate::accounts::{Accounts, Cause};
 use crate::books::{Books, Counters, Lane, LaneId};
 use crate::event::Event;
 use crate::frame::LONGEST_EXPIRY;
@@ -47,8 +49,7 @@ use crate::gate::Gate;
 use crate::history::{Activity, Payout, PayoutState, own_account};
 use crate::request::{Refusal, check_key};
 use crate::settings::OpenAccounts;
-use crate::statement::Booking;
-use crate::store::{FundingRecord as Record, Memo, entry_key};
+use crate::store::{FundingRecord as Record, Memo, Side, entry_key};
 use crate::view::{HubAccountView, PayoutWait};
 
 /// The node's own money on a hub's statement.
@@ -101,6 +102,21 @@ fn last_batch_at(hub: PublicKey) -> Memo<u64> {
 /// The books that were lost may have known hubs that these do not.
 fn accepted_loss() -> Memo<WallTime> {
     Memo::new(entry_key("accepted loss", own_account(), ""))
+}
+
+impl Parts<'_> {
+    /// Takes the hub's word for a lane. Books that were lost may have earned more on it than these show.
+    fn observe(
+        &mut self,
+        cx: &mut Context<'_>,
+        lane: LaneId,
+        observe: impl FnOnce(&mut Books, &mut Context<'_>),
+    ) {
+        let before = self.books[lane].counters().net();
+        observe(self.books, cx);
+        let earned = (self.books[lane].method, self.books[lane].counters().net() - before);
+        self.accounts.post(cx, Side::Lanes, Side::Equity, earned, Cause::LostRecords);
+    }
 }
 
 impl Record {
@@ -298,17 +314,11 @@ impl Funding {
             return Ok(known);
         }
         let Payout { account, method, amount, .. } = payout;
-        parts.accounts.policies.check_not_frozen(account)?;
         self.check_payout(account, method, amount)?;
-        let available = parts.accounts.available(account, method);
-        if amount > available {
-            return Err(Refusal::Insufficient { method, available, needed: amount });
-        }
-        parts.accounts.free_rows.admit(cx.now.time, account, Free::Payout)?;
         let payout = Payout { state: PayoutState::Pending, ..payout };
-        parts.accounts.debit(cx, account, method, amount);
-        let booking = parts.accounts.booking(account, method, -amount);
-        Ok(self.queue_payout(cx, parts, payout, Some(booking)))
+        let cause = Cause::Payout(&payout);
+        parts.accounts.try_post(cx, Side::Customer(account), Side::Payouts, (method, amount), cause)?;
+        Ok(self.queue_payout(cx, parts, payout))
     }
 
     /// The payout that `new` repeats, if its key has been used.
@@ -318,15 +328,16 @@ impl Funding {
         if terms(&known) == terms(new) { Ok(Some(known)) } else { Err(Refusal::KeyReused(new.key.clone())) }
     }
 
-    pub fn queue_payout(
-        &mut self,
-        cx: &mut Context<'_>,
-        parts: &mut Parts<'_>,
-        payout: Payout,
-        booking: Option<Booking>,
-    ) -> Payout {
+    /// Takes a payout from the operator's equity, which the caller has found to cover it.
+    pub fn withdraw(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) -> Payout {
+        let amount = (payout.method, payout.amount);
+        parts.accounts.post(cx, Side::Equity, Side::Payouts, amount, Cause::Payout(&payout));
+        self.queue_payout(cx, parts, payout)
+    }
+
+    fn queue_payout(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) -> Payout {
         self.client(payout.method.hub()).with_account(payout.method, |account| {
-            account.outbox.write(cx, &payout, booking);
+            account.outbox.journal(cx, payout.clone());
             account.reconsider(cx.now.time);
         });
         self.end_if_made(cx, parts, payout)

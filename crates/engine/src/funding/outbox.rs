@@ -14,11 +14,10 @@ use tallow_wire::{PublicKey, Time};
 use super::refunds::{self, Refunds, Row};
 use super::trail::Trail;
 use super::{Parts, Record};
-use crate::accounts::Free;
+use crate::accounts::{Cause, Free};
 use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Payout, PayoutState};
-use crate::statement::Booking;
-use crate::store::{Loss, Spill, entry_key};
+use crate::store::{Loss, Side, Spill};
 use crate::view::PayoutWait;
 
 /// For one method. A customer may hold no more of these places than it leaves free.
@@ -74,7 +73,7 @@ fn queue_of(payout: &Payout) -> Queue {
 
 /// Names the payout both in the node's history and at the hub.
 pub fn key_of(payout: &Payout) -> EntryKey {
-    entry_key("payout", payout.account, &payout.key)
+    payout.entry_key()
 }
 
 impl Outbox {
@@ -155,12 +154,13 @@ impl Outbox {
         }
     }
 
-    pub fn write(&mut self, cx: &mut Context<'_>, payout: &Payout, booking: Option<Booking>) {
+    /// For one whose money is posted by another cause.
+    fn write(&mut self, cx: &mut Context<'_>, payout: &Payout) {
         self.journal(cx, payout.clone());
-        Activity::Payout(payout.clone()).book(cx, key_of(payout), booking);
+        Activity::Payout(payout.clone()).archive(cx, key_of(payout));
     }
 
-    fn journal(&mut self, cx: &mut Context<'_>, payout: Payout) {
+    pub fn journal(&mut self, cx: &mut Context<'_>, payout: Payout) {
         Record::Payout(payout.clone()).append(cx, Urgency::Now);
         self.replay(payout);
     }
@@ -214,7 +214,7 @@ impl Outbox {
 
     fn take_refund(&mut self, cx: &mut Context<'_>) {
         if let Some(refund) = self.refunds.next() {
-            self.write(cx, &refund, None);
+            self.write(cx, &refund);
         }
     }
 
@@ -292,7 +292,7 @@ impl Outbox {
                 equity = equity.saturating_sub(payout.amount);
             } else {
                 let state = PayoutState::Returned("the node no longer has that much equity".into());
-                self.end(cx, parts, Payout { state, ..payout });
+                self.give_back(cx, parts, Payout { state, ..payout });
             }
         }
     }
@@ -303,7 +303,7 @@ impl Outbox {
         let is_fraction = |payout: &&Payout| payout.amount.round_to(decimals, Round::Down) != payout.amount;
         for payout in Vec::from_iter(self.undecided().filter(is_fraction).cloned()) {
             let cause = format!("the hub keeps {decimals} decimals, and amounts are never rounded");
-            self.end(cx, parts, Payout { state: PayoutState::Returned(cause), ..payout });
+            self.give_back(cx, parts, Payout { state: PayoutState::Returned(cause), ..payout });
         }
     }
 
@@ -339,7 +339,8 @@ impl Outbox {
             }
             Err(refusal) => (PayoutState::Returned(refusal.to_string()), Total::ZERO),
         };
-        self.end(cx, parts, Payout { state, ..payout.clone() });
+        let paid_by = if outcome.is_ok() { Side::Hub } else { Side::Equity };
+        self.end(cx, parts, Payout { state, ..payout.clone() }, paid_by);
         paid
     }
 
@@ -375,15 +376,16 @@ impl Outbox {
     ) {
         self.unpark();
         for payout in Vec::from_iter(self.undecided().cloned()) {
-            self.end(cx, parts, Payout { state: state_of(&payout), ..payout });
+            self.end(cx, parts, Payout { state: state_of(&payout), ..payout }, Side::Equity);
         }
     }
 
     /// For a transfer that the hub had paid, and has lost. It stays `paid` in the history. Nothing is owed if it came
     /// back, or sent back a line that is lost too.
-    pub fn send_again(&mut self, cx: &mut Context<'_>, trail: &Trail, payout: Payout) {
+    pub fn send_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, trail: &Trail, payout: Payout) {
         if payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
-            self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
+            let loss = self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
+            parts.accounts.post(cx, loss, Side::Payouts, (payout.method, payout.amount), Cause::LostRecords);
             self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
         }
     }
@@ -396,30 +398,44 @@ impl Outbox {
         {
             let state = PayoutState::Returned("the hub has lost the deposit".into());
             let refund = Payout { state, ..refund.clone() };
-            self.loss.add(cx, refund.method, -refund.amount.0.cast_signed());
-            self.write(cx, &refund, None);
+            let loss = self.loss.add(cx, refund.method, -refund.amount.0.cast_signed());
+            self.journal(cx, refund.clone());
+            parts.accounts.post(
+                cx,
+                Side::Payouts,
+                loss,
+                (refund.method, refund.amount),
+                Cause::Payout(&refund),
+            );
             parts.accounts.reviews.note_paid(cx, &refund);
             self.fill_with_refunds(cx, refund.method);
         }
     }
 
-    pub fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout) {
-        let method = payout.method;
-        if is_sent_again(cx, &payout) {
+    fn give_back(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, returned: Payout) {
+        self.end(cx, parts, returned, Side::Equity);
+    }
+
+    /// If it is paid, that goes to `paid_to`: the hub when it says so now, and otherwise the equity, which bears its line.
+    pub fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout, paid_to: Side) {
+        let Payout { account, method, amount, .. } = payout;
+        let is_again = is_sent_again(cx, &payout);
+        let to = match &payout.state {
             // Its payee may have credited it, so its payer does not get it back.
-            if let PayoutState::Returned(cause) = &payout.state {
-                let Payout { account, key, amount, to, memo, .. } = &payout;
+            PayoutState::Returned(cause) if is_again => {
+                let Payout { key, to, memo, .. } = &payout;
                 tracing::error!(%account, key, %method, %amount, ?to, ?memo, cause, "a lost payout cannot be made again");
-                self.loss.add(cx, method, -amount.0.cast_signed());
+                self.loss.add(cx, method, -amount.0.cast_signed())
             }
-            self.journal(cx, payout);
-        } else {
-            let booking =
-                if payout.state == PayoutState::Paid { None } else { give_back(cx, parts, &payout) };
-            self.write(cx, &payout, booking);
-            if payout.is_refund() && payout.state == PayoutState::Paid {
-                parts.accounts.reviews.note_paid(cx, &payout);
-            }
+            PayoutState::Returned(_) if payout.is_capital() => Side::Equity,
+            PayoutState::Returned(_) => Side::Customer(account),
+            _ => paid_to,
+        };
+        self.journal(cx, payout.clone());
+        let cause = if is_again { Cause::LostRecords } else { Cause::Payout(&payout) };
+        parts.accounts.post(cx, Side::Payouts, to, (method, amount), cause);
+        if !is_again && payout.is_refund() && payout.state == PayoutState::Paid {
+            parts.accounts.reviews.note_paid(cx, &payout);
         }
         self.fill_with_refunds(cx, method);
     }
@@ -447,21 +463,43 @@ impl Outbox {
         if !fits || payout.memo.is_none() || payout.is_back() {
             return false;
         }
-        let is_customers = !payout.is_capital();
-        let has_room = parts
+        // The statement has not shown it leave, but it must have.
+        if self.owes(key) {
+            self.unpark();
+            parts.accounts.post(cx, Side::Payouts, Side::Equity, (method, amount), Cause::LostRecords);
+        }
+        let payout = payout.sent_back();
+        if payout.is_capital() {
+            self.write(cx, &payout);
+            return false;
+        }
+        if parts
             .customers
             .get(&account)
-            .is_some_and(|open| amount <= parts.accounts.room(account, open, method));
-        let booking = give_back(cx, parts, &payout);
-        if is_customers && !has_room {
-            // The payee chose the moment. It is still the customer's money, so it waits for the operator.
-            let review = Review::new(id, account, method, amount, cx.now.wall);
+            .is_some_and(|open| amount <= parts.accounts.room(account, open, method))
+        {
+            self.journal(cx, payout.clone());
+            parts.accounts.post(
+                cx,
+                Side::Hub,
+                Side::Customer(account),
+                (method, amount),
+                Cause::Payout(&payout),
+            );
+        } else {
+            // The payee chose the moment. It is still the customer's money, so it waits for the operator, and enters
+            // the statement when it is released.
             let memo = format!("payout {:?} came back, and the account was closed or full", payout.key);
-            parts.accounts.reviews.write(cx, &Review { deposit: Some(deposit), memo, ..review });
+            let review = Review {
+                deposit: Some(deposit),
+                memo,
+                ..Review::new(id, account, method, amount, cx.now.wall)
+            };
+            parts.accounts.post(cx, Side::Hub, Side::Held(account), (method, amount), Cause::Review(&review));
+            parts.accounts.free_rows.add(cx.now.time, account, Free::Payout);
+            self.write(cx, &payout);
         }
-        // What is held enters the statement when it is released.
-        self.write(cx, &payout.sent_back(), booking.filter(|_| has_room));
-        is_customers
+        true
     }
 }
 
@@ -482,15 +520,6 @@ fn is_sent_again(cx: &mut Context<'_>, pending: &Payout) -> bool {
 
 fn is_for_lost_line(trail: &Trail, payout: &Payout) -> bool {
     payout.is_refund() && !trail.is_kept(refunds::place_of(payout))
-}
-
-/// Capital was taken from no balance, and is equity again as soon as it is not owed.
-fn give_back(cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: &Payout) -> Option<Booking> {
-    (!payout.is_capital()).then(|| {
-        parts.accounts.free_rows.add(cx.now.time, payout.account, Free::Payout);
-        parts.accounts.credit(cx, payout.account, payout.method, payout.amount);
-        parts.accounts.booking(payout.account, payout.method, payout.amount)
-    })
 }
 
 /// Ties each payout to its customer's last, so that one which the hub refuses holds up the later ones.

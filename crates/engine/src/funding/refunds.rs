@@ -18,7 +18,7 @@ use crate::business::key_of_line;
 use crate::business::{HubDeposit, Review};
 use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
-use crate::store::entry_key;
+use crate::store::{Side, entry_key};
 
 const MAX_IN_OUTBOX: usize = 16;
 pub const MAX_SENDERS: usize = 4_096;
@@ -101,21 +101,25 @@ impl Funding {
     }
 
     /// The operator says that a held deposit is a lost one, made again. Returns false if each of those has come already.
-    /// The caller takes it from the account.
-    pub fn count_as_repeat(
+    pub fn take_repeat(
         &mut self,
         cx: &mut Context<'_>,
         account: Name,
         method: Method,
         amount: Total,
     ) -> bool {
-        let (client, sum) = (self.client(method.hub()), (method, amount));
-        if !client.trail.take_untraced(cx, client.progress.untraced_lines, account, sum) {
-            return false;
-        }
-        client.with_account(method, |account| account.outbox.loss.add(cx, method, -amount.0.cast_signed()));
+        let client = self.client(method.hub());
+        client.trail.take_untraced(cx, client.progress.untraced_lines, account, (method, amount))
+    }
+
+    /// For such a deposit. Returns the side that the caller posts it to.
+    pub fn count_as_made_good(&mut self, cx: &mut Context<'_>, method: Method, amount: Total) -> Side {
+        let mut side = Side::Equity;
+        self.client(method.hub()).with_account(method, |account| {
+            side = account.outbox.loss.add(cx, method, -amount.0.cast_signed())
+        });
         self.note_decision(method);
-        true
+        side
     }
 
     /// Whether it is for a deposit that an earlier release read, and that the hub has lost.
@@ -133,7 +137,7 @@ impl Funding {
         let is_first = |it: &&Review| terms(it) == terms(repeat) && self.is_on_lost_untraced_line(it);
         let first = accounts.reviews.all_held().find(is_first).cloned();
         if let Some(first) = first {
-            accounts.reviews.write(cx, &Review { deposit: repeat.deposit, ..first });
+            accounts.reviews.amend(cx, &Review { deposit: repeat.deposit, ..first });
         }
     }
 
@@ -145,7 +149,7 @@ impl Funding {
         }
     }
 
-    /// For a deposit that screening has held. The caller takes it from the account.
+    /// For a deposit that screening has held. The caller posts it.
     pub fn send_back(
         &mut self,
         cx: &mut Context<'_>,

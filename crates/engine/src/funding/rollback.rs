@@ -10,6 +10,7 @@ use tallow_ledger::{Hold, HoldId, Subscription};
 use tallow_money::Name;
 use tallow_wire::PublicKey;
 
+use super::Parts;
 use super::trail::Trail;
 use crate::books::{Books, LaneId};
 use crate::store::HubProgress;
@@ -66,7 +67,7 @@ impl ForkSearch {
 pub fn rewind(
     cx: &mut Context<'_>,
     (hub, own): (Name, PublicKey),
-    (known, trail, books): (&mut HubProgress, &mut Trail, &mut Books),
+    (known, trail, parts): (&mut HubProgress, &mut Trail, &mut Parts<'_>),
     (subscription, shared_lines): (&Subscription, u64),
     holds: &BTreeMap<HoldId, Hold>,
 ) {
@@ -79,15 +80,15 @@ pub fn rewind(
         trail.rewind(cx, known, shared_lines);
         (known.line, known.line_at) = (shared_lines, None);
     }
-    for (id, hold_out, hold_in) in Vec::from_iter(lanes_behind(hub, own, books, holds)) {
-        let (lane, was) = (&books[id], books[id].counters());
+    for (id, hold_out, hold_in) in Vec::from_iter(lanes_behind(hub, own, parts.books, holds)) {
+        let (lane, was) = (&parts.books[id], parts.books[id].counters());
         tracing::error!(
             peer = %lane.peer, method = %lane.method,
             funded_out = %was.hold_out.funded.saturating_sub(hold_out.funded),
             funded_in = %was.hold_in.funded.saturating_sub(hold_in.funded),
             "the hub has lost orders on a lane's holds. Each end funds and captures again what its books show"
         );
-        books.rewind(cx, id, hold_out, hold_in);
+        parts.observe(cx, id, |books, cx| books.rewind(cx, id, hold_out, hold_in));
     }
 }
 

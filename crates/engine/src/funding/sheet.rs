@@ -1,16 +1,28 @@
 //! Funding's side of a balance sheet: where the node's money is, and how much of it the node may spend.
 
-use tallow_money::{Method, Total};
+use tallow_money::{Method, Signed, Total};
 
 use super::Funding;
 use super::connection::Channel;
 use crate::accounts::Accounts;
 use crate::books::Books;
 use crate::business::BalanceSheet;
+use crate::store::Sums;
 
 impl Funding {
     pub fn methods(&self) -> impl Iterator<Item = Method> {
         self.accounts().map(|account| account.method)
+    }
+
+    /// Puts funding's own counts into `sums`. It has none of the statement until it has first read that to its end.
+    pub fn count(&self, method: Method, sums: Sums) -> Sums {
+        let account = self.account(method);
+        Sums {
+            hub: account.and_then(|it| it.posted).map_or(sums.hub, Signed),
+            hub_loss: Signed(account.map_or(0, |it| it.outbox.loss.missing)),
+            payouts: account.map_or(Total::ZERO, |it| it.outbox.total()).into(),
+            ..sums
+        }
     }
 
     /// Whether the hub is up, and every line of its statement is in the books.

@@ -8,12 +8,12 @@ use tallow_money::{Method, Name, Total};
 
 use super::Node;
 use super::screening::check_amount;
-use crate::accounts::Free;
+use crate::accounts::{Cause, Free};
 use crate::address::Address;
 use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Output, Refusal, Reply, Ticket, check_key};
-use crate::store::{Periods, Record, entry_key};
+use crate::store::{Periods, Record, Side, entry_key};
 use crate::view::{CreditView, PayoutView};
 
 impl Node {
@@ -220,10 +220,7 @@ impl Node {
                 if !self.funding.was_made(cx, &new) {
                     self.check_equity(new.method, new.amount)?;
                 }
-                let queued =
-                    self.with_funding(cx, |funding, cx, parts| funding.queue_payout(cx, parts, new, None));
-                self.recount_own_money();
-                queued
+                self.with_funding(cx, |funding, cx, parts| funding.withdraw(cx, parts, new))
             }
         };
         Ok(Reply::Payout(Box::new(PayoutView { waits_for: self.funding.wait_of(&payout), payout })))
@@ -251,15 +248,14 @@ impl Node {
                 "you gave account {account} no credit with the key {key:?}"
             )));
         };
-        let (method, needed) = (credit.method, credit.amount);
-        let available = self.accounts.available(account, method);
-        if needed > available {
-            return Err(Refusal::Insufficient { method, available, needed });
-        }
-        self.accounts.debit(cx, account, method, needed);
-        self.prices.note_credit(method, -needed.0.cast_signed());
-        let reversal = Credit { at: cx.now.wall, ..credit };
-        Activity::Reversal(reversal.clone()).book(cx, entry, self.accounts.booking(account, method, -needed));
+        let (amount, reversal) = ((credit.method, credit.amount), Credit { at: cx.now.wall, ..credit });
+        self.accounts.try_post(
+            cx,
+            Side::Customer(account),
+            Side::Equity,
+            amount,
+            Cause::Reversal(&reversal),
+        )?;
         Ok(reversal)
     }
 }

@@ -4,10 +4,11 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
+use crate::accounts::Cause;
 use crate::history::{Activity, Credit, Payout, PayoutState};
 use crate::node::Node;
 use crate::request::{Refusal, Reply, check_key, check_new_key};
-use crate::store::entry_key;
+use crate::store::{Side, entry_key};
 use crate::view::{CreditView, PayoutView};
 
 impl Node {
@@ -30,22 +31,10 @@ impl Node {
         }
         check_new_key(&key)?;
         self.check_holdable(account, method)?;
-        if amount == Total::ZERO || self.accounts.balance(account, method).credited + amount > Total::MAX {
-            return Err(Refusal::Invalid(format!(
-                "a credit is above zero, and an account's add up to at most {}",
-                Total::MAX
-            )));
-        }
-        let room = self.accounts.room(account, self.account(account)?, method);
-        if amount > room {
-            return Err(Refusal::Invalid(format!("the account's ceiling leaves room for only {room}")));
-        }
-        self.accounts.credit(cx, account, method, amount);
-        self.prices.note_credit(method, amount.0.cast_signed());
-        self.auditor.hurry();
-        self.recount_own_money();
+        let terms = self.settings.accounts.get(&account).ok_or_else(|| Refusal::no_account(account))?;
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
-        Activity::Credit(credit.clone()).book(cx, entry, self.accounts.booking(account, method, amount));
+        let cause = Cause::Credit(&credit, terms);
+        self.accounts.try_post(cx, Side::Equity, Side::Customer(account), (method, amount), cause)?;
         Ok(Reply::Credit(CreditView { credit, reversed: false }))
     }
 

@@ -12,14 +12,15 @@ use crate::recount::Recount;
 use crate::store::{FundingRecord, HubProgress, Record};
 
 impl Node {
-    /// Adds up reserves, loads, flights and positions from their sources, and names the first total that differs.
+    /// Adds up reserves, loads, flights, positions and money from their sources, and names the first total that differs.
     pub fn check_invariants(&self) -> Result<(), String> {
         let mut sums = Recount::default();
         self.switch.recount(&mut sums)?;
         self.payments.recount(&mut sums)?;
         self.books.check(&sums)?;
         self.accounts.check(&sums)?;
-        self.prices.check(&sums)
+        self.prices.check(&sums)?;
+        self.recount_money()
     }
 
     /// `replayed` has been given every record that this node replayed or has appended. Both must then write the

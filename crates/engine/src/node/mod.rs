@@ -5,6 +5,7 @@
 mod agreement;
 mod business;
 mod cashier;
+mod equity;
 mod invariants;
 mod operator;
 mod ports;
@@ -349,6 +350,7 @@ impl Engine for Node {
             Request::Routes => Ok(Some(Reply::Routes(self.settings.routes.clone()))),
             Request::Settings => Ok(Some(Reply::Settings(Box::new(self.settings.clone())))),
         };
+        self.tell_maker();
         match reply.transpose() {
             // Refusing for load says nothing of the books, and must be quick.
             Some(Err(busy @ Refusal::Busy(_))) => self.gate.pass(Output::Reply(ticket, Err(busy))),
@@ -397,6 +399,7 @@ impl Machine for Node {
 
     fn start(&mut self, cx: &mut Context<'_>) {
         let is_of_first_format = self.is_of_first_format();
+        self.open_sums(cx);
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);
@@ -476,6 +479,7 @@ impl Machine for Node {
         }
         self.release(cx);
         self.forget_removed_peers(cx);
+        self.assert_equity();
     }
 
     fn deadline(&self) -> Option<Time> {

@@ -22,12 +22,13 @@ pub(crate) use self::reload::Reloads;
 pub(crate) use self::removed::RemovedPeers;
 pub(crate) use self::start::Unapplied;
 use self::traces::Trace;
+use crate::accounts::Cause;
 use crate::books::{Lane, LaneId};
 use crate::history::own_account;
 use crate::node::Node;
 use crate::request::{Output, Refusal, check_key};
 use crate::settings::{Account, Change, Peer, Settings};
-use crate::store::{Memo, Record, entry_key};
+use crate::store::{Memo, Record, Side, entry_key};
 
 impl Node {
     /// With the operator's word that no disk was put back, this start waits for no hub to say so.
@@ -268,7 +269,10 @@ impl Node {
         if amount > loss {
             return Err(Refusal::Invalid(format!("the known loss on this lane is only {loss}")));
         }
+        let net = self.books.net(method);
         self.books.write_off(cx, lane, amount);
+        let lost = net - self.books.net(method);
+        self.accounts.post(cx, Side::Equity, Side::Lanes, (method, lost), Cause::WriteOff);
         memo.inspect(|memo| memo.write(cx, &terms));
         Ok(())
     }

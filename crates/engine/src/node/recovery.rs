@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 
 use tallow_journal::Checkpoint;
-use tallow_money::Total;
 
 use crate::node::Node;
 use crate::settings::{Account, Change, OpenAccounts, Settings};
@@ -32,10 +31,11 @@ impl Node {
             Record::Stake(record) => self.books.replay_stake(record),
             Record::LaneForgotten(lane) => self.forget_lane(lane),
             Record::Counters(lane, counters) => self.books.replay(lane, counters),
-            Record::Balance { account, method, credited, debited } => {
-                self.accounts.replay(account, method, Total(credited), Total(debited));
-            }
-            Record::Balances(method, counters) => self.accounts.replay_all(method, counters),
+            Record::Posting { .. }
+            | Record::Sums(_)
+            | Record::Balance { .. }
+            | Record::Balances(..)
+            | Record::Review(_) => self.accounts.replay(record),
             Record::Accounts(terms, tokens) => {
                 for (name, token_sha256) in tokens {
                     let opening = Change::Account(name, Some(Account { token_sha256, ..terms.clone() }));
@@ -46,7 +46,6 @@ impl Node {
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
             Record::Periods(periods) => self.periods = Some(periods),
-            Record::Review(review) => self.accounts.reviews.replay(review),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
             Record::Carried(_) | Record::Inherited(_) => {}

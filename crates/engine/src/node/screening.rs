@@ -6,9 +6,11 @@ use tallow_journal::Context;
 use tallow_money::{Name, Total};
 
 use super::Node;
+use crate::accounts::Cause;
 use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
 use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
 use crate::request::{Refusal, Reply, Ticket};
+use crate::store::Side;
 
 impl Node {
     pub(super) fn release_review(
@@ -27,27 +29,20 @@ impl Node {
         if review.deposit.is_some_and(|deposit| self.funding.may_have_returned(method, deposit)) {
             return Err(Refusal::Busy("the lost books may have returned it: its hub has yet to show that"));
         }
-        if !self.accounts.has_room_to_release(account, self.account(account)?, method, amount) {
-            return Err(Refusal::Invalid("the account's ceiling leaves no room for it".into()));
-        }
-        let booking = self.accounts.release(cx, &mut review);
         let activity = match review.deposit {
-            Some(deposit) => {
-                self.funding.note_decision(method);
-                match Activity::find(cx, &id.bytes) {
-                    Some(payout @ Activity::Payout(_)) => payout,
-                    _ => Activity::Credit(Credit {
-                        account,
-                        key: deposit.key(method.hub()),
-                        method,
-                        amount,
-                        at,
-                    }),
-                }
-            }
+            Some(deposit) => match Activity::find(cx, &id.bytes) {
+                Some(payout @ Activity::Payout(_)) => payout,
+                _ => Activity::Credit(Credit { account, key: deposit.key(method.hub()), method, amount, at }),
+            },
             None => Activity::Received(Receipt { withheld: Total::ZERO, ..closed_receipt(cx, id) }),
         };
-        activity.book(cx, id.bytes, booking);
+        review.state = ReviewState::Released;
+        let terms = self.settings.accounts.get(&account).ok_or_else(|| Refusal::no_account(account))?;
+        let cause = Cause::Release(&review, &activity, terms);
+        self.accounts.try_post(cx, Side::Held(account), Side::Customer(account), (method, amount), cause)?;
+        if review.deposit.is_some() {
+            self.funding.note_decision(method);
+        }
         Invoice::end_review(cx, &review);
         Ok(review)
     }
@@ -79,16 +74,17 @@ impl Node {
             }
             if state == ReviewState::Held {
                 let is_repeat =
-                    id.is_possible_repeat(cx) && self.funding.count_as_repeat(cx, account, method, amount);
-                review.state = if is_repeat {
-                    ReviewState::Returned
+                    id.is_possible_repeat(cx) && self.funding.take_repeat(cx, account, method, amount);
+                let to = if is_repeat {
+                    review.state = ReviewState::Returned;
+                    self.funding.count_as_made_good(cx, method, amount)
                 } else {
                     self.funding.send_back(cx, method, amount, deposit)?;
                     self.funding.expect_no_repeat(cx, &review);
-                    ReviewState::Returning
+                    review.state = ReviewState::Returning;
+                    Side::Payouts
                 };
-                self.accounts.debit(cx, account, method, amount);
-                self.accounts.reviews.write(cx, &review);
+                self.accounts.post(cx, Side::Held(account), to, (method, amount), Cause::Review(&review));
                 if is_repeat {
                     self.funding.move_to_repeat(cx, &mut self.accounts, &review);
                 }
@@ -100,13 +96,12 @@ impl Node {
         if state == ReviewState::Held {
             close(cx, &mut review)?;
             Activity::Received(closed_receipt(cx, id)).archive(cx, id.bytes);
-            self.accounts.debit(cx, account, method, amount);
-            self.accounts.credit(cx, own_account(), method, amount);
             (review.state, review.return_address) = (ReviewState::Returning, address);
-            self.accounts.reviews.write(cx, &review);
+            let (from, to) = (Side::Held(account), Side::Customer(own_account()));
+            self.accounts.post(cx, from, to, (method, amount), Cause::Review(&review));
             Invoice::end_review(cx, &review);
         } else if state == ReviewState::Returning && review.return_address != address {
-            self.accounts.reviews.write(cx, &Review { return_address: address, ..review });
+            self.accounts.reviews.amend(cx, &Review { return_address: address, ..review });
         }
         self.with_payments(|payments, host| payments.pay(cx, host, ticket, order.into(), None, wait))?;
         Ok(None)

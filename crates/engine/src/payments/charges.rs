@@ -5,10 +5,11 @@ use tallow_money::{Name, Total};
 
 use super::host::Host;
 use super::{Payments, Progress};
+use crate::accounts::Cause;
 use crate::business::{Earnings, Tariff};
-use crate::history::{Activity, Credit, Payment};
+use crate::history::{Credit, Payment};
 use crate::request::Refusal;
-use crate::store::entry_key;
+use crate::store::Side;
 
 impl Payments {
     /// The accounts with a pending payment whose fee goes to `collector`.
@@ -56,22 +57,15 @@ impl Progress {
         let (payer, method, amount) = (payment.order.account, payment.order.from, payment.fee);
         if amount > Total::ZERO {
             payment.sent += amount;
-            host.parts.accounts.debit(cx, payer, method, amount);
-            host.parts.accounts.credit(cx, collector, method, amount);
             host.parts.books.earn(
                 cx,
                 method,
                 Earnings { customer_fees: amount.into(), ..Earnings::default() },
             );
             let key = format!("fee:{payer}:{}", payment.order.key);
-            let entry = entry_key("fee", payer, &payment.order.key);
-            let mut booking = host.parts.accounts.booking(collector, method, amount);
-            if collector == payer {
-                // The payment's own row comes after this one.
-                booking.balance += payment.sent;
-            }
-            Activity::Fee(Credit { account: collector, key, method, amount, at: cx.now.wall })
-                .book(cx, entry, booking);
+            let fee = Credit { account: collector, key, method, amount, at: cx.now.wall };
+            let (from, to) = (Side::Customer(payer), Side::Customer(collector));
+            host.parts.accounts.post(cx, from, to, (method, amount), Cause::Fee(&fee, &payment));
         }
         payment
     }

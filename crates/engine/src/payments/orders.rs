@@ -94,10 +94,7 @@ impl Payments {
             host.parts.account(order.account)?;
         }
         host.parts.accounts.policies.check_not_frozen(order.account)?;
-        let (available, needed) = (host.parts.accounts.available(order.account, order.from), order.amount);
-        if available < needed {
-            return Err(Refusal::Insufficient { method: order.from, available, needed });
-        }
+        host.parts.accounts.check_available(order.account, order.from, order.amount)?;
         self.check_capacity(host, order.account)
     }
 

@@ -8,7 +8,7 @@ use super::host::Host;
 use crate::address::Address;
 use crate::business::{Id, Review};
 use crate::frame::Rejection;
-use crate::history::{Activity, Receipt};
+use crate::history::Receipt;
 use crate::upstream::Upstream;
 
 impl Host<'_> {
@@ -34,21 +34,16 @@ impl Host<'_> {
         is_withheld: bool,
     ) {
         let Receipt { account, method, .. } = receipt;
-        if !is_withheld {
-            let mut booking = self.parts.accounts.booking(account, method, credit.total());
-            booking.balance += credit.total();
-            Activity::Received(receipt).book(cx, key, booking);
-            return;
+        if is_withheld {
+            receipt.withheld += credit;
         }
-        receipt.withheld += credit;
-        if receipt.withheld > Total::ZERO {
+        let review = (is_withheld && receipt.withheld > Total::ZERO).then(|| {
             let id = Id { bytes: key };
             let at = Review::find(cx, account, id).map_or(cx.now.wall, |review| review.at);
             let Receipt { withheld, closed, memo, payer, return_address, invoice, .. } = receipt.clone();
             let blank = Review::new(id, account, method, withheld, at);
-            let review = Review { is_arriving: !closed, memo, payer, return_address, invoice, ..blank };
-            self.parts.accounts.reviews.write(cx, &review);
-        }
-        Activity::Received(receipt).archive(cx, key);
+            Review { is_arriving: !closed, memo, payer, return_address, invoice, ..blank }
+        });
+        self.parts.accounts.book_receipt(cx, (key, receipt), credit, review.as_ref());
     }
 }

@@ -191,6 +191,6 @@ impl Host<'_> {
         self.parts
             .accounts
             .reviews
-            .write(cx, &Review { state: ReviewState::Returned, return_address, ..review });
+            .amend(cx, &Review { state: ReviewState::Returned, return_address, ..review });
     }
 }

@@ -13,6 +13,7 @@ mod memo;
 mod outside;
 mod packed;
 mod periods;
+mod postings;
 mod rebalanced;
 mod record;
 mod rows;
@@ -28,6 +29,7 @@ pub(crate) use self::handed::{Fate, Handed, Source};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
+pub(crate) use self::postings::{Side, Sums};
 pub(crate) use self::record::{
     Attempt, DoubtedLines, FundingRecord, HubProgress, KeptFulfill, Loss, LowFee, Party, Periods, Progress,
     Record, Spill, Stripe, Transfer,

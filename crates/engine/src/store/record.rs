@@ -1,16 +1,17 @@
 //! What a node writes to its journal. A checkpoint is made of the same records.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_ledger::{Hold, Mark};
-use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
-use super::{Handed, Outside, StakeRecord, UnpaidList};
+use super::{Handed, Outside, Side, StakeRecord, Sums, UnpaidList};
 use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
@@ -33,7 +34,16 @@ pub(crate) enum Record<'a> {
     /// A removed peer's lane that was never funded. Its number is free again.
     LaneForgotten(LaneId),
     Counters(LaneId, Counters),
-    /// Not totals: nothing keeps these two under the largest total that decodes.
+    /// Money that moved other than in a bundle.
+    Posting {
+        from: Side,
+        to: Side,
+        method: Method,
+        amount: Total,
+    },
+    /// What all postings have come to: in a checkpoint, and at the first start of a release that posts.
+    Sums(BTreeMap<Method, Sums>),
+    /// Only before version 4. Not totals: nothing keeps these two under the largest total that decodes.
     Balance {
         account: Name,
         method: Method,
@@ -277,6 +287,13 @@ pub(crate) struct DoubtedLines {
     pub after: u64,
     /// `u64::MAX` until the hub has said how many there are.
     pub last: u64,
+}
+
+impl Counters {
+    /// What the lane has brought the node, less what it has cost.
+    pub(crate) fn net(&self) -> Signed {
+        Signed::from(self.earned) - self.owed
+    }
 }
 
 impl HubProgress {

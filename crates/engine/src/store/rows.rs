@@ -95,6 +95,11 @@ impl Receipt {
 }
 
 impl Payout {
+    /// Names it both in the node's history and at the hub.
+    pub(crate) fn entry_key(&self) -> EntryKey {
+        entry_key("payout", self.account, &self.key)
+    }
+
     /// A hub may have chosen the key, so it may name a row that is no activity.
     pub(crate) fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Self> {
         match Activity::read(&cx.journal.find(key)?) {

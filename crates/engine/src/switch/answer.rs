@@ -98,8 +98,7 @@ impl Switch {
                     return parts.links[to].let_forget(cx, id);
                 }
                 let passage = self.as_counted(parts, &flight, counted);
-                if let Downstream::Client { account, method } = flight.downstream {
-                    parts.accounts.note_packet(cx.now.time, account, method);
+                if let Downstream::Client { method, .. } = flight.downstream {
                     self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
                 }
                 parts.books.end_packet(cx, id);
@@ -263,15 +262,11 @@ impl Switch {
             "only a conversion gives more than it takes"
         );
         self.count(parts, &transfer);
-        match passage.upstream {
-            Upstream::Peer { .. } => {}
-            Upstream::Client { account, method, .. } => {
-                parts.accounts.note_packet(cx.now.time, account, method)
-            }
-            Upstream::Payment { account, method, .. } => {
-                parts.accounts.under_way_mut(account, method).unbooked += transfer.taken
-            }
-        }
+        parts.accounts.book_bundle(
+            cx.now.time,
+            &transfer,
+            matches!(passage.upstream, Upstream::Payment { .. }),
+        );
         if let Some(fill) = transfer.fill {
             parts.prices.settle(fill);
         }
@@ -322,18 +317,13 @@ impl Switch {
     /// Moves the counters. Replay comes here too.
     pub(crate) fn count(&mut self, parts: &mut Parts<'_>, transfer: &Transfer) {
         parts.books.count_earnings(transfer);
-        match transfer.from {
-            Party::Lane(lane) => parts.books.count_earned(lane, transfer.taken),
-            Party::Account(account, method) => {
-                parts.accounts.count_debit(account, method, transfer.taken.total());
-            }
+        if let Party::Lane(lane) = transfer.from {
+            parts.books.count_earned(lane, transfer.taken);
         }
-        match transfer.to {
-            Party::Lane(lane) => parts.books.count_owed(lane, transfer.given),
-            Party::Account(account, method) => {
-                parts.accounts.count_credit(account, method, transfer.given.total());
-            }
+        if let Party::Lane(lane) = transfer.to {
+            parts.books.count_owed(lane, transfer.given);
         }
+        parts.accounts.post_bundle(parts.books, transfer);
     }
 
     pub(super) fn abort(

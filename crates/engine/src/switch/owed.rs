@@ -136,7 +136,6 @@ impl Switch {
             Party::Account(account, method),
             vec![Proof { preimage, data: &[] }],
         );
-        parts.accounts.note_packet(cx.now.time, account, method);
         Ok(())
     }
 }

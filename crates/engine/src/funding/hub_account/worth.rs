@@ -3,13 +3,13 @@
 //! All of it follows from what is journalled and from what connected peers have said, so a restart changes no answer.
 
 use tallow_journal::{Context, Urgency};
-use tallow_money::{Round, Total};
+use tallow_money::{Round, Signed, Total};
 
 use super::HubAccount;
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Cause};
 use crate::books::{Books, Lane};
 use crate::funding::Record;
-use crate::store::Loss;
+use crate::store::{Loss, Side};
 use crate::view::describe_loss;
 
 /// Sums over a method's lanes. The first four are the balance sheet's.
@@ -79,7 +79,7 @@ impl HubAccount {
     }
 
     /// The books have accounted for a statement line of this amount.
-    pub fn post(&mut self, cx: &mut Context<'_>, change: i128) {
+    pub fn count_line(&mut self, cx: &mut Context<'_>, change: i128) {
         if let Some(posted) = self.posted {
             self.set_posted(cx, posted + change);
         }
@@ -87,11 +87,21 @@ impl HubAccount {
 
     /// Only while the books have every line and every hold that the hub's balance reflects. Returns the node's own
     /// money among what came or went while a loss was being counted.
-    pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books) -> i128 {
+    pub fn reconcile(&mut self, cx: &mut Context<'_>, books: &Books, accounts: &mut Accounts) -> i128 {
+        let (method, is_counting) = (self.method, self.outbox.loss.is_counting);
         let sum = signed(self.balance.available) + self.put_into_holds(books);
         let lost = self.posted.map_or(0, |posted| posted - sum);
+        let so_far = self.posted.map(Signed).or_else(|| Some(accounts.sums().get(&method)?.hub));
+        let from = if is_counting && self.posted.is_some() { Side::HubLoss } else { Side::Equity };
+        accounts.post(
+            cx,
+            from,
+            Side::Hub,
+            (method, so_far.unwrap_or_default() - Signed(sum)),
+            Cause::LostRecords,
+        );
         self.set_posted(cx, sum);
-        if self.outbox.loss.is_counting { self.outbox.loss.end_count(cx, self.method, lost) } else { 0 }
+        if is_counting { self.outbox.loss.end_count(cx, accounts, method, lost) } else { 0 }
     }
 
     /// The hub has lost something for good. Nothing counts as the node's own until it has reconciled.

@@ -2,17 +2,18 @@
 
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{Line, Posting, Trace};
-use tallow_money::Name;
+use tallow_money::{Name, Signed};
 use tallow_wire::{PublicKey, earliest};
 
 use super::HubClient;
+use crate::accounts::Cause;
 use crate::funding::deposits::Owner;
 use crate::funding::outbox::{NoRoom, key_of};
 use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
 use crate::funding::{OwnLine, Parts, Record, lost_payouts};
 use crate::history::{Payout, own_account};
-use crate::store::{DoubtedLines, HubProgress};
+use crate::store::{DoubtedLines, HubProgress, Side};
 
 impl HubClient {
     /// Once the hub has said how long the statement is. The lost books may also have sent back what these hold, or
@@ -114,17 +115,19 @@ impl HubClient {
         let payout = payout.filter(|it| (it.method, it.amount, it.to) == (method, amount, to));
         let returns_again = matches!(line.trace, Some(Trace::Returns(key))
             if is_receipt && Payout::find(cx, &key).is_some_and(|it| it.is_back() && it.to == line.posting.from));
+        let is_to_stranger = payout.is_none() && to.is_some_and(|to| to != own);
+        let mut is_posted = payout.is_some();
         let owner = if self.deposits.is_repeat(cx, parts, (self.hub, &self.trail), line) {
             Owner::Repeat
         } else if is_receipt {
             self.open_account(method)?;
+            is_posted = true;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
             self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
-        } else if payout.is_none()
-            && to.is_some_and(|to| to != own)
-            && (parts.accounts.note_lost_return(cx, method, line)
-                || self.deposits.lost_refunds.contains(line.number))
-        {
+        } else if is_to_stranger && parts.accounts.note_lost_return(cx, method, line) {
+            (self.deposits.owes_report, is_posted) = (true, true);
+            Owner::Sender
+        } else if is_to_stranger && self.deposits.lost_refunds.contains(line.number) {
             self.deposits.owes_report = true;
             Owner::Sender
         } else if payout.as_ref().is_none_or(Payout::is_capital) {
@@ -150,14 +153,17 @@ impl HubClient {
             && owner == Owner::Node
             && self.trail.take_untraced(cx, self.progress.untraced_lines, own_account(), (method, amount));
         if let Some(account) = self.accounts.get_mut(&method.asset()).filter(|_| payout.is_none()) {
+            if !is_posted {
+                parts.accounts.post(cx, Side::Hub, Side::Equity, (method, Signed(change)), Cause::Line);
+            }
             let (loss, is_outside) = (&mut account.outbox.loss, line.posting.from.is_none() || to.is_none());
             // On a doubted line, the loss that is made good may be one that only the lost books had counted.
             if owner == Owner::Repeat || (line.makes_good() && line.number > self.progress.doubted.last) {
-                loss.add(cx, method, -change);
+                loss.apply(cx, parts.accounts, method, change);
                 own_money = 0;
             } else if line.makes_good() || may_repeat || (loss.has_untraced && (is_outside || returns_again))
             {
-                own_money = loss.make_good(cx, method, change);
+                own_money = loss.make_good(cx, parts.accounts, method, change);
             }
         }
         if own_money != 0 {
@@ -170,9 +176,11 @@ impl HubClient {
         if self.accounts.contains_key(&method.asset()) {
             self.with_account(method, |account| {
                 // The line is how the node hears of a payout whose answer was lost. Any other has been posted.
-                if payout.is_none() || account.outbox.answered(cx, parts, line.key, Ok(amount)) == amount {
-                    account.post(cx, change);
-                }
+                let change_at_hub = match payout {
+                    Some(_) => -account.outbox.answered(cx, parts, line.key, Ok(amount)).0.cast_signed(),
+                    None => change,
+                };
+                account.count_line(cx, change_at_hub);
                 if change > 0 && owner != Owner::Sender {
                     account.outbox.note_deposit(now, amount);
                 }
@@ -194,12 +202,12 @@ impl HubClient {
         let is_counting = self.accounts.values().any(|account| account.outbox.loss.is_counting);
         for payout in self.trail.take_unlisted(cx).into_iter().filter(|_| is_counting) {
             if let Some(account) = self.accounts.get_mut(&payout.method.asset()) {
-                account.outbox.send_again(cx, &self.trail, payout);
+                account.outbox.send_again(cx, parts, &self.trail, payout);
             }
         }
         for (_, account) in self.accounts.iter_mut().filter(|(asset, _)| is_counting || has_news(**asset)) {
             account.outbox.drop_lost_refunds(cx, parts, &self.trail);
-            let own_money = account.reconcile(cx, parts.books);
+            let own_money = account.reconcile(cx, parts.books, parts.accounts);
             let line = OwnLine { method: account.method, change: own_money, at: cx.now.wall, payout: None };
             self.own_money.extend((own_money != 0).then_some(line));
             if is_counting {

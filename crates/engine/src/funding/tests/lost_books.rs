@@ -13,6 +13,7 @@ use super::world::*;
 use crate::history::{Payout, PayoutState};
 use crate::request::Refusal;
 use crate::settings::Account;
+use crate::store::Side;
 
 fn transfer(world: &mut World, amount: &str, memo: &str, is_traced: bool) {
     let (to, asset, amount, memo) = (key(NODE), method().asset(), usd(amount), memo.parse().unwrap());
@@ -273,7 +274,7 @@ fn p7_the_retry_of_a_payout_that_was_made_good_is_listed_the_other_way_round() {
 fn p7_a_refused_retry_of_a_payout_that_both_have_lost_leaves_it_listed() {
     let mut world = lost_by_both(|world| _ = pay_rent(world));
     assert!(join(&mut world));
-    world.node.call(|node, cx| node.accounts.debit(cx, customer(), method(), usd("50")));
+    world.node.call(|node, cx| node.post(cx, Side::Customer(customer()), Side::Equity, "50"));
     assert!(matches!(world.ask_for(rent()), Err(Refusal::Insufficient { .. })));
     assert_eq!(to_make_good(&world), -usd("60"));
     world.credit_customer("50");

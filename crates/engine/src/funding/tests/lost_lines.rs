@@ -198,7 +198,7 @@ fn p7_a_lost_payout_of_capital_waits_for_the_lost_deposit_behind_it() {
     };
     world.node.call(|node, cx| {
         let (funding, mut parts) = node.split();
-        funding.queue_payout(cx, &mut parts, payout.clone(), None)
+        funding.withdraw(cx, &mut parts, payout.clone())
     });
     world.run(1.0);
     restore(&mut world, &snapshot, true);

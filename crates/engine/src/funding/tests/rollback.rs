@@ -7,6 +7,7 @@ use tallow_wire::Endpoint;
 use super::restores::{join, restore};
 use super::world::*;
 use crate::event::Event;
+use crate::store::Side;
 
 fn deposit(world: &mut World, amount: &str) {
     let (to, asset, memo) = (key(NODE), method().asset(), Some(customer()));
@@ -105,10 +106,7 @@ fn p7_a_node_that_went_back_halts_though_it_had_given_the_hub_no_order() {
 fn p7_so_it_does_if_only_balances_had_moved_as_by_a_clients_packets() {
     let mut world = put_back_after(|world| {
         let [payer, shop] = ["payer", "shop"].map(|name| name.parse().unwrap());
-        world.node.call(|node, cx| {
-            node.accounts.debit(cx, payer, method(), usd("1"));
-            node.accounts.credit(cx, shop, method(), usd("1"));
-        });
+        world.node.call(|node, cx| node.post(cx, Side::Customer(payer), Side::Customer(shop), "1"));
         world.run(0.1);
     });
     assert!(is_halted_on_old_books(&mut world));

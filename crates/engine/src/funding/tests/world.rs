@@ -10,16 +10,16 @@ use tallow_ledger::{
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime};
 
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Cause};
 use crate::books::{Books, Lane, LaneId, Load};
 use crate::business::BalanceSheet;
 use crate::event::Event;
-use crate::funding::{Funding, Parts};
+use crate::funding::{Counts, Funding, Parts};
 use crate::gate::{Gate, Held};
 use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
 use crate::settings::{Account, Limits, OpenAccounts};
-use crate::store::{Party, Record};
+use crate::store::{Party, Record, Side};
 
 pub const NODE: u8 = 250;
 pub const OPERATOR: u8 = 251;
@@ -78,6 +78,15 @@ impl Node {
         Self { books, accounts, funding, events, ask_release, customers, promised, gate: Gate::default() }
     }
 
+    fn counts(&self) -> Counts<'_> {
+        Counts { books: &self.books, accounts: &self.accounts, funding: &self.funding }
+    }
+
+    /// As a client's packets move a balance, with no row.
+    pub fn post(&mut self, cx: &mut Context<'_>, from: Side, to: Side, amount: &str) {
+        self.accounts.post(cx, from, to, (method(), usd(amount)), Cause::Line);
+    }
+
     pub fn split(&mut self) -> (&mut Funding, Parts<'_>) {
         let Self { books, accounts, funding, events, ask_release, customers, promised, gate } = self;
         (
@@ -101,24 +110,25 @@ impl Machine for Node {
         match Record::read(record)? {
             Record::Counters(id, counters) => self.books.replay(id, counters),
             Record::Funding(record) => self.funding.replay(record),
-            Record::Balance { account, method, credited, debited } => {
-                self.accounts.replay(account, method, Total(credited), Total(debited));
-            }
-            Record::Balances(method, counters) => self.accounts.replay_all(method, counters),
-            Record::Review(review) => self.accounts.reviews.replay(review),
-            _ => unreachable!("funding writes no other record"),
+            record => self.accounts.replay(record),
         }
         Ok(())
     }
 
     fn checkpoint(&self, out: &mut Checkpoint<'_>) {
         let lanes = self.books.iter().map(|(id, lane)| Record::Counters(id, *lane.counters()));
-        let records =
-            lanes.chain(self.accounts.checkpoint()).chain(self.funding.checkpoint().map(Record::Funding));
+        let records = lanes
+            .chain(self.accounts.checkpoint())
+            .chain(self.accounts.reviews.checkpoint())
+            .chain(self.funding.checkpoint().map(Record::Funding));
         records.for_each(|record| record.with_bytes(&mut *out));
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
+        if !self.accounts.has_sums() {
+            self.accounts.begin_sums(cx, self.counts().count_all());
+        }
+        assert_eq!(self.counts().recount(), Ok(()));
         self.books.start(cx);
         self.funding.start(cx, key(NODE));
         self.funding.set_hub(cx, method().hub(), Some(&Endpoint { key: key(HUB), address: "hub:1".into() }));
@@ -135,6 +145,7 @@ impl Machine for Node {
         while let Some(Held::HubRequest(conn, id)) = self.gate.release(cx) {
             self.funding.let_leave(cx, conn, id);
         }
+        assert_eq!(self.counts().check(), Ok(()));
     }
 
     fn deadline(&self) -> Option<Time> {
@@ -377,7 +388,7 @@ impl World {
     pub fn change(&mut self, peer: u8, change: impl FnOnce(&mut Books, LaneId)) {
         let id = self.id(peer);
         self.node.call(|node, cx| {
-            change(&mut node.books, id);
+            node.split().1.observe(cx, id, |books, _| change(books, id));
             node.books.touch(id);
             Record::Counters(id, *node.books[id].counters()).append(cx, Urgency::Now);
         });
@@ -389,7 +400,7 @@ impl World {
     }
 
     pub fn credit(&mut self, account: Name, amount: &str) {
-        self.node.call(|node, cx| node.accounts.credit(cx, account, method(), usd(amount)));
+        self.node.call(|node, cx| node.post(cx, Side::Equity, Side::Customer(account), amount));
     }
 
     pub fn payout(&mut self, name: &str, amount: &str, to: Option<u8>) -> Result<PayoutState, Refusal> {
@@ -441,7 +452,7 @@ impl World {
             let known = node.funding.known_payout(cx, &payout).unwrap();
             if known.is_none() {
                 let (funding, mut parts) = node.split();
-                funding.queue_payout(cx, &mut parts, payout.clone(), None);
+                funding.withdraw(cx, &mut parts, payout.clone());
             }
             known
         });

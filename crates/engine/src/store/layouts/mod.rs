@@ -10,11 +10,13 @@ mod funding;
 mod handed;
 mod history;
 mod payments;
+mod postings;
 mod prices;
 mod settings;
 mod stakes;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
@@ -22,8 +24,8 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{
-    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Party, Periods, Progress, Record,
-    StakeRecord, Transfer, UnpaidList,
+    Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Party, Periods, Progress, Record, Side,
+    StakeRecord, Sums, Transfer, UnpaidList,
 };
 use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
@@ -76,6 +78,8 @@ layout!(enum<'a> Record<'a> {
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
+    85 => Posting { from: Side, to: Side, method: Method, amount: Total },
+    86 => Sums(sums: BTreeMap<Method, Sums>),
 });
 
 layout!(

@@ -1,0 +1,268 @@
+//! The one way to move money: from one [`Side`] to another, for a [`Cause`].
+//!
+//! A posting changes a customer's balance itself, and nothing else can. The lanes, the outbox and the hub's statement
+//! have their own counts, and whoever changes one posts the same in that round. `funding/counts.rs` halts a node that has not.
+
+use tallow_journal::{Context, Urgency};
+use tallow_money::{Amount, Method, Name, Signed, Total};
+use tallow_wire::Time;
+
+use super::{Accounts, Free};
+use crate::books::Books;
+use crate::business::Review;
+use crate::history::{Activity, Credit, Payment, Payout};
+use crate::refusal::Refusal;
+use crate::settings::Account;
+use crate::store::{Party, Record, Side, Sums, Transfer, entry_key};
+
+/// Why money moves. It decides which policies apply, and which row the history gets.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause<'a> {
+    /// The operator's, to an account with these terms.
+    Credit(&'a Credit, &'a Account),
+    Reversal(&'a Credit),
+    Deposit(&'a Credit),
+    /// A payout begins or ends.
+    Payout(&'a Payout),
+    /// For a payment that has ended, and whose own row follows.
+    Fee(&'a Credit, &'a Payment),
+    /// A pending payment pays for what arrived without a Fulfill. Its row comes at its end.
+    Charge,
+    /// Money enters or leaves screening, and this is its review now.
+    Review(&'a Review),
+    /// The same when the account gets it, with the row that its statement shows.
+    Release(&'a Review, &'a Activity, &'a Account),
+    /// A deposit that cannot be credited is to go back. Its row comes when it does.
+    Refund,
+    /// A line of the hub's statement that is for no customer.
+    Line,
+    /// The hub or the node has lost records, or such a loss is made good.
+    LostRecords,
+    WriteOff,
+}
+
+impl Side {
+    fn account(self) -> Option<Name> {
+        match self {
+            Self::Customer(account) | Self::Held(account) => Some(account),
+            _ => None,
+        }
+    }
+}
+
+impl Sums {
+    /// What the equity must be, given the rest.
+    pub fn remainder(&self) -> Signed {
+        self.lanes + self.hub + self.hub_loss - self.customers - self.held - self.payouts - self.fees
+    }
+
+    fn receive(&mut self, side: Side, amount: Signed) {
+        match side {
+            Side::Lanes => self.lanes = self.lanes - amount,
+            Side::Hub => self.hub = self.hub - amount,
+            Side::HubLoss => self.hub_loss = self.hub_loss - amount,
+            Side::Customer(_) => self.customers += amount,
+            Side::Held(_) => self.held += amount,
+            Side::Payouts => self.payouts += amount,
+            Side::Fees => self.fees += amount,
+            Side::Equity => self.equity += amount,
+        }
+    }
+}
+
+impl Cause<'_> {
+    /// The amount that its row shows.
+    fn amount(self) -> Option<(Method, Total)> {
+        match self {
+            Self::Credit(row, _) | Self::Reversal(row) | Self::Deposit(row) | Self::Fee(row, _) => {
+                Some((row.method, row.amount))
+            }
+            Self::Payout(payout) => Some((payout.method, payout.amount)),
+            _ => None,
+        }
+    }
+}
+
+impl Accounts {
+    /// For what has happened, and cannot be refused. An amount below zero moves the other way.
+    #[track_caller]
+    pub fn post(
+        &mut self,
+        cx: &mut Context<'_>,
+        from: Side,
+        to: Side,
+        amount: (Method, impl Into<Signed>),
+        cause: Cause<'_>,
+    ) {
+        self.try_post(cx, from, to, amount, cause).expect("what a policy may refuse is only tried");
+    }
+
+    /// For what someone has asked for. On `Err` nothing has changed.
+    #[track_caller]
+    pub fn try_post(
+        &mut self,
+        cx: &mut Context<'_>,
+        from: Side,
+        to: Side,
+        (method, change): (Method, impl Into<Signed>),
+        cause: Cause<'_>,
+    ) -> Result<(), Refusal> {
+        let Signed(change) = change.into();
+        let ((from, to), amount) =
+            (if change < 0 { (to, from) } else { (from, to) }, Total(change.unsigned_abs()));
+        assert!(cause.amount().is_none_or(|it| it == (method, amount)), "a posting differs from its row");
+        self.check_policies(cx.now.time, (from, to), (method, amount), cause)?;
+        if amount > Total::ZERO {
+            Record::Posting { from, to, method, amount }.append(cx, Urgency::Now);
+            self.enter(from, to, method, amount);
+        }
+        self.write_row(cx, (from, to), (method, amount), cause);
+        match cause {
+            Cause::Credit(..) => self.for_maker.push((method, amount.into())),
+            Cause::Reversal(_) => self.for_maker.push((method, -amount)),
+            Cause::Payout(_) if from == Side::Equity => self.for_maker.push((method, Signed::ZERO)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_policies(
+        &mut self,
+        now: Time,
+        (from, to): (Side, Side),
+        (method, amount): (Method, Total),
+        cause: Cause<'_>,
+    ) -> Result<(), Refusal> {
+        let invalid = |cause: String| Err(Refusal::Invalid(cause));
+        match (cause, from, to) {
+            (Cause::Credit(_, terms), _, Side::Customer(account)) => {
+                if amount == Total::ZERO || self.balance(account, method).credited + amount > Total::MAX {
+                    let most = Total::MAX;
+                    return invalid(format!(
+                        "a credit is above zero, and an account's add up to at most {most}"
+                    ));
+                }
+                let room = self.room(account, terms, method);
+                if amount > room {
+                    return invalid(format!("the account's ceiling leaves room for only {room}"));
+                }
+            }
+            (Cause::Release(_, _, terms), _, Side::Customer(account))
+                if !self.has_room_to_release(account, terms, method, amount) =>
+            {
+                return invalid("the account's ceiling leaves no room for it".into());
+            }
+            (Cause::Reversal(_), Side::Customer(account), _) => {
+                self.check_available(account, method, amount)?
+            }
+            (Cause::Payout(_), Side::Customer(account), _) => {
+                self.policies.check_not_frozen(account)?;
+                self.check_available(account, method, amount)?;
+                self.free_rows.admit(now, account, Free::Payout)?;
+            }
+            (Cause::Payout(_), _, Side::Customer(account)) => self.free_rows.add(now, account, Free::Payout),
+            (Cause::Deposit(_), _, Side::Customer(account)) => {
+                assert!(!self.policies.is_screened(account), "a screened account's deposit is held");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn write_row(
+        &mut self,
+        cx: &mut Context<'_>,
+        (from, to): (Side, Side),
+        (method, amount): (Method, Total),
+        cause: Cause<'_>,
+    ) {
+        if let Cause::Review(review) | Cause::Release(review, ..) = cause {
+            self.reviews.write(cx, review);
+        }
+        let mut booking = match (from, to) {
+            (_, Side::Customer(account)) => Some(self.booking(account, method, amount)),
+            (Side::Customer(account), _) => Some(self.booking(account, method, -amount)),
+            _ => None,
+        };
+        let key_of = |kind, row: &Credit| entry_key(kind, row.account, &row.key);
+        let (row, key) = match cause {
+            Cause::Credit(row, _) => (Activity::Credit(row.clone()), key_of("credit", row)),
+            Cause::Reversal(row) => (Activity::Reversal(row.clone()), key_of("reversal", row)),
+            Cause::Deposit(row) => (Activity::Credit(row.clone()), key_of("deposit", row)),
+            Cause::Payout(payout) => (Activity::Payout(payout.clone()), payout.entry_key()),
+            Cause::Release(review, row, _) => (row.clone(), review.id.bytes),
+            Cause::Fee(row, Payment { order, sent, .. }) => {
+                booking.iter_mut().filter(|_| from == to).for_each(|booking| booking.balance += *sent);
+                (Activity::Fee(row.clone()), entry_key("fee", order.account, &order.key))
+            }
+            Cause::Charge => {
+                let account = from.account().expect("a customer is charged");
+                self.under_way_mut(account, method).unbooked += amount;
+                return;
+            }
+            Cause::Review(_) | Cause::Refund | Cause::Line | Cause::LostRecords | Cause::WriteOff => return,
+        };
+        row.book(cx, key, booking);
+    }
+
+    /// The postings of a fulfilled bundle, which [`Record::Fulfilled`] journals. Its policies were checked when it was
+    /// let in. Replay comes here too.
+    pub fn post_bundle(&mut self, books: &Books, &Transfer { from, taken, to, given, fill }: &Transfer) {
+        let side_of = |party| match party {
+            Party::Lane(lane) => (Side::Lanes, books[lane].method),
+            Party::Account(account, method) => (Side::Customer(account), method),
+        };
+        let ((from, inward), (to, outward)) = (side_of(from), side_of(to));
+        let Some(fill) = fill else {
+            self.enter(from, to, inward, given.total());
+            return self.enter(from, Side::Fees, inward, taken.total() - given);
+        };
+        self.enter(from, Side::Equity, inward, fill.taken.total());
+        self.enter(from, Side::Fees, inward, taken.total() - fill.taken);
+        self.enter(Side::Equity, to, outward, given.total());
+        self.enter(Side::Equity, Side::Fees, outward, fill.given.total() - given);
+    }
+
+    /// Sees to it that a row will show a bundle that has just been posted: its payment's, its receipt, or a sum of packets.
+    pub fn book_bundle(&mut self, now: Time, transfer: &Transfer, is_of_payment: bool) {
+        match transfer.from {
+            Party::Account(account, method) if is_of_payment => {
+                self.under_way_mut(account, method).unbooked += transfer.taken;
+            }
+            Party::Account(account, method) => self.note_packet(now, account, method),
+            Party::Lane(_) => {}
+        }
+        if let Party::Account(account, method) = transfer.to
+            && transfer.given > Amount::ZERO
+        {
+            match self.receipted.take() {
+                Some(row) => {
+                    assert_eq!(row, (account, method, transfer.given), "a posting differs from its row")
+                }
+                None => self.note_packet(now, account, method),
+            }
+        }
+    }
+
+    /// Replay comes here too.
+    #[track_caller]
+    pub(super) fn enter(&mut self, from: Side, to: Side, method: Method, amount: Total) {
+        // A probe costs its sender nothing, and may name any method.
+        if amount == Total::ZERO {
+            return;
+        }
+        let sums = self.sums.entry(method).or_default();
+        sums.receive(from, -amount);
+        sums.receive(to, amount.into());
+        // An account's counters include what is held for it.
+        if from == to || from.account() != to.account() {
+            from.account().inspect(|payer| self.amend(*payer, method, |balance| balance.debited += amount));
+            to.account().inspect(|payee| self.amend(*payee, method, |balance| balance.credited += amount));
+        }
+    }
+
+    /// The methods in which the operator has changed its own money since the last call, and what it has credited there.
+    pub fn take_news_for_maker(&mut self) -> Vec<(Method, Signed)> {
+        std::mem::take(&mut self.for_maker)
+    }
+}
