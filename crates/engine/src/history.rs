@@ -121,6 +121,12 @@ pub struct Receipt {
     /// How much of the sender's amount that stands for, in the sender's method. An outside sender does not say.
     pub taken: Total,
     pub packets: u32,
+    /// What the whole payment was to deliver: an exact amount, or else the sender's amount at the rate so far. Absent if
+    /// the sender has not said, as one outside Tallow cannot.
+    pub intended: Option<Total>,
+    /// `delivered` is only a part of the payment. If the receipt is also `closed`, it has fallen short.
+    #[serde(default)]
+    pub short: bool,
     /// Nothing more will be taken.
     pub closed: bool,
     pub memo: String,
@@ -140,6 +146,13 @@ pub struct Receipt {
     /// What an outside sender is told that its connection has brought. Only that sender's close restarts it.
     #[serde(skip)]
     pub(crate) stream_total: Total,
+}
+
+impl Receipt {
+    /// Whether the account has less than the sender meant it to.
+    pub(crate) fn is_part(&self) -> bool {
+        self.short || self.withheld > Total::ZERO
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

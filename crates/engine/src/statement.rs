@@ -82,6 +82,7 @@ impl Activity {
                 PaymentState::Abandoned => State::Abandoned,
             },
             Self::Received(receipt) if !receipt.closed => State::Open,
+            Self::Received(receipt) if receipt.is_part() => State::Partial,
             Self::Payout(payout) => match payout.state {
                 PayoutState::Pending => State::Pending,
                 PayoutState::Paid => State::Complete,

@@ -19,6 +19,10 @@ pub struct Review {
     pub state: ReviewState,
     /// More of the payment may come.
     pub is_arriving: bool,
+    /// As on its receipt: what the whole payment was to deliver, and whether less than that has come.
+    pub intended: Option<Total>,
+    #[serde(default)]
+    pub short: bool,
     pub memo: String,
     pub payer: Option<Box<Payer>>,
     /// Where it goes if it is returned: at first the payer's own word, and then the operator's.
@@ -71,6 +75,8 @@ impl Review {
             at,
             state,
             is_arriving,
+            intended: None,
+            short: false,
             memo,
             payer,
             return_address,

@@ -15,6 +15,7 @@ use crate::order::Order;
 const TALLOW_FRAME: u8 = 0x70;
 const STRIPE_FRAME: u8 = 0x71;
 const PARTICULARS_FRAME: u8 = 0x72;
+const WHOLE_FRAME: u8 = 0x73;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,9 @@ pub(super) struct Terms {
     /// Few payments have any, so they too have a frame of their own.
     #[serde(skip)]
     pub particulars: Option<Box<Particulars>>,
+    /// The whole payment's amount, if more is to follow and no other frame says how much. It has its own too.
+    #[serde(skip)]
+    pub whole: Option<Total>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +134,7 @@ impl Envelope {
             .chain(terms.map(|terms| frame(TALLOW_FRAME, terms)))
             .chain(terms.and_then(|terms| terms.stripe).map(|stripe| frame(STRIPE_FRAME, &stripe)))
             .chain(terms.and_then(|terms| terms.particulars.as_ref()).map(|it| frame(PARTICULARS_FRAME, it)))
+            .chain(terms.and_then(|terms| terms.whole).map(|whole| frame(WHOLE_FRAME, &whole)))
             .collect();
         let iv = *u128::from(sequence).to_le_bytes().first_chunk().expect("16 bytes hold 12");
         self.keys.seal_packet(iv, &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
@@ -179,6 +184,7 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
     Some(Terms {
         stripe: contents(packet, STRIPE_FRAME),
         particulars: contents(packet, PARTICULARS_FRAME),
+        whole: contents(packet, WHOLE_FRAME),
         ..contents(packet, TALLOW_FRAME)?
     })
 }

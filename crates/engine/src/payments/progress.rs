@@ -72,6 +72,7 @@ impl Progress {
             worst_rate,
             is_stopped,
             is_disputed,
+            states_whole: true,
         }
     }
 
@@ -227,12 +228,14 @@ impl Progress {
                 .filter(|_| attempt.completes)
                 .unwrap_or_else(|| self.least_after(attempt.value.total(), attempt.end(), Round::Up))
         };
+        let last = attempt.end() == self.principal() || attempt.completes;
+        let is_unsaid = !last && attempt.stripe.is_none() && order.exact().is_none();
         let terms = Terms {
             offset: attempt.offset,
             value: attempt.value,
             parts: attempt.parts,
             least: attempt.stripe.map_or_else(least, |stripe| stripe.least),
-            last: attempt.end() == self.principal() || attempt.completes,
+            last,
             date: attempt.stripe.map_or(self.date, |stripe| stripe.date),
             stripe: attempt.stripe.map(|Stripe { index, .. }| StripeTerms {
                 volley: attempt.number - u32::from(index),
@@ -241,6 +244,7 @@ impl Progress {
             }),
             memo: order.memo.clone(),
             particulars: Particulars::of(home, order),
+            whole: (is_unsaid && self.states_whole).then(|| self.principal()),
         };
         let (parts, mut ahead) = (u64::from(attempt.parts), ahead.into_iter());
         // Hops round a bundle's sum, and then share it out, which can move a step from one packet to the next.

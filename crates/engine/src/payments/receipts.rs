@@ -40,9 +40,10 @@ impl Host<'_> {
         let review = (is_withheld && receipt.withheld > Total::ZERO).then(|| {
             let id = Id { bytes: key };
             let at = Review::find(cx, account, id).map_or(cx.now.wall, |review| review.at);
-            let Receipt { withheld, closed, memo, payer, return_address, invoice, .. } = receipt.clone();
+            let Receipt { withheld, closed, intended, short, memo, payer, return_address, invoice, .. } =
+                receipt.clone();
             let blank = Review::new(id, account, method, withheld, at);
-            Review { is_arriving: !closed, memo, payer, return_address, invoice, ..blank }
+            Review { is_arriving: !closed, intended, short, memo, payer, return_address, invoice, ..blank }
         });
         self.parts.accounts.book_receipt(cx, (key, receipt), credit, review.as_ref());
     }

@@ -3,7 +3,7 @@
 use tallow_ilp::stream::Kind;
 use tallow_ilp::{Code, Reject};
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Total};
+use tallow_money::{Amount, Round, Total};
 use tallow_wire::sha256;
 
 use super::envelope::{Envelope, Tally, Terms, Verdict, sender_of, terms_of};
@@ -194,6 +194,14 @@ impl Terms {
         self.particulars.as_ref()?.exact
     }
 
+    /// What all of the payment would deliver, if the sender says. That of the release before says so only at times.
+    fn intended(&self, so_far: &Receipt) -> Option<Total> {
+        let whole = self.whole.or(self.stripe.map(|stripe| stripe.amount));
+        let at_this_rate =
+            |whole| so_far.delivered.scale(whole, so_far.taken, Round::Down).unwrap_or(Total::MAX);
+        self.exact().or(whole.map(at_this_rate)).or(so_far.intended).map(|it| it.max(so_far.delivered))
+    }
+
     /// What the account gets of a bundle that brings `arrived`.
     fn credit(&self, arrived: Amount, so_far: Total) -> Amount {
         self.exact().map_or(arrived, |exact| arrived.min(exact.saturating_sub(so_far).saturating_amount()))
@@ -269,6 +277,8 @@ fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bo
     }
     let last = last || opened.terms.exact() == Some(delivered);
     (receipt.taken, receipt.delivered, receipt.closed, receipt.volley) = (taken, delivered, last, volley);
+    receipt.short = opened.terms.exact().map_or(!last, |exact| delivered < exact);
+    receipt.intended = if receipt.short { opened.terms.intended(receipt) } else { Some(delivered) };
     // The account may have acted on it by the next piece.
     if receipt.packets == 0 {
         receipt.memo.clone_from(memo);

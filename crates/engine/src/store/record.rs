@@ -195,6 +195,8 @@ pub(crate) struct Progress {
     pub is_stopped: bool,
     /// An outside receiver accepted a packet's minimum and then reported less, so the payment cannot be complete.
     pub is_disputed: bool,
+    /// Its pieces tell the receiver the whole amount. One that an earlier release began must seal the same bytes again.
+    pub states_whole: bool,
 }
 
 #[derive(Clone, Debug)]

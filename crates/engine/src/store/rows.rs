@@ -59,7 +59,12 @@ impl Receipt {
 
     /// As its account is shown it: without what screening has kept apart, which a review shows.
     pub fn credited(self) -> Self {
-        Self { delivered: self.delivered - self.withheld, withheld: Total::ZERO, ..self }
+        Self {
+            delivered: self.delivered - self.withheld,
+            short: self.is_part(),
+            withheld: Total::ZERO,
+            ..self
+        }
     }
 
     /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.
@@ -80,6 +85,8 @@ impl Receipt {
                 delivered,
                 taken,
                 packets: 0,
+                intended: None,
+                short: false,
                 closed: false,
                 id: Some(id),
                 invoice,

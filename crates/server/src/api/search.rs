@@ -27,7 +27,9 @@ impl Search {
     /// Whether this version of an entry, or a later one, could match.
     pub(super) fn may_match(&self, activity: &Activity) -> bool {
         let is_final = matches!(activity.state(), State::Complete | State::Partial | State::Failed)
-            && !matches!(activity.kind(), Kind::Payout | Kind::Invoice);
+            && !matches!(activity.kind(), Kind::Payout | Kind::Invoice)
+            // Screening may yet release the rest.
+            && (activity.kind(), activity.state()) != (Kind::Received, State::Partial);
         self.fits_words(activity) && (!is_final || self.fits_state(activity))
     }
 

@@ -172,7 +172,10 @@ pub fn cells(activity: &Activity) -> [String; 11] {
             (delivered, tried) = (payment.delivered.to_string(), payment.order.amount.to_string());
             (payment.sent, payment.order.from)
         }
-        Activity::Received(receipt) => (receipt.delivered, receipt.method),
+        Activity::Received(receipt) => {
+            tried = receipt.intended.map(|it| it.to_string()).unwrap_or_default();
+            (receipt.delivered, receipt.method)
+        }
         Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) => (it.amount, it.method),
         // The money is in its receipt's row, so a sum of the amounts counts it once.
         Activity::Invoice(invoice) => {
@@ -182,6 +185,7 @@ pub fn cells(activity: &Activity) -> [String; 11] {
         }
         Activity::Review(review) => {
             (delivered, asset) = (review.amount.to_string(), review.method.to_string());
+            tried = review.intended.map(|it| it.to_string()).unwrap_or_default();
             (Total::ZERO, review.method)
         }
         Activity::Payout(payout) => {

@@ -3,6 +3,7 @@
 use clap::{Args, Subcommand};
 use tallow_engine::Receipt;
 use tallow_engine::business::Id;
+use tallow_money::Total;
 use tallow_server::api::{InvoiceView, NewInvoice};
 
 use super::remote::{Node, explain};
@@ -55,12 +56,24 @@ impl OneReceipt {
                 row!["Payment", self.id],
                 row!["Time", timestamp(receipt.at)],
                 row!["Amount", format!("{} {}", receipt.delivered, receipt.method)],
+                row!["Whole", extent(receipt.short, !receipt.closed, receipt.intended)],
                 row!["Payer", or_dash(receipt.payer.as_deref().map(payer::describe))],
                 row!["Return address", or_dash(receipt.return_address.as_ref())],
                 row!["Invoice", or_dash(receipt.invoice)],
                 row!["Memo", receipt.memo],
             ])
         })
+    }
+}
+
+/// Whether what has come is all of its payment.
+pub fn extent(is_short: bool, is_arriving: bool, intended: Option<Total>) -> String {
+    let of = intended.map_or_else(|| "more".into(), |intended| intended.to_string());
+    match (is_short, is_arriving) {
+        (true, true) => format!("not yet, of {of}"),
+        (true, false) => format!("no, it fell short of {of}"),
+        (false, _) if intended.is_some() => "yes".into(),
+        (false, _) => "-".into(),
     }
 }
 

@@ -6,6 +6,7 @@ use tallow_engine::{Order, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::{Return, ReviewPage};
 
+use super::invoices::extent;
 use super::remote::{Node, explain};
 use super::way_back::WayBack;
 use super::{payer, sent};
@@ -89,7 +90,7 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
 
 async fn list(node: &Node) -> anyhow::Result<()> {
     let mut listing =
-        node.format.listing(["time", "id", "account", "state", "amount", "method", "payer", "memo"]);
+        node.format.listing(["time", "id", "account", "state", "amount", "method", "payer", "memo", "whole"]);
     let mut after = Some(String::new());
     while let Some(cursor) = after.filter(|_| listing.has_reader()) {
         let ReviewPage { reviews, next } = node.get(&format!("/v1/reviews?limit=1000{cursor}")).await?;
@@ -102,7 +103,8 @@ async fn list(node: &Node) -> anyhow::Result<()> {
                 it.amount,
                 it.method,
                 sender(it),
-                it.memo
+                it.memo,
+                extent(it.short, it.is_arriving, it.intended)
             ];
             listing.add(it, || [cells])?;
         }
@@ -117,6 +119,7 @@ fn describe(review: &Review) -> String {
         row!["State", word(review.state)],
         row!["Time", timestamp(review.at)],
         row!["Amount", format!("{} {}", review.amount, review.method)],
+        row!["Whole", extent(review.short, review.is_arriving, review.intended)],
         row!["Payer", sender(review)],
         row!["Return address", or_dash(review.return_address.as_ref())],
         row!["Memo", review.memo],

@@ -139,6 +139,10 @@ layout!(
         return_address: Option<Box<Address>>,
         invoice: Option<Id>,
         deposit: Option<HubDeposit>,
+        #[since(4, None)]
+        intended: Option<Total>,
+        #[since(4, false)]
+        short: bool,
     }
 );
 layout!(enum ReviewState { 0 => Held, 1 => Released, 2 => Returning, 3 => Returned });

@@ -67,6 +67,10 @@ layout!(
         withheld: Total,
         #[since(3, if closed { Total::ZERO } else { delivered })]
         stream_total: Total,
+        #[since(4, None)]
+        intended: Option<Total>,
+        #[since(4, !closed && taken > Total::ZERO)]
+        short: bool,
     }
 );
 layout!(

@@ -116,6 +116,8 @@ layout!(
         is_stopped: bool,
         #[since(3, false)]
         is_disputed: bool,
+        #[since(4, false)]
+        states_whole: bool,
     }
 );
 layout!(
