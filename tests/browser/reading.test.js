@@ -106,6 +106,30 @@ test("a missed minimum is told with its currencies", async (t) => {
   await shown(page, "dialog", /delivers [\d.]+ KES for 2\.00 USD/);
 });
 
+test("what fell short of its sender's amount says so, in a review and in the history", async (t) => {
+  await east.call("PUT", "/v1/accounts/bruno/screening", { screened: true });
+  await amina.call("POST", "/payments", { key: "d", to: bruno.address, amount: "1", memo: "a part" });
+  const [page, part] = [await pageOf(t, east, "Overview"), { short: true, intended: "50000.00" }];
+  await rewrite(page, "**/v1/reviews?*", ({ reviews }) => ({
+    reviews: reviews.map((it) => ({ ...it, ...part })),
+  }));
+  await rewrite(page, "**/bruno/history?*", ({ entries }) => ({
+    entries: entries.map(({ received }) => ({ received: received && { ...received, ...part } })),
+  }));
+  await goTo(page, "Accounts");
+  await shown(page, "#reviews tr", "fell short of 50,000.00 KES");
+  await press(page, "Release");
+  await shown(page, "dialog", "fell short of 50,000.00 KES");
+  await screenshot(page, "short");
+  await page.keyboard.press("Escape");
+  await press(page, "View bruno");
+  await page
+    .locator("#history tr", { hasText: /partialtwo/ })
+    .getByRole("button")
+    .click();
+  await shown(page, "dialog", "fell short of 50,000.00 KES");
+});
+
 test("an expired maker is listed after live ones", async (t) => {
   const page = await pageOf(t, maker, "Overview");
   await rewrite(page, "**/v1/prices*", ({ snapshots, ...rest }) => ({

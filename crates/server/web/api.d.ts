@@ -190,7 +190,10 @@ declare namespace Api {
   >;
 
   type Payer = Record<string, string | null>;
-  type Review = {
+  /** What the sender meant to arrive, if it said, and whether only a part has. */
+  type Whole = { intended?: Amount | null; short?: boolean };
+
+  type Review = Whole & {
     id: string;
     account: string;
     method: string;
@@ -207,7 +210,8 @@ declare namespace Api {
   interface Activity {
     review?: Review;
     sent?: Payment;
-    received?: {
+    received?: Whole & {
+      closed: boolean;
       at: number;
       method: string;
       delivered: Amount;

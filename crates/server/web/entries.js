@@ -94,21 +94,28 @@ function sent(payment) {
   };
 }
 
+/** It follows the amount that has come. @param {Api.Whole & { method: string }} it @param {boolean} isArriving */
+export function shortfallOf({ short, intended, method }, isArriving) {
+  const whole = intended ? inFull(intended, method) : "the whole payment";
+  return short && el("div.warn", isArriving ? `so far, of ${whole}` : `fell short of ${whole}`);
+}
+
 /** @param {NonNullable<Api.Activity["received"]>} receipt @returns {Entry} */
-function received({ at, id, method, delivered, withheld = "0", memo, invoice, payer, return_address: from }) {
+function received(receipt) {
+  const { at, id, method, delivered, withheld = "0", memo, invoice, payer, return_address: from } = receipt;
   const amount = fromUnits(toUnits(delivered) - toUnits(withheld));
   return {
     id: `received ${id ?? `${at} ${delivered}`}`,
     at,
     kind: "Received",
-    state: "complete",
+    state: !receipt.short ? "complete" : receipt.closed ? "partial" : "arriving",
     method,
     amount,
     sign: "+",
     text: memo,
     party: from && payee(from),
     details: [
-      ["Arrived", inFull(delivered, method)],
+      ["Arrived", [inFull(delivered, method), shortfallOf(receipt, !receipt.closed)]],
       ["Kept apart by screening", Number(withheld) > 0 && inFull(withheld, method)],
       ["Payer, by its own word", payerOf({ payer })],
       ["Return address", code(from)],
@@ -188,7 +195,7 @@ const reviewed = (review) => ({
   sign: "",
   text: review.memo,
   details: [
-    ["Amount", inFull(review.amount, review.method)],
+    ["Amount", [inFull(review.amount, review.method), shortfallOf(review, review.is_arriving)]],
     ["Payer, by its own word", payerOf(review)],
     ["Return address", code(review.return_address)],
     ["Id", code(review.id)],

@@ -18,6 +18,7 @@ const TONES = {
   paid: "good",
   pending: "warn",
   partial: "warn",
+  arriving: "warn",
   open: "plain",
   closed: "plain",
   void: "plain",

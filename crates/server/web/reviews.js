@@ -3,7 +3,7 @@
 import { accountPath, call, refreshNow, Refused } from "./client.js";
 import { ask, Unfinished } from "./dialog.js";
 import { badge, button, byId, card, el, facts, onPress, show, table } from "./dom.js";
-import { payerOf } from "./entries.js";
+import { payerOf, shortfallOf } from "./entries.js";
 import { inFull, money, when } from "./format.js";
 
 const ROWS = 25;
@@ -28,7 +28,7 @@ const row = (review) => [
   ],
   el("span.memo", payerOf(review) || el("span.note", "not given")),
   el("bdi.memo", review.memo),
-  [money(review.amount), " ", el("span.note", review.method)],
+  [money(review.amount), " ", el("span.note", review.method), shortfallOf(review, review.is_arriving)],
   [
     review.state === "held" && button("Release", "release", idOf(review)),
     button("Return", "return", idOf(review)),
@@ -95,6 +95,7 @@ function decide(review, action, warning, earlier = {}) {
   const [path, question] = [`${accountPath(account)}/reviews/${id}`, questionOf(review, action, earlier)];
   const subject = [
     warning && el("p.warn", warning),
+    shortfallOf(review, review.is_arriving),
     facts([
       ["For", account],
       ["Payer, by its own word", payerOf(review) || "not given"],
