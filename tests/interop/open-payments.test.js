@@ -9,9 +9,9 @@ import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { overBtp, Pay, Stream, serve, statelessReceiver } from "./support/clients.js";
+import { child, childUrl, connector, overBtp, Pay, Stream, serve, statelessReceiver } from "./support/clients.js";
 import { assertConverted, KES, KES_PER_USD, Mesh, USD, units } from "./support/mesh.js";
-import { eventually } from "./support/processes.js";
+import { eventually, freePorts, kill } from "./support/processes.js";
 
 const require = createRequire(import.meta.url);
 const OpenPayments = require("@interledger/open-payments");
@@ -283,6 +283,35 @@ test("by default a client's keys are not fetched from the node's own machine", a
   const wallet = await stranger(t, ["read"], maker);
   await assert.rejects(wallet.ask(), { status: 401 });
   assert.deepEqual(wallet.fetches, []);
+});
+
+test("ilp-protocol-stream, paying in cents, finishes invoices in shillings on default settings", async (t) => {
+  const [payer, payee, wallet, port] = [await dollars("50"), await shop(), await stranger(t), await freePorts()];
+  const accounts = {
+    tallow: { relation: "peer", plugin: "ilp-plugin-btp", options: { server: payer.btp } },
+    wallet: { ...child(port), assetScale: 2 },
+  };
+  const routes = JSON.stringify([{ targetPrefix: "g.tallow", peerId: "tallow" }]);
+  const inCents = await connector("g.cents", "USD", accounts, { CONNECTOR_ROUTES: routes });
+  t.after(() => kill(inCents));
+  // A cent brings about 1.25. Several of these leave a rest that is worth less, so the last packet's minimum is over it.
+  for (const amount of ["1000", "777.77", "25.10", "250", "494.50"]) {
+    await t.test(amount, async (t) => {
+      const { id, url } = await payee.call("POST", "/invoices", { key: amount, amount });
+      const [{ ilpAddress, sharedSecret }] = (await wallet.get(url)).methods;
+      const details = { destinationAccount: ilpAddress, sharedSecret: Buffer.from(sharedSecret, "base64") };
+      const plugin = await overBtp(t, childUrl(port));
+      const connection = await Stream.createConnection({ plugin, ...details, slippage: 0.01 });
+      assert.equal(connection.sourceAssetScale, 2);
+      connection.createStream().setSendMax(1000);
+      const invoice = () => payee.call("GET", `/invoices/${id}`);
+      await eventually(async () => assert.equal((await invoice()).state, "paid"));
+      const { received } = await invoice();
+      const over = units(received) - units(amount);
+      assert.ok(0n <= over && over <= units("1.25"), received);
+      await eventually(async () => assert.equal(BigInt(connection.totalDelivered), units(received)));
+    });
+  }
 });
 
 test("an account pays an incoming payment what is due, once for each key, also from the command line", async () => {

@@ -223,11 +223,11 @@ test("by default a pointer cannot lead to the node's own machine", async (t) => 
   assert.equal(connections, 0);
 });
 
-for (const [what, terms, todo] of [
-  ["fee", { share_ppm: 1000, credit_to: "main" }, false],
-  ["freeze", { frozen: true }, "the known issue freeze-stops-stream-receiver"],
+for (const [what, terms] of [
+  ["fee", { share_ppm: 1000, credit_to: "main" }],
+  ["freeze", { frozen: true }],
 ]) {
-  test(`the ilp-protocol-stream server of an account with a ${what} receives a whole stream`, { todo }, async (t) => {
+  test(`the ilp-protocol-stream server of an account with a ${what} receives a whole stream`, async (t) => {
     const [payer, shop] = [await dollars("50"), await shillings({ largest_packet: "100" })];
     await east.call("PUT", `/v1/accounts/${shop.name}/${what}`, terms);
     // The server's own probes race with the sender's money, and one that is a little slow always loses.

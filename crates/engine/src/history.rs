@@ -48,6 +48,10 @@ pub struct Payment {
     pub sent: Total,
     /// Credited to the receiver, by its own authenticated word.
     pub delivered: Total,
+    /// What an outside receiver says has arrived. It is under `delivered` only if that receiver took a packet and then
+    /// reported less than the packet's minimum.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported: Option<Total>,
     /// What the receiver may have taken beyond `sent`, once the payment is abandoned. It stays reserved.
     pub in_doubt: Total,
     /// What was in doubt when the operator chose to bear it. The account has it back.

@@ -25,6 +25,8 @@ pub struct StreamDetails {
     pub secret: [u8; 32],
     /// What Open Payments says of the receiver.
     pub bill: Option<Bill>,
+    /// Others may pay with the same details, so the receiver's total does not show whose money has arrived.
+    pub may_be_shared: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +39,7 @@ pub struct Bill {
 
 impl StreamDetails {
     pub fn new(destination: String, secret: [u8; 32]) -> Self {
-        Self { destination, secret, bill: None }
+        Self { destination, secret, bill: None, may_be_shared: false }
     }
 
     pub fn due(&self) -> Option<Total> {

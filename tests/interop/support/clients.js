@@ -147,7 +147,7 @@ export function child(port) {
 }
 
 /** An ilp-connector in a process of its own, with one asset, no spread and no outside rate service. */
-export async function connector(address, assetCode, accounts) {
+export async function connector(address, assetCode, accounts, settings = {}) {
   const terms = {
     assetCode,
     assetScale: 9,
@@ -161,6 +161,7 @@ export async function connector(address, assetCode, accounts) {
     CONNECTOR_SPREAD: "0",
     CONNECTOR_INITIAL_CONNECT_TIMEOUT: "200",
     CONNECTOR_ACCOUNTS: JSON.stringify(Object.fromEntries(withTerms)),
+    ...settings,
   });
   for (const { options } of Object.values(accounts).filter(({ relation }) => relation === "child")) {
     await eventually(() => fetch(`http://${HOST}:${options.listener.wsOpts.port}`));

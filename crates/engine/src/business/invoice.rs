@@ -30,6 +30,9 @@ pub struct Invoice {
     pub payment: Option<Id>,
     /// Set if it is not the account's own invoice. Its key and reference are then empty.
     pub opened_by: Option<Box<Opener>>,
+    /// That client has ended it, and is told so whatever becomes of the money.
+    #[serde(skip)]
+    pub completed: bool,
 }
 
 /// The Open Payments client that opened an invoice. It can be anyone.
@@ -116,11 +119,18 @@ impl Invoice {
             state,
             payment,
             opened_by,
+            completed: false,
         }
     }
 
     pub fn was_opened_by(&self, client: Id) -> bool {
         self.opened_by.as_ref().is_some_and(|opener| opener.client == client)
+    }
+
+    /// As Open Payments means it.
+    pub fn is_complete(&self) -> bool {
+        self.completed
+            || matches!(self.state, InvoiceState::Paid | InvoiceState::Processing | InvoiceState::Closed)
     }
 
     /// What is left to pay, if it has an amount.

@@ -121,6 +121,7 @@ impl Node {
                     state,
                     payment,
                     opened_by,
+                    completed: false,
                 };
                 let invoice = invoice.open(cx)?;
                 if is_new {

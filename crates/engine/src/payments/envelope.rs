@@ -16,6 +16,7 @@ const TALLOW_FRAME: u8 = 0x70;
 const STRIPE_FRAME: u8 = 0x71;
 const PARTICULARS_FRAME: u8 = 0x72;
 const WHOLE_FRAME: u8 = 0x73;
+const AIM_FRAME: u8 = 0x74;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +179,15 @@ impl Envelope {
 
 fn frame(kind: u8, contents: &impl Serialize) -> Frame {
     Frame::Unknown { kind, data: encode(contents) }
+}
+
+/// Tells a Tallow node's STREAM receiver what the payer takes to be due. Zero if it does not know.
+pub(super) fn aim_frame(aim: Amount) -> Frame {
+    frame(AIM_FRAME, &aim)
+}
+
+pub(super) fn aim_of(packet: &Packet) -> Option<Amount> {
+    contents(packet, AIM_FRAME)
 }
 
 pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {

@@ -24,7 +24,8 @@ const MAX_PENDING: usize = 262_144;
 const MAX_PENDING_PER_ACCOUNT: usize = 65_536;
 /// Further callers hear "pending" at once.
 const MAX_WAITERS: usize = 16;
-/// How long the operator's charge waits for the connector to be paid, before it shows the payment as it stands.
+/// How long the operator's charge waits for the connector to be paid, or an abandoning for the receiver to close,
+/// before it shows the payment as it stands.
 const CHARGE_WAIT: Duration = Duration::from_secs(5);
 pub(super) const KIND: &str = "sent";
 
@@ -189,10 +190,16 @@ impl Payments {
             });
         }
         self.reserve_only_doubt(host, &mut sending.progress);
+        // Its account is exact, and only the receiver has yet to hear that no more comes.
+        let only_closes = !is_flying
+            && sending.progress.outside.is_none()
+            && sending.progress.told == sending.progress.reached;
 
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
-        } else if is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
+        } else if only_closes && doubt != Doubt::Reserve {
+            self.end(cx, host, entry, sending, PaymentState::Partial);
+        } else if only_closes || is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
             if is_repeat {
                 sending.insist_on_offer();
             }
@@ -301,6 +308,7 @@ impl Payments {
     ) {
         let state = if sending.progress.is_charged() { PaymentState::Abandoned } else { state };
         let is_to_home = sending.progress.outside.is_none() && sending.progress.exit().0 == host.parts.id;
+        let was_doubted = sending.progress.outside.as_ref().is_some_and(|it| it.has_reported_doubt);
         self.let_go(host, key, &mut sending);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
@@ -315,7 +323,9 @@ impl Payments {
             if state == PaymentState::Failed && payment.cancelled {
                 payment.failure = Some(Failure::cancelled());
             } else if state != PaymentState::Abandoned {
-                payment.outlive_doubt();
+                if was_doubted {
+                    payment.outlive_doubt();
+                }
                 payment.failure.get_or_insert_with(|| Failure {
                     code: Code::R00_TRANSFER_TIMED_OUT.to_string(),
                     message: "the payment's time ran out".into(),
@@ -326,7 +336,7 @@ impl Payments {
         host.note_return(cx, &payment);
         host.count_row(cx.now.time, &payment);
         Record::PaymentEnded(key).append(cx, Urgency::Now);
-        // One that was abandoned with nothing in doubt has sent no closing.
+        // The operator may have ended it before its closing.
         let receipt = payment.id.filter(|_| is_to_home && state == PaymentState::Partial);
         self.publish(cx, host, key, (payment, true), sending.waiters);
         if let Some(id) = receipt {

@@ -44,6 +44,7 @@ impl Progress {
             minimum,
             sent: Total::ZERO,
             delivered: Total::ZERO,
+            reported: None,
             in_doubt: Total::ZERO,
             written_off: Total::ZERO,
             packets: 0,
@@ -121,7 +122,7 @@ impl Progress {
 
     /// The share of the minimum that falls to this much of the amount.
     pub(super) fn least(&self, of: Total, round: Round) -> Total {
-        self.payment.minimum.unwrap_or_default().share(of, self.principal(), round)
+        self.payment.minimum.unwrap_or_default().share(of, self.limit(), round)
     }
 
     /// What has yet to arrive of an exact amount, at a Tallow address.
@@ -140,7 +141,7 @@ impl Progress {
         if order.mode == Mode::Auto && self.outside.is_none() && self.told == *sent {
             return Some((minimum.as_ref()?.saturating_sub(*delivered), self.remaining()));
         }
-        Some(((*minimum)?, self.principal()))
+        Some(((*minimum)?, self.limit()))
     }
 
     /// What is neither paid nor in flight.

@@ -10,7 +10,7 @@ use super::host::Host;
 use super::orders::KIND;
 use super::prepared::PreparedOrder;
 use crate::address::Address;
-use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
+use crate::business::{Id, Review, ReviewState, WayBack};
 use crate::history::{Activity, OWN_ACCOUNT, Payment, Receipt, has_just_begun, own_account};
 use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
@@ -31,12 +31,8 @@ impl Payments {
         if !receipt.closed && has_just_begun(receipt.at, cx.now.wall) {
             return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
-        // What the same payment added to its receipt could never go back. An outside sender's connection may be used for
-        // other payments, unless it pays an invoice: then its rest gets a receipt of its own.
-        let invoice = receipt.invoice.and_then(|invoice| Invoice::find(cx, account, invoice));
-        let is_one_payment = receipt.taken > Total::ZERO || invoice.is_some_and(|it| it.check_open().is_ok());
         let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
-        // A connection that was left open may bring another payment to the same receipt.
+        // An earlier release left a connection's receipt open, so another payment may have joined it.
         let fixed = Memo::<Total>::new(entry_key("refundable", account, &key));
         // It is written ahead of the first try, and counts only if that was not refused.
         let has_begun = self.find(cx, account, &format!("{key}:1")).is_ok();
@@ -50,9 +46,8 @@ impl Payments {
         }
         let order = PreparedOrder { is_remainder: order.amount < amount, ..order.into() };
         self.pay(cx, host, ticket, order, None, wait)?;
-        if is_one_payment {
-            host.close_receipt(cx, id);
-        }
+        // What was added to it could never go back. What an outside sender still brings gets a receipt of its own.
+        host.close_receipt(cx, id);
         Ok(())
     }
 

@@ -232,7 +232,10 @@ impl Payments {
             }
             return self.end(cx, host, key, sending, state);
         }
-        if host.parts.is_draining {
+        // A closing for this node's own receiver is answered at once, and leaves nothing in flight.
+        let ends_here = sending.progress.exit().0 == host.parts.id;
+        let closes_here = ends_here && sending.progress.outside.is_none() && sending.is_closing(now);
+        if host.parts.is_draining && !closes_here {
             // One that has nothing to close can still end at its timeout.
             let ends_at = Some(sending.give_up_at).filter(|at| now < *at);
             return self.park(key, sending, ends_at);
@@ -243,7 +246,6 @@ impl Payments {
         }
 
         sending.phase = Phase::Ready;
-        let ends_here = sending.progress.exit().0 == host.parts.id;
         if ends_here && self.needs_turn(now, &sending) {
             return self.wait_in(cx, host, key, sending, Bottleneck::Turn);
         }

@@ -331,8 +331,9 @@ impl Sending {
         if self.progress.has_unfinished_business() || !self.progress.attempts.is_empty() {
             return None;
         }
-        let needs_closing =
-            payment.attempts > 0 && outside.is_none() && !(self.progress.is_abandoned() && told == reached);
+        // If nothing of an abandoned payment can have arrived, the receiver has no receipt to close.
+        let is_void = self.progress.is_abandoned() && *reached == Total::ZERO;
+        let needs_closing = payment.attempts > 0 && outside.is_none() && !is_void;
         let is_short =
             self.progress.is_disputed || (outside.is_some() && Some(payment.delivered) < payment.minimum);
         if self.progress.remaining() == Total::ZERO && (*told == payment.sent || self.closed) && !is_short {

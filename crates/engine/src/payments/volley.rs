@@ -48,6 +48,9 @@ impl Payments {
         };
         let (proven, plan) = (sending.proven.take(), planned?);
         host.check_exit(&sending.progress)?;
+        if host.set_fair_limit(cx, &mut sending.progress, &plan)? {
+            return self.send_volley(cx, host, key, sending);
+        }
         let is_proven = proven.is_some_and(|path| path == plan.path);
         if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
             let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());

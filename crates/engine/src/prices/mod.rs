@@ -29,7 +29,7 @@ mod view;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallow_money::{Amount, Method, Ppm, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, earliest};
 
 pub use board::{Board, Ladder, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
@@ -266,6 +266,21 @@ impl Prices {
             return Amount::ZERO;
         }
         self.exchange.panel.going_rate(now, quoted, band, trusted)
+    }
+
+    /// What `amount` comes to at mid prices that this node's own sources, or else two of its peers, confirm. After
+    /// [`QuoteError::Missing`] they are being asked, and [`PriceEvent::Arrived`] follows for this node's own id.
+    pub fn worth(
+        &mut self,
+        now: Now,
+        (from, to): (Name, Name),
+        amount: Amount,
+        trusted: &BTreeSet<NodeId>,
+    ) -> Result<Option<Total>, QuoteError> {
+        if from == to {
+            return Ok(Some(amount.total()));
+        }
+        self.exchange.panel.worth(now, self.id, (from, to), amount, trusted)
     }
 
     /// Whether a maker that was lately heard gives over `band` more than `given`, or none prices the pair.

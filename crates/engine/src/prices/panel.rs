@@ -312,6 +312,30 @@ impl Panel {
         worths.get(worths.len() / 2).map_or(Amount::ZERO, |it| Total(it.offered).saturating_amount())
     }
 
+    /// The lowest that the operator's sources make of `amount`, or else the lower median of at least two peers' votes.
+    /// So no single peer can put it too high.
+    pub fn worth(
+        &mut self,
+        now: Now,
+        waiter: NodeId,
+        (from, to): (Name, Name),
+        amount: Amount,
+        trusted: &BTreeSet<NodeId>,
+    ) -> Result<Option<Total>, QuoteError> {
+        let age = self.heard.map_or(Duration::MAX, |heard| now.time.since(heard));
+        if age >= MAX_VALIDITY || !self.opinions.iter().all(|opinion| opinion.is_live(now)) {
+            self.seats_wanted = self.seats_wanted.max(self.usual_seats(now.time));
+            self.waiting.insert(waiter);
+            return Err(QuoteError::Missing);
+        }
+        let fair = |it: &Opinion| Some(it.convert(Worth { fair: amount.0.into(), cost: 0 }, from, to)?.fair);
+        let sources = trusted.iter().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
+        let mut votes = Vec::from_iter(by_peer(&self.opinions).filter_map(|it| it.iter().find_map(fair)));
+        votes.sort_unstable();
+        let voted = (votes.len() >= 2).then(|| votes[(votes.len() - 1) / 2]);
+        Ok(sources.filter(|it| it.is_live(now)).filter_map(fair).min().or(voted).map(Total))
+    }
+
     /// Opinions that have expired count too, as this only decides whether other routes are worth pricing.
     pub fn may_be_beaten(&self, quoted: &Quoted<'_>, band: Ppm) -> bool {
         let worths = Worth::by_sources(&Vec::from_iter(self.opinions.iter().chain(&self.own)), quoted);

@@ -241,6 +241,6 @@ macro_rules! fields {
 fields!(Peer: key, address, weight; except lanes);
 fields!(Limits: hold, cap, cap_in, count, largest_packet);
 fields!(Account: method, token_sha256, overdraft, ceiling, largest_packet, count; nested interledger);
-fields!(Interledger: spsp, url, token, accept_routes, advertise_routes);
+fields!(Interledger: spsp, url, token, accept_routes, advertise_routes, overpay);
 fields!(MakerSettings: unit, methods, depth, loss_budget, position_limits, spread_ppm, step_ppm, reprice_ms,
     valid_ms, follow, band_ppm, confirm_ms);

@@ -112,6 +112,10 @@ pub struct Interledger {
     pub accept_routes: Vec<String>,
     /// The prefixes that are broadcast to it, such as `g.tallow`.
     pub advertise_routes: Vec<String>,
+    /// The most that a STREAM sender may bring beyond an invoice's amount, if it counts in larger units. Defaults to
+    /// small change, such as 0.02 USD or 2 KES, and at most a tenth of the invoice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub overpay: Option<Amount>,
 }
 
 /// Where packets for another network leave the mesh.

@@ -94,7 +94,7 @@ impl Invoice {
             // One without an amount is processing because its client has ended it.
             invoice.state = match invoice.due() {
                 Some(due) if due > Total::ZERO && is_returned => InvoiceState::Open,
-                None if invoice.received == Total::ZERO => InvoiceState::Closed,
+                None if invoice.received == Total::ZERO => InvoiceState::Void,
                 _ => invoice.state_when_whole(),
             };
         } else if invoice.state == InvoiceState::Closed && invoice.received == Total::ZERO {
@@ -123,8 +123,9 @@ impl Invoice {
     /// Only money that has arrived buys the row that this writes.
     pub(crate) fn complete(mut self: Box<Self>, cx: &mut Context<'_>) -> Result<Box<Self>, Refusal> {
         let cause = match self.state {
-            InvoiceState::Paid | InvoiceState::Processing | InvoiceState::Closed => return Ok(self),
+            _ if self.is_complete() => return Ok(self),
             InvoiceState::Open if self.received > Total::ZERO => {
+                self.completed = true;
                 self.state =
                     if self.amount.is_none() { self.state_when_whole() } else { InvoiceState::Closed };
                 self.archive(cx);

@@ -38,6 +38,12 @@ pub(crate) struct Outside {
     pub is_insisted: bool,
     /// How far short of the packet the last node may let the latest reimbursement fall.
     pub shortfall: Ppm,
+    /// What the latest packet tells a Tallow node's own receiver that it takes to be due.
+    pub aim: Option<Amount>,
+    /// The payment's failure says that a packet is in doubt, which is true only while that lasts.
+    pub has_reported_doubt: bool,
+    /// The most that an exact amount may cost, by a price that others confirm.
+    pub fair_limit: Option<Total>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

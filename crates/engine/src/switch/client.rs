@@ -49,11 +49,10 @@ impl Switch {
     ) -> Result<Option<Delivery<'b>>, Rejection> {
         let (account, amount) = (&parts.settings.accounts[&name], Amount(prepare.amount));
         let method = account.method;
-        if parts.accounts.policies.is_frozen(name) {
-            return Err(Rejection::new(Code::F00_BAD_REQUEST, "the account is frozen"));
-        }
-        // Its packets would avoid the fee. But a STREAM receiver probes back, and a final code would end its connection.
+        // These get T04, since a STREAM receiver probes back, and a final code would end its connection.
         let (available, lack) = match parts.accounts.policies.fee(name) {
+            _ if parts.accounts.policies.is_frozen(name) => (Total::ZERO, "the account is frozen"),
+            // Its packets would avoid the fee.
             Some(_) => (Total::ZERO, "an account with a fee sends money in payments, and not in packets"),
             None => (
                 parts.accounts.available_with(name, method, account.overdraft),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, Payer, QuoteId, QuoteKind};
-use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request};
+use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request, StreamDetails};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
@@ -41,6 +41,10 @@ pub struct NewPayment {
     /// With an ILP address that is not a Tallow account's: the receiver's STREAM secret, in base64.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_secret: Option<String>,
+    /// With `shared_secret`: nobody else pays to that address meanwhile. Only then can the receiver's total show that a
+    /// packet whose answer was lost has arrived. Otherwise it stays in doubt, for the operator.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sole_payer: bool,
     /// What the account pays, fees included. With `deliver`, the most that it pays.
     pub amount: Total,
     /// The least that must arrive, in the receiver's method.
@@ -137,6 +141,7 @@ impl NewPayment {
             from: None,
             to,
             shared_secret: None,
+            sole_payer: false,
             amount: amount.into(),
 
             minimum: None,
@@ -162,6 +167,7 @@ impl NewPayment {
         wait: Duration,
         prepare: impl FnOnce(Request) -> Request,
     ) -> Result<Request, ApiError> {
+        let may_be_shared = !self.sole_payer;
         let (named, secret, order) = (self.from, self.shared_secret.take(), self.into_order(api, sender)?);
         let request = match (&order.to, secret) {
             (Payee::Mesh(_), None) => Ok(Request::Pay { order, wait }),
@@ -173,8 +179,12 @@ impl NewPayment {
                 "{name} is not a Tallow account's address, so it needs a shared_secret"
             ))),
             (Payee::Outside(name), Some(secret)) => {
-                let details = stream_details(name.clone(), &secret).map_err(ApiError::invalid)?.into();
-                Ok(Request::PayOutside { order, details, wait })
+                let details = stream_details(name.clone(), &secret).map_err(ApiError::invalid)?;
+                Ok(Request::PayOutside {
+                    order,
+                    details: StreamDetails { may_be_shared, ..details }.into(),
+                    wait,
+                })
             }
         }?;
         Ok(sender.request(named, |_| prepare(request)))
@@ -245,6 +255,7 @@ impl From<Order> for NewPayment {
                 Payee::Outside(name) => Destination::Outside(name),
             },
             shared_secret: None,
+            sole_payer: false,
             amount: order.amount,
             minimum,
             slippage_ppm,

@@ -45,8 +45,6 @@ const RECEIVER_SILENT: &str =
     "the answer to a packet was lost, and the receiver has not said whether it arrived";
 const NEXT_HOP_SILENT: &str =
     "the answer to a packet was lost, and the next hop has not said whether it arrived";
-/// Why a payment is in doubt. Each is true only while the doubt lasts.
-const DOUBTS: [&str; 3] = [CARRIER_UNPAID, RECEIVER_SILENT, NEXT_HOP_SILENT];
 const CLEARED: &str = "the answer to a packet was lost, and the payment stopped while that was in doubt";
 
 /// The payments that have not ended, by the hash of their receiver's address.
@@ -104,11 +102,8 @@ impl Outside {
 impl Payment {
     /// It ends with nothing in doubt, and must no longer say that something is.
     pub(in crate::payments) fn outlive_doubt(&mut self) {
-        match self.failure.as_mut().filter(|failure| DOUBTS.contains(&failure.message.as_str())) {
-            Some(failure) if self.cancelled => *failure = Failure::cancelled(),
-            Some(failure) => failure.message = CLEARED.into(),
-            None => {}
-        }
+        let cleared = Failure { code: Code::R00_TRANSFER_TIMED_OUT.to_string(), message: CLEARED.into() };
+        self.failure = Some(if self.cancelled { Failure::cancelled() } else { cleared });
     }
 }
 
@@ -178,7 +173,12 @@ impl Sending {
             (Some(known), Some(total), _)
                 if total > known && outside.in_billionths(total - known) >= least =>
             {
-                Finding::Arrived(total - known)
+                // Another payer may have brought just as much.
+                if outside.details.may_be_shared {
+                    Finding::Unanswerable
+                } else {
+                    Finding::Arrived(total - known)
+                }
             }
             (_, _, Stage::Checking) => Finding::Lost,
             (Some(_), None, Stage::Asking) => {
@@ -299,7 +299,7 @@ impl Payments {
         cause: &str,
     ) {
         if !sending.progress.is_abandoned() {
-            sending.progress.payment.failure = None;
+            (sending.progress.payment.failure, sending.outside().has_reported_doubt) = (None, true);
             sending.set_back(cx.now.time, None, &Rejection::new(Code::R00_TRANSFER_TIMED_OUT, cause));
             self.reserve_only_doubt(host, &mut sending.progress);
             self.publish_doubt(cx, host, key, sending);

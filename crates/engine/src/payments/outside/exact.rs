@@ -24,16 +24,23 @@ use crate::payments::totals::less_slippage;
 /// Packets that differ by less than one such part get the same rate.
 const SAME_SIZE: u128 = 1_000_000;
 
+/// A payment probes its last packet for being too large at most this often, since a hop can spoil every answer.
+const MAX_LAST_PROBES: u8 = 8;
+
 /// What a packet of `value` brought or would have brought, in the receiver's units.
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::payments) struct Sample {
     value: Total,
     arrived: Total,
+    /// How many of the payment's last packets have been probed so far.
+    probes: u8,
+    /// What the receiver would still take, by its last reply.
+    pub(super) room: Option<Amount>,
 }
 
 impl Sample {
     pub(super) fn of(attempt: &Attempt, reply: &Packet) -> Self {
-        Self { value: attempt.value.total(), arrived: Amount(reply.amount).total() }
+        Self { value: attempt.value.total(), arrived: Amount(reply.amount).total(), ..Self::default() }
     }
 
     /// The value that brings `due`, if this packet brought less and the larger one enough. Unlike a rate, the line
@@ -60,7 +67,7 @@ impl Progress {
                 self.payment.sent
             }
             (Some(wanted), _) if self.payment.delivered >= wanted => self.payment.sent,
-            (_, Some(outside)) => outside.cost.map_or(self.principal(), |cost| cost.min(self.principal())),
+            (_, Some(outside)) => outside.cost.map_or(self.limit(), |cost| cost.min(self.limit())),
             (_, None) => self.principal(),
         }
     }
@@ -166,7 +173,9 @@ impl Sending {
     /// short, and would do so to every piece.
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
         let was_last = attempt.end() >= self.progress.expected_cost();
-        let earlier = std::mem::replace(&mut self.sample, Sample::of(attempt, reply));
+        let sample =
+            Sample { probes: self.sample.probes, room: self.sample.room, ..Sample::of(attempt, reply) };
+        let earlier = std::mem::replace(&mut self.sample, sample);
         self.progress.learn_rate(attempt, reply, earlier);
         let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
         let outside = self.outside();
@@ -175,6 +184,18 @@ impl Sending {
         if is_rounded && !was_last && self.progress.goal().is_some() && rest > attempt.value.total() {
             let parts = if reply.amount == 1 { 2 } else { 3 };
             self.room = self.room.min(Total(rest.0 - rest.0 / parts).saturating_amount());
+        }
+        // A flat fee makes a smaller packet's rate too low, so a last packet that goes by it would bring too much.
+        let is_guess = !is_rounded && !came_whole && self.progress.rest_between(sample, earlier).is_none();
+        let is_last =
+            self.progress.goal().is_some() && rest <= self.packet.min(self.window).min(self.room).total();
+        if is_guess
+            && is_last
+            && rest > sample.value
+            && sample.probes < MAX_LAST_PROBES
+            && self.outside().has_carrier()
+        {
+            (self.outside().needs_probe, self.sample.probes) = (true, sample.probes + 1);
         }
         self.has_rate = true;
     }

@@ -48,7 +48,8 @@ impl Invitations {
     /// A connection whose money goes to the invoice with this name.
     pub fn invite_to_invoice(&self, to: &Address, nonce: [u8; 16], name: &str) -> StreamDetails {
         let destination = format!("{}.{name}", self.invite(to, nonce).destination);
-        StreamDetails { secret: self.secret(&destination), destination, bill: None }
+        let secret = self.secret(&destination);
+        StreamDetails::new(destination, secret)
     }
 
     /// No address has a space, so this is the secret of no connection.

@@ -3,8 +3,10 @@
 //! They know nothing of bundles or tallies, so each packet stands alone and meets the minimum by itself. It counts
 //! if its Fulfill comes back, or if the receiver's total shows that it arrived.
 
+mod change;
 mod doubt;
 mod exact;
+mod fair;
 mod grain;
 mod incoming;
 mod misses;

@@ -9,7 +9,7 @@ use tallow_wire::{Time, hmac};
 use crate::frame::{Handover, PacketId, Part};
 use crate::order::DEFAULT_SLIPPAGE;
 use crate::payments::Progress;
-use crate::payments::envelope::Envelope;
+use crate::payments::envelope::{Envelope, aim_frame};
 use crate::payments::fees::left_after;
 use crate::payments::plan::Plan;
 use crate::payments::progress::Attempt;
@@ -39,7 +39,7 @@ impl Outside {
         }
         let money = Frame::StreamMoney { stream: STREAM, shares: 1 };
         let frames = match self.stage {
-            _ if attempt.value > Amount::ZERO => vec![money],
+            _ if attempt.value > Amount::ZERO => [money].into_iter().chain(self.aim.map(aim_frame)).collect(),
             Stage::Paying => vec![
                 Frame::ConnectionNewAddress { address: progress.own_address().into() },
                 Frame::ConnectionMaxData { max_offset: 0 },
@@ -142,6 +142,12 @@ impl Progress {
 }
 
 impl Sending {
+    /// The rest of the payment's goal or of the receiver's room, whichever is less. Zero if neither is known.
+    fn aim(&self) -> Amount {
+        let due = self.progress.goal().map(|goal| goal.saturating_sub(self.progress.payment.delivered));
+        due.map(Total::saturating_amount).into_iter().chain(self.sample.room).min().unwrap_or_default()
+    }
+
     /// Readies an outside payment for a new attempt or a repeated one, and says how long to wait for its answer.
     pub(in crate::payments) fn begin_packet(
         &mut self,
@@ -150,11 +156,13 @@ impl Sending {
         is_repeat: bool,
         nonce: impl FnOnce() -> u64,
     ) -> Option<Time> {
+        let aim = self.aim();
         let (outside, from) = (self.progress.outside.as_mut()?, self.progress.payment.order.from);
         if is_repeat {
             return Some(self.packet_expires.max(now + REPEAT_EXPIRY));
         }
         outside.nonce.get_or_insert_with(nonce);
+        outside.aim = (!outside.has_carrier()).then_some(aim);
         // Each connector of another network takes about a second, so the packet gets all the time there is.
         let mut methods = attempt.route.iter().map(|hop| hop.method).chain([outside.exit.1]);
         let lifetime = match methods.position(|method| method != from) {

@@ -10,13 +10,13 @@ use tallow_money::{Amount, SCALE, Total};
 use tallow_wire::{SecretKey, hmac, sha256};
 
 use super::StreamDetails;
-use super::misses::Ruling;
+use super::misses::{Offer, Ruling};
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice, Unpayable};
 use crate::frame::{Bundle, Part, Rejection};
 use crate::history::Receipt;
 use crate::payments::Payments;
-use crate::payments::envelope::Envelope;
+use crate::payments::envelope::{Envelope, aim_of};
 use crate::payments::host::Host;
 use crate::switch::{Passage, Reception};
 use crate::upstream::Upstream;
@@ -37,7 +37,8 @@ impl Invitations {
     /// Each `nonce` gives an address of its own.
     pub fn invite(&self, to: &Address, nonce: [u8; 16]) -> StreamDetails {
         let destination = format!("{to}.{INVITATION_MARK}{}", BASE64URL_NOPAD.encode(&nonce));
-        StreamDetails { secret: self.secret(&destination), destination, bill: None }
+        let secret = self.secret(&destination);
+        StreamDetails::new(destination, secret)
     }
 
     pub(super) fn secret(&self, destination: &str) -> [u8; 32] {
@@ -65,39 +66,36 @@ impl Payments {
             || Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the packet is not for this receiver");
         let [Part { amount, condition, data }] = bundle.parts[..] else { return Err(unexpected()) };
         let request = envelope.open_part(data).ok_or_else(unexpected)?;
-        if !host.parts.settings.accounts.contains_key(&to.account) {
-            return Err(Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"));
-        }
+        let no_account = || Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account");
+        let overpay =
+            host.parts.settings.accounts.get(&to.account).ok_or_else(no_account)?.interledger.overpay;
 
         let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
         let mut invoice = self.invoice_of(cx, &to, bundle.destination);
         let (least, dust) = (Amount(request.amount), host.parts.settings.dust_of(to.method.asset()));
-        let credit = of_invoice(&invoice, amount, |it| {
-            let is_share = it.is_exact_share(amount, least, receipt.delivered);
-            it.credit_for(if is_share { amount.min(least) } else { amount }, least, dust)
-        });
+        let offer = Offer { arrived: amount, least, aim: aim_of(&request), dust, overpay };
+        let credit = match &invoice {
+            Some(Ok(invoice)) => invoice.credit_for(offer, receipt.delivered),
+            Some(Err(_)) => (amount == Amount::ZERO).then_some(amount),
+            None => Some(amount),
+        };
         // A rate probe has a condition that nothing fulfils, and learns what it wanted from the Reject.
-        let is_sound = sha256(&preimage) == condition && amount.0 >= request.amount && violation.is_none();
-        let fits = credit.0 >= request.amount
-            && invoice
-                .as_ref()
-                .is_none_or(|it| it.as_ref().is_ok_and(|it| amount.total() <= it.largest_packet()));
+        let is_sound = sha256(&preimage) == condition && amount >= least && violation.is_none();
         // What others pay lowers the limit, but a sender may ignore a limit that falls (RFC 29, 4.4.4). It heeds an F08.
-        if is_sound && !fits && credit > Amount::ZERO && !closes(&request) {
-            let largest = of_invoice(&invoice, credit, |it| it.window(Amount::ZERO));
+        let largest = of_invoice(&invoice, Amount::ZERO, |it| it.window(Amount::ZERO));
+        if is_sound && credit.is_none() && offer.aim.is_none() && largest > Amount::ZERO && !closes(&request)
+        {
             return Err(Reject::too_large("", amount.0, largest.0).into());
         }
         let ruling = match &invoice {
-            _ if !is_sound || !fits || receipt.delivered + amount > Total::MAX => Ruling::Decline,
-            Some(Ok(invoice)) => self.misses.rule(key, invoice, amount, dust),
+            _ if !is_sound || credit.is_none() || receipt.delivered + amount > Total::MAX => Ruling::Decline,
+            Some(Ok(invoice)) => self.misses.rule(key, invoice, amount),
             _ => Ruling::Take,
         };
         let is_taken = ruling == Ruling::Take;
         let is_paid = is_taken && amount > Amount::ZERO;
-        // A sender that counts in larger units must round its last packet up. All but a trace of that is the account's.
-        let (arrived, amount) =
-            (amount, if is_taken && amount.saturating_sub(credit) < dust { credit } else { amount });
+        let (arrived, amount) = (amount, credit.filter(|_| is_taken).unwrap_or(amount));
         let is_withheld = host.withholds(&receipt, passage.upstream);
         if is_paid {
             self.check_ceiling(host, &to, amount)?;

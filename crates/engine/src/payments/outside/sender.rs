@@ -9,6 +9,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Name, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
+use super::fair::TOO_DEAR;
 use super::{Sample, StreamDetails, packets};
 use crate::frame::Rejection;
 use crate::payee::Payee;
@@ -62,6 +63,9 @@ impl Payments {
             needs_probe: false,
             is_insisted: false,
             shortfall: Ppm::WHOLE,
+            aim: None,
+            has_reported_doubt: false,
+            fair_limit: None,
         })))
     }
 
@@ -160,6 +164,19 @@ impl Outside {
     }
 }
 
+impl Progress {
+    fn why_short(&self, least: Total, arrived: Total) -> &'static str {
+        if self.limit() < self.principal() {
+            TOO_DEAR
+        } else if self.payment.order.exact().is_some() && (least - arrived).0 <= least.0 / DUST {
+            // A quote is for one bundle, which is rounded once.
+            "the amount leaves no room for each packet to be rounded down: allow a little more, such as the quote's maximum"
+        } else {
+            SHORT
+        }
+    }
+}
+
 impl Sending {
     pub(super) fn outside(&mut self) -> &mut Outside {
         self.progress.outside.as_mut().expect("only a payment to an outside receiver gets here")
@@ -220,6 +237,7 @@ impl Sending {
         // Whatever the reply says, and even if a hop has stripped it, the receiver has accepted the minimum.
         let arrived = amount.map_or(least, |amount| outside.in_billionths(amount));
         let Progress { payment, told, .. } = &mut self.progress;
+        payment.reported = Some((payment.reported.unwrap_or(payment.delivered) + arrived).min(Total::MAX));
         payment.delivered = (payment.delivered + arrived.max(least)).min(Total::MAX);
         payment.packets += 1;
         *told = payment.sent;
@@ -245,11 +263,9 @@ impl Sending {
         self.fit_window(attempt, reply);
         let arrived = self.outside().in_billionths(reply.amount);
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
-        // The packet before has shown that the limit is enough, so rounding gets the benefit of the doubt.
-        let is_in_reach = self.progress.rest_between(Sample::of(attempt, reply), self.sample).is_some();
-        let unrounded = arrived + self.outside().in_billionths(is_in_reach.into());
-        let keeps_rate =
-            self.progress.payment.delivered + unrounded >= self.progress.least(attempt.end(), Round::Up);
+        // If the packet before has shown that the limit is enough, only rounding or a flat fee has left this one short.
+        let keeps_rate = self.progress.rest_between(Sample::of(attempt, reply), self.sample).is_some()
+            || self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
         if keeps_rate || arrived >= least {
             self.learn_rate(attempt, reply);
         } else if self.final_rejects <= 1 {
@@ -265,7 +281,7 @@ impl Sending {
             return match (keeps_rate || self.blames_rounding(attempt, arrived), is_probe) {
                 (true, true) => (),
                 (true, false) => self.set_back(now, None, &Rejection::new(code, cause)),
-                (false, _) => self.fall_short(now, plan),
+                (false, _) => self.fall_short(now, plan, self.progress.why_short(least, arrived)),
             };
         }
         if is_probe {
@@ -289,6 +305,7 @@ impl Sending {
         let least = self.outside().least_packet(amount, attempt, reply);
         let fits = fits.filter(|fits| *fits > Total::ZERO);
         self.room = fits.map_or(Amount::MAX, |fits| fits.max(least).saturating_amount());
+        self.sample.room = Some(packets::room(reply));
     }
 
     /// Stops the payment if the receiver has closed, or has changed what it counts in.
@@ -343,12 +360,12 @@ impl Sending {
     }
 
     /// Prices come back, so a payment that is part paid keeps trying. It also keeps some tries for final Rejects.
-    fn fall_short(&mut self, now: Time, plan: Option<&Plan>) {
+    fn fall_short(&mut self, now: Time, plan: Option<&Plan>, cause: &str) {
         let code = Code::F04_INSUFFICIENT_DESTINATION_AMOUNT;
         if self.is_part_paid() && self.final_rejects >= PROMPT_RETRIES {
-            self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, SHORT));
+            self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, cause));
         } else {
-            self.fail(now, plan, code, SHORT);
+            self.fail(now, plan, code, cause);
         }
     }
 

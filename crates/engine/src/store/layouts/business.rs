@@ -58,6 +58,8 @@ layout!(
         state: InvoiceState,
         payment: Option<Id>,
         opened_by: Option<Box<Opener>>,
+        #[since(4, amount.is_none() && matches!(state, InvoiceState::Processing | InvoiceState::Closed))]
+        completed: bool,
     }
 );
 layout!(

@@ -69,6 +69,8 @@ layout!(
         cancelled: bool,
         #[since(3, order.exact().is_some() && order.to.address().is_none())]
         is_for_due: bool,
+        #[since(4, None)]
+        reported: Option<Total>,
     }
 );
 layout!(
@@ -178,6 +180,12 @@ layout!(
         is_insisted: bool,
         #[since(3, Ppm::WHOLE)]
         shortfall: Ppm,
+        #[since(4, None)]
+        aim: Option<Amount>,
+        #[since(4, matches!(stage, Stage::Asking | Stage::AskingByName | Stage::Unanswerable | Stage::Reimbursing(_)))]
+        has_reported_doubt: bool,
+        #[since(4, None)]
+        fair_limit: Option<Total>,
     }
 );
 layout!(enum Stage {
@@ -190,6 +198,8 @@ layout!(
         secret: [u8; 32],
         #[since(3, None)]
         bill: Option<Bill>,
+        #[since(4, false)]
+        may_be_shared: bool,
     }
 );
 layout!(

@@ -62,6 +62,8 @@ layout!(
         token: Option<String>,
         accept_routes: Vec<String>,
         advertise_routes: Vec<String>,
+        #[since(4, None)]
+        overpay: Option<Amount>,
     }
 );
 layout!(enum Gateway { 0 => Account(name: Name), 1 => Node { id: NodeId, method: Method } });

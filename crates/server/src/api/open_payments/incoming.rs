@@ -115,10 +115,7 @@ impl Call {
         Ok(IncomingPayment {
             id: self.origin.incoming_payment(invoice.address.account, name),
             wallet_address: self.origin.wallet_url(invoice.address.account),
-            completed: !matches!(
-                invoice.state,
-                InvoiceState::Open | InvoiceState::Expired | InvoiceState::Void
-            ),
+            completed: invoice.is_complete(),
             incoming_amount: invoice.amount.map(|amount| money(amount, invoice)).transpose()?,
             received_amount: money(invoice.received, invoice)?,
             created_at: timestamp(invoice.at),

@@ -157,6 +157,7 @@ fn swap(key: &str) -> NewPayment {
 fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
     let (sent, delivered) = (order.amount, order.amount);
     let payment = Payment {
+        reported: None,
         order,
         at: WallTime(0),
         state,

@@ -13,7 +13,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use tallow_engine::StreamDetails;
 use tallow_money::{Name, Total};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::signature::{Jwk, sign};
 use super::{
@@ -38,7 +38,25 @@ pub struct Wish<'a> {
 /// An incoming payment that this node opened without an amount, which does not complete by itself.
 pub struct Opened {
     url: Url,
-    token: String,
+    token: Token,
+    /// The wallet address, and the server that gives another token.
+    from: Url,
+    auth_server: String,
+}
+
+#[derive(Deserialize)]
+struct Token {
+    value: String,
+    expires_in: Option<u64>,
+    #[serde(skip, default = "Instant::now")]
+    granted: Instant,
+}
+
+impl Token {
+    /// The other half of its life is for a request that is slow.
+    fn is_stale(&self) -> bool {
+        self.expires_in.is_some_and(|life| self.granted.elapsed() >= Duration::from_secs(life) / 2)
+    }
 }
 
 /// One account's requests, which are signed with a key of its own.
@@ -73,21 +91,25 @@ impl Payer<'_> {
             return Ok(None);
         };
         let url = self.url(from, &format!("{}/incoming-payments", resource_server.trim_end_matches('/')))?;
-        let opened: IncomingPayment = self.call(Method::POST, url, Some(&token), Some(json!(new))).await?;
+        let opened: IncomingPayment =
+            self.call(Method::POST, url, Some(&token.value), Some(json!(new))).await?;
         let url = self.url(from, &format!("{}/complete", opened.id))?;
         let counted = &opened.received_amount.asset_code;
         ensure!(
             *counted == asset_code,
             "it counts in {asset_code:.16?}, and its incoming payment in {counted:.16?}"
         );
-        Ok(Some((details_of(opened, None)?, wish.amount.is_none().then_some(Opened { url, token }))))
+        Ok(Some((
+            details_of(opened, None)?,
+            wish.amount.is_none().then(|| Opened { url, token, from: from.clone(), auth_server }),
+        )))
     }
 
     pub async fn read(&self, url: &Url, auth_server: &str) -> anyhow::Result<StreamDetails> {
         let token = self.grant(url, auth_server, &["read-all"]).await?.context(
             "it gives this node no grant. An older server needs the node's api.public_url to be set",
         )?;
-        let found: IncomingPayment = self.call(Method::GET, url.clone(), Some(&token), None).await?;
+        let found: IncomingPayment = self.call(Method::GET, url.clone(), Some(&token.value), None).await?;
         let due = found.due()?;
         ensure!(!found.completed && due != Some(Total::ZERO), "the incoming payment is already complete");
         ensure!(
@@ -103,11 +125,14 @@ impl Payer<'_> {
     }
 
     /// Asks until the server has agreed or has refused for good. The caller sets the time limit.
-    pub async fn complete(&self, account: Name, Opened { url, token }: Opened) -> Result<(), PointerError> {
-        let mut pause = FIRST_PAUSE;
+    pub async fn complete(&self, account: Name, mut opened: Opened) -> Result<(), PointerError> {
+        let (mut pause, url) = (FIRST_PAUSE, opened.url.clone());
         loop {
-            let ask = |url| self.call::<IgnoredAny>(Method::POST, url, Some(&token), None);
-            match self.resolver.within_limits(account, url.as_str(), ask).await {
+            match self
+                .resolver
+                .within_limits(account, url.as_str(), |url| self.complete_once(url, &mut opened))
+                .await
+            {
                 Ok(_) => return Ok(()),
                 Err(PointerError::Failed(error)) if is_final(&error) => {
                     return Err(PointerError::Failed(error));
@@ -119,15 +144,22 @@ impl Payer<'_> {
         }
     }
 
+    /// A payment can outlast its token. The same key gets another for the same incoming payments.
+    async fn complete_once(&self, url: Url, opened: &mut Opened) -> anyhow::Result<IgnoredAny> {
+        if opened.token.is_stale()
+            && let Some(token) =
+                self.grant(&opened.from, &opened.auth_server, &["create", "complete"]).await?
+        {
+            opened.token = token;
+        }
+        self.call(Method::POST, url, Some(&opened.token.value), None).await
+    }
+
     /// The node names itself by its key, so the server need not reach it. Older servers take only a URL.
-    async fn grant(&self, from: &Url, auth_server: &str, actions: &[&str]) -> anyhow::Result<Option<String>> {
+    async fn grant(&self, from: &Url, auth_server: &str, actions: &[&str]) -> anyhow::Result<Option<Token>> {
         #[derive(Deserialize)]
         struct Grant {
             access_token: Option<Token>,
-        }
-        #[derive(Deserialize)]
-        struct Token {
-            value: String,
         }
         let access = json!([{"type": INCOMING_PAYMENT, "actions": actions}]);
         let mut takes_only_urls = false;
@@ -136,7 +168,7 @@ impl Payer<'_> {
         {
             let body = json!({"access_token": {"access": access}, "client": client});
             match self.call(Method::POST, self.url(from, auth_server)?, None, Some(body)).await {
-                Ok(Grant { access_token }) => return Ok(access_token.map(|token| token.value)),
+                Ok(Grant { access_token }) => return Ok(access_token),
                 Err(error) => match Refused::status_of(&error) {
                     Some(StatusCode::BAD_REQUEST) => takes_only_urls = true,
                     // Such a server also says so if it has failed to fetch the key just then. One that has refused the
