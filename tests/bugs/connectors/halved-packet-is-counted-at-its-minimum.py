@@ -1,4 +1,4 @@
-"""A payment shows more as `delivered` than arrived, if a hop halves its packet and the receiver ignores the minimum.
+"""A limit: a packet that its receiver took counts as at least its minimum. The receiver's own figure must show beside it.
 
 The receiver gets 5 of 10, takes it against STREAM's rules, and says so. With --control the packet arrives whole.
 """
@@ -19,8 +19,9 @@ def case(net: Network) -> tuple[bool, str, str]:
 
     route("g.bank", Client(node, "connector", carry))
     payment = pay(node, {"key": "k", "amount": "10", "minimum": "9"} | receiver.details("g.bank.bruno"), 30)
-    arrived = receiver.received()
-    return Decimal(payment["delivered"]) == arrived, f"{arrived} delivered", told(payment)
+    seen = (payment["state"], Decimal(payment["delivered"]), Decimal(payment["reported"]))
+    expected = ("complete", 10, 10) if CONTROL else ("partial", 9, receiver.received())
+    return seen == expected, f"the state, `delivered` and `reported` to be {expected}", f"{seen}: {told(payment)}"
 
 
 run(case)
