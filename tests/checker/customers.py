@@ -141,8 +141,12 @@ class Customers:
             deposit = (node.key.public, body["amount"], body["method"], order["id"])
             return self._note(order, asked, {"state": await self._machine.ledger.deposit_for(body["memo"], *deposit)})
         patience = patience or PATIENCE_S + (POINTER_S if body["to"].startswith("http") else 0)
-        reply = await call(node, _request(order), body, order["account"], patience)
-        answer = UNKNOWN if reply.status == NO_ANSWER else reply.json()
+        # Each order has STREAM details of its own. The previous release takes that for granted, and refuses the field.
+        for terms in (body | {"sole_payer": True}, body) if "shared_secret" in body else (body,):
+            reply = await call(node, _request(order), terms, order["account"], patience)
+            answer = UNKNOWN if reply.status == NO_ANSWER else reply.json()
+            if "sole_payer" not in answer.get("error", {}).get("message", ""):
+                break
         return self._note(order, asked, answer)
 
     async def _batch(self, orders: list[Event]) -> None:

@@ -25,7 +25,8 @@ const account = (balance) => node.openAccount(`account${opened++}`, { method: US
  */
 function orderFor(receiver) {
   const { destinationAccount: to, sharedSecret } = receiver.credentials();
-  return { key: "key", to, shared_secret: sharedSecret.toString("base64"), mode: "streamed", amount: "50" };
+  const details = { to, shared_secret: sharedSecret.toString("base64"), sole_payer: true };
+  return { key: "key", ...details, mode: "streamed", amount: "50" };
 }
 
 /** @param {InstanceType<typeof clients.BtpPlugin>} plugin */

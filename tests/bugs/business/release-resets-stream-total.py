@@ -23,6 +23,7 @@ try:
             "key": "bill",
             "to": details["destination_account"],
             "shared_secret": details["shared_secret"],
+            "sole_payer": True,
             "amount": "50",
             "minimum": "49",
             "mode": "auto",

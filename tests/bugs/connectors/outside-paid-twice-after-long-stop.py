@@ -21,6 +21,7 @@ try:
             "key": "bill",
             "to": details["destination_account"],
             "shared_secret": details["shared_secret"],
+            "sole_payer": True,
             "amount": "2000",
             "minimum": "2000",
             "packet": "10",

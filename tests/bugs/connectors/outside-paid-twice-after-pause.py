@@ -49,7 +49,13 @@ try:
         time.sleep(16)  # A node treats re-sent bundles with more care for 15 s after its start.
         to = way.receiver.get("/v1/accounts/wallet")["address"] + ".bruno"
         outcome = way.sender.pay(
-            to, "50", 30, mode="auto", minimum="49", shared_secret=base64.b64encode(sha(to.encode())).decode()
+            to,
+            "50",
+            30,
+            mode="auto",
+            minimum="49",
+            sole_payer=True,
+            shared_secret=base64.b64encode(sha(to.encode())).decode(),
         )
         if not paused:
             raise SetupError(f"no money reached the receiver: {outcome}")

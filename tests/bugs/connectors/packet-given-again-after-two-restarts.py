@@ -52,6 +52,7 @@ try:
             "key": "bill",
             "to": to,
             "shared_secret": base64.b64encode(sha(to.encode())).decode(),
+            "sole_payer": True,
             "amount": "50",
             "minimum": "49",
             "mode": "auto",

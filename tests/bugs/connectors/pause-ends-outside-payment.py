@@ -16,7 +16,12 @@ def case(net, control):
     shop = {"method": "USD@york", "interledger": {"spsp": True}}
     c.put("/v1/accounts/shop", shop | {"ceiling": "150"})
     details = c.api("POST", "/v1/accounts/shop/spsp")[1]
-    order = {"key": "rent", "to": details["destination_account"], "shared_secret": details["shared_secret"]}
+    order = {
+        "key": "rent",
+        "to": details["destination_account"],
+        "shared_secret": details["shared_secret"],
+        "sole_payer": True,
+    }
     order |= {"amount": "300", "minimum": "290", "mode": "auto", "timeout_s": 600}
     began = time.monotonic()
     a.api("POST", "/v1/accounts/main/payments?wait_s=0", order)

@@ -16,7 +16,12 @@ def case(net, control):
     a, b = net.line(2)
     b.put("/v1/accounts/shop", {"method": "USD@york", "interledger": {"spsp": True}})
     details = b.api("POST", "/v1/accounts/shop/spsp")[1]
-    order = {"key": "bill", "to": details["destination_account"], "shared_secret": details["shared_secret"]}
+    order = {
+        "key": "bill",
+        "to": details["destination_account"],
+        "shared_secret": details["shared_secret"],
+        "sole_payer": True,
+    }
     order |= {"amount": "5000", "packet": "5", "minimum": "4900", "timeout_s": 600}
     pay(a, order, 0)
     need("the payment to begin", lambda: b.balance("shop") > 0)

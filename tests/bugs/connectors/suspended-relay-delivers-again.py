@@ -27,7 +27,12 @@ def case(net, control):
     b.restart()
     c.put("/v1/accounts/shop", {"method": "USD@york", "interledger": {"spsp": True}})
     details = c.api("POST", "/v1/accounts/shop/spsp")[1]
-    order = {"key": "bill", "to": details["destination_account"], "shared_secret": details["shared_secret"]}
+    order = {
+        "key": "bill",
+        "to": details["destination_account"],
+        "shared_secret": details["shared_secret"],
+        "sole_payer": True,
+    }
     order |= {"amount": "1000", "packet": "5", "minimum": "990", "timeout_s": 600}
     time.sleep(16)  # A node treats re-sent bundles with more care for 15 s after its start.
     pay(a, order, 0)

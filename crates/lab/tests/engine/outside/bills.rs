@@ -97,7 +97,7 @@ fn begin(rig: &mut Rig, amount: u32, minimum: Minimum, bill: Option<Bill>) -> Ti
     let destination = format!("{}.client", Rig::address(2));
     let usual =
         Order::new(customer(), "key", Rig::method(), Payee::Outside(destination.clone()), units(amount));
-    let details = StreamDetails { destination, secret: SECRET, bill }.into();
+    let details = StreamDetails { bill, ..StreamDetails::new(destination, SECRET) }.into();
     rig.send(
         0,
         Request::PayOutside {

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tallow_engine::business::{self, Incoming, Invoice, InvoiceState, Opener};
-use tallow_engine::{Payment, Refusal, Reply};
+use tallow_engine::{Account, Change, Interledger, Payment, Refusal, Reply};
 use tallow_ilp::{Reject, condition_of};
 use tallow_money::Total;
 use tallow_wire::WallTime;
@@ -206,7 +206,8 @@ fn what_a_stream_brings_a_screened_account_pays_its_invoice_only_once_all_is_rel
 #[test]
 fn a_last_packet_that_is_rounded_up_is_all_the_accounts() {
     let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(19), 1));
-    let [_, reply] = [(); 2].map(|()| offer_from(&mut rig, 1, &name, 1, "19.1").unwrap());
+    set_overpay(&mut rig, "0.1");
+    let reply = offer_from(&mut rig, 1, &name, 1, "19.1").unwrap();
     let (invoice, arrived) = (read(&mut rig, &name).unwrap(), "19.1".parse::<Total>().unwrap());
     assert_eq!(
         (invoice.state, invoice.received, Amount(reply.amount).total()),
@@ -320,13 +321,26 @@ fn offer_from(
     }
 }
 
+fn set_overpay(rig: &mut Rig, most: &str) {
+    let interledger = Interledger { overpay: Some(most.parse().unwrap()), ..Interledger::default() }.into();
+    let account = Account { interledger, ..Account::new(Rig::method(), "token") };
+    rig.ask(PAYEE, Request::Change(Change::Account(customer(), Some(account)))).unwrap();
+}
+
 #[test]
-fn a_packet_that_is_just_over_an_invoices_amount_is_taken_when_it_comes_again() {
-    let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 2));
-    let kinds = [(); 2].map(|()| offer(&mut rig, &name, 1, "50.25").unwrap().kind);
-    let invoice = read(&mut rig, &name).unwrap();
-    assert_eq!(kinds, [Kind::Reject, Kind::Fulfill]);
-    assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, "50.25".parse().unwrap()));
+fn an_invoice_takes_no_more_than_its_accounts_overpay_however_often_a_packet_comes() {
+    for (overpay, too_much, most) in
+        [(None, "50.021", "50.02"), (Some("0.25"), "50.26", "50.25"), (Some("0"), "50.01", "50")]
+    {
+        let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 2));
+        overpay.inspect(|it| set_overpay(&mut rig, it));
+        for _ in 0..3 {
+            assert_eq!(offer(&mut rig, &name, 1, too_much).unwrap_err().limit().unwrap().1, units(50).0);
+        }
+        assert_eq!(offer(&mut rig, &name, 1, most).unwrap().kind, Kind::Fulfill);
+        let invoice = read(&mut rig, &name).unwrap();
+        assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, most.parse().unwrap()));
+    }
 }
 
 /// What the reply says that the sender may still send.
@@ -419,8 +433,9 @@ fn a_large_payment_that_finds_a_small_rest_sends_only_that() {
 fn a_sender_whose_second_packet_is_smaller_or_was_overtaken_is_declined_again() {
     let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(50), 1));
     let offers = [(1, "50.4"), (1, "50.2"), (2, "0.3"), (1, "50.2"), (1, "49.7")];
-    let taken =
-        offers.map(|(sender, amount)| offer(&mut rig, &name, sender, amount).unwrap().kind == Kind::Fulfill);
+    let taken = offers.map(|(sender, amount)| {
+        offer(&mut rig, &name, sender, amount).is_ok_and(|it| it.kind == Kind::Fulfill)
+    });
     assert_eq!(taken, [false, false, true, false, true]);
     assert_eq!(read(&mut rig, &name).unwrap().received, Total::whole(50));
 }
