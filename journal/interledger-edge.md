@@ -70,8 +70,8 @@ Those from a pointer are fresh. The cost is an `abandoned` payment where there w
 ## Two leads
 
 - **A drained node kept a payment to its own full account pending.** Its closing waited with those that cross a link. It now goes.
-- **An exact payment failed at just its quoted cost,** in 15 of 191 random tries. The quote is for one bundle, which is rounded once, and STREAM rounds each packet. So the payment does cost a few billionths more.
-  Nothing was sent in any of them. The failure now says so, and names the quote's `maximum`.
+- **An exact payment failed at just its quoted cost,** in 15 of 191 random tries. The quote is for one bundle, which is rounded once, and STREAM rounds each packet. A first fix only explained the failure.
+  Now a quote that may go in pieces allows for each packet's rounding, by at most a millionth.
 
 ## Limits that stay
 

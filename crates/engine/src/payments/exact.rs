@@ -80,6 +80,10 @@ impl Host<'_> {
                     .filter(|needed| *needed < Total::MAX)
                     .ok_or(Stuck::ForGood(prices::Refusal::Overflow.into()))
             }
+            // Over STREAM each packet goes by itself, and is rounded down by itself.
+            Ok(plan) if shipment.divisible && plan.parts > 1 => {
+                Ok(plan.value.total() + plan.needed_for(plan.allowance(plan.value.total(), SMALLEST_CUT)))
+            }
             whole => whole.map(|plan| plan.value.total()),
         }
     }

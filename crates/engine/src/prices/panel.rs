@@ -328,7 +328,9 @@ impl Panel {
             self.waiting.insert(waiter);
             return Err(QuoteError::Missing);
         }
-        let fair = |it: &Opinion| Some(it.convert(Worth { fair: amount.0.into(), cost: 0 }, from, to)?.fair);
+        let fair = |it: &Opinion| {
+            Some(it.convert(Worth { fair: amount.0.into(), offered: 0, cost: 0 }, from, to)?.fair)
+        };
         let sources = trusted.iter().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
         let mut votes = Vec::from_iter(by_peer(&self.opinions).filter_map(|it| it.iter().find_map(fair)));
         votes.sort_unstable();

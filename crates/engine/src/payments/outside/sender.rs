@@ -164,19 +164,6 @@ impl Outside {
     }
 }
 
-impl Progress {
-    fn why_short(&self, least: Total, arrived: Total) -> &'static str {
-        if self.limit() < self.principal() {
-            TOO_DEAR
-        } else if self.payment.order.exact().is_some() && (least - arrived).0 <= least.0 / DUST {
-            // A quote is for one bundle, which is rounded once.
-            "the amount leaves no room for each packet to be rounded down: allow a little more, such as the quote's maximum"
-        } else {
-            SHORT
-        }
-    }
-}
-
 impl Sending {
     pub(super) fn outside(&mut self) -> &mut Outside {
         self.progress.outside.as_mut().expect("only a payment to an outside receiver gets here")
@@ -281,7 +268,7 @@ impl Sending {
             return match (keeps_rate || self.blames_rounding(attempt, arrived), is_probe) {
                 (true, true) => (),
                 (true, false) => self.set_back(now, None, &Rejection::new(code, cause)),
-                (false, _) => self.fall_short(now, plan, self.progress.why_short(least, arrived)),
+                (false, _) => self.fall_short(now, plan),
             };
         }
         if is_probe {
@@ -360,8 +347,9 @@ impl Sending {
     }
 
     /// Prices come back, so a payment that is part paid keeps trying. It also keeps some tries for final Rejects.
-    fn fall_short(&mut self, now: Time, plan: Option<&Plan>, cause: &str) {
+    fn fall_short(&mut self, now: Time, plan: Option<&Plan>) {
         let code = Code::F04_INSUFFICIENT_DESTINATION_AMOUNT;
+        let cause = if self.progress.limit() < self.progress.principal() { TOO_DEAR } else { SHORT };
         if self.is_part_paid() && self.final_rejects >= PROMPT_RETRIES {
             self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, cause));
         } else {
