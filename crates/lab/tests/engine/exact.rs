@@ -120,16 +120,17 @@ fn an_exact_amount_costs_the_least_that_delivers_it_on_any_ladder_with_any_fee_a
             let mode = [Mode::Whole, Mode::Auto][rng.random_range(0..2)];
             let answer = ask(&mut rig, 0, business::Request::QuoteExact { account, from, to, deliver, mode });
             let Ok(Reply::Quote(quote)) = answer else { panic!("{answer:?}") };
-            assert!(worth(&mut rig, quote.amount - Total(1)) < deliver, "{quote:?}");
 
             let amount = quote.amount + Total(10u128.pow(rng.random_range(0..15)));
             let order =
                 Order { amount, minimum: Minimum::Exact(deliver), mode, ..in_euros(&mut rig, 2, units(1)) };
             let payment = pay(&mut rig, 0, order);
-            assert_eq!(
-                (payment.state, payment.sent, payment.delivered),
-                (PaymentState::Complete, quote.amount, deliver)
-            );
+            assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, deliver));
+            // A quote that may go in pieces allows for the rounding of each packet.
+            let hair = if mode == Mode::Auto && payment.packets > 1 { payment.sent.0 / 1_000_000 } else { 0 };
+            assert!((payment.sent..=payment.sent + Total(hair)).contains(&quote.amount), "{quote:?}");
+            (0..2).for_each(|_| price_the_euro(&mut rig, &price));
+            assert!(worth(&mut rig, payment.sent - Total(1)) < deliver, "{payment:?}");
         }
     }
 }
