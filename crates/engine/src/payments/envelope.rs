@@ -15,6 +15,8 @@ use crate::order::Order;
 const TALLOW_FRAME: u8 = 0x70;
 const STRIPE_FRAME: u8 = 0x71;
 const PARTICULARS_FRAME: u8 = 0x72;
+const WHOLE_FRAME: u8 = 0x73;
+const AIM_FRAME: u8 = 0x74;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,9 @@ pub(super) struct Terms {
     /// Few payments have any, so they too have a frame of their own.
     #[serde(skip)]
     pub particulars: Option<Box<Particulars>>,
+    /// The whole payment's amount, if more is to follow and no other frame says how much. It has its own too.
+    #[serde(skip)]
+    pub whole: Option<Total>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +134,7 @@ impl Envelope {
             .chain(terms.map(|terms| frame(TALLOW_FRAME, terms)))
             .chain(terms.and_then(|terms| terms.stripe).map(|stripe| frame(STRIPE_FRAME, &stripe)))
             .chain(terms.and_then(|terms| terms.particulars.as_ref()).map(|it| frame(PARTICULARS_FRAME, it)))
+            .chain(terms.and_then(|terms| terms.whole).map(|whole| frame(WHOLE_FRAME, &whole)))
             .collect();
         self.seal(&[], &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
@@ -173,10 +179,20 @@ fn frame(kind: u8, contents: &impl Serialize) -> Frame {
     Frame::Unknown { kind, data: encode(contents) }
 }
 
+/// Tells a Tallow node's STREAM receiver what the payer takes to be due. Zero if it does not know.
+pub(super) fn aim_frame(aim: Amount) -> Frame {
+    frame(AIM_FRAME, &aim)
+}
+
+pub(super) fn aim_of(packet: &Packet) -> Option<Amount> {
+    contents(packet, AIM_FRAME)
+}
+
 pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
     Some(Terms {
         stripe: contents(packet, STRIPE_FRAME),
         particulars: contents(packet, PARTICULARS_FRAME),
+        whole: contents(packet, WHOLE_FRAME),
         ..contents(packet, TALLOW_FRAME)?
     })
 }

@@ -44,6 +44,7 @@ impl Progress {
             minimum,
             sent: Total::ZERO,
             delivered: Total::ZERO,
+            reported: None,
             in_doubt: Total::ZERO,
             written_off: Total::ZERO,
             packets: 0,
@@ -120,7 +121,7 @@ impl Progress {
 
     /// The share of the minimum that falls to this much of the amount.
     pub(super) fn least(&self, of: Total, round: Round) -> Total {
-        self.payment.minimum.unwrap_or_default().share(of, self.principal(), round)
+        self.payment.minimum.unwrap_or_default().share(of, self.limit(), round)
     }
 
     /// What has yet to arrive of an exact amount, at a Tallow address.
@@ -139,7 +140,7 @@ impl Progress {
         if order.mode == Mode::Auto && self.outside.is_none() && self.told == *sent {
             return Some((minimum.as_ref()?.saturating_sub(*delivered), self.remaining()));
         }
-        Some(((*minimum)?, self.principal()))
+        Some(((*minimum)?, self.limit()))
     }
 
     /// What is neither paid nor in flight.
@@ -227,12 +228,14 @@ impl Progress {
                 .filter(|_| attempt.completes)
                 .unwrap_or_else(|| self.least_after(attempt.value.total(), attempt.end(), Round::Up))
         };
+        let last = attempt.end() == self.principal() || attempt.completes;
+        let is_unsaid = !last && attempt.stripe.is_none() && order.exact().is_none();
         let terms = Terms {
             offset: attempt.offset,
             value: attempt.value,
             parts: attempt.parts,
             least: attempt.stripe.map_or_else(least, |stripe| stripe.least),
-            last: attempt.end() == self.principal() || attempt.completes,
+            last,
             date: attempt.stripe.map_or(self.date, |stripe| stripe.date),
             stripe: attempt.stripe.map(|Stripe { index, .. }| StripeTerms {
                 volley: attempt.number - u32::from(index),
@@ -241,6 +244,7 @@ impl Progress {
             }),
             memo: order.memo.clone(),
             particulars: Particulars::of(home, order),
+            whole: is_unsaid.then(|| self.principal()),
         };
         let (parts, mut ahead) = (u64::from(attempt.parts), ahead.into_iter());
         // Hops round a bundle's sum, and then share it out, which can move a step from one packet to the next.

@@ -9,6 +9,7 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Name, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
+use super::fair::TOO_DEAR;
 use super::{Sample, StreamDetails, packets};
 use crate::frame::Rejection;
 use crate::payee::Payee;
@@ -62,6 +63,9 @@ impl Payments {
             needs_probe: false,
             is_insisted: false,
             shortfall: Ppm::WHOLE,
+            aim: None,
+            has_reported_doubt: false,
+            fair_limit: None,
         })))
     }
 
@@ -220,6 +224,7 @@ impl Sending {
         // Whatever the reply says, and even if a hop has stripped it, the receiver has accepted the minimum.
         let arrived = amount.map_or(least, |amount| outside.in_billionths(amount));
         let Progress { payment, told, .. } = &mut self.progress;
+        payment.reported = Some((payment.reported.unwrap_or(payment.delivered) + arrived).min(Total::MAX));
         payment.delivered = (payment.delivered + arrived.max(least)).min(Total::MAX);
         payment.packets += 1;
         *told = payment.sent;
@@ -245,11 +250,9 @@ impl Sending {
         self.fit_window(attempt, reply);
         let arrived = self.outside().in_billionths(reply.amount);
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
-        // The packet before has shown that the limit is enough, so rounding gets the benefit of the doubt.
-        let is_in_reach = self.progress.rest_between(Sample::of(attempt, reply), self.sample).is_some();
-        let unrounded = arrived + self.outside().in_billionths(is_in_reach.into());
-        let keeps_rate =
-            self.progress.payment.delivered + unrounded >= self.progress.least(attempt.end(), Round::Up);
+        // If the packet before has shown that the limit is enough, only rounding or a flat fee has left this one short.
+        let keeps_rate = self.progress.rest_between(Sample::of(attempt, reply), self.sample).is_some()
+            || self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
         if keeps_rate || arrived >= least {
             self.learn_rate(attempt, reply);
         } else if self.final_rejects <= 1 {
@@ -289,6 +292,7 @@ impl Sending {
         let least = self.outside().least_packet(amount, attempt, reply);
         let fits = fits.filter(|fits| *fits > Total::ZERO);
         self.room = fits.map_or(Amount::MAX, |fits| fits.max(least).saturating_amount());
+        self.sample.room = Some(packets::room(reply));
     }
 
     /// Stops the payment if the receiver has closed, or has changed what it counts in.
@@ -345,10 +349,11 @@ impl Sending {
     /// Prices come back, so a payment that is part paid keeps trying. It also keeps some tries for final Rejects.
     fn fall_short(&mut self, now: Time, plan: Option<&Plan>) {
         let code = Code::F04_INSUFFICIENT_DESTINATION_AMOUNT;
+        let cause = if self.progress.limit() < self.progress.principal() { TOO_DEAR } else { SHORT };
         if self.is_part_paid() && self.final_rejects >= PROMPT_RETRIES {
-            self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, SHORT));
+            self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, cause));
         } else {
-            self.fail(now, plan, code, SHORT);
+            self.fail(now, plan, code, cause);
         }
     }
 

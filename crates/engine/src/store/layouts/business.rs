@@ -58,6 +58,8 @@ layout!(
         state: InvoiceState,
         payment: Option<Id>,
         opened_by: Option<Box<Opener>>,
+        #[since(4, amount.is_none() && matches!(state, InvoiceState::Processing | InvoiceState::Closed))]
+        completed: bool,
     }
 );
 layout!(
@@ -139,6 +141,10 @@ layout!(
         return_address: Option<Box<Address>>,
         invoice: Option<Id>,
         deposit: Option<HubDeposit>,
+        #[since(4, None)]
+        intended: Option<Total>,
+        #[since(4, false)]
+        short: bool,
     }
 );
 layout!(enum ReviewState { 0 => Held, 1 => Released, 2 => Returning, 3 => Returned });
