@@ -79,7 +79,11 @@ Two constants of the sender assumed one commit a hop, and two tests of `simulato
 | Flights, where a commit is late at 94 ms, or 62 with a full window | 909 to 1,851 | 4,073 |
 | At 78 and 50 | 852 to 1,016 | 5,241 |
 | At 62 and 42 | 745 to 811 | 4,729 |
-| **At 62 always** | 852 to 918 | 5,812 |
+| At 62 always | 852 to 918 | 5,812 |
+| **At 70 and 62,** on a later commit | 868 to 926 | 5,606 |
+
+On that commit, 62 always and 78 with 62 each still refused 10 or 15 packets after the surge on one seed, and 70 with 62 on none.
+A short node's split of its money is as fair as it was: over 60 seeds, Jain's index is under 0.95 on 2 with 0873548, and on 3 with flights.
 
 ## Wrong guesses
 

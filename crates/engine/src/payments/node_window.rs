@@ -11,9 +11,11 @@ use tallow_wire::Time;
 use super::corridor::MAX_PAUSE;
 use crate::switch::MAX_LAG;
 
-/// A commit that takes longer is late. A payment waits for two at each hop, and with less margin an overload swings in
-/// and out of refusals there.
-const TARGET: Duration = MAX_LAG.checked_div(2).unwrap();
+/// A commit that takes longer is late. A payment waits for two at each hop.
+const TARGET: Duration = Duration::from_micros(MAX_LAG.as_micros() as u64 * 9 / 16);
+/// The same while the window is turning payments away. With less margin, an overload swings in and out of refusals
+/// at the hops.
+const TARGET_WHEN_FULL: Duration = MAX_LAG.checked_div(2).unwrap();
 /// What is left of the window after each [`MAX_LAG`] of late commits.
 const KEPT: f32 = 0.9;
 const MIN_SIZE: f32 = 2.0;
@@ -53,7 +55,7 @@ impl NodeWindow {
     }
 
     fn adjust(&mut self, now: Time, took: Duration, has_ended: bool) {
-        let is_late = took > TARGET && self.is_starved;
+        let is_late = took > if self.was_full { TARGET_WHEN_FULL } else { TARGET } && self.is_starved;
         if is_late {
             // One late commit is a hiccup, however long it takes.
             if (self.was_late || self.size.is_some()) && now >= self.cut_at + MAX_LAG {
