@@ -20,7 +20,7 @@ impl Payments {
         let ahead = |place| self.sending.get(switch.outcome_key(place)?).map(Box::as_ref);
         ahead(PAYMENT_AHEAD).into_iter().for_each(prefetch);
         let Some(sending) = ahead(REST_AHEAD) else { return };
-        prefetch(&sending.flights()[..]);
+        prefetch(sending.flights());
         prefetch(&sending.progress.attempts[..]);
         prefetch(&sending.waiters[..]);
         prefetch(sending.progress.payment.order.key.as_str());
