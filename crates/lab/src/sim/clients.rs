@@ -210,6 +210,9 @@ impl<'a> Clients<'a> {
                 self.on_probe_end(at, &payment, &told);
             }
             (Ask::Repeat(_, before), Ok(Reply::Payment(told))) if told == before => {}
+            // It was waiting for its first hop's answer, and the audit has it as a doubt.
+            (Ask::Repeat(_, before), Ok(Reply::Payment(told)))
+                if before.state == PaymentState::Abandoned && told.sent <= before.sent + before.in_doubt => {}
             (Ask::Repeat(_, before), reply) => {
                 tracing::warn!(?before, ?reply, "a payment's answer has changed");
                 self.evidence.wrong_answers += 1;

@@ -28,9 +28,13 @@ pub async fn play(stage: Stage) -> Result<()> {
         [|it: &Payment| it.sent, |it: &Payment| it.delivered].map(|of| ended.iter().map(of).sum::<Total>());
     let (left, got) = (stage.balance(from).await?, stage.balance(to).await?);
     ensure!(
-        (left.balance + sent, left.reserved) == (stage.of_hold(from.0, FUNDS), Total::ZERO),
+        (left.balance + sent, left.reserved) == (stage.of_hold(from.0, FUNDS), left.overdue + left.lost),
         "{sent} left {left:?}"
     );
+    if stage.act.nodes.len() == stage.plan().nodes.len() {
+        let is_answered = async || Ok((stage.balance(from).await?.overdue == Total::ZERO).then_some(()));
+        stage.until("every flight had its answer", is_answered).await?;
+    }
     ensure!(got.balance == delivered, "{delivered} was delivered to {got:?}");
     stage.book(from.0, sent, Total::ZERO);
     stage.book(to.0, Total::ZERO, delivered);

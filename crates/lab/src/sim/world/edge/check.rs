@@ -32,7 +32,8 @@ impl Edge<'_> {
             .await?;
         stage.sleep(LONGEST_EXPIRY + SECOND).await;
         let left = stage.balance(self.payer).await?;
-        let is_right = (left.balance, left.reserved) == (stage.of_hold(entry, FUNDS) - spent, Total::ZERO);
+        let is_right =
+            (left.balance, left.reserved) == (stage.of_hold(entry, FUNDS) - spent, left.overdue + left.lost);
         ensure!(is_right, "the payer has {left:?}, and sent {spent}");
         self.check_client(sent).await?;
         self.check_connectors().await
@@ -92,7 +93,9 @@ impl Edge<'_> {
             payment = self.settle_doubt(bought).await?;
         }
         let received = self.received(bought).await?;
-        check_ending(&payment, received)?;
+        // A hostile hop can pay for a packet itself, and spoil its Fulfill.
+        let bought_in = if self.has_hostile_nodes() { received.min(payment.delivered) } else { received };
+        check_ending(&payment, bought_in)?;
         self.check_cost(&payment, received)?;
         if payment.state == PaymentState::Complete {
             stage.count("outside payments");
@@ -183,8 +186,9 @@ impl Edge<'_> {
                 stage.count("packets reimbursed");
             }
             let earlier = given.insert(HEXLOWER.encode(&packet.prepare.condition), packet);
-            // Only a plain packet that its connector has rejected may come again.
-            let may_repeat = |it: &Given| !it.is_taken && it.prepare.destination == plain;
+            // Only a plain packet that its connector has rejected may come again, or one that a hostile hop pays for again.
+            let may_repeat =
+                |it: &Given| (!it.is_taken || self.has_hostile_nodes()) && it.prepare.destination == plain;
             ensure!(earlier.as_ref().is_none_or(may_repeat), "a packet was given again: {earlier:?}");
         }
 

@@ -13,7 +13,8 @@ impl Day<'_> {
     pub(super) async fn check_balances(&self, is_read: impl Fn(&Who) -> bool) -> Result<()> {
         let check = async |who: Who| {
             let shown = self.stage.balance(who).await?;
-            let expected = [self.model.customers[&who].balance, self.model.held_for(who), Total::ZERO];
+            let unanswered = shown.overdue + shown.lost;
+            let expected = [self.model.customers[&who].balance, self.model.held_for(who), unanswered];
             ensure!(
                 [shown.balance, shown.held, shown.reserved] == expected,
                 "{who:?} has {shown:?}, not {expected:?}"
