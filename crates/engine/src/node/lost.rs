@@ -5,8 +5,9 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 
 use super::Node;
+use crate::accounts::Cause;
 use crate::request::{Refusal, check_key};
-use crate::store::{Memo, entry_key};
+use crate::store::{Memo, Side, entry_key};
 
 impl Node {
     /// Either way the amount is no longer reserved. The lane's loss stays, until that is written off too.
@@ -31,8 +32,7 @@ impl Node {
         }
         self.switch.claims.set_lost(cx, &mut self.accounts, (account, method), lost - amount);
         if charges {
-            self.accounts.debit(cx, account, method, amount);
-            self.accounts.note_packet(cx.now.time, account, method);
+            self.accounts.post(cx, Side::Customer(account), Side::Equity, (method, amount), Cause::Packets);
             self.books.recover(cx, method, amount);
         }
         memo.write(cx, &terms);

@@ -218,7 +218,10 @@ impl Payments {
         if sending.state_by_receiver(now).is_some() {
             return self.await_overdue(cx, host, key, sending);
         }
-        if host.parts.is_draining {
+        // A closing for this node's own receiver is answered at once, and leaves nothing in flight.
+        let ends_here = sending.progress.exit().0 == host.parts.id;
+        let closes_here = ends_here && sending.progress.outside.is_none() && sending.is_closing(now);
+        if host.parts.is_draining && !closes_here {
             // One that has nothing to close can still end at its timeout.
             let ends_at = Some(sending.give_up_at).filter(|at| now < *at);
             return self.park(key, sending, ends_at);
@@ -229,7 +232,6 @@ impl Payments {
         }
 
         sending.phase = Phase::Ready;
-        let ends_here = sending.progress.exit().0 == host.parts.id;
         if ends_here && self.needs_turn(now, &sending) {
             return self.wait_in(cx, host, key, sending, Bottleneck::Turn);
         }

@@ -125,8 +125,7 @@ impl Switch {
             && matches!((passage.upstream, flight.next_lane()), (Upstream::Peer { .. }, Some(_)));
         let packets = if is_relayed_probe { 0 } else { passage.parts as u64 };
         match flight.downstream {
-            Downstream::Client { account, method } => {
-                parts.accounts.note_packet(cx.now.time, account, method);
+            Downstream::Client { method, .. } => {
                 self.handed.pay(cx, id, passage.given < parts.settings.dust_of(method.asset()));
             }
             Downstream::Peer { lane, .. } => parts.books[lane].packets_sent += packets,
@@ -201,15 +200,11 @@ impl Switch {
             "only a conversion gives more than it takes"
         );
         self.count(parts, &transfer);
-        match passage.upstream {
-            Upstream::Peer { .. } => {}
-            Upstream::Client { account, method, .. } => {
-                parts.accounts.note_packet(cx.now.time, account, method)
-            }
-            Upstream::Payment { account, method, .. } => {
-                parts.accounts.under_way_mut(account, method).unbooked += transfer.taken
-            }
-        }
+        parts.accounts.book_bundle(
+            cx.now.time,
+            &transfer,
+            matches!(passage.upstream, Upstream::Payment { .. }),
+        );
         if let Some(fill) = transfer.fill {
             parts.prices.settle(fill);
         }
@@ -262,18 +257,13 @@ impl Switch {
     /// Moves the counters. Replay comes here too.
     pub(crate) fn count(&mut self, parts: &mut Parts<'_>, transfer: &Transfer) {
         parts.books.count_earnings(transfer);
-        match transfer.from {
-            Party::Lane(lane) => parts.books.count_earned(lane, transfer.taken),
-            Party::Account(account, method) => {
-                parts.accounts.count_debit(account, method, transfer.taken.total());
-            }
+        if let Party::Lane(lane) = transfer.from {
+            parts.books.count_earned(lane, transfer.taken);
         }
-        match transfer.to {
-            Party::Lane(lane) => parts.books.count_owed(lane, transfer.given),
-            Party::Account(account, method) => {
-                parts.accounts.count_credit(account, method, transfer.given.total());
-            }
+        if let Party::Lane(lane) = transfer.to {
+            parts.books.count_owed(lane, transfer.given);
         }
+        parts.accounts.post_bundle(parts.books, transfer);
     }
 
     pub(super) fn abort(

@@ -11,11 +11,13 @@ mod funding;
 mod handed;
 mod history;
 mod payments;
+mod postings;
 mod prices;
 mod settings;
 mod stakes;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
@@ -24,7 +26,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use super::codec::{Reader, Stored};
 use super::{
     Counters, FlightRecord, FundingRecord, Handed, KeptAnswer, LaneId, LowFee, Party, Periods, Progress,
-    Record, StakeRecord, Transfer, UnpaidList,
+    Record, Side, StakeRecord, Sums, Transfer, UnpaidList,
 };
 use crate::business::{Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
@@ -78,6 +80,8 @@ layout!(enum<'a> Record<'a> {
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
+    85 => Posting { from: Side, to: Side, method: Method, amount: Total },
+    86 => Sums(sums: BTreeMap<Method, Sums>),
 });
 
 layout!(
