@@ -7,7 +7,7 @@ use clap::Args;
 use tallow_engine::statement::{Kind, State};
 use tallow_engine::{Activity, Payment, PaymentState};
 use tallow_money::Total;
-use tallow_server::api::{HistoryPage, key_query};
+use tallow_server::api::{Cause, ClientError, HistoryPage, key_query};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -101,7 +101,15 @@ impl OnePayment {
             };
             node.client.post(&node.account_path(&format!("/payments/abandon?{key}&doubt={doubt}")), &()).await
         } else {
-            node.client.payment(node.account, &self.key).await
+            match node.client.payment(node.account, &self.key).await {
+                // Only "not found" says that no money moved.
+                Err(ClientError::Refused(problem)) if problem.code == Cause::Invalid => {
+                    let cause =
+                        format!("{problem}: if the node is of an older release, restart it on this one");
+                    return Err(Exit::Unknown.because(cause));
+                }
+                answer => answer,
+            }
         };
         sent::report(node, &payment.map_err(explain)?)
     }
