@@ -23,6 +23,7 @@ install_tools() {
   command -v cargo-nextest || cargo install --locked cargo-nextest@0.9.143
   npm ci --prefix tests/browser
   npm ci --prefix tests/interop
+  tests/clients/run --install
 }
 
 build_tests() { cargo test --quiet --locked --workspace --no-run; }
@@ -56,15 +57,17 @@ each() {
   return $status
 }
 
-bugs() { alone tests/bugs/run.py --size usual; }
+bugs() { alone tests/bugs/run.py --size usual --jobs 48; }
 drills_and_large_bugs() {
   each "nextest 'binary_id(tallow::lab) | package(tallow-net)'" "alone tests/bugs/run.py --size large"
 }
-promises() {
-  each "nextest 'binary_id(tallow::promises)'" \
-    "alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $TALLOW_PREVIOUS --rate 25 --seconds 20 --gap 0.6"
+promises() { nextest 'binary_id(tallow::promises)'; }
+upgrade() {
+  local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $TALLOW_PREVIOUS"
+  check+=" --rate 25 --seconds 30 --gap 0.8 --nodes 6"
+  each "$check" "$check --standbys"
 }
-operators_and_clients() { each "nextest 'binary_id(tallow::operators)' --test-threads 6"; }
+operators_and_clients() { each "nextest 'binary_id(tallow::operators)' --test-threads 6" "alone tests/clients/run"; }
 interop() { nextest 'binary_id(tallow::interop)'; }
 browser() { nextest 'binary_id(tallow::browser)'; }
 logic() {
