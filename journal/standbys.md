@@ -1,5 +1,7 @@
 # Standbys
 
+The last primary, the standbys' word, write-offs and `takeover_model.rs` have since been replaced by [one quorum rule](voters.md).
+
 ## The problem
 
 A lost machine lost no money, but its processes stayed down until someone restored them. With a hub on it, 87% was delivered after 40 s, with a p99 of 33 s.

@@ -8,3 +8,4 @@
 - **Cost:** A new message and a new field, which an earlier release's mirror ignores. [A rarer takeover now waits](../copies.md).
 - **What is left:** A restart that comes before the primary has noticed both losses, which takes up to 10 s for a mirror that falls silent. [No rule can allow that](../copies.md#what-no-rule-can-do).
 - **Failed first:** A new run did not clear the last one's write-off, so its standby was never ready. The random takeovers found that.
+- **Since then:** That fix and its tests in Rust went with [the data folder's vote](../voters.md). The script has a fourth mirror in the folder's place.

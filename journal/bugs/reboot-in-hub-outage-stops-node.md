@@ -1,11 +1,11 @@
 # A node that reboots with its mirrors while its hubs are down serves no customer
 
-**Still open.**
+**How it ended:** [A right wait](../voters.md), which says that a hub or `tallow vouch` ends it. The test expects that.
 
 - **Found by:** Independent testing of a record against the promises.
 - **Shows as:** With both mirrors on its own machine, as `init` lays them out, the API answers 503 until a hub is back. The second release paid.
 - **Cause:** It is what the fix of [snapshot-pays-again](snapshot-pays-again.md) costs. After such a start only a hub can say that the books are not old.
-- **Why it stays:** A reboot and a machine that was put back to a snapshot leave the same three disks and no memory, so no rule at the node can serve after one and wait after the other.
+- **Why it stayed:** A reboot and a machine that was put back to a snapshot leave the same three disks and no memory, so no rule at the node can serve after one and wait after the other.
   Serving would pay an order again whose key the snapshot has lost. Peers are no witnesses either: they hear nothing of credits, or of payments between the node's own accounts. Waiting is the lesser harm.
 - **Way round:** The operator knows which it was, and [can say so](vouched-books-wait-for-no-hub.md). The node then does all that the second release did.
-- **Test:** `journal/reboot-in-hub-outage-stops-node`, which is expected to fail.
+- **Test:** `journal/reboot-in-hub-outage-stops-node`.

@@ -6,3 +6,4 @@
 - **Fix:** It is written off while any is away. The guide says how to replace a standby under its own number.
 - **Test:** `journal/replaced-standby-stops-commits`, and `so_they_do_while_one_standby_is_there_and_another_is_gone` in `crates/journal/tests/recovery/witnesses.rs`.
 - **Cost:** While a standby is away, the others cannot take over on the word of a mirror that only the primary had lost. They need two others, all three, or the last primary.
+- **Since then:** That fix and its tests in Rust went with [the data folder's vote](../voters.md). The script has a fourth mirror in the folder's place.

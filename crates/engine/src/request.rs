@@ -173,8 +173,6 @@ pub enum Request {
     Adjust(Adjustment),
     /// Refuses new work from now on, and answers when nothing is in flight.
     Drain,
-    /// The operator says that no disk was put back, which ends the wait for a hub to say so.
-    Vouch,
     /// Sets or removes bookmarks, all at once. They mean nothing to the node, which keeps them for its standbys.
     Mark(Vec<(String, Option<String>)>),
     /// Those whose names begin so. Answers [`Reply::Bookmarks`].

@@ -11,6 +11,8 @@ pub enum FileId {
     Log(u8),
     /// One journal's history. No commit waits for it.
     Archive(PublicKey),
+    /// The batches of an earlier epoch, up to this number, that a copy had and the journal does not.
+    Tail { epoch: u64, tip: u64 },
 }
 
 impl fmt::Display for FileId {
@@ -18,6 +20,7 @@ impl fmt::Display for FileId {
         match self {
             Self::Log(turn) => write!(f, "journal-{turn}"),
             Self::Archive(key) => write!(f, "archive-{key}"),
+            Self::Tail { epoch, tip } => write!(f, "tail-{epoch}-{tip}"),
         }
     }
 }

@@ -24,7 +24,7 @@ impl Epoch {
         self.entropy >> 19
     }
 
-    /// The instance that ran under it, unless that was an earlier release.
+    /// The instance that ran under it, and so whose data folder a log counts on, if any. None before release 0873548.
     pub fn writer(self) -> Option<u8> {
         (u64::from((self.entropy >> 3) as u16) == MARK).then_some(self.entropy as u8 & MAX_INSTANCES)
     }

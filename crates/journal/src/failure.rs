@@ -30,11 +30,26 @@ pub fn is_damage(error: &io::Error) -> bool {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    #[error("a journal needs no mirrors, or two or three different ones, and no mirror can be a spare too")]
+    #[error(
+        "a journal needs no mirrors, or two or three different ones, or with standbys three to five; at most 16 spares; \
+         and no mirror that is a spare too"
+    )]
     MirrorCount,
+    #[error(
+        "with standbys the data folder does not vote, so the journal needs {needed} mirrors to keep all its copies. On \
+         {host} run `tallow init-mirror --address {host}:PORT --client {key}`, start that mirror, and add the line that \
+         it prints to `mirrors` in this config. If one runs there already, name it by that host"
+    )]
+    TooFewCopies { needed: usize, host: String, key: PublicKey },
+    #[error(
+        "the journal has two mirrors and counts on the data folder of instance {writer}, but a standby now needs three. \
+         On {host} run `tallow init-mirror --address {host}:PORT --client {key}`, start that mirror, and add the line \
+         that it prints to `mirrors` in every config. Then reload instance {writer}, or start it with this program"
+    )]
+    TwoMirrors { writer: u8, host: String, key: PublicKey },
     #[error("the gateway cannot be one of the journal's mirrors or spares")]
     GatewayIsMirror,
-    #[error("a standby follows the journal at its mirrors, so it needs two or three")]
+    #[error("a standby follows the journal at its mirrors, so it needs three")]
     StandbyWithoutMirrors,
     #[error("cannot write {0}: {1}; repair the disk or free some space, then start again")]
     Write(FileId, io::Error),

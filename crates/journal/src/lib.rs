@@ -2,6 +2,7 @@
 
 mod batches;
 mod channel;
+mod clock;
 mod disk;
 mod epoch;
 mod failure;
@@ -28,6 +29,10 @@ pub use machine::{
     Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position, Urgency,
 };
 pub use mirror::{GatewaySettings, Mirror, MirrorLoad};
-pub use process::{JournalStatus, MirrorStatus, Process, StandbyStatus};
+pub use process::{
+    JournalStatus, MirrorChange, MirrorLists, MirrorStatus, Process, StandbyStatus, host_of, mirrors_needed,
+    read_tail,
+};
+pub use protocol::MachineId;
 pub use service::{Io, Service};
 pub use settings::{Eager, JournalSettings, Sizes, StandbySettings};

@@ -101,6 +101,11 @@ pub trait Journal {
         true
     }
 
+    /// Whether one snapshot of one machine could have put most voters back.
+    fn is_on_one_machine(&self) -> bool {
+        false
+    }
+
     /// Whether commits have stopped, and are not merely slow. Less work would not help then.
     fn is_stalled(&self, now: Time) -> bool;
 }
@@ -163,6 +168,11 @@ pub trait Machine {
 
     /// Fires timers, and lets out what has become durable. A commit always causes a round.
     fn end_round(&mut self, cx: &mut Context<'_>);
+
+    /// The operator says that no disk went back. Returns whether that has ended a wait for others to show it.
+    fn vouch(&mut self, _cx: &mut Context<'_>) -> bool {
+        false
+    }
 
     /// Records are about to leave in the middle of a round. A machine that keeps notes of its own writes them now.
     fn before_early_commit(&mut self) {}

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
-use tallow_wire::{PublicKey, Time};
+use tallow_wire::{Malformed, Time};
 
 use crate::epoch::Epoch;
 use crate::log::{Mark, Tail};
@@ -39,14 +39,27 @@ pub const STANDBY_POLL: Duration = Duration::from_secs(1);
 pub struct Features(u64);
 
 impl Features {
-    /// [`Reply::Checkup`], [`Request::TryDisk`] and [`Request::CutArchive`].
+    /// Release 4724764 lacks it, and is refused.
     const CHECKUPS: u64 = 1;
-    pub const OWN: Self = Self(Self::CHECKUPS);
+    /// [`Request::Clock`] and [`Reply::Timed`]. Release 0873548 lacks it.
+    const CLOCKS: u64 = 2;
+    pub const OWN: Self = Self(Self::CHECKUPS | Self::CLOCKS);
 
-    pub fn has_checkups(self) -> bool {
-        self.0 & Self::CHECKUPS != 0
+    /// Fails for a program that is too old to talk to.
+    pub fn check(self) -> Result<Self, Malformed> {
+        let cause =
+            "it is of release 4724764, which this program does not talk to: upgrade it to 0873548 first";
+        if self.0 & Self::CHECKUPS == 0 { Err(Malformed(cause.into())) } else { Ok(self) }
+    }
+
+    pub fn has_clocks(self) -> bool {
+        self.0 & Self::CLOCKS != 0
     }
 }
+
+/// The same for all processes of one machine, until that restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineId(pub u64);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
@@ -88,12 +101,13 @@ pub enum Request<'a> {
     CutArchive {
         end: u64,
     },
-    /// From a standby. It stands until a [`Request::Claim`].
-    Vouch(Bystanders),
-    /// Sets [`Condition::written_off`], unless a later epoch has been promised.
-    WriteOff {
-        epoch: Epoch,
-        mirror: Option<PublicKey>,
+    /// Release 0873548 sends these two, and does without an answer.
+    StandbysWord,
+    WriteOff,
+    /// The [journal's time](crate::clock). It sets the mirror's count after a poll, and otherwise only mends drift.
+    Clock {
+        time: Time,
+        follows_poll: bool,
     },
     #[serde(other)]
     Unknown,
@@ -159,7 +173,8 @@ pub struct Check {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply<'a> {
-    Report(Report),
+    /// Only release 4724764 sends this.
+    Bare(Report),
     /// One of the pieces that answer a [`Request::ReadLog`]. If the log moves on meanwhile, they may start again.
     Log {
         tail: Option<Tail<'a>>,
@@ -178,8 +193,11 @@ pub enum Reply<'a> {
     Refused {
         cause: String,
     },
-    /// In place of [`Reply::Report`], for a process that understands it.
-    Checkup(Report, Condition),
+    /// A report from or for release 0873548. Zeros at its end say that no standby has given its word, and that no mirror
+    /// is written off.
+    Checkup(Report, Condition, [u8; 5]),
+    /// A report, with the mirror's count of the journal's time.
+    Timed(Report, Condition, Option<Time>, Option<MachineId>),
     #[serde(other)]
     Unknown,
 }
@@ -209,31 +227,8 @@ pub struct Condition {
     pub is_full: bool,
     /// It would refuse the log that the last [`Request::TryDisk`] named.
     pub lacks_room: bool,
-    /// Of the instances other than the one that is told.
-    pub bystanders: Bystanders,
-    /// A mirror that the primary does without while some standby could not speak for itself. It counts as no witness.
-    pub written_off: Option<PublicKey>,
-}
-
-/// The word of standbys that they have no claim. An instance writes its own disk before it serves, so their disks show
-/// any later run that a mirror has forgotten.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bystanders {
-    pub count: u8,
-    /// The most that any of them knows of.
-    pub instances: u8,
-    /// Of the latest log on their disks.
-    pub epoch: Epoch,
-}
-
-impl Bystanders {
-    pub fn and(self, other: Self) -> Self {
-        Self {
-            count: self.count + other.count,
-            instances: self.instances.max(other.instances),
-            epoch: self.epoch.max(other.epoch),
-        }
-    }
+    #[serde(skip)]
+    pub machine: Option<MachineId>,
 }
 
 /// Sent when asked, when the [`Presence`] changes, and to a writer whenever more is durable.
@@ -246,7 +241,6 @@ pub struct Report {
     pub durable: Summary,
     pub features: Features,
     pub presence: Presence,
-    /// None from a mirror of an earlier release.
     #[serde(skip)]
-    pub condition: Option<Condition>,
+    pub condition: Condition,
 }

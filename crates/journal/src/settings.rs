@@ -3,11 +3,13 @@
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Endpoint, SecretKey};
 
+use crate::MachineId;
+
 /// Which copies a commit waits for while all are well. The others follow in batches, and stand in for a late one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Eager {
-    /// The own disk, and every mirror but the last.
+    /// The own disk if it votes, and every mirror but the last.
     OwnDisk,
     /// The mirrors, each of which shares one sync among many journals.
     #[default]
@@ -33,7 +35,7 @@ impl Sizes {
 pub struct JournalSettings {
     /// Names the journal at its mirrors, and seals it.
     pub key: SecretKey,
-    /// None, two or three.
+    /// Where to look for the journal, and what a new one begins with: none, two or three, or with standbys three to five.
     pub mirrors: Vec<Endpoint>,
     /// Mirrors that may take the place of a lost one.
     pub spares: Vec<Endpoint>,
@@ -52,6 +54,8 @@ pub struct JournalSettings {
     pub resumes: Option<u64>,
     /// Set if other processes run this journal too, as its standbys or its primary.
     pub standby: Option<StandbySettings>,
+    /// None if it is not known to share a machine with any mirror.
+    pub machine: Option<MachineId>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,8 +68,9 @@ pub struct StandbySettings {
 }
 
 impl StandbySettings {
-    pub(crate) fn instances(&self) -> u8 {
-        u8::try_from(self.addresses.split(',').count()).unwrap_or(u8::MAX).max(self.instance).max(2)
+    /// That of the instance with this number.
+    pub(crate) fn address(&self, instance: u8) -> Option<&str> {
+        self.addresses.split(',').nth(usize::from(instance).checked_sub(1)?).map(str::trim)
     }
 }
 
@@ -86,6 +91,7 @@ impl JournalSettings {
             may_begin: true,
             resumes: None,
             standby: None,
+            machine: None,
             spares: Vec::new(),
             gateway: None,
         }

@@ -135,6 +135,10 @@ impl<L: Layer> Machine for Layered<L> {
         self.inner.preview(history);
     }
 
+    fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
+        self.inner.vouch(cx)
+    }
+
     fn forget(&mut self) -> bool {
         self.inner.forget()
     }

@@ -10,7 +10,7 @@ use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
 use crate::guests::Guests;
 use crate::marks::LATEST_DATA;
 use crate::protocol::PROXY_PURPOSE;
-use crate::roll_call::{ITS_NODES, RollCall};
+use crate::roll_call::RollCall;
 use crate::sessions::Sessions;
 use crate::store::{records, rows};
 use crate::{
@@ -265,9 +265,7 @@ impl Hub {
             Request::Status => {
                 // Not in `/ready`: nodes that are routed by it could not call.
                 let mut status = self.journal.clone();
-                if self.roll_call.is_open(cx.now.time) {
-                    status.waiting_for.get_or_insert_with(|| ITS_NODES.into());
-                }
+                status.waiting_for = status.waiting_for.or_else(|| self.roll_call.waiting_for(cx.now.time));
                 Reply::Status(status)
             }
             Request::Balances { account, after } => {
@@ -322,6 +320,10 @@ impl Machine for Hub {
         self.unfit_settings().map(Malformed).map_or(Ok(()), Err)
     }
 
+    fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
+        std::mem::take(&mut self.roll_call).is_open(cx.now.time)
+    }
+
     fn forget(&mut self) -> bool {
         self.ledger = Ledger::default();
         true
@@ -339,6 +341,7 @@ impl Machine for Hub {
         let is_doubtful = !cx.journal.has_mirrors() || !cx.journal.is_witnessed();
         self.begin_run(cx, is_doubtful);
         self.roll_call = RollCall::begin(cx, &self.ledger);
+        self.roll_call.waiting_for(cx.now.time).inspect(|what| tracing::warn!("waiting for {what}"));
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
         self.halted = self.unfit_settings();
         self.start_operator(cx);

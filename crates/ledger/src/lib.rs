@@ -28,4 +28,5 @@ pub use orders::MAX_LIVE_HOLDS;
 pub use protocol::*;
 pub use sessions::LAZY_PUSH;
 pub use settings::{MAX_ASSETS, Settings, SettingsError};
+pub use store::rows::line_in;
 pub use wire::Frame;

@@ -1,4 +1,6 @@
 //! A hub whose copies may have gone back moves no money until its nodes have had the time to show that.
+//!
+//! One snapshot puts back all the voters of one machine. If those are most of them, the hub waits for every node.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,9 +15,10 @@ use crate::store::rows;
 const SHORTEST: Duration = Duration::from_millis(1500);
 /// Beyond a node's pause: for a call that was made just too early and hangs, and for a crowd's handshakes.
 const TO_CONNECT: Duration = Duration::from_secs(4);
-
-pub(crate) const ITS_NODES: &str =
-    "its nodes to show that its data is not old, and takes no orders until then";
+const ITS_NODES: &str = "its nodes to show that its data is not old, and takes no orders until then";
+const NEVER: Time = Time(u64::MAX);
+/// So many of the absent are named.
+const NAMED: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct RollCall {
@@ -41,12 +44,26 @@ impl RollCall {
         Self {
             absent: nodes().map(|(key, _)| *key).collect(),
             earliest_end: cx.now.time + SHORTEST,
-            latest_end: cx.now.time + pause + TO_CONNECT,
+            latest_end: if cx.journal.is_on_one_machine() { NEVER } else { cx.now.time + pause + TO_CONNECT },
         }
     }
 
     pub fn hear(&mut self, node: PublicKey) {
         self.absent.remove(&node);
+    }
+
+    /// It reads after "waiting for".
+    pub fn waiting_for(&self, now: Time) -> Option<String> {
+        let mut what = self.is_open(now).then(|| ITS_NODES.to_string())?;
+        if self.latest_end == NEVER && !self.absent.is_empty() {
+            let names = Vec::from_iter(self.absent.iter().take(NAMED).map(ToString::to_string)).join(", ");
+            let count = self.absent.len();
+            what += &format!(
+                "; {count} of them have yet to call, such as {names}. Start them, or if no disk was put back, run \
+                 `tallow vouch`"
+            );
+        }
+        Some(what)
     }
 
     pub fn is_open(&self, now: Time) -> bool {

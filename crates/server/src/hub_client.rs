@@ -59,7 +59,7 @@ impl HubClient {
         let deadline = Instant::now() + self.timeout;
         loop {
             match self.orders(&[Order::Move { key, movement }])?[0] {
-                Err(Refusal::Busy) if Instant::now() < deadline => thread::sleep(BUSY_PAUSE),
+                Err(Refusal::Busy) if has_time(deadline) => thread::sleep(BUSY_PAUSE),
                 outcome => return Ok(outcome?),
             }
         }
@@ -158,7 +158,7 @@ impl HubClient {
             self.client.send(&self.introduction, deadline)?;
             self.client.send(&frame, deadline)?;
             match self.answer(deadline)? {
-                Some(Reply::Refused(Refusal::Busy)) if Instant::now() < deadline => thread::sleep(BUSY_PAUSE),
+                Some(Reply::Refused(Refusal::Busy)) if has_time(deadline) => thread::sleep(BUSY_PAUSE),
                 Some(Reply::Refused(refusal)) => return Err(refusal.into()),
                 Some(reply) => return Ok(reply),
                 None => {}
@@ -181,6 +181,11 @@ impl HubClient {
         }
         Ok(None)
     }
+}
+
+/// A try that had no time for its answer would make a hub that is busy look unreachable.
+fn has_time(deadline: Instant) -> bool {
+    Instant::now() + 5 * BUSY_PAUSE < deadline
 }
 
 fn mismatch() -> HubError {

@@ -38,6 +38,10 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub enum Order {
     /// Answers a [`tallow_journal::JournalStatus`].
     Journal,
+    /// The operator says that no disk went back.
+    Vouch,
+    /// Answers the [`tallow_journal::MirrorLists`] that the command is to write to the config.
+    Mirrors(Option<tallow_journal::MirrorChange>),
 }
 
 /// The process has read the order, and has not carried it out.

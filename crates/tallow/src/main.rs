@@ -16,6 +16,7 @@ mod setup;
 mod sim;
 mod standby;
 mod sum;
+mod voters;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::ExitCode;
@@ -56,6 +57,15 @@ enum Command {
     Keygen(setup::Keygen),
     /// Print the invite of a node or hub
     Invite(setup::ConfigFile),
+    /// Say that no disk was emptied or put back, to a node or hub that waits for proof of that
+    ///
+    /// Run it on that process's machine. If it is untrue, or if another copy of the process runs, confirmed payments
+    /// may be lost.
+    Vouch(setup::ConfigFile),
+    /// Change which mirrors keep the journal of a running node or hub
+    Mirrors(voters::Mirrors),
+    /// Print the rows of history in a `tail-` file, which holds writes that the journal took for unconfirmed
+    Tail(voters::Tail),
     /// Run a node
     Node(Serve),
     /// Run a hub
@@ -93,6 +103,9 @@ impl Command {
             Self::InitStandby(init) => init.run(),
             Self::Keygen(keygen) => keygen.run(),
             Self::Invite(file) => output::print(setup::invite_in(&file.config)?),
+            Self::Mirrors(mirrors) => mirrors.run(),
+            Self::Tail(tail) => tail.run(),
+            Self::Vouch(file) => voters::vouch(&file.config),
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),
             Self::Mirror(serve) => serve.run(|config| run_mirror(config, &Direct)),

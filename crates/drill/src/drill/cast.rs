@@ -173,6 +173,10 @@ struct Drilled {
 }
 
 impl Harness for Drilled {
+    fn machine(&self) -> Option<tallow_journal::MachineId> {
+        None
+    }
+
     fn note_first_commit(&self) {
         let file = fs::File::options().create(true).append(true).open(&self.starts);
         let written = file.and_then(|mut file| file.write_all(format!("{}\n", wall_time().0).as_bytes()));

@@ -81,8 +81,6 @@ pub(crate) struct Parts<'a> {
 pub(crate) struct Funding {
     hubs: BTreeMap<Name, HubClient>,
     identity: Option<Identity>,
-    /// The operator says that these are the latest books.
-    pub is_vouched_for: bool,
     has_seen_lanes: bool,
     asked_to_release: Vec<(LaneId, Total)>,
     /// Lanes whose loss may have changed, or may as packets in flight expire.
@@ -176,13 +174,15 @@ impl Funding {
         for client in self.hubs.values_mut().filter(|client| client.progress.has_account()) {
             // One that has given no mark may be of an earlier release, and unable to answer until it is upgraded.
             let is_doubted = client.progress.is_awaited || is_in_doubt && client.progress.mark.is_some();
-            client.set_awaited(cx, is_doubted && !self.is_vouched_for && !cx.journal.has_accepted_loss());
+            client.set_awaited(cx, is_doubted && !cx.journal.has_accepted_loss());
         }
     }
 
-    /// For the present wait alone.
-    pub fn vouch(&mut self, cx: &mut Context<'_>) {
+    /// Returns whether it was waiting for a hub.
+    pub fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
+        let was_waiting = !self.awaited_hubs().is_empty();
         self.hubs.values_mut().for_each(|client| client.set_awaited(cx, false));
+        was_waiting
     }
 
     /// Those of which one has yet to say that the books are not old. Empty if none need.

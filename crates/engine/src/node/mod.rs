@@ -295,10 +295,6 @@ impl Engine for Node {
                 self.unpaid_packets(cx, after, limit).map(|page| Some(Reply::UnpaidPackets(page)))
             }
             Request::SettlePacket { id, pays } => self.settle_packet(cx, id, pays).map(done),
-            Request::Vouch => {
-                self.funding.vouch(cx);
-                Ok(done(()))
-            }
             Request::Drain => {
                 self.draining.get_or_insert_default().push(ticket);
                 Ok(None)
@@ -381,6 +377,10 @@ impl Machine for Node {
 
     fn preview(&mut self, history: &mut Lookup<'_>) {
         self.unapplied.iter_mut().for_each(|unapplied| unapplied.read_tokens(history));
+    }
+
+    fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
+        self.funding.vouch(cx)
     }
 
     fn forget(&mut self) -> bool {

@@ -31,12 +31,6 @@ use crate::settings::{Account, Change, Peer, Settings};
 use crate::store::{Memo, Record, Side, entry_key};
 
 impl Node {
-    /// With the operator's word that no disk was put back, this start waits for no hub to say so.
-    pub fn vouched_for(mut self, is_vouched_for: bool) -> Self {
-        self.funding.is_vouched_for = is_vouched_for;
-        self
-    }
-
     pub(super) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {
         self.check_not_closed(cx, &self.settings, &change)?;
         self.check_and_make(cx, change)

@@ -16,6 +16,7 @@ pub struct MemoryJournal {
     pub round_trip: Duration,
     pub has_accepted_loss: bool,
     pub has_restarted_copies: bool,
+    pub is_on_one_machine: bool,
     appended: Position,
     urgent: Position,
     committed: Position,
@@ -75,6 +76,10 @@ impl Journal for MemoryJournal {
 
     fn is_witnessed(&self) -> bool {
         !self.has_restarted_copies
+    }
+
+    fn is_on_one_machine(&self) -> bool {
+        self.is_on_one_machine
     }
 
     fn flush(&mut self) -> Position {

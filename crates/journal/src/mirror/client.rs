@@ -12,12 +12,13 @@ use super::space::{Growth, Space};
 use crate::Io;
 use crate::batches::total_bytes;
 use crate::channel::Channel;
+use crate::clock::Clock;
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Mark, Tail};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
-    Bystanders, Check, Condition, Features, MAX_WINDOW_BYTES, PIECE_BYTES, Presence, Reply, Report, Request,
+    Check, Condition, Features, MAX_WINDOW_BYTES, MachineId, PIECE_BYTES, Presence, Reply, Report, Request,
     Source,
 };
 use crate::store::{Replica, Store, Summary, read_archive};
@@ -42,8 +43,6 @@ pub struct Client {
     /// As of the last look.
     pub presence: Presence,
     pub condition: Condition,
-    /// Its own word, if it stands by.
-    pub bystander: Bystanders,
     features: Features,
     /// The token of a test write, and its block.
     trial: Option<(u64, u64)>,
@@ -87,10 +86,10 @@ fn malformed<T>(why: &str) -> Result<T, Malformed> {
 }
 
 impl Client {
-    pub fn new(key: PublicKey, conn: Conn) -> Self {
+    pub fn new(key: PublicKey, conn: Conn, machine: Option<MachineId>) -> Self {
         let (report_due, epoch, token, ping, reads, refusal) = Default::default();
         let (presence, role, channel) = (Presence::default(), Role::default(), Channel::new(conn));
-        let (has_advanced, reported, secret, via, condition, features, trial) = Default::default();
+        let (has_advanced, reported, secret, via, features, trial) = Default::default();
         Self {
             key,
             report_due,
@@ -99,8 +98,7 @@ impl Client {
             secret,
             via,
             presence,
-            condition,
-            bystander: Bystanders::default(),
+            condition: Condition { machine, ..Condition::default() },
             features,
             trial,
             start_bytes: None,
@@ -131,7 +129,7 @@ impl Client {
     }
 
     pub fn is_of_earlier_release(&self) -> bool {
-        !self.features.has_checkups()
+        !self.features.has_clocks()
     }
 
     /// Whether it has claimed the latest epoch.
@@ -160,14 +158,14 @@ impl Client {
         let promised = self.promised(store);
         match request {
             Request::Ask { token, features } => {
-                (self.token, self.features, self.report_due) = (token, features, true)
+                (self.token, self.features, self.report_due) = (token, features.check()?, true)
             }
             Request::TryDisk { token, log_bytes } => {
                 (self.trial, self.start_bytes) = (Some((token, store.try_disk(self.key))), Some(log_bytes))
             }
             Request::Claim(epoch) => {
                 self.start_bytes = None;
-                (self.epoch, self.role, self.bystander) = (Some(epoch), Role::Writer, Bystanders::default());
+                (self.epoch, self.role) = (Some(epoch), Role::Writer);
                 if epoch > promised {
                     store.change(self.key).promised = epoch;
                 } else {
@@ -180,14 +178,8 @@ impl Client {
                 let until = if is_warm { liveness.clock + STANDBY_SILENCE } else { Time(0) };
                 (self.role, self.report_due) = (Role::Standby(until), true);
             }
-            Request::Vouch(word) => self.bystander = Bystanders { count: 1, ..word },
-            Request::WriteOff { epoch, mirror } => {
-                if epoch >= promised && mirror != store.replica(self.key).and_then(|it| it.written_off) {
-                    store.change(self.key).written_off = mirror;
-                }
-            }
             Request::AcceptParcels(secret) => self.secret = Some(secret),
-            Request::Unknown => {}
+            Request::StandbysWord | Request::WriteOff | Request::Unknown => {}
             Request::ReadLog(mark) => self.queue_read(Read::Log(mark))?,
             Request::ReadArchive { offset } => self.queue_read(Read::Archive { offset })?,
             Request::CheckArchive(check) => self.queue_read(Read::Check(check))?,
@@ -197,6 +189,10 @@ impl Client {
             Request::Extend(tail) => {
                 self.via = None;
                 self.extend(io, store, space, tail)?
+            }
+            Request::Clock { time, follows_poll } => {
+                let told = Clock::set(time, liveness.uptime.counted);
+                store.replica_mut(self.key).into_iter().for_each(|it| it.take_time(told, follows_poll));
             }
             Request::WriteArchive { offset, source } => {
                 self.write_archive(io, store, space, offset, source)?
@@ -320,6 +316,8 @@ impl Client {
             let replica = store.change(self.key);
             replica.extend(tail);
             replica.is_witness = true;
+            // Such a run tells no time, so a count from before it would fall behind.
+            replica.clock = replica.clock.filter(|_| self.features.has_clocks());
         }
         Ok(())
     }
@@ -383,7 +381,7 @@ impl Client {
         store.replica(self.key).map(|replica| replica.promised).unwrap_or_default()
     }
 
-    pub fn answer(&mut self, io: &mut Io<'_>, store: &Store, space: &mut Space) {
+    pub fn answer(&mut self, io: &mut Io<'_>, store: &Store, space: &mut Space, uptime: Time) {
         if let Some(cause) = self.refusal.as_mut().and_then(|refusal| refusal.cause.take()) {
             self.channel.queue(&Reply::Refused { cause });
         }
@@ -397,17 +395,17 @@ impl Client {
             if std::mem::take(&mut self.report_due) {
                 let (claimed, durable) = (self.promised(store), store.durable(self.key));
                 let (token, presence) = (self.token, self.presence);
-                let report =
-                    Report { token, claimed, durable, features: Features::OWN, presence, condition: None };
+                let replica = store.replica(self.key);
                 self.reported = durable;
-                self.condition.is_witness = store.replica(self.key).is_some_and(|it| it.is_witness);
-                self.condition.written_off = store.replica(self.key).and_then(|it| it.written_off);
+                self.condition.is_witness = replica.is_some_and(|it| it.is_witness);
                 self.condition.lacks_room = self.start_bytes.is_some_and(|bytes| {
                     space.check(io, store, self.key, Growth::to_log(store, self.key, bytes)).is_err()
                 });
-                self.channel.queue(&match self.features.has_checkups() {
-                    true => Reply::Checkup(report, self.condition),
-                    false => Reply::Report(report),
+                let (condition, time) = (self.condition, replica.and_then(|it| Some(it.clock?.read(uptime))));
+                let report = Report { token, claimed, durable, features: Features::OWN, presence, condition };
+                self.channel.queue(&match self.features.has_clocks() {
+                    true => Reply::Timed(report, condition, time, condition.machine),
+                    false => Reply::Checkup(report, condition, [0; 5]),
                 });
             }
             if let Some(read) = self.reads.pop_front() {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tallow_wire::{PublicKey, Time};
 
+use crate::clock::Uptime;
 use crate::protocol::{HEARTBEAT, STANDBY_POLL};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -31,6 +32,8 @@ pub struct Liveness {
     /// It moves by one tick at a time, however late that comes.
     pub clock: Time,
     tick_at: Time,
+    /// Unlike that clock, it keeps up with the true time while the mirror runs.
+    pub uptime: Uptime,
 }
 
 impl Liveness {

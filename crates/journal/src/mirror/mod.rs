@@ -15,7 +15,7 @@ use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::parcel::Parcel;
-use crate::protocol::{Bystanders, Presence};
+use crate::protocol::{MachineId, Presence};
 use crate::store::{Replica, Store};
 use crate::{Io, Service, Sizes};
 use client::Client;
@@ -44,6 +44,7 @@ pub struct Mirror {
     /// Until the start.
     first_gateway: GatewaySettings,
     warn_at: Time,
+    machine: Option<MachineId>,
     halted: Option<String>,
 }
 
@@ -81,6 +82,7 @@ impl Mirror {
             gateway,
             first_gateway,
             warn_at: Time(0),
+            machine: None,
             halted: None,
         }
     }
@@ -89,6 +91,11 @@ impl Mirror {
     pub fn with_memory(mut self, bytes: u64) -> Self {
         self.space.memory_bytes = bytes;
         self
+    }
+
+    /// Lets its clients know which of their voters share a machine.
+    pub fn on_machine(self, machine: Option<MachineId>) -> Self {
+        Self { machine, ..self }
     }
 
     /// A journal that is no longer listed stays on the disk.
@@ -133,7 +140,7 @@ impl Mirror {
             return;
         };
         self.keys.insert(conn, name);
-        self.clients.insert(name, Client::new(key, conn));
+        self.clients.insert(name, Client::new(key, conn, self.machine));
         if let Some(store) = self.store.as_ref().filter(|_| name != key) {
             let is_new = !self.liveness.is_tracked(key);
             self.liveness.track(key, store.durable(key).promised != Epoch::default());
@@ -168,16 +175,11 @@ impl Mirror {
             self.store.as_ref().and_then(|store| store.replica(key)).map_or(0, Replica::log_bytes);
         let is_long = log_bytes >= FOLLOWED_LOG * self.sizes.log_bytes;
         let is_full = self.clients.range(key.instances()).any(|(_, client)| client.is_refused());
-        let words =
-            Vec::from_iter(self.clients.range(key.instances()).map(|(name, it)| (*name, it.bystander)));
         for (name, client) in self.clients.range_mut(key.instances()) {
             let warm_standbys = if client.is_of_earlier_release() { warm_standbys } else { warm_and_current };
             let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
-            let others = words.iter().filter(|(other, _)| other != name).map(|(_, word)| *word);
-            let (told, bystanders) =
-                (&mut client.condition, others.fold(Bystanders::default(), Bystanders::and));
-            if (client.presence, told.is_full, told.bystanders) != (presence, is_full, bystanders) {
-                (client.presence, told.is_full, told.bystanders) = (presence, is_full, bystanders);
+            if (client.presence, client.condition.is_full) != (presence, is_full) {
+                (client.presence, client.condition.is_full) = (presence, is_full);
                 client.report_due = true;
                 self.owed.insert(*name);
             }
@@ -215,6 +217,7 @@ impl Mirror {
     }
 
     fn round(&mut self, io: &mut Io<'_>) -> Result<(), Failure> {
+        self.liveness.uptime.count(io.now.time);
         self.liveness.tick(io.now.time).into_iter().for_each(|key| self.note_presence(key));
         self.gateway.end_round(io.now.time, io.net);
         let Some(store) = &mut self.store else { return Ok(()) };
@@ -242,7 +245,7 @@ impl Mirror {
                 self.clients.remove(key);
                 return false;
             }
-            client.answer(io, store, &mut self.space);
+            client.answer(io, store, &mut self.space, self.liveness.uptime.counted);
             client.deadline().is_some()
         });
         Ok(())
@@ -272,6 +275,7 @@ impl Service for Mirror {
     }
 
     fn on_net(&mut self, io: &mut Io<'_>, event: NetEvent<'_>) {
+        self.liveness.uptime.count(io.now.time);
         match event {
             NetEvent::Up(conn, key) => self.on_up(io, conn, key),
             NetEvent::Frame(conn, frame) => self.on_frame(io, conn, frame),
@@ -287,7 +291,11 @@ impl Service for Mirror {
 
     fn deadline(&self) -> Option<Time> {
         let clients = self.owed.iter().filter_map(|name| self.clients.get(name)?.deadline());
-        clients.chain(self.liveness.deadline()).chain(self.gateway.deadline()).min()
+        clients
+            .chain([self.liveness.uptime.deadline()])
+            .chain(self.liveness.deadline())
+            .chain(self.gateway.deadline())
+            .min()
     }
 
     fn is_ready(&self) -> bool {

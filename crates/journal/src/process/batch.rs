@@ -210,12 +210,12 @@ fn read_batches(
         batches: 0,
         last: None,
     });
-    for (count, (plain, _)) in (read.batches as u64 + 1..).zip(batches) {
+    for (plain, _) in batches {
         later.extend(split_records(plain));
         let mut last = later.pop().unwrap_or_default();
         let trailer: Trailer<'_> = take(&mut last)?;
         if !last.is_empty() {
-            read.roster = read.roster.read_next(base.saturating_add(count), last)?;
+            read.roster = Roster::read(last)?;
         }
         read.everywhere = trailer.everywhere;
         // A piece of any other checkpoint is of one that was never finished.

@@ -1,6 +1,7 @@
 //! One connection to a mirror. Nothing is remembered from the last, since the mirror may have lost its disk in between.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use tallow_wire::{Conn, Malformed, Network, PublicKey, Time};
 
@@ -9,22 +10,30 @@ use super::forks::Vetting;
 use super::pace::{Backlog, Pace};
 use super::roster::{Cut, cut_for};
 use crate::channel::Channel;
+use crate::clock::{Clock, LOST_TIME};
 use crate::epoch::Epoch;
 use crate::log::{Log, Mark, Tail};
 use crate::parcel::Parcel;
-use crate::protocol::{Features, Reply, Report, Request};
+use crate::protocol::{Condition, Features, Reply, Report, Request};
 use crate::store::Summary;
 
 /// The longest reply is one batch.
 const MAX_REPLY_BYTES: usize = u32::MAX as usize;
+/// Often enough to mend the drift of a mirror's clock.
+const TELLS_TIME_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Connection {
     pub mirror: PublicKey,
     pub channel: Channel,
     pub report: Option<Report>,
+    /// The mirror's count of the journal's time, as of that report.
+    pub clock: Option<Clock>,
+    /// Reports with this token show the count that this run has set.
+    clock_set_by: Option<u64>,
+    told_time_at: Time,
     /// How far the log will reach once all that was sent is durable.
     pub log_sent: Option<Mark>,
-    /// The mirror is no witness, so it is sent the end of the log even if it lacks nothing.
+    /// It is sent the end of the log even if it lacks nothing, which makes it a witness.
     needs_tail: bool,
     /// Where its archive is to be cut off before it is given the log.
     cut: Option<u64>,
@@ -55,8 +64,8 @@ pub enum Standing {
     Unclaimed,
     /// A standby's, which only reads.
     Following,
-    /// The mirror is new or has restarted, and so may have forgotten a later epoch. It is not used until the other
-    /// mirrors have answered this token. Otherwise a fenced run could refill it, and commit again.
+    /// The mirror is no witness, and so may have forgotten a later epoch. It is not used until the poll with this token
+    /// has passed. Otherwise a fenced run could refill it, and commit again.
     Doubted(u64),
     Claimed,
     Granted,
@@ -68,6 +77,9 @@ impl Connection {
             mirror,
             channel: Channel::new(conn),
             report: None,
+            clock: None,
+            clock_set_by: None,
+            told_time_at: now,
             log_sent: None,
             needs_tail: false,
             cut: None,
@@ -110,9 +122,40 @@ impl Connection {
         let Some(report) = &mut self.report else { return };
         let Some(end) = cut_for(cuts, report.durable) else { return };
         (report.durable.archived, self.cut) = (end, Some(end));
-        if !report.features.has_checkups() {
-            self.refusal =
-                Some("it holds history that accept_loss abandoned: upgrade it, or empty it".into());
+    }
+
+    pub fn says_it_is_witness(&self) -> bool {
+        self.report.is_some_and(|report| report.condition.is_witness)
+    }
+
+    pub fn claim(&mut self, epoch: Epoch) {
+        (self.standing, self.needs_tail, self.clock_set_by) = (Standing::Claimed, true, None);
+        self.channel.queue(&Request::Claim(epoch));
+    }
+
+    /// Only for a mirror that this run may write to. `token` is about to be asked.
+    pub fn set_clock(&mut self, time: Time, token: u64) {
+        self.clock_set_by = Some(token);
+        self.channel.queue(&Request::Clock { time, follows_poll: true });
+    }
+
+    pub fn awaits_clock(&self) -> bool {
+        matches!(self.standing, Standing::Claimed | Standing::Granted) && self.clock_set_by.is_none()
+    }
+
+    pub fn has_lost_time(&self, clock: Clock) -> bool {
+        let is_set = self.clock_set_by.zip(self.report).is_some_and(|(token, report)| report.token >= token);
+        is_set && self.clock.is_some_and(|its| its.gap_to(clock) >= LOST_TIME)
+    }
+
+    /// It goes with other messages, and so wakes no mirror.
+    pub fn tell_time(&mut self, now: Time, clock: Clock) {
+        if now >= self.told_time_at + TELLS_TIME_EVERY
+            && self.channel.backlog() > 0
+            && self.granted().is_some()
+        {
+            self.told_time_at = now;
+            self.channel.queue(&Request::Clock { time: clock.read(now), follows_poll: false });
         }
     }
 
@@ -237,9 +280,13 @@ impl Connection {
         (self.heard_at, self.quiet_since, self.prodded) = (now, now, false);
         match self.channel.receive(frame, |length| length <= MAX_REPLY_BYTES)? {
             None | Some(Reply::Unknown) => {}
-            Some(Reply::Report(report)) => self.on_report(report, epoch),
-            Some(Reply::Checkup(report, condition)) => {
-                self.on_report(Report { condition: Some(condition), ..report }, epoch)
+            Some(Reply::Bare(report)) => drop(report.features.check()?),
+            Some(Reply::Checkup(report, condition, _)) => {
+                self.on_report(Report { condition, ..report }, epoch)
+            }
+            Some(Reply::Timed(report, condition, time, machine)) => {
+                self.clock = time.map(|time| Clock::set(time, now));
+                self.on_report(Report { condition: Condition { machine, ..condition }, ..report }, epoch)
             }
             Some(Reply::Log { tail, is_last }) => self.log_pieces.push_back((tail, is_last)),
             Some(Reply::Archive { offset, bytes }) => {
@@ -266,7 +313,6 @@ impl Connection {
         self.count_acknowledged(epoch);
         if self.standing == Standing::Claimed && Some(report.durable.promised) == epoch {
             (self.standing, self.log_sent) = (Standing::Granted, report.durable.log);
-            self.needs_tail = report.condition.is_some_and(|condition| !condition.is_witness);
             // It may lack batches from before this connection.
             self.pace.fall_behind(Time(0), 0);
         }

@@ -7,6 +7,7 @@ use tallow_wire::{PublicKey, Time, earliest};
 
 use super::mirrors::{Link, Mirrors};
 use super::pace::{Health, Pace};
+use super::quorum::Voters;
 use crate::log::Mark;
 use crate::store::{Replica, Store, Summary};
 use crate::{Eager, Io};
@@ -38,19 +39,10 @@ impl Copies {
         self.store.change(self.key).append(batch);
     }
 
-    /// The highest value that is safe: on every copy but one. A start then finds it, though one copy is lost or old
-    /// and, of three mirrors, another is down.
+    /// The highest value that is on most voters.
     pub fn safe<T: Ord + Copy>(&self, value: impl Fn(Summary) -> Option<T>) -> Option<T> {
-        let own = value(self.own().durable);
-        let safe_in = |mut mirrors: Vec<Option<T>>| {
-            mirrors.sort_unstable();
-            match mirrors[..] {
-                [] => value(self.own().followed),
-                [lowest, next, ..] => lowest.max(own.min(next)),
-                [_] => unreachable!("one mirror is refused"),
-            }
-        };
-        self.mirrors.lists().map(|list| safe_in(list.map(|link| value(link.granted()?)).collect())).min()?
+        let own = value(if self.mirrors.exist() { self.own().durable } else { self.own().followed });
+        self.mirrors.lists().map(|list| list.reached(own, |link| value(link.granted()?))).min()?
     }
 
     /// The highest value that is on every copy.
@@ -133,8 +125,9 @@ impl Copies {
         if self.writes_to_all || self.mirrors.is_swapping() {
             return (true, ranked.into_iter().map(|(_, index)| index).collect());
         }
-        let needed = self.mirrors.voters().count();
+        let needed: usize = self.mirrors.lists().map(Voters::majority).sum();
         let own_is_eager = match ranked[..] {
+            _ if !self.mirrors.folder.votes() => false,
             _ if ranked.len() < needed => true,
             [.., (worst, _)] if prefers_own => own <= worst,
             // When all mirrors are late alike, this machine is overloaded, and more syncs would not help it.
@@ -148,7 +141,7 @@ impl Copies {
     /// Whether too few copies take writes for anything to commit.
     pub fn are_too_few(&self) -> bool {
         let is_out = |link: &&Link| link.connection.as_ref().is_none_or(|to| !to.takes_writes());
-        self.mirrors.lists().any(|list| list.filter(is_out).count() > 1)
+        self.mirrors.lists().any(|list| list.mirrors().filter(is_out).count() >= list.blocking())
     }
 
     /// The round trip to the furthest mirror that a commit must wait for.

@@ -79,7 +79,8 @@ impl Detour {
 
     pub fn receive(&mut self, parcel: Parcel<'_>) {
         if let Some((Head::Ack { tip }, _)) = parcel.open(&self.secret) {
-            (self.is_open, self.acknowledged) = (true, self.acknowledged.max(tip));
+            // One that comes after the gateway was given up may be very late, and does not show the mirror's clock.
+            (self.is_open, self.acknowledged) = (true, self.acknowledged.max(tip.min(self.carried)));
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::log::{Log, Mark};
 use crate::protocol::Request;
 use crate::store::Replica;
 
-/// Of three mirrors, one that sends nothing for this long beyond its round trip is given up for another.
+/// A mirror that can be done without, and that sends nothing for this long beyond its round trip is given up for another.
 const PATIENCE: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl Download {
         let mut connections = mirrors.links.iter().flat_map(|link| &link.connection);
         let source = connections.clone().find(|to| Some(to.conn()) == self.source)?;
         let is_spared =
-            mirrors.have_quorum(|link| link.report().filter(|_| link.endpoint.key != source.mirror));
+            mirrors.may_start(|link| link.report().filter(|_| link.endpoint.key != source.mirror));
         // When all are silent, it may be this machine that is slow.
         let has_other = connections.any(|to| to.heard_at > source.heard_at + PATIENCE);
         (is_spared && has_other)

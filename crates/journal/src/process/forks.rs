@@ -3,16 +3,19 @@
 //! A later epoch holds all that an earlier one committed, unless it began on copies that had all gone back. Its log is
 //! then the furthest, and would replace the right one when that is brought back. But a crash too leaves batches that
 //! a later log lacks. They count as committed if a start in doubt heard that very copy without them, if a run has
-//! learnt that its books are old, or if the copy's last batch says so of one of them.
+//! learnt that its books are old, or if the copy's last batch says so of one of them. Otherwise they are saved to a
+//! file, and overwritten.
 
-use bytes::Bytes;
 use tallow_wire::PublicKey;
 
 use super::batch::committed_in;
 use super::copies::Copies;
 use super::roster::{Cut, Roster};
+use super::running::Running;
+use super::tails::saving;
+use crate::Disk;
 use crate::failure::Failure;
-use crate::log::{Log, Mark};
+use crate::log::{Log, Mark, Tail};
 use crate::protocol::Request;
 use crate::seal::{Sealer, sealed_by};
 
@@ -23,10 +26,11 @@ const REFUSAL: &str = "it holds confirmed records that this journal lacks, so it
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Vetting {
     Due,
-    /// Its last batch, which says what was committed, has been asked for.
+    /// The batches after those that it shares have been asked for.
     Reading {
         shared: u64,
     },
+    Saving,
     Done,
 }
 
@@ -39,73 +43,102 @@ fn parting(log: &Log, roster: &Roster, cuts: &[Cut], copy: Mark) -> Option<u64> 
     (shared < copy.tip && cuts.iter().all(|cut| cut.epoch <= copy.epoch)).then_some(shared)
 }
 
-fn commits_beyond(
-    sealer: &Sealer,
-    roster: &Roster,
-    (holder, copy, last): (PublicKey, Mark, Option<&Bytes>),
-    shared: u64,
-) -> bool {
-    roster.doubts().iter().any(|doubt| doubt.missed(copy) && doubt.heard.contains(&holder))
-        || Some(copy.epoch) < roster.found_old
-        || last.and_then(|last| committed_in(sealer, copy.tip, last)) > Some(shared)
+/// What is known of the batches that a copy has beyond the shared ones.
+#[derive(PartialEq, Eq)]
+pub enum Extra {
+    Unconfirmed,
+    /// A start without witnesses heard that copy, and it did not have them then. One of the two was old.
+    InDoubt,
+    Committed,
+}
+
+fn judge_extra(sealer: &Sealer, roster: &Roster, holder: PublicKey, tail: &Tail<'_>, shared: u64) -> Extra {
+    let copy = tail.mark();
+    let committed = tail.batches.last().and_then(|last| committed_in(sealer, copy.tip, last));
+    if Some(copy.epoch) < roster.found_old || committed > Some(shared) {
+        Extra::Committed
+    } else if roster.doubts().iter().any(|doubt| doubt.missed(copy) && doubt.heard.contains(&holder)) {
+        Extra::InDoubt
+    } else {
+        Extra::Unconfirmed
+    }
 }
 
 impl Copies {
-    /// Comes before `log` takes the own disk's place.
-    pub fn vet_own(&self, sealer: &Sealer, log: &Log, instance: PublicKey) -> Result<(), Failure> {
+    /// Comes before `log` takes the own disk's place. Returns false while that needs the operator's word.
+    pub fn vet_own(
+        &mut self,
+        disk: &mut dyn Disk,
+        sealer: &Sealer,
+        (log, archive_end): (&Log, u64),
+        instance: PublicKey,
+    ) -> Result<bool, Failure> {
         let roster = &self.mirrors.roster;
-        let is_forked = |own: &Log| {
-            parting(log, roster, roster.cuts(), own.mark()).is_some_and(|shared| {
-                commits_beyond(sealer, roster, (instance, own.mark(), own.batches.last()), shared)
-            })
-        };
-        if self.own().log().is_some_and(is_forked) {
-            Err(Failure::Forked("the data folder".into()))
-        } else {
-            Ok(())
+        let Some(own) = self.own().log() else { return Ok(true) };
+        let Some(shared) = parting(log, roster, roster.cuts(), own.mark()) else { return Ok(true) };
+        let tail = own.tail(Some(Mark { tip: shared, ..own.mark() }));
+        match judge_extra(sealer, roster, instance, &tail, shared) {
+            Extra::Committed => return Err(Failure::Forked("the data folder".into())),
+            Extra::InDoubt if !self.mirrors.is_vouched => return Ok(false),
+            Extra::InDoubt | Extra::Unconfirmed => {}
         }
+        let write = saving(tail, log, archive_end);
+        self.store.save_tail(disk, write);
+        Ok(true)
     }
 
     /// A start stops at a mirror that must not be written to. A process that serves goes on without it.
-    pub fn vet_mirrors(&mut self, sealer: &Sealer) -> Result<(), Failure> {
-        let (Some(log), serves) =
-            (self.store.replica(self.key).and_then(|own| own.log()), self.mirrors.serves)
-        else {
-            return Ok(());
-        };
-        // A start accepts the loss of what it cannot reach, and of nothing that it can.
-        let (roster, cuts) = (&self.mirrors.roster, self.mirrors.roster.cuts());
-        let cuts = &cuts[..cuts.partition_point(|cut| serves || cut.epoch < log.epoch)];
+    pub fn vet_mirrors(&mut self, disk: &mut dyn Disk, running: &Running) -> Result<(), Failure> {
+        let sealer = &running.sealer;
+        let (store, serves, roster) = (&mut self.store, self.mirrors.serves, &self.mirrors.roster);
         for to in self.mirrors.links.iter_mut().flat_map(|link| &mut link.connection) {
-            let Some(copy) = to.granted() else { continue };
+            let Some((copy, log)) = to.granted().zip(store.replica(self.key).and_then(|own| own.log()))
+            else {
+                continue;
+            };
             match to.vetting {
                 Vetting::Due => {
+                    // A start accepts the loss of what it cannot reach, and of nothing that it can.
+                    let cuts = roster.cuts();
+                    let cuts = &cuts[..cuts.partition_point(|cut| serves || cut.epoch < log.epoch)];
                     to.vetting = Vetting::Done;
                     if let Some(mark) = copy.log
                         && let Some(shared) = parting(log, roster, cuts, mark)
                     {
-                        to.channel.queue(&Request::ReadLog(Some(Mark { tip: mark.tip - 1, ..mark })));
+                        to.log_pieces.clear();
+                        to.channel.queue(&Request::ReadLog(Some(Mark { tip: shared, ..mark })));
                         to.vetting = Vetting::Reading { shared };
                     }
                 }
-                Vetting::Reading { shared } => {
-                    let Some((tail, _)) = to.log_pieces.drain(..).find(|(_, is_last)| *is_last) else {
+                Vetting::Reading { shared } if to.log_pieces.back().is_some_and(|(_, is_last)| *is_last) => {
+                    to.vetting = Vetting::Done;
+                    let Some(tail) = to.log_pieces.drain(..).filter_map(|(tail, _)| tail).reduce(joined)
+                    else {
                         continue;
                     };
-                    to.vetting = Vetting::Done;
-                    if tail.is_some_and(|it| {
-                        commits_beyond(sealer, roster, (to.mirror, it.mark(), it.batches.last()), shared)
-                    }) {
-                        if !serves {
-                            return Err(Failure::Forked(format!("mirror {}", to.mirror)));
-                        }
+                    if judge_extra(sealer, roster, to.mirror, &tail, shared) == Extra::Unconfirmed {
+                        let write = saving(tail, log, running.archive.end());
+                        store.save_tail(disk, write);
+                        to.vetting = Vetting::Saving;
+                    } else if serves {
                         tracing::error!(mirror = %to.mirror, "{REFUSAL}");
                         to.refusal = Some(REFUSAL.into());
+                    } else {
+                        return Err(Failure::Forked(format!("mirror {}", to.mirror)));
                     }
                 }
-                Vetting::Done => {}
+                Vetting::Saving if !store.is_saving_tail() => to.vetting = Vetting::Done,
+                Vetting::Reading { .. } | Vetting::Saving | Vetting::Done => {}
             }
         }
         Ok(())
     }
+}
+
+fn joined(mut tail: Tail<'static>, next: Tail<'static>) -> Tail<'static> {
+    if next.after != tail.mark().tip {
+        return next;
+    }
+    tail.batches.to_mut().extend_from_slice(&next.batches);
+    tail
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tallow_wire::{Network, Time, earliest};
 
 use super::connection::Connection;
+use super::folder::LEAST_WITHOUT_FOLDER;
 use super::mirrors::{Link, Listing, Mirrors, Seat};
-use crate::protocol::Report;
 use crate::store::Summary;
 
 /// A mirror that has been down, or behind and getting no further, for this long is replaced, if there is a spare.
@@ -33,6 +33,11 @@ pub struct Progress<F> {
 }
 
 impl Swaps {
+    /// Whether all that has been decided is committed.
+    pub fn is_settled(&self, safe_tip: Option<u64>) -> bool {
+        !self.is_unrecorded && safe_tip >= self.recorded_in
+    }
+
     pub fn step(
         &mut self,
         now: Time,
@@ -42,19 +47,28 @@ impl Swaps {
     ) {
         mirrors.links.iter_mut().for_each(|link| link.note_health(now));
         self.is_unrecorded |= self.recorded_in.is_none();
-        if self.is_unrecorded || progress.safe_tip < self.recorded_in {
+        if !self.is_settled(progress.safe_tip) {
             return;
         }
         mirrors.links.iter_mut().for_each(|link| link.has_just_joined = link.seat == Seat::Joining);
         if mirrors.is_swapping() {
             mirrors.reseat(Seat::Joining, Seat::Member);
             mirrors.reseat(Seat::Leaving, Seat::Spare);
+            if mirrors.folder == Seat::Leaving {
+                mirrors.folder = Seat::Spare;
+            }
             mirrors.release_spares(net);
             self.is_unrecorded = true;
-            return tracing::info!("the spare has replaced the mirror");
+            return tracing::info!("the voters have changed");
         }
-        let (members, wanted) = (mirrors.voters().count(), mirrors.configured().count());
-        let awaits_new = mirrors.configured().any(|link| !link.seat.votes());
+        let (members, wanted) = (mirrors.voters().count(), mirrors.wanted.mirrors.len());
+        // It waits for a mirror that is to take its place.
+        let folder_leaves = mirrors.has_standbys && mirrors.folder == Seat::Member;
+        if folder_leaves && members >= wanted.max(LEAST_WITHOUT_FOLDER) {
+            (mirrors.folder, self.is_unrecorded) = (Seat::Leaving, true);
+            return;
+        }
+        let awaits_new = mirrors.wanted_mirrors().any(|link| !link.seat.votes());
         let links = &mut mirrors.links;
         let seated = || links.iter().enumerate().filter(|(_, link)| link.seat == Seat::Member);
         let lost = seated().filter(|(_, link)| link.is_lost(now)).min_by_key(|(_, link)| link.failing_since);
@@ -74,6 +88,9 @@ impl Swaps {
                 if is_caught_up && links[new].granted().is_some_and(progress.is_filled) {
                     unwanted.into_iter().for_each(|old| links[old].seat = Seat::Leaving);
                     links[new].seat = Seat::Joining;
+                    if folder_leaves && unwanted.is_none() {
+                        mirrors.folder = Seat::Leaving;
+                    }
                     self.is_unrecorded = true;
                 }
             }
@@ -84,7 +101,7 @@ impl Swaps {
                 mirrors.release_spares(net);
             }
             None if has_room => {
-                // A place that is not lost is kept for the mirror that the config names.
+                // A place that is not lost is kept for the mirror that is wanted.
                 let is_ready = |link: &&mut Link| {
                     let is_meant = is_urgent || !awaits_new || link.listing == Some(Listing::Mirror);
                     link.seat == Seat::Spare && link.report().is_some() && is_meant
@@ -132,40 +149,25 @@ impl Mirrors {
     }
 
     pub fn is_swapping(&self) -> bool {
-        self.links.iter().any(|link| matches!(link.seat, Seat::Joining | Seat::Leaving))
+        self.folder == Seat::Leaving
+            || self.links.iter().any(|link| matches!(link.seat, Seat::Joining | Seat::Leaving))
     }
 
-    /// The one list of mirrors, or during a swap the old and the new.
-    pub fn lists(&self) -> impl Iterator<Item = impl Iterator<Item = &Link> + Clone> {
-        let own_seats = [Seat::Leaving, Seat::Joining].into_iter().take(1 + usize::from(self.is_swapping()));
-        own_seats
-            .map(|own| self.links.iter().filter(move |link| link.seat == Seat::Member || link.seat == own))
-    }
-
-    /// Those that the config names as mirrors, and not as spares.
-    pub fn configured(&self) -> impl Iterator<Item = &Link> {
+    fn wanted_mirrors(&self) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(|link| link.listing == Some(Listing::Mirror))
     }
 
-    /// Whether all of each list have been heard, or two that have not lost their disks.
-    pub fn have_quorum(&self, heard: impl Fn(&Link) -> Option<Report>) -> bool {
-        self.lists().all(|mut list| {
-            let with_logs = list.clone().filter_map(&heard).filter(|it| it.durable.log.is_some()).count();
-            with_logs >= 2
-                || list.all(|link| heard(link).is_some() || self.is_given_up(link, |it| heard(it).is_some()))
-        })
-    }
-
-    /// Whether two mirrors say that a standby could take over.
+    /// Whether most mirrors say that a standby could take over.
     pub fn hear_warm_standby(&self) -> bool {
-        self.voters().filter_map(Link::report).filter(|it| it.presence.warm_standbys > 0).count() >= 2
+        self.lists()
+            .all(|list| list.reached(None, |link| Some(link.report()?.presence.warm_standbys)) > Some(0))
     }
 
-    /// Those that the config names and that have yet to take their places.
+    /// Those that are wanted and that have yet to take their places.
     pub fn awaited(&self) -> impl Iterator<Item = &Link> {
         let stay = self.voters().filter(|link| link.listing.is_some()).count();
-        let has_room = stay < self.configured().count();
-        self.configured().filter(move |link| has_room && !link.seat.votes())
+        let has_room = stay < self.wanted_mirrors().count();
+        self.wanted_mirrors().filter(move |link| has_room && !link.seat.votes())
     }
 
     fn reseat(&mut self, from: Seat, to: Seat) {

@@ -1,4 +1,4 @@
-//! A process's connections to its mirrors: claiming the epoch at each, and noticing a fence or a silence.
+//! A process's connections to its mirrors, and noticing a silence.
 
 use std::time::Duration;
 
@@ -7,8 +7,9 @@ use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest, 
 
 use super::connection::{Connection, Standing};
 use super::detour::Detour;
+use super::lists::MirrorLists;
 use super::roster::Roster;
-use super::write_offs::WriteOff;
+use crate::clock::Clock;
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::Mark;
@@ -23,26 +24,31 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Mirrors {
     /// Spares too.
     pub links: Vec<Link>,
-    /// A log has said who votes, so the config says only who may.
+    /// What the swaps work towards, and what the config says.
+    pub wanted: MirrorLists,
+    pub config: MirrorLists,
+    /// A log has said who votes.
     pub has_list: bool,
     /// As the log last recorded it.
     pub roster: Roster,
     pub has_standbys: bool,
-    /// The most that this instance has heard of, since its config may be older than the last standby.
-    pub instances: u8,
-    /// The last batch that the own disk had at the start.
-    pub own_tip: u64,
+    /// The data folder's part in commits: it is a member, is leaving, or has left.
+    pub folder: Seat,
+    /// The operator has said that no disk went back. That ends with the poll, or when another mirror connects.
+    pub is_vouched: bool,
     /// None until enough mirrors have said which epochs are taken.
     pub epoch: Option<Epoch>,
-    /// Set once this run has chosen its log. See [`Standing::Doubted`].
-    pub committed_to_log: bool,
-    /// Two mirrors were witnesses when it did, so the log cannot have gone back.
+    /// The journal's time. None until this run has chosen its log.
+    pub clock: Option<Clock>,
+    /// Enough mirrors were witnesses when it did, so the log cannot have gone back.
     pub is_witnessed: bool,
+    /// Or the operator had vouched for it.
+    pub was_vouched: bool,
     pub serves: bool,
     /// This run cannot commit, and a standby could. So it falls silent, to be replaced.
     pub gives_way: bool,
     gateway: Option<GatewayLink>,
-    token: u64,
+    pub token: u64,
     /// Until their `Down`, those that this end has closed too.
     conns: Vec<Conn>,
 }
@@ -54,9 +60,10 @@ struct GatewayLink {
     secret: Secret,
 }
 
-/// A mirror's part in commits. Its layout is a stored format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A voter's part in commits. Its layout is a stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Seat {
+    #[default]
     Member,
     /// Only in the old list of a swap.
     Leaving,
@@ -74,7 +81,7 @@ impl Seat {
     }
 }
 
-/// What the config names a mirror as.
+/// What a mirror is wanted as.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Listing {
     Mirror,
@@ -88,32 +95,27 @@ pub struct Link {
     pub listing: Option<Listing>,
     /// The record that ends its swap has yet to commit, so a start would still need the old list.
     pub has_just_joined: bool,
-    /// It has granted this run's epoch, on any connection.
-    has_granted: bool,
     /// It has made no progress since it refused a write, on any connection.
     pub has_refused: bool,
     /// Like the next, it outlasts a connection.
     pub failing_since: Option<Time>,
     /// The length of its archive, at the last look.
     pub archived: u64,
-    pub write_off: WriteOff,
     /// The end of the furthest log that it has reported, on any connection.
     furthest: Option<(Epoch, u64)>,
 }
 
 impl Link {
-    pub fn new(endpoint: Endpoint, seat: Seat, listing: Option<Listing>) -> Self {
+    pub fn new(endpoint: Endpoint, seat: Seat) -> Self {
         Self {
             endpoint,
             connection: None,
             seat,
-            listing,
+            listing: None,
             has_just_joined: false,
-            has_granted: false,
             has_refused: false,
             failing_since: None,
             archived: 0,
-            write_off: WriteOff::default(),
             furthest: None,
         }
     }
@@ -122,12 +124,8 @@ impl Link {
     fn note_log(&mut self) {
         let Some(report) = self.connection.as_mut().and_then(|to| to.report.as_mut()) else { return };
         let end = report.durable.log.map(Mark::end);
-        report.condition.iter_mut().for_each(|it| it.is_witness &= end >= self.furthest);
+        report.condition.is_witness &= end >= self.furthest;
         self.furthest = self.furthest.max(end);
-    }
-
-    pub fn is_dropped_and_silent(&self) -> bool {
-        self.listing.is_none() && self.report().is_none()
     }
 
     pub fn granted(&self) -> Option<Summary> {
@@ -150,41 +148,6 @@ impl Link {
 }
 
 impl Mirrors {
-    /// Takes the config's lists, and keeps the connection to each mirror that stays.
-    pub fn set(
-        &mut self,
-        net: &mut dyn Network,
-        mirrors: &[Endpoint],
-        spares: &[Endpoint],
-    ) -> Result<(), Failure> {
-        let listed = [mirrors, spares].concat();
-        let repeats = |(index, one): (usize, &Endpoint)| listed[..index].iter().any(|two| two.key == one.key);
-        let is_counted = matches!(mirrors.len(), 2 | 3) || listed.is_empty();
-        if !is_counted || listed.iter().enumerate().any(repeats) {
-            return Err(Failure::MirrorCount);
-        }
-        if self.gateway.as_ref().is_some_and(|gateway| listed.iter().any(|mirror| mirror.key == gateway.key))
-        {
-            return Err(Failure::GatewayIsMirror);
-        }
-        let mut old = std::mem::take(&mut self.links);
-        for (index, endpoint) in listed.into_iter().enumerate() {
-            net.keep(&endpoint);
-            let listing = Some(if index < mirrors.len() { Listing::Mirror } else { Listing::Spare });
-            let kept = old.extract_if(.., |link| link.endpoint.key == endpoint.key).next();
-            self.links.push(match kept {
-                Some(link) => Link { endpoint, listing, ..link },
-                None => Link::new(endpoint, Seat::Spare, listing),
-            });
-        }
-        self.links.extend(old.into_iter().map(|link| Link { listing: None, ..link }));
-        for link in self.links.iter_mut().filter(|_| !self.has_list) {
-            link.seat = if link.listing == Some(Listing::Mirror) { Seat::Member } else { Seat::Spare };
-        }
-        self.release_spares(net);
-        Ok(())
-    }
-
     pub fn use_gateway(
         &mut self,
         net: &mut dyn Network,
@@ -197,6 +160,10 @@ impl Mirrors {
         net.keep(gateway);
         self.gateway = Some(GatewayLink { key: gateway.key, conn: None, secret });
         Ok(())
+    }
+
+    pub fn gateway_key(&self) -> Option<PublicKey> {
+        Some(self.gateway.as_ref()?.key)
     }
 
     pub fn gateway(&self) -> Option<Conn> {
@@ -247,8 +214,6 @@ impl Mirrors {
                 }
                 self.link_on(conn).into_iter().for_each(Link::note_log);
                 self.apply_cuts();
-                let conditions = self.links.iter().filter_map(|link| link.report()?.condition);
-                self.instances = conditions.map(|it| it.bystanders.instances).fold(self.instances, u8::max);
             }
         }
         true
@@ -269,7 +234,10 @@ impl Mirrors {
 
     fn on_up(&mut self, now: Time, net: &mut dyn Network, conn: Conn, key: PublicKey) -> Option<()> {
         match self.links.iter_mut().find(|link| link.endpoint.key == key) {
-            Some(link) => link.connection = Some(Connection::new(now, conn, key, self.token)),
+            Some(link) => {
+                link.connection = Some(Connection::new(now, conn, key, self.token));
+                self.end_polls();
+            }
             None => self.gateway.as_mut().filter(|gateway| gateway.key == key)?.conn = Some(conn),
         }
         self.conns.push(conn);
@@ -298,43 +266,10 @@ impl Mirrors {
         self.in_use().filter(|connection| connection.is_writable())
     }
 
-    /// Claims the epoch at each mirror that has reported, once that is safe.
-    pub fn claim(&mut self) -> Result<(), Failure> {
-        let Some(epoch) = self.epoch else { return Ok(()) };
-        for index in 0..self.links.len() {
-            let link = &mut self.links[index];
-            link.has_granted |= link.granted().is_some();
-            self.tell_write_off(index, epoch, false);
-            let link = &self.links[index];
-            let (Some(connection), Some(report)) = (&link.connection, link.report()) else { continue };
-            let standing = match connection.standing {
-                // A later run has the promises of voters. A spare's may be to a stranger that has the same key.
-                _ if report.claimed > epoch && link.seat.votes() => {
-                    return Err(Failure::Fenced(link.endpoint.key));
-                }
-                _ if report.claimed > epoch || link.seat == Seat::Spare => continue,
-                Standing::Unclaimed if self.committed_to_log && self.may_have_forgotten(link, report) => {
-                    Standing::Doubted(self.ask_again())
-                }
-                Standing::Unclaimed => Standing::Claimed,
-                Standing::Doubted(token) if self.confirm_epoch(token, link, report) => Standing::Claimed,
-                _ => continue,
-            };
-            self.links[index].connection.iter_mut().for_each(|connection| connection.standing = standing);
-            self.tell_write_off(index, epoch, true);
-            if let Some(connection) =
-                self.links[index].connection.as_mut().filter(|_| standing == Standing::Claimed)
-            {
-                if let Some(gateway) = &self.gateway {
-                    // No run has a connection's number twice, so no earlier acknowledgement passes for a new one.
-                    let secret = hmac(&gateway.secret, &encode(&(epoch, connection.conn().0)));
-                    connection.detour = Some(Detour::new(secret));
-                    connection.channel.queue(&Request::AcceptParcels(secret));
-                }
-                connection.channel.queue(&Request::Claim(epoch));
-            }
-        }
-        Ok(())
+    /// What the parcels on this connection are to be tagged with, if there is a gateway.
+    pub fn parcel_secret(&self, epoch: Epoch, conn: Conn) -> Option<Secret> {
+        // No run has a connection's number twice, so no earlier acknowledgement passes for a new one.
+        Some(hmac(&self.gateway.as_ref()?.secret, &encode(&(epoch, conn.0))))
     }
 
     /// Returns a token. A report that carries it, or a later one, was made after this call.
@@ -343,49 +278,6 @@ impl Mirrors {
         let token = self.token;
         self.connections().for_each(|connection| connection.ask(token));
         token
-    }
-
-    /// Whether a mirror may have promised a later epoch, and lost that with its disk.
-    fn may_have_forgotten(&self, link: &Link, report: Report) -> bool {
-        match report.condition {
-            Some(condition) if condition.is_witness && link.seat.votes() => false,
-            Some(_) if self.has_standbys => true,
-            // Without standbys only a twin could have a later epoch, which is not worth stopping commits for.
-            _ => Some(report.claimed) < self.epoch,
-        }
-    }
-
-    /// Whether every other instance has told that mirror, since its start, that it has had no epoch after this one.
-    pub fn others_stand_by(&self, report: &Report, epoch: Epoch) -> bool {
-        let words = report.condition.map(|it| it.bystanders).filter(|_| self.has_standbys);
-        words.is_some_and(|words| words.count >= self.instances - 1 && words.epoch <= epoch)
-    }
-
-    /// Whether enough mirrors have shown that this epoch is still the latest, for a doubted one to be given the log.
-    /// Any later run has the promises of two. A forgetful member may be one of those, so it takes all the others.
-    ///
-    /// One may be missing for a spare, which is none of them. So it may for a third mirror that missed this run's
-    /// start: with a log of another epoch, it and the missing one could not have vouched for a later start. And so it
-    /// may if the other instances say themselves that there was none, or if the doubted mirror had written it off.
-    fn confirm_epoch(&self, token: u64, link: &Link, report: Report) -> bool {
-        let current = |report: Report| report.token >= token && Some(report.claimed) <= self.epoch;
-        let mut missing = self.voters().filter(|link| !link.report().is_some_and(current));
-        let is_written_off = missing.clone().all(|other| link.write_off.covers(other));
-        let is_third = self.serves && !self.is_swapping() && self.voters().count() == 3;
-        let missed_start = !link.has_granted && (self.has_standbys || report.durable.log.is_some());
-        let is_vouched = self.epoch.is_some_and(|epoch| self.others_stand_by(&report, epoch));
-        let spared = link.seat == Seat::Filling || is_third && missed_start || is_vouched || is_written_off;
-        missing.nth(spared.into()).is_none()
-    }
-
-    /// Gives up this run's claims, so that the mirrors soon call the journal vacant again.
-    pub fn withdraw(&mut self, net: &mut dyn Network) {
-        if self.epoch.take().is_some() {
-            for link in &mut self.links {
-                link.close(net);
-                link.has_granted = false;
-            }
-        }
     }
 
     fn sends_heartbeats(&self) -> bool {
@@ -423,7 +315,9 @@ impl Mirrors {
     }
 
     pub fn send(&mut self, now: Time, net: &mut dyn Network) {
+        let clock = self.clock;
         for connection in self.connections() {
+            clock.into_iter().for_each(|clock| connection.tell_time(now, clock));
             let backlog = connection.channel.backlog();
             connection.channel.send(now, net);
             if backlog > 0 {

@@ -1,20 +1,24 @@
 //! Runs a [`Machine`] on its journal.
 //!
-//! A batch is committed once all copies but one hold it, of the own disk and two or three mirrors. With no mirrors
-//! it takes the own disk. No committed batch is lost while at most one copy is lost, old or damaged.
+//! A batch is committed once most voters hold it. They are the mirrors, and without standbys the data folder too.
+//! No committed batch is lost while at most one voter is emptied, damaged or put back.
 
 mod archive;
 mod batch;
+mod claims;
 mod connection;
 mod copies;
 mod detour;
 mod download;
+mod folder;
 mod forks;
+mod lists;
 mod lobby;
 mod members;
 mod mirrors;
 mod pace;
 mod preview;
+mod quorum;
 mod recovery;
 mod rehearsal;
 mod replayer;
@@ -23,26 +27,31 @@ mod running;
 mod standby;
 mod startup;
 mod status;
+mod tails;
 mod verdict;
-mod write_offs;
 mod writer;
 
-use tallow_wire::{Endpoint, Instance, NetEvent, Network, Time, earliest};
+use tallow_wire::{Instance, NetEvent, Network, Time, earliest};
 
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::seal::Sealer;
 use crate::store::Store;
-use crate::{Context, History, Io, JournalSettings, Machine, Service, StandbySettings};
+use crate::{Context, History, Io, JournalSettings, Machine, Service};
 use copies::Copies;
+pub use folder::{host_of, mirrors_needed};
+pub use lists::{MirrorChange, MirrorLists};
 use lobby::Lobby;
 use mirrors::Mirrors;
 use replayer::Reading;
 use standby::Standby;
 use startup::{Stage, Startup};
 pub use status::{JournalStatus, MirrorStatus, StandbyStatus};
+pub use tails::read_tail;
+use verdict::{Lack, LackLog};
 use writer::Writer;
 
+const STOPPED: &str = "the process has stopped";
 const GAINING_MIRRORS: &str = "it takes a restart to gain the first mirrors";
 const GIVING_UP_MIRRORS: &str = "to give up the last mirrors takes one start with accept_loss, which drops what the \
                                  own disk lacks: first let the process idle for a few seconds";
@@ -52,6 +61,7 @@ pub struct Process<M> {
     machine: M,
     writer: Writer,
     lobby: Lobby,
+    lack_log: LackLog,
     /// None before the start, and after a halt.
     live: Option<Live>,
     halted: Option<String>,
@@ -66,7 +76,8 @@ impl<M: Machine> Process<M> {
     pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History + Send>) -> Self {
         let mut writer = Writer::new(history);
         (writer.has_standbys, writer.has_accepted_loss) = (settings.standby.is_some(), settings.accept_loss);
-        Self { settings, machine, writer, lobby: Lobby::default(), live: None, halted: None }
+        let (lobby, lack_log) = Default::default();
+        Self { settings, machine, writer, lobby, lack_log, live: None, halted: None }
     }
 
     pub fn machine(&self) -> &M {
@@ -87,20 +98,58 @@ impl<M: Machine> Process<M> {
         self.is_ready().then(|| call(&mut self.machine, &mut context(io, &mut self.writer)))
     }
 
-    /// Changes the mirrors, their addresses or the spares while the process runs. Mirrors are swapped one at a time.
-    pub fn set_mirrors(
+    /// Takes an edited config's lists, for their addresses.
+    pub fn look_for_mirrors(&mut self, io: &mut Io<'_>, config: MirrorLists) -> Result<(), String> {
+        let mirrors = &mut self.live.as_mut().ok_or(STOPPED)?.copies.mirrors;
+        check_stays_mirrored(mirrors, &config)?;
+        mirrors.look_at(io.net, config).map_err(|failure| failure.to_string())
+    }
+
+    /// The operator's command. Mirrors are then swapped one at a time. Returns what the config is to say.
+    /// Without a change, a standby first gives what it knew, and then reads the log again.
+    pub fn change_mirrors(
         &mut self,
         io: &mut Io<'_>,
-        mirrors: Vec<Endpoint>,
-        spares: Vec<Endpoint>,
-    ) -> Result<(), String> {
-        if mirrors.is_empty() != self.settings.mirrors.is_empty() {
-            return Err(if mirrors.is_empty() { GIVING_UP_MIRRORS } else { GAINING_MIRRORS }.into());
+        change: Option<MirrorChange>,
+    ) -> Result<MirrorLists, String> {
+        let Live { copies: Copies { mirrors, .. }, stage } = self.live.as_mut().ok_or(STOPPED)?;
+        match (change, stage) {
+            (None, Stage::StandingBy(_, standby)) => standby.catches_up_to = Some(mirrors.ask_again()),
+            (None, _) => {}
+            (Some(_), _) if !mirrors.exist() => return Err(GAINING_MIRRORS.into()),
+            (Some(change), Stage::Ready(running)) => {
+                if let MirrorChange::Set(lists) = &change {
+                    check_stays_mirrored(mirrors, lists)?;
+                }
+                running.swaps.is_unrecorded |=
+                    mirrors.change_lists(io.net, change).map_err(|it| it.to_string())?;
+                mirrors.release_spares(io.net);
+            }
+            (Some(_), stage) => {
+                let what = stage.waiting_for().unwrap_or_default();
+                return Err(format!(
+                    "only the instance that serves can change the mirrors, and this one is waiting for {what}"
+                ));
+            }
         }
-        if let Some(Live { copies, .. }) = &mut self.live {
-            copies.mirrors.set(io.net, &mirrors, &spares).map_err(|failure| failure.to_string())?;
+        Ok(mirrors.lists_for_config())
+    }
+
+    /// The operator's word that no disk went back, so a majority is enough. It counts for the present wait alone, and is
+    /// refused if it would end none.
+    pub fn vouch(&mut self, io: &mut Io<'_>) -> Result<(), String> {
+        let has_ended_wait = self.call(io, M::vouch) == Some(true);
+        let Live { copies: Copies { mirrors, .. }, stage } = self.live.as_mut().ok_or(STOPPED)?;
+        let is_needed = matches!(stage.lack(mirrors), Some(Lack::Proof(_) | Lack::Tail));
+        if !is_needed && !has_ended_wait {
+            let what = stage.waiting_for().map(|what| format!("it is waiting for {what}"));
+            return Err(format!(
+                "that would change nothing: {}",
+                what.as_deref().unwrap_or("it waits for no proof")
+            ));
         }
-        (self.settings.mirrors, self.settings.spares) = (mirrors, spares);
+        tracing::warn!("the operator vouches that no disk went back");
+        mirrors.is_vouched = is_needed;
         Ok(())
     }
 
@@ -111,15 +160,16 @@ impl<M: Machine> Process<M> {
 
     pub fn status(&self, now: Time) -> JournalStatus {
         let Some(Live { copies, stage }) = &self.live else { return JournalStatus::default() };
-        JournalStatus::of(now, &self.settings, &copies.mirrors, stage, &self.writer)
+        JournalStatus::of(now, &self.settings, copies, stage, &self.writer)
     }
 
     fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
         let (key, mut mirrors) = (self.settings.key.public(), Mirrors::default());
         self.announce(io.net, None);
-        mirrors.set(io.net, &self.settings.mirrors, &self.settings.spares)?;
+        let JournalSettings { mirrors: listed, spares, .. } = &self.settings;
+        mirrors.look_at(io.net, MirrorLists { mirrors: listed.clone(), spares: spares.clone() })?;
         mirrors.has_standbys = self.settings.standby.is_some();
-        mirrors.instances = self.settings.standby.as_ref().map_or(0, StandbySettings::instances);
+        mirrors.folder = mirrors.seat_of_folder();
         if let Some(endpoint) = &self.settings.gateway {
             mirrors.use_gateway(io.net, endpoint, self.settings.key.derive("gateway"))?;
         }
@@ -142,7 +192,6 @@ impl<M: Machine> Process<M> {
             }
             tracing::warn!(%cause, "the journal is damaged: restoring it from the mirrors");
         }
-        mirrors.own_tip = store.durable(key).log.map_or(0, |log| log.tip);
         Ok(Live { copies: Copies::new(key, store, mirrors, self.settings.eager), stage })
     }
 
@@ -155,17 +204,18 @@ impl<M: Machine> Process<M> {
 
     fn round(&mut self, io: &mut Io<'_>, Live { mut copies, mut stage }: Live) -> Result<Live, Failure> {
         copies.store.complete(io.disk)?.failed.pop().map_or(Ok(()), |(_, failure)| Err(failure))?;
-        copies.mirrors.claim()?;
+        copies.mirrors.claim(io.now.time)?;
         if !matches!(stage, Stage::Ready(_)) {
             stage = self.advance_startup(io, &mut copies, stage)?;
         }
         if let Stage::Ready(running) = &mut stage {
-            copies.vet_mirrors(&running.sealer)?;
+            copies.vet_mirrors(io.disk, running)?;
             running.before_machine(io.now.time, &copies, &mut self.writer)?;
             self.machine.end_round(&mut context(io, &mut self.writer));
             self.writer.failure.take().map_or(Ok(()), Err)?;
             running.after_machine(io, &mut copies, &mut self.writer, &self.machine)?;
         }
+        self.lack_log.note(io.now.time, stage.lack(&copies.mirrors));
         copies.mirrors.end_round(io.now.time, io.net);
         Ok(Live { copies, stage })
     }
@@ -184,9 +234,13 @@ impl<M: Machine> Process<M> {
             self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =
                 (copies.mirrors.is_witnessed, copies.mirrors.exist());
+            self.writer.is_on_one_machine = copies.mirrors.share_a_machine(self.settings.machine);
             self.announce(io.net, copies.mirrors.epoch);
             let cx = &mut context(io, &mut self.writer);
             self.machine.start(cx);
+            if copies.mirrors.was_vouched {
+                self.machine.vouch(cx);
+            }
             self.lobby.release(cx, &mut self.machine);
         }
         Ok(stage)
@@ -197,6 +251,14 @@ impl<M: Machine> Process<M> {
             Ok(live) => self.live = Some(live),
             Err(failure) => self.halted = Some(failure.to_string()),
         }
+    }
+}
+
+fn check_stays_mirrored(mirrors: &Mirrors, lists: &MirrorLists) -> Result<(), &'static str> {
+    match (mirrors.exist(), lists.mirrors.is_empty()) {
+        (true, true) => Err(GIVING_UP_MIRRORS),
+        (false, false) => Err(GAINING_MIRRORS),
+        _ => Ok(()),
     }
 }
 
@@ -251,7 +313,7 @@ impl<M: Machine> Service for Process<M> {
             }
             starting => starting.startup_deadline(copies),
         };
-        earliest([own, copies.mirrors.deadline()])
+        earliest([own, self.lack_log.due_at, copies.mirrors.deadline()])
     }
 
     fn is_ready(&self) -> bool {

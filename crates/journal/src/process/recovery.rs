@@ -1,7 +1,7 @@
 //! The steps of a start: hear from the mirrors, check the log, take an epoch, and adopt the furthest log.
 //!
-//! The own disk may be old and cannot know it. But every commit is on one of any two mirrors, and once they have
-//! promised the new epoch, no earlier run can commit again. So the furthest log holds all that was ever committed.
+//! The own disk may be old and cannot know it. But once a [poll](super::quorum) of those who have promised the new
+//! epoch passes, no earlier run can commit again, and the furthest log holds all that was ever committed.
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use crate::protocol::Report;
 use crate::seal::Sealer;
 use crate::{Disk, FileId, History, Io, JournalSettings, Machine};
 
-/// How long a start that has heard from two of three mirrors waits for the last, which outlasts a second bad copy.
+/// How long a start that has heard from enough mirrors waits for the rest, which outlasts a second bad copy.
 const GRACE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Hearing {
             return Ok(Some(0));
         }
         if !self.attempt.is_checked {
-            self.note(Err(Lack::silence_in(copies.mirrors.voters(), Link::report).unwrap_or(Lack::Answers)));
+            self.note(Err(Lack::of_poll(&copies.mirrors, Link::report)));
             return Ok(None);
         }
         if self.attempt.rehearsal.is_none() {
@@ -88,9 +88,6 @@ impl Hearing {
 
     /// Returns whether nothing is lacking.
     pub fn note(&mut self, verdict: Result<(), Lack>) -> bool {
-        if let Some(lack) = verdict.err().filter(|lack| Some(*lack) != self.lack && *lack != Lack::Answers) {
-            tracing::warn!("waiting for {lack}");
-        }
         self.lack = verdict.err();
         verdict.is_ok()
     }
@@ -110,7 +107,7 @@ impl Hearing {
         let (epoch, settings) =
             (copies.mirrors.epoch.expect("a log is adopted under an epoch"), reading.settings);
         loop {
-            copies.mirrors.claim()?;
+            copies.mirrors.claim(io.now.time)?;
             if !self.has_promises(io.now.time, &mut copies.mirrors)
                 || !self.note(judge(copies, settings, self.everywhere, promised))
             {
@@ -137,7 +134,11 @@ impl Hearing {
     fn has_promises(&mut self, now: Time, mirrors: &mut Mirrors) -> bool {
         let attempt = &mut self.attempt;
         attempt.grace_is_over |= attempt.grace_ends.take_if(|end| now >= *end).is_some();
-        if !mirrors.have_quorum(promised) {
+        if !mirrors.may_start(promised) {
+            // A promise that is only on its way is no news.
+            if !mirrors.may_start(Link::report) {
+                self.note(Err(Lack::of_poll(mirrors, Link::report)));
+            }
             return false;
         }
         if mirrors.voters().all(|link| link.granted().is_some()) || attempt.grace_is_over {
@@ -170,11 +171,24 @@ impl Hearing {
         copies: &mut Copies,
         reading: &mut Reading<'_, impl Machine>,
     ) -> Result<bool, Failure> {
+        let is_checked = self.check_log(io, copies, reading)?;
+        if is_checked {
+            copies.mirrors.check_count(reading.settings, self.read.unwrap_or_default().0)?;
+        }
+        Ok(is_checked)
+    }
+
+    fn check_log(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        reading: &mut Reading<'_, impl Machine>,
+    ) -> Result<bool, Failure> {
         let is_recent = self.receive(io, &mut copies.mirrors) && self.had_quorum;
         if self.download.is_running() || !copies.mirrors.exist() {
             return Ok(!copies.mirrors.exist());
         }
-        let has_quorum = copies.mirrors.have_quorum(Link::report);
+        let has_quorum = copies.mirrors.may_start(Link::report);
         let own = copies.store.replica(copies.key).and_then(|own| own.log());
         let held = own.into_iter().chain(self.download.log()).max_by_key(|log| log.mark());
         let end = held.map(|log| log.mark().end());
@@ -197,8 +211,8 @@ impl Hearing {
             self.everywhere = read.everywhere;
             copies.mirrors.follow(io.net, &read.roster, reading.settings);
         }
-        match copies.mirrors.have_quorum(Link::report) {
-            true if !has_quorum => self.check(io, copies, reading),
+        match copies.mirrors.may_start(Link::report) {
+            true if !has_quorum => self.check_log(io, copies, reading),
             has_quorum => Ok(has_quorum),
         }
     }

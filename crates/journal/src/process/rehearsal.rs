@@ -33,10 +33,8 @@ impl Rehearsal {
         let voters = copies.mirrors.links.iter_mut().filter(|link| link.seat.votes());
         voters.flat_map(|link| &mut link.connection).for_each(|to| to.try_disk(self.token, self.log_bytes));
         copies.store.flush(disk);
-        let has_written = |report: &Report| {
-            report.token >= self.token
-                && report.condition.is_none_or(|it| it.tried >= self.token && !it.is_full)
-        };
+        let has_written =
+            |it: &Report| it.token.min(it.condition.tried) >= self.token && !it.condition.is_full;
         let heard = |link: &Link| link.report().filter(has_written);
         copies.store.has_written(self.own_block).then(|| {
             judge(copies, settings, self.everywhere, heard).and_then(|()| find_room(&copies.mirrors, heard))
@@ -44,12 +42,12 @@ impl Rehearsal {
     }
 }
 
-/// With standbys a start serves only once two mirrors hold its log. A primary goes on with one, and must not be fenced.
+/// A start serves only once most voters hold its log. A run that needs no more room must not be fenced for nothing.
 fn find_room(mirrors: &Mirrors, heard: impl Fn(&Link) -> Option<Report>) -> Result<(), Lack> {
-    let lacks_room = |link: &&Link| heard(link).and_then(|it| it.condition).is_some_and(|it| it.lacks_room);
-    for list in mirrors.lists().filter(|_| mirrors.has_standbys) {
-        let with_room = list.clone().filter(|link| heard(link).is_some() && !lacks_room(link)).count();
-        if let Some(full) = list.clone().find(lacks_room).filter(|_| with_room < 2) {
+    let lacks_room = |link: &&Link| heard(link).is_some_and(|it| it.condition.lacks_room);
+    for list in mirrors.lists().filter(|list| !list.has_folder) {
+        let with_room = list.mirrors().filter(|link| heard(link).is_some() && !lacks_room(link)).count();
+        if let Some(full) = list.mirrors().find(lacks_room).filter(|_| with_room < list.majority()) {
             return Err(Lack::Room(full.endpoint.key));
         }
     }

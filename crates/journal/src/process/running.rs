@@ -37,7 +37,7 @@ pub struct Running {
     pub sealer: Sealer,
     pub archive: Archive,
     upkeep: Upkeep,
-    swaps: Swaps,
+    pub swaps: Swaps,
     sizes: Sizes,
     checkpointing: Checkpointing,
     checkpointed_at: Time,

@@ -16,7 +16,7 @@ use super::rehearsal::Rehearsal;
 use super::replayer::Reading;
 use super::verdict::{Lack, judge};
 use crate::failure::Failure;
-use crate::protocol::{Bystanders, MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
+use crate::protocol::{MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
 use crate::seal::Sealer;
 use crate::{History, Io, JournalSettings, Machine, StandbySettings};
 
@@ -36,6 +36,8 @@ pub struct Standby {
     sealer: Sealer,
     has_checked: bool,
     check_at: Time,
+    /// The operator waits until it has read as far as the reports with this token.
+    pub catches_up_to: Option<u64>,
     /// With when it began.
     rehearsal: Option<(Rehearsal, Time)>,
     /// When the last one showed that this standby could start.
@@ -45,8 +47,6 @@ pub struct Standby {
     /// The last attempt failed where the own file ends.
     is_misaligned: bool,
     pub is_warm: bool,
-    /// What it last told the mirrors.
-    word: Bystanders,
     poll_at: Time,
     retry_at: Time,
     yields_until: Option<Time>,
@@ -59,12 +59,12 @@ impl Standby {
             sealer,
             has_checked: false,
             check_at: now,
+            catches_up_to: None,
             rehearsal: None,
             rehearsed_at: None,
             catching_up: None,
             is_misaligned: false,
             is_warm: false,
-            word: Bystanders::default(),
             poll_at: now,
             retry_at: now,
             yields_until: settings.yields.then_some(now + YIELD),
@@ -86,8 +86,10 @@ impl Standby {
         self.check_log(io, copies, hearing, reading)?;
         let is_free = self.is_free(copies, reading.settings, 0);
         if !is_free {
-            hearing.lack = None;
-        } else if self.has_checked && !hearing.is_downloading() {
+            (hearing.lack, copies.mirrors.is_vouched) = (None, false);
+        } else if !self.has_checked {
+            hearing.note(Err(Lack::of_poll(&copies.mirrors, Link::report)));
+        } else if !hearing.is_downloading() {
             let verdict = judge(copies, reading.settings, hearing.everywhere, Link::report);
             // No other instance has a better copy than the last primary, so it stops as a lone process does.
             if verdict == Err(Lack::SecondCopy) && was_last_primary(copies, reading.settings) {
@@ -123,7 +125,10 @@ impl Standby {
     ) -> Result<(), Failure> {
         let mut reports = copies.mirrors.links.iter().filter_map(Link::report);
         hearing.replayer.follows = reports.clone().any(|report| report.presence.is_long);
-        let is_due = hearing.replayer.follows || io.now.time >= self.check_at;
+        let has_answers =
+            |token| copies.mirrors.may_start(|link| link.report().filter(|it| it.token >= token));
+        let is_awaited = self.catches_up_to.is_some_and(has_answers);
+        let is_due = is_awaited || hearing.replayer.follows || io.now.time >= self.check_at;
         let has_news = reports.any(|report| {
             (is_due || report.presence.is_vacant)
                 && report.durable.log.is_some_and(|mark| hearing.is_news(mark))
@@ -135,6 +140,7 @@ impl Standby {
                 failure => failure,
             })?;
         }
+        self.catches_up_to.take_if(|_| is_awaited && !hearing.is_downloading());
         Ok(())
     }
 
@@ -164,17 +170,11 @@ impl Standby {
         if is_due {
             (self.poll_at, self.is_warm) = (now + STANDBY_POLL, is_warm);
         }
-        let epoch = copies.own().log().map(|log| log.epoch).unwrap_or_default();
-        let word = Bystanders { count: 1, instances: copies.mirrors.instances, epoch };
-        let has_changed = std::mem::replace(&mut self.word, word) != word;
         for connection in copies.mirrors.connections() {
             let is_new =
                 std::mem::replace(&mut connection.standing, Standing::Following) != Standing::Following;
             if is_new || is_due {
                 connection.channel.queue(&Request::StandBy { is_warm });
-            }
-            if is_new || has_changed {
-                connection.channel.queue(&Request::Vouch(word));
             }
         }
     }
@@ -217,9 +217,9 @@ impl Standby {
         let is_new =
             settings.instance() == 1 && reports.flat_map(|it| it.durable.log).all(|log| log.tip == 0);
         let agrees = |report: &Report| report.token >= token && report.presence.is_vacant;
-        // Without any two of its mirrors a primary cannot commit, even if it runs.
-        let is_vacant =
-            copies.mirrors.lists().all(|list| list.filter_map(Link::report).filter(agrees).count() >= 2);
+        // Without so many of its mirrors a primary cannot commit, even if it runs.
+        let is_vacant = (copies.mirrors.lists())
+            .all(|list| list.mirrors().filter_map(Link::report).filter(agrees).count() >= list.blocking());
         self.yields_until.is_none()
             && (was_last_primary(copies, settings) || is_vacant && (is_new || self.defers_until.is_none()))
     }

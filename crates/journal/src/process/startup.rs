@@ -6,7 +6,7 @@ use super::archive::{Restore, index_groups};
 use super::batch::Replayed;
 use super::copies::Copies;
 use super::forks::Vetting;
-use super::mirrors::Link;
+use super::mirrors::{Link, Mirrors};
 use super::recovery::{Hearing, choose_epoch};
 use super::replayer::Reading;
 use super::roster::{Cut, Doubt, cut_for};
@@ -14,7 +14,7 @@ use super::running::Running;
 use super::standby::Standby;
 use super::verdict::Lack;
 use crate::failure::Failure;
-use crate::log::{Log, Mark};
+use crate::log::Log;
 use crate::seal::{Sealer, sealed_by};
 use crate::store::Summary;
 use crate::{Io, Machine};
@@ -23,6 +23,8 @@ pub enum Stage {
     StandingBy(Box<Hearing>, Box<Standby>),
     /// Hearing from the mirrors, and fetching the furthest log. A standby may yet go back to standing by.
     Choosing(Box<Hearing>, Option<Box<Standby>>),
+    /// The machine has replayed this log, which lacks the data folder's last write. Only the operator can say why.
+    Doubting(Box<(Log, Replayed)>),
     /// The machine has replayed this log; the archive and the history catch up with it.
     Restoring(Running, Box<Log>, Restore),
     /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
@@ -36,12 +38,23 @@ pub struct Startup<'a, M> {
 }
 
 impl Stage {
+    pub fn lack(&self, mirrors: &Mirrors) -> Option<Lack> {
+        match self {
+            Self::StandingBy(hearing, _) | Self::Choosing(hearing, _) => hearing.lack,
+            Self::Doubting(_) => Some(Lack::Tail),
+            Self::Restoring(..) | Self::Installing(_) | Self::Ready(_) => {
+                mirrors.awaited_by_poll().map(|link| Lack::Proof(link.endpoint.key))
+            }
+        }
+    }
+
     pub fn waiting_for(&self) -> Option<String> {
         Some(match self {
             Self::StandingBy(hearing, _) => {
                 hearing.lack.map_or("its primary to fail: it is a standby".into(), |lack| lack.to_string())
             }
             Self::Choosing(hearing, _) => hearing.lack.unwrap_or(Lack::Answers).to_string(),
+            Self::Doubting(_) => Lack::Tail.to_string(),
             Self::Restoring(..) => "the history to be restored".into(),
             Self::Installing(_) => "the journal to reach enough copies".into(),
             Self::Ready(_) => return None,
@@ -55,16 +68,10 @@ impl Stage {
             }
             Self::Choosing(hearing, _) => hearing.deadline(&copies.mirrors),
             Self::Restoring(.., restore) if restore.is_busy => Some(Time(0)),
-            Self::Installing(_) if !awaits_own_disk(copies) => copies.deadline(true),
+            Self::Installing(_) => copies.deadline(true),
             _ => None,
         }
     }
-}
-
-/// With standbys the own disk gets the log first. So whichever instance a mirror's log names as its writer has that log
-/// too, and can start even if the other mirror is emptied.
-fn awaits_own_disk(copies: &Copies) -> bool {
-    copies.mirrors.has_standbys && copies.own().durable.log != copies.own().summary().log
 }
 
 impl<M: Machine> Startup<'_, M> {
@@ -79,28 +86,31 @@ impl<M: Machine> Startup<'_, M> {
                 self.choose(io, hearing, Some(standby))
             }
             Stage::Choosing(hearing, standby) => self.choose(io, hearing, standby),
+            Stage::Doubting(adopted) if !self.copies.mirrors.is_vouched => Ok(Stage::Doubting(adopted)),
+            Stage::Doubting(adopted) => {
+                let stage = self.restore(io, adopted.0, adopted.1)?;
+                self.advance(io, stage)
+            }
             Stage::Restoring(running, log, mut restore) => {
-                if !restore.step(
-                    io.disk,
-                    self.copies,
-                    (self.reading.history, &running.sealer),
-                    running.archive.settled,
-                )? {
+                if self.copies.store.is_saving_tail()
+                    || !restore.step(
+                        io.disk,
+                        self.copies,
+                        (self.reading.history, &running.sealer),
+                        running.archive.settled,
+                    )?
+                {
                     return Ok(Stage::Restoring(running, log, restore));
                 }
                 self.copies.store.change(self.copies.key).install(*log);
                 self.advance(io, Stage::Installing(running))
             }
             Stage::Installing(running) => {
-                self.copies.vet_mirrors(&running.sealer)?;
+                self.copies.vet_mirrors(io.disk, &running)?;
                 if self.is_installed(&running) {
                     return self.index_tail(running).map(Stage::Ready);
                 }
-                if awaits_own_disk(self.copies) {
-                    self.copies.store.flush(io.disk);
-                } else {
-                    self.copies.write_log(io, true);
-                }
+                self.copies.write_log(io, true);
                 Ok(Stage::Installing(running))
             }
             Stage::Ready(running) => Ok(Stage::Ready(running)),
@@ -130,14 +140,14 @@ impl<M: Machine> Startup<'_, M> {
         }
         let has_claimed = self.copies.mirrors.epoch.is_some();
         if has_claimed && let Some((log, replayed)) = hearing.adopt(io, self.copies, &mut self.reading)? {
+            self.copies.mirrors.is_witnessed = self.copies.mirrors.have_witnesses();
+            self.copies.mirrors.commit_to_log(io.now);
+            self.copies.mirrors.claim(io.now.time)?;
             let stage = self.restore(io, log, replayed)?;
             return self.advance(io, stage);
         }
         let is_taken = !has_claimed && !is_free(self.copies, 0);
-        let is_final = !matches!(
-            hearing.lack,
-            None | Some(Lack::Answers | Lack::Dropped(_) | Lack::ThirdMirror(_) | Lack::Room(_))
-        );
+        let is_final = hearing.lack.is_some_and(|lack| !lack.passes());
         match (standby, hearing.lack) {
             (Some(standby), _) if is_taken || is_final => {
                 tracing::info!("standing by again");
@@ -154,7 +164,9 @@ impl<M: Machine> Startup<'_, M> {
         let (copies, Reading { settings, history, .. }) = (&mut *self.copies, &mut self.reading);
         let (end, sealer) = (replayed.archive.end(), Sealer::new(&settings.key, log.epoch));
         let instance = copies.key.of_instance(settings.instance());
-        copies.vet_own(&sealer, &log, instance)?;
+        if !copies.vet_own(io.disk, &sealer, (&log, end), instance)? {
+            return Ok(Stage::Doubting(Box::new((log, replayed))));
+        }
         if settings.accept_loss {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
         }
@@ -170,10 +182,8 @@ impl<M: Machine> Startup<'_, M> {
         if archives.chain([copies.own().archived, history.indexed()]).any(|length| length > end) {
             return Err(Failure::HistoryAhead);
         }
-        (copies.mirrors.committed_to_log, copies.mirrors.has_list) = (true, true);
-        let conditions =
-            copies.mirrors.voters().filter_map(|link| link.granted().and(link.report())?.condition);
-        let has_witnesses = conditions.filter(|it| it.is_witness).count() >= 2;
+        let has_witnesses = copies.mirrors.is_witnessed;
+        copies.mirrors.was_vouched = std::mem::take(&mut copies.mirrors.is_vouched);
         // A run that died before its first batch made witnesses of its mirrors, and recorded no doubt of its own.
         let has_written =
             log.batches.last().and_then(|last| sealed_by(last)) == log.adopted.map(|it| it.epoch);
@@ -194,19 +204,16 @@ impl<M: Machine> Startup<'_, M> {
         ))
     }
 
-    /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it. With
-    /// standbys any start waits for two mirrors, so that an epoch which one mirror alone shows has confirmed nothing.
+    /// A first start waits for every copy, so that from then on a copy without a log is known to have lost it.
     fn is_installed(&self, running: &Running) -> bool {
         let (mark, mirrors) = (self.copies.own().summary().log, &self.copies.mirrors);
         let log_at = |link: &Link| link.granted()?.log;
         let everywhere =
             self.copies.own().durable.log == mark && mirrors.voters().all(|it| log_at(it).is_some());
-        let has_it = |link: &&Link| log_at(link).map(Mark::end) == mark.map(Mark::end);
-        let is_shown = !mirrors.has_standbys || mirrors.lists().all(|list| list.filter(has_it).count() >= 2);
         let tip = mark.map_or(0, |mark| mark.tip);
         let mut connections = mirrors.voters().flat_map(|link| &link.connection);
         let is_vetted = !connections.any(|to| matches!(to.vetting, Vetting::Reading { .. }));
-        running.safe_tip(self.copies) == Some(tip) && is_shown && is_vetted && (everywhere || tip > 0)
+        running.safe_tip(self.copies) == Some(tip) && is_vetted && (everywhere || tip > 0)
     }
 
     /// The end of the archive came with the log, and only now is it known to be committed.

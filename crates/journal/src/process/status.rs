@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use tallow_wire::{PublicKey, Time};
 
 use super::connection::Connection;
+use super::copies::Copies;
 use super::mirrors::{Link, Mirrors, Seat};
 use super::startup::Stage;
+use super::verdict::Lack;
 use super::writer::Writer;
 use crate::{Journal, JournalSettings};
 
@@ -21,13 +23,19 @@ pub struct JournalStatus {
     pub lag: Duration,
     /// Commits have stopped, so the process refuses new work.
     pub stalled: bool,
-    /// This run started from two mirrors that had not restarted, so its copies cannot have gone back together.
+    /// This run started from enough mirrors that had not restarted, so its copies cannot have gone back together.
     #[serde(default)]
     pub is_witnessed: bool,
+    /// This run began with `accept_loss`.
+    #[serde(default)]
+    pub has_accepted_loss: bool,
+    /// Why a mirror that is up cannot be used yet, and what would end that.
+    #[serde(default)]
+    pub poll_awaits: Option<String>,
     /// The own disk lacks what is over a few seconds old.
     #[serde(default)]
     pub disk_is_behind: bool,
-    /// Those that commits count on, and then any that the config names and that have yet to replace one.
+    /// Those that commits count on, and then any that have yet to replace one.
     pub mirrors: Vec<MirrorStatus>,
     /// The listed mirrors that commits do not count on. One that is being filled becomes `caught_up`.
     #[serde(default)]
@@ -38,23 +46,34 @@ pub struct JournalStatus {
     /// A standby follows it, though its config knows of none.
     #[serde(default)]
     pub has_unknown_standby: bool,
+    /// The config's mirrors and spares are not the journal's.
+    #[serde(default)]
+    pub config_differs: bool,
+    /// A change of the mirrors has yet to commit, or a standby has yet to look for one.
+    #[serde(default)]
+    pub is_changing: bool,
 }
 
 impl JournalStatus {
     pub fn config_problem(&self) -> Option<&'static str> {
+        let lists = self.config_differs.then_some(
+            "the config's `mirrors` and `spares` are not the journal's, which stay in force: run `tallow mirrors apply` to \
+             make the journal follow the config, or `tallow mirrors save` for the other way round",
+        );
         self.has_unknown_standby.then_some(
             "a standby runs, but this process started from a config that has none, so a takeover could take 30 s: \
              copy `public_address` from the standby's config, set `instance = 1`, and restart it",
-        )
+        ).or(lists)
     }
 
     pub(super) fn of(
         now: Time,
         settings: &JournalSettings,
-        mirrors: &Mirrors,
+        copies: &Copies,
         stage: &Stage,
         writer: &Writer,
     ) -> Self {
+        let mirrors = &copies.mirrors;
         let is_standby = matches!(stage, Stage::StandingBy(..));
         let is_sound = |link: &Link| link.connection.as_ref().is_some_and(|to| is_sound(to, is_standby, now));
         let status = |link: &Link| MirrorStatus {
@@ -78,10 +97,18 @@ impl JournalStatus {
             commits: writer.commits as u64,
             lag: writer.waited(now),
             stalled: writer.is_stalled(now),
-            is_witnessed: mirrors.is_witnessed,
+            is_witnessed: mirrors.is_witnessed || mirrors.was_vouched,
+            poll_awaits: mirrors.awaited_by_poll().map(|link| Lack::Proof(link.endpoint.key).to_string()),
             disk_is_behind: matches!(stage, Stage::Ready(running) if !running.own_backlog.is_short(now)),
             spares: spares.filter(|link| link.listing.is_some()).map(status).collect(),
+            has_accepted_loss: settings.accept_loss,
             mirrors: members,
+            config_differs: mirrors.config_differs(),
+            is_changing: match stage {
+                Stage::Ready(running) => !running.swaps.is_settled(running.safe_tip(copies)),
+                Stage::StandingBy(_, standby) => standby.catches_up_to.is_some(),
+                _ => false,
+            },
             has_unknown_standby: settings.standby.is_none()
                 && mirrors.links.iter().filter_map(Link::report).any(|it| it.presence.warm_standbys > 0),
             standby: settings
@@ -107,9 +134,9 @@ pub struct StandbyStatus {
     pub is_standby: bool,
     /// Whether a mirror hears an instance that has the journal.
     pub has_primary: bool,
-    /// Those that two mirrors hear, that hold nearly all of the history, and that have just rehearsed a start.
+    /// Those that most mirrors hear, that hold nearly all of the history, and that have just rehearsed a start.
     pub warm_standbys: u8,
-    /// Whether a standby would take over if the primary's machine were lost now.
+    /// Whether a standby would take over if the primary were lost now.
     pub can_take_over: bool,
 }
 
@@ -120,7 +147,7 @@ impl StandbyStatus {
         let sound = sound.flat_map(|link| &link.connection).filter(|to| is_sound(to, is_standby, now));
         let mut counts: Vec<_> = sound.filter_map(|to| Some(to.report?.presence.warm_standbys)).collect();
         counts.sort_unstable();
-        let warm_standbys = counts.iter().nth_back(1).copied().unwrap_or(0);
+        let warm_standbys = counts.iter().nth_back(mirrors.voters().count() / 2).copied().unwrap_or(0);
         let has_primary =
             mirrors.links.iter().filter_map(|link| link.report()).any(|it| it.presence.is_served);
         Self { instance, is_standby, has_primary, warm_standbys, can_take_over: warm_standbys > 0 }

@@ -2,10 +2,12 @@
 //!
 //! One function decides it for a standby's rehearsal, before a claim and after it.
 
-use tallow_wire::PublicKey;
+use std::time::Duration;
+
+use tallow_wire::{PublicKey, Time};
 
 use super::copies::Copies;
-use super::mirrors::Link;
+use super::mirrors::{Link, Mirrors};
 use crate::JournalSettings;
 use crate::log::Mark;
 use crate::protocol::Report;
@@ -18,24 +20,25 @@ pub enum Lack {
     #[error("the mirrors to answer: the journal counts on {0}, which the config does not name")]
     Dropped(PublicKey),
     #[error(
+        "mirror {0} to answer, since a voter that has restarted may have lost commits; start that mirror, or if it is \
+         gone and no disk was emptied or put back, run `tallow vouch`"
+    )]
+    Proof(PublicKey),
+    #[error("mirror {0} to answer, since the first start of this release needs them all")]
+    Upgrade(PublicKey),
+    #[error(
         "a second sound copy: two copies of the journal are lost or old; restore one, or set accept_loss"
     )]
     SecondCopy,
     #[error(
-        "instance {0}, the last primary: a mirror has restarted since it served, and may have lost commits; \
-         start that instance, on an empty disk if need be"
+        "instance {0} to give up its data folder's vote; restart it with the config that names this standby"
     )]
-    LastPrimary(u8),
+    Folder(u8),
     #[error(
-        "instance {0}, the last primary: a mirror has restarted since it served, and may have lost commits; \
-         start that instance and every standby, or the third mirror"
+        "a word on the data folder, which has a last write that the mirrors lack. If they were put back, bring their \
+         latest data and start again; if no mirror was, the write was never confirmed: run `tallow vouch`"
     )]
-    ThirdMirror(u8),
-    #[error(
-        "instance {0}, the last primary: it went on without mirror {1} while a standby was away; \
-         start that instance, on an empty disk if need be, or any mirror that is down"
-    )]
-    WrittenOff(u8, PublicKey),
+    Tail,
     #[error("room for the journal at mirror {0}: free some of its disk, or give it more memory")]
     Room(PublicKey),
     #[error("a copy of the journal: none has been found, and this is not its first start")]
@@ -45,14 +48,40 @@ pub enum Lack {
 }
 
 impl Lack {
-    /// None if all of these mirrors have been heard.
-    pub fn silence_in<'a>(
-        mirrors: impl Iterator<Item = &'a Link>,
-        heard: impl Fn(&Link) -> Option<Report>,
-    ) -> Option<Self> {
-        let link =
-            mirrors.filter(|link| heard(link).is_none()).min_by_key(|link| link.is_dropped_and_silent())?;
-        Some(if link.is_dropped_and_silent() { Self::Dropped(link.endpoint.key) } else { Self::Answers })
+    /// Why a start's poll does not pass.
+    pub fn of_poll(mirrors: &Mirrors, heard: impl Fn(&Link) -> Option<Report>) -> Self {
+        let has_log = mirrors.voters().filter_map(&heard).any(|report| report.durable.log.is_some());
+        match mirrors.silent_voter(&heard) {
+            Some(link) if has_log && mirrors.may_start_if(true, &heard) => Self::Proof(link.endpoint.key),
+            Some(link) if !mirrors.is_configured(link) => Self::Dropped(link.endpoint.key),
+            _ => Self::Answers,
+        }
+    }
+
+    /// Whether it may end while an instance holds on to its claim.
+    pub fn passes(self) -> bool {
+        matches!(self, Self::Answers | Self::Dropped(_) | Self::Proof(_) | Self::Upgrade(_) | Self::Room(_))
+    }
+}
+
+/// Logs a lack once it has lasted. Most end as soon as the next mirror has connected.
+#[derive(Default)]
+pub struct LackLog {
+    lack: Option<Lack>,
+    pub due_at: Option<Time>,
+}
+
+impl LackLog {
+    const PATIENCE: Duration = Duration::from_secs(1);
+
+    pub fn note(&mut self, now: Time, lack: Option<Lack>) {
+        let lack = lack.filter(|lack| *lack != Lack::Answers);
+        if std::mem::replace(&mut self.lack, lack) != lack {
+            self.due_at = lack.map(|_| now + Self::PATIENCE);
+        }
+        if let Some((lack, _)) = lack.zip(self.due_at.take_if(|at| now >= *at)) {
+            tracing::warn!("waiting for {lack}");
+        }
     }
 }
 
@@ -64,8 +93,8 @@ pub fn judge(
     heard: impl Fn(&Link) -> Option<Report>,
 ) -> Result<(), Lack> {
     let (mirrors, own) = (&copies.mirrors, copies.own().summary().log);
-    if !mirrors.have_quorum(&heard) {
-        return Err(Lack::silence_in(mirrors.voters(), heard).unwrap_or(Lack::Answers));
+    if !mirrors.may_start(&heard) {
+        return Err(Lack::of_poll(mirrors, heard));
     }
     let Some(furthest) = mirrors.links.iter().filter_map(|link| heard(link)?.durable.log).chain(own).max()
     else {
@@ -81,53 +110,28 @@ pub fn judge(
         }
         return Ok(());
     }
+    let writer = furthest.epoch.writer().unwrap_or(1);
+    if settings.standby.is_some() && mirrors.folder.votes() && writer != settings.instance() {
+        return Err(Lack::Folder(writer));
+    }
+    // A mirror that is to take the folder's place is not claimed yet.
+    let is_absent =
+        |link: &&Link| if link.seat.votes() { heard(link).is_none() } else { link.report().is_none() };
+    if let Some(link) =
+        mirrors.voters().chain(mirrors.awaited()).find(is_absent).filter(|_| mirrors.is_upgrade())
+    {
+        return Err(Lack::Upgrade(link.endpoint.key));
+    }
     // A first start waits for every copy, so once a batch exists, a copy without a log has lost it.
     let had_others = furthest.tip > 0 && copies.own().log().is_none_or(|log| log.mirrored);
     let is_sound = |log: Option<Mark>| log.is_some_and(|log| log.tip >= everywhere);
-    // Other instances have committed without an own disk that is of an earlier epoch.
-    let own_is_sound = is_sound(own.filter(|own| settings.standby.is_none() || own.epoch == furthest.epoch));
-    let writer = furthest.epoch.writer();
-    let other_writer = writer.filter(|writer| settings.standby.is_some() && *writer != settings.instance());
-    // An earlier release knows nothing of witnesses, whether as the mirror or as the log's writer.
-    let is_witness = |report: &Report| match report.condition.filter(|_| writer.is_some()) {
-        Some(condition) => condition.is_witness,
-        None => is_sound(report.durable.log),
-    };
-    for list in mirrors.lists() {
-        let reports = Vec::from_iter(list.clone().filter_map(&heard));
-        let unheard = Lack::silence_in(list.clone(), &heard);
-        let sound = reports.iter().filter(|report| is_sound(report.durable.log)).count();
-        if had_others && sound + usize::from(own_is_sound) < 2 {
-            return Err(unheard.unwrap_or(other_writer.map_or(Lack::SecondCopy, Lack::LastPrimary)));
-        }
-        if settings.standby.is_none() {
-            continue;
-        }
-        // A commit may be on the primary's disk and a single mirror, which then has only its own word for it.
-        let is_witnessed_but_for = |excluded: &[PublicKey]| {
-            let reports =
-                list.clone().filter(|link| !excluded.contains(&link.endpoint.key)).filter_map(&heard);
-            let epochs = reports.filter(is_witness).filter_map(|it| Some(it.durable.log?.epoch));
-            matches!(Vec::from_iter(epochs)[..], [one, two, ..] if one == two || unheard.is_none())
-        };
-        let written_off = Vec::from_iter(reports.iter().filter_map(|it| it.condition?.written_off));
-        // Only a primary that may still run relies on those, and one of an earlier release does not.
-        let is_witnessed = is_witnessed_but_for(if other_writer.is_some() { &written_off } else { &[] });
-        let is_writer = writer.map_or(own_is_sound || furthest.tip == 0, |_| other_writer.is_none());
-        // A later run would be on its instance's disk, so the silent third mirror need not be asked about one.
-        let is_last = writer == Some(settings.instance())
-            && reports.iter().all(|report| mirrors.others_stand_by(report, furthest.epoch));
-        match unheard {
-            _ if is_witnessed || is_last => {}
-            None if reports.len() == 3 || is_writer => {}
-            _ if let Some((writer, mirror)) = writer.zip(written_off.first())
-                && is_witnessed_but_for(&[]) =>
-            {
-                return Err(Lack::WrittenOff(writer, *mirror));
-            }
-            Some(Lack::Answers) => return Err(writer.map_or(Lack::Answers, Lack::ThirdMirror)),
-            Some(lack) => return Err(lack),
-            None => return Err(writer.map_or(Lack::SecondCopy, Lack::LastPrimary)),
+    for list in mirrors.lists().filter(|_| had_others) {
+        let logs = list.mirrors().filter_map(&heard).map(|report| report.durable.log);
+        if logs.chain(list.has_folder.then_some(own)).filter(|log| is_sound(*log)).count()
+            < list.blocking().max(2)
+        {
+            let is_any_silent = list.mirrors().any(|link| heard(link).is_none());
+            return Err(if is_any_silent { Lack::Answers } else { Lack::SecondCopy });
         }
     }
     Ok(())

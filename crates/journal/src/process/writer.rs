@@ -33,6 +33,7 @@ pub struct Writer {
     pub has_accepted_loss: bool,
     pub is_witnessed: bool,
     pub has_mirrors: bool,
+    pub is_on_one_machine: bool,
     /// The next batch must say that the books are old.
     pub marks_as_old: bool,
     gathering: Batch,
@@ -80,6 +81,7 @@ impl Writer {
             has_accepted_loss: false,
             is_witnessed: false,
             has_mirrors: false,
+            is_on_one_machine: false,
             marks_as_old: false,
             gathering,
             last_begun_at: Time(0),
@@ -257,6 +259,10 @@ impl Journal for Writer {
 
     fn has_mirrors(&self) -> bool {
         self.has_mirrors
+    }
+
+    fn is_on_one_machine(&self) -> bool {
+        self.is_on_one_machine
     }
 
     fn is_stalled(&self, now: Time) -> bool {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallow_wire::PublicKey;
 
 use crate::failure::Failure;
-use crate::{Disk, FileId, Sizes};
+use crate::{Disk, FileId, Sizes, Write};
 use archives::ArchiveWrites;
 pub use archives::read_archive;
 use replica::Update;
@@ -39,6 +39,8 @@ pub struct Store {
     blocks_begun: u64,
     blocks_written: u64,
     pub archive_writes: ArchiveWrites,
+    /// The tails that are being saved.
+    saving: BTreeSet<FileId>,
     /// Why the store started empty, if its ring was unreadable, or damaged before its tail.
     pub damage: Option<Failure>,
 }
@@ -87,6 +89,7 @@ impl Store {
             blocks_begun,
             blocks_written,
             archive_writes,
+            saving: BTreeSet::new(),
             damage,
         })
     }
@@ -105,6 +108,11 @@ impl Store {
 
     pub fn replica(&self, key: PublicKey) -> Option<&Replica> {
         self.replicas.get(&key)
+    }
+
+    /// For what is never stored.
+    pub fn replica_mut(&mut self, key: PublicKey) -> Option<&mut Replica> {
+        self.replicas.get_mut(&key)
     }
 
     pub fn holds_other_than(&self, key: PublicKey) -> bool {
@@ -139,6 +147,21 @@ impl Store {
 
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
+    }
+
+    /// Keeps batches that are about to be overwritten, in a file of their own.
+    pub fn save_tail(&mut self, disk: &mut dyn Disk, write: Write) {
+        if self.saving.insert(write.file) {
+            tracing::warn!(
+                "a copy has writes that seem never to have been confirmed: saving them to {}, which `tallow tail` reads",
+                write.file
+            );
+            disk.write(write);
+        }
+    }
+
+    pub fn is_saving_tail(&self) -> bool {
+        !self.saving.is_empty()
     }
 
     /// Starts to write all changes as one block, unless one is in flight.
@@ -211,7 +234,8 @@ impl Store {
                         completed.advanced.push(key);
                     }
                 }
-                (FileId::Log(_), Err(failure)) => return Err(failure),
+                (file @ FileId::Tail { .. }, Ok(())) => drop(self.saving.remove(&file)),
+                (FileId::Log(_) | FileId::Tail { .. }, Err(failure)) => return Err(failure),
             }
         }
         Ok(completed)

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallow_wire::PublicKey;
 
 use crate::Sizes;
+use crate::clock::{Clock, LOST_TIME};
 use crate::epoch::Epoch;
 use crate::log::{Log, Mark, Tail};
 
@@ -35,8 +35,8 @@ pub struct Replica {
     pub followed: Summary,
     /// See [`Condition::is_witness`](crate::protocol::Condition::is_witness). It is never stored.
     pub is_witness: bool,
-    /// Nor is this.
-    pub written_off: Option<PublicKey>,
+    /// Nor is this. It goes by the mirror's [`Uptime`](crate::clock::Uptime).
+    pub clock: Option<Clock>,
     log: Option<Log>,
     /// The last turn of the ring in which it was written, and the batch after which that turn has them all.
     written: Option<(u64, u64)>,
@@ -57,6 +57,17 @@ impl Replica {
 
     pub fn log_bytes(&self) -> usize {
         self.log.as_ref().map_or(0, |log| log.batches.bytes())
+    }
+
+    /// A mirror that has lost time stays behind, for every run to see, until one has polled. It is then no witness until
+    /// that run has filled it.
+    pub fn take_time(&mut self, told: Clock, follows_poll: bool) {
+        let has_lost_time = self.clock.is_some_and(|own| own.gap_to(told) >= LOST_TIME);
+        if follows_poll {
+            (self.clock, self.is_witness) = (Some(told), self.is_witness && !has_lost_time);
+        } else if !has_lost_time {
+            self.clock = self.clock.map(|own| own.follow(told));
+        }
     }
 
     pub fn install(&mut self, log: Log) {

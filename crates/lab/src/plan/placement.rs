@@ -25,6 +25,8 @@ pub struct Placement {
     /// How many machines in a row are near each other.
     per_region: usize,
     mirrors: usize,
+    /// How many of a journal's mirrors are meant for other machines.
+    copies: usize,
     machine_of: BTreeMap<Process, usize>,
     mirrors_of: BTreeMap<Process, Vec<usize>>,
     spares_of: BTreeMap<Process, Vec<usize>>,
@@ -35,17 +37,21 @@ impl Placement {
         let strikes_machines = plan.scenario.strikes_machines();
         let least = if strikes_machines { MACHINES_FOR_LOSSES } else { 1 };
         let machines = if hosts > 1 { hosts } else { plan.scenario.network.machines.unwrap_or(1).max(least) };
-        // A journal has no mirrors, two or three.
+        // A journal has no mirrors, two or three. With a standby, one more takes the place of its data folder.
         let asked = plan.scenario.network.mirrors;
         let copies = if asked == 0 { 0 } else { asked.clamp(2, 3) };
         let owners = plan.nodes.len() + plan.hubs.len();
-        let for_room = (owners * copies).div_ceil(JOURNALS_PER_MIRROR).div_ceil(machines);
+        let hubs_and_nodes =
+            (0..plan.hubs.len()).map(Process::Hub).chain((0..plan.nodes.len()).map(Process::Node));
+        let with_standby = hubs_and_nodes.filter(|owner| plan.has_standby(*owner)).count();
+        let for_room = (owners * copies + with_standby).div_ceil(JOURNALS_PER_MIRROR).div_ceil(machines);
         let per_region = machines / regions;
-        let for_distance = copies.div_ceil(per_region.saturating_sub(1).max(1));
+        let for_distance =
+            if per_region > 1 { copies.div_ceil(per_region - 1) } else { copies + with_standby.min(1) };
         let mirrors = machines * for_room.max(for_distance);
-        let mut placement = Self { hosts, groups: machines, per_region, mirrors, ..Self::default() };
+        let mut placement = Self { hosts, groups: machines, per_region, mirrors, copies, ..Self::default() };
         placement.spread(plan);
-        placement.assign_mirrors(copies);
+        placement.assign_mirrors(plan);
         if strikes_machines && copies > 0 {
             placement.assign_spares();
         }
@@ -89,8 +95,7 @@ impl Placement {
     /// that a lost machine's load is spread.
     fn further_machine(&self, process: Process, turn: usize) -> usize {
         let (Process::Mirror(index) | Process::Hub(index) | Process::Node(index)) = process;
-        let (home, near, taken) =
-            (self.machine_of[&process], self.per_region, 1 + self.mirrors_of(process).len());
+        let (home, near, taken) = (self.machine_of[&process], self.per_region, 1 + self.copies);
         let offset = if near > taken { taken + (index + turn) % (near - taken) } else { near - 1 };
         home - home % near + (home + offset) % near
     }
@@ -149,16 +154,18 @@ impl Placement {
     }
 
     /// A machine's journals go to the machines that follow it in its region, whose mirrors take turns.
-    fn assign_mirrors(&mut self, copies: usize) {
+    fn assign_mirrors(&mut self, plan: &Plan) {
         let (machines, near, others) = (self.groups, self.per_region, (self.per_region - 1).max(1));
         let mut turns = vec![0; machines];
         for (&owner, &home) in &self.machine_of {
             let mirror = |copy| {
-                let machine = home - home % near + (home + 1 + copy % others) % near;
+                let offset = if copy < self.copies { 1 + copy % others } else { 0 };
+                let machine = home - home % near + (home + offset) % near;
                 turns[machine] += 1;
                 machine + turns[machine] % (self.mirrors / machines) * machines
             };
-            self.mirrors_of.insert(owner, (0..copies).map(mirror).collect());
+            self.mirrors_of
+                .insert(owner, (0..self.copies + usize::from(plan.has_standby(owner))).map(mirror).collect());
         }
     }
 }

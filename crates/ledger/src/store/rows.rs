@@ -33,20 +33,33 @@ fn load_line(
     account: PublicKey,
     number: u64,
 ) -> Option<(v1::Line, Option<v1::Trace>, u64)> {
-    Place::Line(account, number).load(journal, |bytes| match bytes {
+    Place::Line(account, number).load(journal, read_line)
+}
+
+fn read_line(bytes: &[u8]) -> Result<(v1::Line, Option<v1::Trace>, u64), Malformed> {
+    match bytes {
         [3, body @ ..] => decode(body),
         [2, body @ ..] => decode(body).map(|(line, trace)| (line, Some(trace), 0)),
         _ => read_v1(bytes).map(|line| (line, None, 0)),
-    })
+    }
 }
 
 pub fn find_line(journal: &mut dyn Journal, account: PublicKey, number: u64) -> Option<Line> {
-    let (v1::Line { number, at, key, posting, memo }, trace, _) = load_line(journal, account, number)?;
+    load_line(journal, account, number).map(|(line, trace, _)| line_of(line, trace))
+}
+
+/// The line of a statement that an entry of history holds, if it holds one.
+pub fn line_in(entry: &Entry) -> Option<Line> {
+    let (line, trace, _) = read_line(&entry.value).ok()?;
+    (Place::Line(entry.owner.parse().ok()?, line.number).key() == entry.key).then(|| line_of(line, trace))
+}
+
+fn line_of(v1::Line { number, at, key, posting, memo }: v1::Line, trace: Option<v1::Trace>) -> Line {
     let trace = trace.map(|trace| match trace {
         v1::Trace::Wanted => Trace::Wanted,
         v1::Trace::Returns(key) => Trace::Returns(key),
     });
-    Some(Line { number, at, key, posting: posting.into(), memo, trace })
+    Line { number, at, key, posting: posting.into(), memo, trace }
 }
 
 /// How many of its `lines` come before the first that `is_later`, by its time and its place.

@@ -173,7 +173,10 @@ impl Api {
             format!("mirror {} is {state}{note}: it is at {}", mirror.key, mirror.address)
         });
         let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
-        let hubs = status.down_hubs.iter().map(|hub| format!("hub {hub} is down"));
+        let hubs = status.down_hubs.iter().map(|hub| match journal.has_accepted_loss {
+            true => format!("hub {hub} is down, and after accept_loss no lane there takes anything in until hub {hub} answers once"),
+            false => format!("hub {hub} is down"),
+        });
         let standby =
             journal.standby.filter(|it| !it.can_take_over).map(|_| "no standby could take over now");
         let standby = standby.or(journal.config_problem()).map(String::from);
@@ -248,19 +251,19 @@ fn only_reads(request: &Request) -> bool {
         || matches!(request, Request::Business(request) if request.only_reads())
 }
 
-/// Why the journal cannot commit, if it cannot. It can do without one copy.
+/// Why the journal cannot commit, if it cannot.
 fn obstacle(journal: &JournalStatus) -> Option<String> {
     let in_use = journal.mirrors.iter().filter(|mirror| !mirror.is_awaited);
     let (down, all) = (in_use.clone().filter(|mirror| !mirror.connected).count(), in_use.count());
     let refusal = journal.mirrors.iter().find_map(|mirror| mirror.refusal.as_ref());
-    if down > 1 {
+    if down > 1 && journal.stalled {
         Some(format!(
             "{down} of the node's {all} mirrors are down, so it can record nothing and takes no new work"
         ))
     } else if let Some(cause) = refusal.filter(|_| journal.stalled) {
         Some(format!("a mirror refuses the node's writes, so it takes no new work: {cause}"))
-    } else if journal.stalled && down == 1 && all == 2 && journal.mirrors.iter().all(|it| !it.caught_up) {
-        Some("one of the node's 2 mirrors is down, and the other has restarted or is behind, so it takes no new work".into())
+    } else if let Some(what) = journal.poll_awaits.as_ref().filter(|_| journal.stalled) {
+        Some(format!("the node takes no new work, and is waiting for {what}"))
     } else if journal.lag >= STALL {
         let copies = if all == 0 { "its disk is" } else { "its mirrors or its disk are" };
         Some(format!(

@@ -14,7 +14,6 @@ use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
-use super::permit::NOT_RESTORED;
 use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};
 use crate::inline::{Host, Inline};
@@ -75,7 +74,7 @@ fn awaited_hubs(node: &Node) -> Option<String> {
     (!hubs.is_empty()).then(|| {
         format!(
             "hub {} to show that the books are not old, since mirrors have restarted with the node; \
-             if no disk was put back, create the file {NOT_RESTORED} in the data folder",
+             bring a hub back, or if no disk was put back, run `tallow vouch`",
             hubs.join(" or ")
         )
     })

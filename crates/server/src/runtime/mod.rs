@@ -8,6 +8,7 @@ mod dispatcher;
 mod driver;
 mod filing;
 mod instance;
+mod machine;
 mod node;
 mod permit;
 mod priority;
@@ -18,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tallow_journal::pacing::MIRROR_ROUND;
-use tallow_journal::{JournalSettings, Machine, Mirror, Process, Service, Sizes};
+use tallow_journal::{JournalSettings, Machine, MachineId, Mirror, MirrorLists, Process, Service, Sizes};
 use tallow_ledger::Hub;
 use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey};
@@ -49,6 +50,11 @@ pub trait Harness {
 
     fn clock(&self, now: Now) -> Now {
         now
+    }
+
+    /// A lab, which plays many machines on one, says None.
+    fn machine(&self) -> Option<MachineId> {
+        machine::this_machine()
     }
 
     /// Called once, when the process has committed something since it became ready.
@@ -82,7 +88,7 @@ fn serve_hub(
     let work = async || tokio::try_join!(serving, hearing).map(drop);
     let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), work)?;
     let mut process =
-        journalled(Hub::new(hub)?.named(config.name).sealing(&key), key, &config, data.history()?);
+        journalled(Hub::new(hub)?.named(config.name).sealing(&key), key, &config, data.history()?, harness);
     process.machine_mut().set_operator(named.name(operator));
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
     let (mut modified, mut edited) = (None, None);
@@ -92,7 +98,7 @@ fn serve_hub(
         match side.signal()? {
             Some(Signal::Stop) => return Ok(Ending::Stopped),
             Some(Signal::Reload(config)) => {
-                set_mirrors(&mut process, &mut driver, config.process);
+                look_for_mirrors(&mut process, &mut driver, config.process);
                 process.machine_mut().set_operator(named.name(config.hub.operator));
                 match process.call(&mut driver.io(), Hub::record_operator) {
                     Some(Err(cause)) => tracing::error!(cause, "the operator's key stays as it was"),
@@ -104,6 +110,8 @@ fn serve_hub(
         for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+                Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
+                Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
             }
         }
         // A takeover reads the config as any start does, and may come in any round.
@@ -119,7 +127,7 @@ fn serve_hub(
         (progress.epoch, progress.has_committed) = (process.epoch(), process.has_committed());
         may_take_over &= !process.is_ready();
         if let Some(config) = edited.take_if(|_| process.is_ready()) {
-            set_mirrors(&mut process, &mut driver, config.process);
+            look_for_mirrors(&mut process, &mut driver, config.process);
             if let Err(cause) = process.machine_mut().set_assets(config.hub.assets) {
                 tracing::error!(cause, "the assets stay as they were");
             }
@@ -146,8 +154,10 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let serving = monitor.serve(config.monitor.clone());
     let side = Side::<MirrorConfig>::spawn(path, config.fixed(), driver.waker(), || serving)?;
     let gateway = config.gateway();
-    let mut mirror =
-        Mirror::new(config.clients, Sizes::REAL).with_memory(memory::available()).with_gateway(gateway);
+    let mut mirror = Mirror::new(config.clients, Sizes::REAL)
+        .with_memory(memory::available())
+        .with_gateway(gateway)
+        .on_machine(harness.machine());
     driver.start(&mut mirror)?;
     loop {
         driver.receive(&mut mirror, None)?;
@@ -169,6 +179,7 @@ fn journalled<M: Machine>(
     key: SecretKey,
     config: &ProcessConfig,
     history: HistoryIndex,
+    harness: &dyn Harness,
 ) -> Process<M> {
     let accept_loss = accepts_loss(config);
     if accept_loss {
@@ -184,13 +195,18 @@ fn journalled<M: Machine>(
         spares: config.spares.clone(),
         gateway: config.gateway.clone(),
         standby: standby_settings(config),
+        machine: harness.machine(),
         ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
     };
     Process::new(settings, machine, Box::new(history))
 }
 
-fn set_mirrors<M: Machine>(process: &mut Process<M>, driver: &mut Driver<'_>, config: ProcessConfig) {
-    if let Err(cause) = process.set_mirrors(&mut driver.io(), config.mirrors, config.spares) {
+fn look_for_mirrors<M: Machine>(process: &mut Process<M>, driver: &mut Driver<'_>, config: ProcessConfig) {
+    if let Err(cause) = process
+        .look_for_mirrors(&mut driver.io(), MirrorLists { mirrors: config.mirrors, spares: config.spares })
+    {
         tracing::error!(cause, "the mirrors stay as they were");
+    } else if let Some(problem) = process.status(driver.now().time).config_problem() {
+        tracing::error!("{problem}");
     }
 }

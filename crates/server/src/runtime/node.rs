@@ -1,11 +1,10 @@
 //! A node's loop: the common rounds, with requests going in and outputs coming out.
 
-use std::mem::take;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use tallow_engine::{Engine, Node, Request, Status};
+use tallow_engine::{Engine, Node, Status};
 use tallow_journal::{JournalStatus, Service};
 use tallow_wire::Time;
 use tokio::sync::oneshot::error::RecvError;
@@ -16,11 +15,11 @@ use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
 use super::filing::Filing;
 use super::instance::{Ending, Progress, run_instance};
-use super::permit::{Permit, take_not_restored, void_not_restored};
+use super::permit::Permit;
 use super::priority::Priority;
 use super::reload::{Reloader, poll_feeds};
 use super::side::{Side, Signal};
-use super::{Harness, journalled, set_mirrors};
+use super::{Harness, journalled, look_for_mirrors};
 use crate::Handle;
 use crate::api::ApiSettings;
 use crate::config::{Config, NodeConfig, read_key};
@@ -59,10 +58,6 @@ fn serve_node<E: Engine>(
     let (filing, file) = Filing::open(path, &config);
     let (fixed, NodeConfig { process: config, api, feed, webhooks, node: _ }) = (config.fixed(), config);
     let (engine, at_start) = (Node::new(key.clone(), file).map_err(anyhow::Error::msg)?, filing.clone());
-    let is_vouched_for = take_not_restored(&config)?;
-    // With standbys the node's start may be long in coming, so the loop holds the operator's word until then.
-    let mut holds_word = is_vouched_for && config.instance.is_some();
-    let engine = engine.vouched_for(is_vouched_for && !holds_word);
     let engine = wrap(engine.rereading(Box::new(|| at_start.at_start())))?;
     let mut sockets = open_sockets(&key, config.listen)?;
     let inline = Inline::new(&mut sockets)?;
@@ -72,7 +67,7 @@ fn serve_node<E: Engine>(
     let (mut dispatcher, access) =
         Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());
     let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone(), access.node.clone())?;
-    let mut process = journalled(engine, key.clone(), &config, history);
+    let mut process = journalled(engine, key.clone(), &config, history, harness);
     let handle = access.node.clone();
     let first_answer = dispatcher.started();
     let (to_file, configs) = mpsc::unbounded_channel();
@@ -122,7 +117,7 @@ fn serve_node<E: Engine>(
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
             }
             Some(Signal::Reload(config)) => {
-                set_mirrors(&mut process, &mut driver, config.process.clone());
+                look_for_mirrors(&mut process, &mut driver, config.process.clone());
                 reloader.reload(&mut dispatcher, config);
             }
             None => {}
@@ -130,24 +125,14 @@ fn serve_node<E: Engine>(
         for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+                Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
+                Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
             }
         }
         if driver.was_called() && dispatcher.is_asked_to_hand_over() && drain.is_none() {
             tracing::info!("draining, to hand over");
             (ending, drain) =
                 (Ending::HandedOver, Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain())));
-        }
-        // A restart would leave the wait to a standby. `hear_hubs` calls for as long as it lasts.
-        let is_waiting = || process.is_ready() && !process.machine().node().awaited_hubs().is_empty();
-        if (process.is_ready() && take(&mut holds_word))
-            || (driver.was_called() && is_waiting() && take_not_restored(&config)?)
-        {
-            drop(dispatcher.ask_for_loop(Request::Vouch));
-        }
-        if !process.is_ready()
-            && process.status(driver.now().time).standby.is_some_and(|it| it.is_standby && it.has_primary)
-        {
-            void_not_restored(&config, take(&mut holds_word))?;
         }
         if round == Round::Full {
             dispatcher.take_in(&mut process, &mut driver);

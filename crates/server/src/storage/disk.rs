@@ -74,7 +74,7 @@ impl Disk for ThreadedDisk {
         self.pending += 1;
         let (thread, name) = match write.file {
             FileId::Log(_) => (&mut self.log, "journal"),
-            FileId::Archive(_) => (&mut self.archives, "archive"),
+            FileId::Archive(_) | FileId::Tail { .. } => (&mut self.archives, "archive"),
         };
         match thread.take().map_or_else(|| self.writer.spawn(name), Ok) {
             Ok(sender) => thread.insert(sender).send(write).expect("a writer outlives its sender"),

@@ -76,6 +76,10 @@ impl Booking {
             {
                 Exit::Refused.because(refusal)
             }
+            HubError::Refused(Refusal::Busy) => Exit::unknown(
+                "the hub takes no orders now, and `tallow status` says if it waits for something",
+                &self.key,
+            ),
             other => Exit::unknown(other, &self.key),
         }
     }

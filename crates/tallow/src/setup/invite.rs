@@ -94,6 +94,13 @@ pub struct HostPort {
     pub port: u16,
 }
 
+impl HostPort {
+    /// So many ports further on.
+    pub fn further(&self, ports: u16) -> anyhow::Result<Self> {
+        Ok(Self { port: self.port.checked_add(ports).context("choose a port below 65533")?, ..self.clone() })
+    }
+}
+
 impl FromStr for HostPort {
     type Err = anyhow::Error;
 

@@ -17,9 +17,10 @@ use tallow_server::config::{
     Config, HubConfig, NodeConfig, Token, random_bytes, read_key, write_key, write_private,
 };
 use tallow_server::storage::{StampFile, mirror_key_in};
-use tallow_wire::{PublicKey, SecretKey, TokenHash};
+use tallow_wire::{Endpoint, PublicKey, SecretKey, TokenHash};
 
 use crate::output::{Format, columns, print, row};
+use crate::voters::{toml_entry, toml_list};
 pub use invite::Invite;
 use invite::{HostPort, Role};
 pub use standby::InitStandby;
@@ -30,6 +31,9 @@ pub const OPERATOR_KEY_FILE: &str = "operator.key";
 const CONFIG_FILE: &str = "tallow.toml";
 const KEY_FILE: &str = "secret.key";
 const DATA_FOLDER: &str = "data";
+const STANDBY_FOLDER: &str = "standby";
+/// A mirror beside an instance listens this many ports further on.
+const MIRROR_PORT: u16 = 2;
 
 #[derive(Args)]
 pub struct ConfigFile {
@@ -43,10 +47,15 @@ pub struct ConfigFile {
 struct Place {
     /// What others will call it
     name: Name,
-    /// Where others reach it. The next three ports serve its API and any local mirrors, on loopback
+    /// Where others reach it. The next three ports serve its API and any mirrors on its machine
     #[arg(long, value_name = "HOST:PORT")]
     address: HostPort,
-    /// Where a mirror will run; give two. Without this, both run on this machine
+    /// Where a standby will run, for a layout that outlives any one machine. It and the primary each get a mirror
+    /// beside them, two ports on
+    #[arg(long, value_name = "HOST:PORT", requires = "mirrors")]
+    standby: Option<HostPort>,
+    /// Where a mirror will run on a further machine. Give one with --standby, and otherwise two. Without this, two run
+    /// on this machine
     #[arg(long = "mirror", value_name = "HOST:PORT")]
     mirrors: Vec<HostPort>,
     /// Keep the only copy of the books on this disk
@@ -127,7 +136,7 @@ impl InitNode {
         }
         let invite = invite_in(&config)?;
         let address = Address { node: invite.endpoint.key.node_id(), method, account: OWN_ACCOUNT.parse()? };
-        place.report("node", &invite, Some(address))
+        place.finish("node", Some(address))
     }
 }
 
@@ -143,7 +152,7 @@ impl InitHub {
         }
         let assets: String =
             settings.assets.iter().map(|(asset, places)| format!("{asset} = {places}\n")).collect();
-        let config = place.write(|process| {
+        place.write(|process| {
             format!(
                 include_str!("hub.toml.in"),
                 process = process,
@@ -152,14 +161,18 @@ impl InitHub {
             )
         })?;
         write_key(&operator_file, &operator)?;
-        place.report("hub", &invite_in(&config)?, None)
+        place.finish("hub", None)
     }
 }
 
 impl InitMirror {
     pub fn run(self) -> anyhow::Result<()> {
-        let entry = write_mirror(&self.dir, Path::new(DATA_FOLDER), &self.address, &self.clients)?;
-        print(format!("Add this to `mirrors` in each client's config, and send the client SIGHUP:\n{entry}"))
+        let mirror = write_mirror(&self.dir, Path::new(DATA_FOLDER), &self.address, &self.clients)?;
+        print(format!(
+            "{}\n\nStart it, and give that to `tallow mirrors add` at each client. In a config's `mirrors` it reads:\n{}",
+            columns([row!["Mirror", format!("{}@{}", mirror.key, mirror.address)]]),
+            toml_entry(&mirror)
+        ))
     }
 }
 
@@ -179,17 +192,38 @@ impl Keygen {
 
 impl Place {
     fn local(&self, offset: u16) -> anyhow::Result<HostPort> {
-        let port = self.address.port.checked_add(offset).context("choose a port below 65533")?;
-        Ok(HostPort { host: Ipv4Addr::LOCALHOST.to_string(), port })
+        Ok(HostPort { host: Ipv4Addr::LOCALHOST.to_string(), ..self.address.further(offset)? })
     }
 
     fn mirrors(&self) -> anyhow::Result<Vec<(PathBuf, HostPort)>> {
-        let addresses = match self.mirrors.len() {
-            0 if self.no_mirrors => Vec::new(),
-            0 => vec![self.local(2)?, self.local(3)?],
-            2 | 3 => self.mirrors.clone(),
-            _ => anyhow::bail!("a journal has two or three mirrors: give --mirror for each"),
+        let addresses = match (&self.standby, self.mirrors.len()) {
+            (None, 0) if self.no_mirrors => Vec::new(),
+            (None, 0) => vec![self.local(2)?, self.local(3)?],
+            (None, 2 | 3) => self.mirrors.clone(),
+            (None, _) => {
+                anyhow::bail!("a journal has two or three mirrors: give --mirror for each, or add --standby")
+            }
+            (Some(standby), 1..=3) => [self.address.further(MIRROR_PORT)?, standby.further(MIRROR_PORT)?]
+                .into_iter()
+                .chain(self.mirrors.clone())
+                .collect(),
+            (Some(_), _) => anyhow::bail!("beside a standby, give --mirror one to three times"),
         };
+        let instances = || self.standby.iter().chain([&self.address]);
+        let apis = instances().map(|it| it.further(1)).collect::<anyhow::Result<Vec<_>>>()?;
+        let all = Vec::from_iter(instances().chain(&apis).chain(&addresses).map(HostPort::to_string));
+        if let Some(twice) = all.iter().find(|one| all.iter().filter(|other| other == one).count() > 1) {
+            anyhow::bail!(
+                "two processes would listen at {twice}: give each machine its own host, or other ports"
+            );
+        }
+        let is_local = |address: &HostPort| listen_address(address).ip().is_loopback();
+        ensure!(
+            self.standby.is_none()
+                || instances().all(is_local)
+                || !instances().chain(&addresses).any(is_local),
+            "other machines cannot reach an address on this one's loopback: name each machine as the others know it"
+        );
         Ok((1..).map(|number| self.dir.join(format!("mirror-{number}"))).zip(addresses).collect())
     }
 
@@ -199,8 +233,11 @@ impl Place {
         let is_local = |address: &HostPort| listen_address(address).ip().is_loopback();
         let has_local = mirrors.iter().any(|(_, address)| is_local(address));
         let state = has_local.then(|| state_folder_outside(&self.dir)).transpose()?;
+        if self.standby.is_some() {
+            check_is_free(&self.dir.join(STANDBY_FOLDER))?;
+        }
         let (path, key) = claim(&self.dir)?;
-        let mut entries = String::new();
+        let mut entries = Vec::new();
         for (number, (folder, address)) in (1..).zip(mirrors) {
             let data = match &state {
                 Some(state) if is_local(&address) => state.join(format!("{key}-mirror-{number}")),
@@ -211,7 +248,7 @@ impl Place {
             {
                 write_key(&folder.join(KEY_FILE), &kept)?;
             }
-            entries += &format!("    {},\n", write_mirror(&folder, &data, &address, &[key])?);
+            entries.push(write_mirror(&folder, &data, &address, &[key])?);
         }
         let process = format!(
             include_str!("process.toml.in"),
@@ -219,19 +256,27 @@ impl Place {
             key_file = KEY_FILE,
             listen = listen_address(&self.address),
             address = self.address,
-            mirrors = entries,
+            mirrors = toml_list(&entries),
         );
         Permit::grant(&self.dir)?;
         write_private(&path, config(process)).map(|()| path)
     }
 
-    fn report(&self, command: &str, invite: &Invite, address: Option<Address>) -> anyhow::Result<()> {
-        let start =
-            |command, folder: &Path| format!("tallow {command} -c {}", folder.join(CONFIG_FILE).display());
-        let mut commands: Vec<_> =
-            self.mirrors()?.iter().map(|(folder, _)| start("mirror", folder)).collect();
-        commands.push(start(command, &self.dir));
-        let key = invite.endpoint.key;
+    /// Writes the standby's folder, which is made from the finished primary's, and says what to start where.
+    fn finish(&self, command: &str, address: Option<Address>) -> anyhow::Result<()> {
+        let config = self.dir.join(CONFIG_FILE);
+        let mirrors =
+            self.mirrors()?.into_iter().map(|(folder, at)| (at.host, start_command("mirror", &folder)));
+        let mut starts =
+            Vec::from_iter(mirrors.chain([(self.address.host.clone(), start_command(command, &self.dir))]));
+        if let Some(standby) = &self.standby {
+            let folder = self.dir.join(STANDBY_FOLDER);
+            InitStandby::new(standby, &folder, &config).write()?;
+            starts.push((standby.host.clone(), start_command(command, &folder)));
+        }
+        let invite = invite_in(&config)?;
+        let (key, commands) =
+            (invite.endpoint.key, Vec::from_iter(starts.iter().map(|(_, command)| command.as_str())));
         let report = json!({"key": key, "invite": invite.to_string(), "address": address, "start": commands});
         let advice = match (self.no_mirrors, self.mirrors.is_empty()) {
             (true, _) => "There are no mirrors: if this disk is lost, so are the books.",
@@ -239,12 +284,19 @@ impl Place {
                 "The mirrors keep their copies outside this folder, but share this machine: \
                  move them to others before you hold real money."
             }
-            (false, false) => "Move each mirror's folder to the machine that will run it.",
+            (false, false) => "Move each folder to the machine that will run it.",
+        };
+        let line = |(host, command): &(String, String)| match self.mirrors.is_empty() {
+            true => command.clone(),
+            false => format!("{command}  # on {host}"),
         };
         self.format.show(&report, |_| {
             let facts = [row!["Key", key], row!["Invite", invite]].into_iter();
             let facts = columns(facts.chain(address.map(|address| row!["Address", address])));
-            format!("{facts}\n\n{advice} To start:\n  {}", commands.join("\n  "))
+            format!(
+                "{facts}\n\n{advice} To start:\n  {}",
+                Vec::from_iter(starts.iter().map(line)).join("\n  ")
+            )
         })
     }
 }
@@ -268,13 +320,12 @@ fn state_folder_outside(folder: &Path) -> anyhow::Result<PathBuf> {
     Ok(state)
 }
 
-/// Returns the mirror's entry for its clients' configs.
 fn write_mirror(
     folder: &Path,
     data: &Path,
     address: &HostPort,
     clients: &[PublicKey],
-) -> anyhow::Result<String> {
+) -> anyhow::Result<Endpoint> {
     let (path, key) = claim(folder)?;
     let (listen, clients) = (listen_address(address), toml::Value::try_from(clients)?);
     let data = toml::Value::try_from(data)?;
@@ -286,15 +337,25 @@ fn write_mirror(
         clients = clients
     );
     write_private(&path, &config)?;
-    Ok(format!("{{ key = \"{key}\", address = \"{address}\" }}"))
+    Ok(Endpoint { key, address: address.to_string() })
 }
 
 /// Gives a folder that has no config yet its key, and says where the config goes.
 fn claim(folder: &Path) -> anyhow::Result<(PathBuf, PublicKey)> {
     let (config, key_file) = (folder.join(CONFIG_FILE), folder.join(KEY_FILE));
-    ensure!(!config.exists(), "{} already exists: choose another folder with --dir", config.display());
+    check_is_free(folder)?;
     let key = key_for(&key_file)?;
     write_key(&key_file, &key).map(|()| (config, key.public()))
+}
+
+fn check_is_free(folder: &Path) -> anyhow::Result<()> {
+    let config = folder.join(CONFIG_FILE);
+    ensure!(!config.exists(), "{} already exists: choose another folder with --dir", config.display());
+    Ok(())
+}
+
+fn start_command(command: &str, folder: &Path) -> String {
+    format!("tallow {command} -c {}", folder.join(CONFIG_FILE).display())
 }
 
 fn key_for(file: &Path) -> anyhow::Result<SecretKey> {

@@ -122,9 +122,7 @@ impl Fetch {
                 let rest = self.bytes.split_off(sound);
                 return Next::Groups(std::mem::replace(&mut self.bytes, rest));
             }
-            let all_heard = copies.mirrors.voters().all(|link| {
-                link.readable().is_some() || copies.mirrors.is_given_up(link, |it| it.readable().is_some())
-            });
+            let all_heard = copies.mirrors.voters().all(|link| link.readable().is_some());
             let Some(source) = self.choose_source(copies, range.start) else {
                 return if all_heard { Next::Lost } else { Next::Pending };
             };

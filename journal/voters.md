@@ -1,0 +1,83 @@
+# Who votes
+
+## The problem
+
+At 0873548 a commit needed all copies but one, of the own disk and two or three mirrors. With a standby, "the own disk" is another disk after each takeover.
+Three mechanisms patched that: only the last primary could start after a mirror's restart, the standbys gave their word that no later run had served, and a primary wrote lost mirrors off.
+Twelve bugs were open, and a safe node took five machines. Two of the bugs lost confirmed payments with one bad disk.
+
+Putting that code on three machines was not safe either. With the standby's machine put back, its word let a fenced primary confirm in 3 runs of 3 (`restored-machine-vouches-for-fenced-primary`), and in 0 of 4 with the folder's vote taken away.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| **The folder votes only without standbys** (chosen) | A trial added 51 lines and deleted 238. A node without standbys commits as before. Three machines | A standby needs three mirrors |
+| One kind of replica | One rule | It loses the mirrors' shared sync, which makes commits 5 to 8 times quicker ([commits.md](commits.md)) |
+| A Raft library | Not ours to write | It assumes that no disk goes back, so witnesses and polls would still be ours |
+| Three mirrors for every node | One branch fewer | A migration for everyone |
+| More patches | No upgrade step | Each earlier one had opened the next bug |
+
+Others promise no more. etcd says to remove a member that lost data, and not to restart it from a backup. TigerBeetle wants a machine for each replica, and stays down when too much has failed.
+PostgreSQL's synchronous replication can lose data if both servers fail, and openraft calls a lost log undefined.
+
+[The rules](../docs/internals/journal.md#voters) are in the manual. Each old "no rule can tell these two histories apart" was true. But where two histories look alike, waiting is safe in both, and only two bugs leave nothing to wait for.
+
+## The model
+
+`crates/journal/tests/model` has up to three runs, two payments and two bad disks in turn, with twins, swaps, vouching and a primary of 0873548.
+
+| Case | States | Loss |
+|---|---|---|
+| Three mirrors, two runs; three runs; three with slow polls | 1.0, 0.9 and 7.7 million | None |
+| The folder and two mirrors, with a twin; and three mirrors | 1.3 and 0.4 million | None |
+| Four mirrors; without the clock; five mirrors | 70, 21 and 28 thousand | None |
+| An upgrade under an old primary | 68 thousand | None |
+| A swap in a takeover; in two; the folder's leaving | 15, 16 and 8.7 million | None |
+| Restarts and vouching | 42 million | None |
+| Without any one of 15 parts of the rules; with two bad disks at once | 2 thousand to 1.2 million | Each |
+
+It found that beside three mirrors the folder must not count in the poll before a refill, since a twin may have its seat.
+It leaves out checkpoints, archives, gateways, first starts, `accept_loss`, hubs, swaps that change the number of voters, timing and progress. It assumes that lost time is noticed.
+Reading the code against it showed one more hole in 0873548: a mirror whose promise came after a start's last question was written to without a poll.
+
+## The price
+
+Three voters with one away now wait when another restarts, where the standbys' word or a write-off went on. Five fixed bugs' scripts met that, and hold with four mirrors on the same machines.
+So that nobody ends up with fewer copies, a mirror takes the folder's place on its machine, and the upgrade refuses to go on without it. The machine is known by its host in `public_address`, since an old primary reports no boot id.
+
+A stopped node no longer takes a new mirror from its config in the place of a lost one. That was an operator's word in disguise, and a way for an old file to change the voters. It is now `tallow vouch` and `tallow mirrors add`.
+
+## Lost time
+
+The first plan had the mirror drop its own witness flag when a write's time was 2 s ahead of its count. That misses writes which waited in a connection while the machine was put back: their times are old too.
+So the mirror only counts and reports, and the run judges every report, the answer to a write included. The count is set again only after a poll. A false alarm, as when the primary itself was paused, costs one round trip.
+
+Each run carries the clock on from its witnesses. With a clock for each run, a mirror that was put back to before a takeover could not be compared with any other.
+
+Watching the mirror's own clock for a jump would have passed the test, which freezes a process. It would not notice a virtual machine, whose clock goes back with it.
+
+## The operator's word
+
+The file `not-restored` outlived its moment: a standby that was cut off kept it through a later restore. `tallow vouch` is refused unless it ends a wait there and then, and lapses when any mirror connects.
+
+## A hub's roll call
+
+One snapshot puts back all the voters of one machine, which is the default layout. Such a hub gave up on absent nodes after at most 34 s, and took orders on old data. It now waits for all, or for `vouch`.
+A member that stays away can therefore stop it at each reboot until the operator speaks. That is the price of one machine: on three, the limit stays.
+
+## What is still lost
+
+Two bad voters at once lose what only they held ([loss-that-no-hub-heard](bugs/loss-that-no-hub-heard.md)). A single extra commit on a copy that a start never heard looks like any crash's tail,
+so it is saved to a file before it is overwritten ([unheard-copy-loses-last-commit](bugs/unheard-copy-loses-last-commit.md)). Saving that copy's whole log would need no offset into the archive, but would leave megabytes behind at many ordinary takeovers.
+
+## Slow machines
+
+The trial's p99 in ms, over three runs of 10 s at 2,000 payments a second, on four shared cores:
+
+| Case | 0873548 | Trial |
+|---|---|---|
+| Calm | 39 to 73 | 30 to 226 |
+| A killed primary | 126 to 191 | 112 to 262 |
+| The primary and one of three mirrors have syncs of 200 ms | 11,532 to 12,250 | 57 to 116 |
+| `handover` with one packet at a frozen peer | 4,314 to 4,772 | 494 to 635 |
