@@ -1,6 +1,7 @@
 """The standby is down, one of three mirrors falls silent, and another restarts before the primary has noticed. Commits stop.
 
 The primary, two mirrors and the spare are sound. With --control the restart comes 13 s later.
+The fourth mirror is the one on the primary's machine, which votes in place of its data folder.
 """
 
 import time
@@ -11,8 +12,8 @@ from operators import Network, within
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    site = Site(net, net.hub("york", "USD:2"), mirrors=3, spares=1, standbys=1).start()
-    silent, restarted, _ = site.mirrors
+    site = Site(net, net.hub("york", "USD:2"), mirrors=4, spares=1, standbys=1).start()
+    silent, restarted, *_ = site.mirrors
     site.standbys[0].kill()
     silent.pause()
     time.sleep(13 if control else 1)

@@ -2,6 +2,7 @@
 
 The primary never stops, and its own disk, two mirrors and the spare are up and sound. Release 4724764 goes on.
 With --control the standby stays up.
+The fourth mirror is the one on the primary's machine, which votes in place of its data folder.
 """
 
 import time
@@ -12,9 +13,9 @@ from operators import Network, within
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
-    site = Site(net, hub, mirrors=3, spares=1, standbys=1).start()
+    site = Site(net, hub, mirrors=4, spares=1, standbys=1).start()
     hub.deposit(site.node, "100 USD")
-    lost, restarted, _ = site.mirrors
+    lost, restarted, *_ = site.mirrors
     if not control:
         site.standbys[0].kill()
     lost.kill()

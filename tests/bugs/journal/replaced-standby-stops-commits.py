@@ -1,10 +1,11 @@
 """Once a lost standby has been replaced by `init-standby`, a mirror's restart while another is down stops all commits.
 
-A node has three mirrors and a standby. The standby's machine is lost, and a new standby is added as the guide says.
+A node has four mirrors and a standby. The standby's machine is lost, and a new standby is added as the guide says.
 `status` shows no problem. One mirror is lost, and 2 s later another restarts with its disk.
 With --control the first standby is not lost.
 """
 
+import re
 import signal
 import time
 
@@ -12,20 +13,23 @@ from frame import run
 from operators import HOST, Network, need, within
 from pairs import Pair, new_mirror
 
+LIST = r"(?ms)^mirrors = \[.*?^\]"
+
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "100 USD")
-    line, _ = new_mirror(a, 2)
-    a.edit_config("mirrors = [", f"mirrors = [{line},")
-    a.process.send_signal(signal.SIGHUP)
-    need("three mirrors", lambda: [m["caught_up"] for m in a.get("/v1/journal")["mirrors"]] == [True] * 3)
-    time.sleep(2)
     pair = Pair(a)
+    a.edit_config("mirrors = [", f"mirrors = [{new_mirror(a, 2)[0]},")
+    pair.configs[1].write_text(re.sub(LIST, re.search(LIST, a.config.read_text())[0], pair.configs[1].read_text()))
+    net.must("mirrors", "apply", "--config", pair.configs[pair.primary()])
+    net.must("mirrors", "save", "--config", pair.configs[1 - pair.primary()])
+    need("four mirrors", lambda: [m["caught_up"] for m in pair.journal()["mirrors"]] == [True] * 4)
+    time.sleep(2)
     if not control:
         pair.stop(1)
         folder = a.folder / "new-standby"
-        a.must("init-standby", "--address", f"{HOST}:{a.port + 6}", "--dir", folder)
+        a.must("init-standby", "--address", f"{HOST}:{net.ports()}", "--dir", folder)
         pair.configs[1] = folder / "tallow.toml"
         pair.start(1)
         pair.stop(0, signal.SIGTERM)
@@ -44,7 +48,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     held = within(25, lambda: a.run("deposit", "1", "USD", "--key", "after").code == 0)
     return (
         held,
-        f"expected commits to go on, with the primary, the standby and two mirrors up; a credit went through: {held}",
+        f"expected commits to go on, with the primary, the standby and three mirrors up; a credit went through: {held}",
     )
 
 
