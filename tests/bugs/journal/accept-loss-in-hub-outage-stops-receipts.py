@@ -1,6 +1,7 @@
 """A node loses both mirrors' disks while its hub is down, and starts with accept_loss, as recovery.md says.
 
-Its own disk has every commit, and it takes nothing in and relays nothing. With --control the hub stays up.
+Only the hub can say what credit it still has, so it takes nothing in until that answers, and says so.
+With --control the hub stays up.
 """
 
 import shutil
@@ -9,7 +10,7 @@ import time
 
 from frame import run
 from operators import Network, need
-from restores import copies, pays_every_way, start_accepting_loss
+from restores import copies, has_hub, pays_every_way, start_accepting_loss
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -23,6 +24,13 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     for folder in copies(b)[1:]:
         shutil.rmtree(folder)
     start_accepting_loss(b)
+    if not control:
+        need("the links", lambda: all(peer["up"] for peer in b.peers().values()))
+        paid, problems = a.pay(b.address, "10", 4), b.get("/v1/status")["problems"]
+        if paid.complete or not any("until hub york answers" in problem for problem in problems):
+            return False, f"expected a wait that says what ends it; saw {paid}, and {problems}"
+        net.main_hub.start()
+        need("the hub", lambda: has_hub(a, b, c), 40)
     return pays_every_way(a, b, c)
 
 

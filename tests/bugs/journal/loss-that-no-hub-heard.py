@@ -1,6 +1,7 @@
 """A node's disk and one mirror go back, and neither the other mirror nor the hub had heard of what is lost.
 
-No rule can tell that from a power cut at the time of the snapshot: see journal/copies.md. With --control the hub is up.
+Two voters are bad at once, which is beyond the fault model, and nothing is left to show it. So the node serves the
+snapshot's books, whole. With --control the hub is up, and halts the node.
 """
 
 import shutil
@@ -33,7 +34,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         process.start()
     within(20, lambda: node.process.poll() is not None or node.is_ready())
     seen = f"ready, with {node.balance()}" if node.is_ready() else node.log.read_text().splitlines()[-1]
-    return node.is_ready() and node.balance() != 400, f"expected a refusal, or a balance of 400; seen: {seen}"
+    if control:
+        return node.is_ready() and node.balance() != 400, f"expected a refusal, or a balance of 400; seen: {seen}"
+    return node.balance() != 100 or not node.credit(), f"expected it to serve the snapshot's 100; seen: {seen}"
 
 
 run(case)

@@ -1,30 +1,34 @@
-"""A node whose machine reboots while its hub is down serves no customer until the hub is back, though its holds are full.
+"""A node whose machine reboots while its hub is down serves no customer, since all its copies may have been put back.
 
-It has the layout that `init` makes, with both mirrors on its machine. With --control only the node's process restarts.
+It says what ends the wait, relays meanwhile, and serves once its operator vouches. It has the layout that `init` makes,
+with both mirrors on its machine. With --control only the node's process restarts.
 """
 
-import sys
 import time
 
-from operators import SetupError, network
+from frame import run
+from operators import Network, need, within
+from restores import pays_every_way
 
-try:
-    with network() as net:
-        a, b, c = net.line(3)
-        if not a.pay(c.address, "10").complete:
-            raise SetupError("no first payment")
-        time.sleep(3)
-        net.main_hub.stop()
-        b.stop()
-        if "--control" not in sys.argv:
-            b.stop_mirrors()
-        try:
-            b.start()
-        except SetupError:
-            time.sleep(1)
-        own, relayed, received = b.pay(c.address, "10", 10), a.pay(c.address, "10", 10), a.pay(b.address, "10", 10)
-        print(f"expected: all complete; seen: b's own {own}; through b {relayed}; to b {received}")
-        sys.exit(0 if own.complete and relayed.complete and received.complete else 1)
-except SetupError as error:
-    print(f"set-up failed: {error}")
-    sys.exit(2)
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    a, b, c = net.line(3)
+    need("a first payment", lambda: a.pay(c.address, "10").complete)
+    time.sleep(3)
+    net.main_hub.stop()
+    b.stop()
+    if control:
+        b.start()
+        return pays_every_way(a, b, c)
+    b.stop_mirrors()
+    b.launch()
+    if within(8, b.ready) or "tallow vouch" not in (said := str(b.api("GET", "/ready"))):
+        return False, f"expected a wait that says what ends it; saw {b.api('GET', '/ready')}"
+    if not (relayed := a.pay(c.address, "10", 10)).complete:
+        return False, f"expected it to relay while it says {said}; saw {relayed}"
+    b.must("vouch")
+    need("the start", b.ready)
+    return pays_every_way(a, b, c)
+
+
+run(case)

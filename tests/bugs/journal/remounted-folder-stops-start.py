@@ -1,4 +1,4 @@
-"""A node whose only fault is an old data folder refuses to start, and says that the folder has confirmed records.
+"""A node whose only fault is an old data folder waits for its operator's word, and then repairs itself.
 
 The mirrors die a moment before the node, so its disk has one batch that was never confirmed. It is started with its volume
 not mounted, repairs itself from the mirrors, and works. Then the volume is mounted again. With --control the node dies first.
@@ -33,7 +33,11 @@ def case(net):
     shutil.rmtree(data)
     volume.rename(data)
     a.process = net.spawn("node", a.config, a.log, {})
-    held = within(10, lambda: a.balance() == 9970)
+    if not CONTROL:
+        if not within(10, lambda: "run `tallow vouch`" in a.log.read_text()) or a.ready():
+            return False, "a wait that says what ends it", a.log.read_text().splitlines()[-1]
+        a.must("vouch")
+    held = within(10, lambda: a.balance() == 9970) and (CONTROL or any(data.glob("tail-*")))
     return (
         held,
         "a repair from the mirrors",

@@ -19,6 +19,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     swap(hub, "latest", "snapshot")
     was_paid = is_paid(payer, payee, "rent", 25)
     swap(hub, "dropped", "latest")
+    if not control:
+        a.start()  # The hub waits for it on the latest data too.
     goes_on = not was_paid and within(30, lambda: has_hub(payer, payee) and payee.balance() == 1010)
     if was_paid:
         need("the payer's verdict", lambda: has_hub(payer) or "gone back" in payer.log.read_text())

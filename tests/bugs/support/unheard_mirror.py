@@ -7,7 +7,7 @@ from journal_rig import Site
 from operators import Network, need, within
 
 
-def bring_back_unheard(net: Network, control: bool, credits: int) -> tuple[bool, str]:
+def start_without_latest(net: Network, control: bool, credits: int) -> Site:
     hub = net.hub("york", "USD:2")
     site = Site(net, hub, mirrors=3).start()
     node, (latest, *others) = site.primary, site.mirrors
@@ -29,6 +29,12 @@ def bring_back_unheard(net: Network, control: bool, credits: int) -> tuple[bool,
         it.start()
     need("the start on the snapshot", node.is_ready)
     latest.start()
+    return site
+
+
+def bring_back_unheard(net: Network, control: bool, credits: int) -> tuple[bool, str]:
+    site = start_without_latest(net, control, credits)
+    node, (_, *others) = site.primary, site.mirrors
     is_kept = within(10, lambda: "so it is left as it is" in node.log.read_text())
 
     for it in (node, *site.mirrors):
