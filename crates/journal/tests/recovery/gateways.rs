@@ -72,11 +72,19 @@ fn p7_a_gateway_cannot_answer_for_mirrors_that_have_not_synced() {
         world.run(moment * SECOND / 10);
         world.trunks.as_mut().unwrap().mischief = 0.5;
         world.mirrors[..2].iter_mut().for_each(|mirror| mirror.disk_stuck_until = FOR_EVER);
+        let synced = [0, 1].map(|mirror| world.mirrors[mirror].disk.files.clone());
         world.run(SECOND / 20);
-        let (confirmed, carried) = (world.confirmed(), world.trunks.as_ref().unwrap().carried);
+        let carried = world.trunks.as_ref().unwrap().carried;
         world.run(20 * SECOND);
         carried_meanwhile += world.trunks.as_ref().unwrap().carried - carried;
-        assert_eq!(world.confirmed(), confirmed);
+        // The world checks that this start, from what the mirrors had synced and nothing else, finds all that was confirmed.
+        for (mirror, files) in synced.into_iter().enumerate() {
+            world.kill_mirror(mirror);
+            (world.mirrors[mirror].disk.files, world.mirrors[mirror].disk_stuck_until) = (files, Time(0));
+            world.boot_mirror(mirror);
+        }
+        crate::restart_empty(&mut world);
+        world.expect_progress();
     }
     assert!(carried_meanwhile > 0);
 }

@@ -107,6 +107,7 @@ impl Layout {
             }
             let (key, method) = ("opening".into(), settings.accounts[&customer()].method);
             let credit = Request::Credit { account: customer(), key, method, amount: Rig::FUNDS };
+            rig.run_until(|rig| !matches!(rig.ask(node, credit.clone()), Err(Refusal::Busy(_))));
             rig.ask(node, credit).expect("the account exists");
         }
         let nodes = self.settings.len();
