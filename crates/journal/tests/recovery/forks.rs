@@ -271,5 +271,15 @@ fn a_start_on_an_empty_folder_does_not_cost_the_real_one_its_last_commit() {
     world.run(2 * SECOND);
     let [_, one, two] = stop(&mut world);
     start(&mut world, [latest, one, two]);
-    expect_halt(&mut world, 0, "holds confirmed records");
+    world.run(20 * SECOND);
+    assert!(world.waits_for(0, "a word on the data folder"));
+    // The same disks are left by a write that was never confirmed, so the operator's word ends the wait.
+    let tails = |world: &World| {
+        world.hosts[0].disk.files.keys().filter(|it| matches!(it, FileId::Tail { .. })).count()
+    };
+    assert_eq!(tails(&world), 0);
+    world.vouch(0).unwrap();
+    world.load = 0.2;
+    world.expect_progress();
+    assert_eq!(tails(&world), 1);
 }

@@ -143,8 +143,8 @@ fn a_log_of_over_a_gibibyte_commits_restarts_and_is_restored() {
 }
 
 /// Mirror 0 of a pair refuses the primary, and has fallen far behind.
-fn pair_with_a_full_mirror(mirrors: usize) -> World {
-    let mut world = pair(7, mirrors);
+fn pair_with_a_full_mirror() -> World {
+    let mut world = pair(7, 3);
     world.expects_closing = true;
     world.mirrors[0].disk.capacity = Some(600 << 10);
     world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = 64 << 10;
@@ -155,8 +155,9 @@ fn pair_with_a_full_mirror(mirrors: usize) -> World {
 
 #[test]
 fn a_standby_fences_no_primary_while_a_mirror_has_no_room_for_its_log() {
-    let mut world = pair_with_a_full_mirror(2);
-    (0..2).for_each(|mirror| world.cut(0, mirror));
+    let mut world = pair_with_a_full_mirror();
+    world.cut(1, 2);
+    (0..3).for_each(|mirror| world.cut(0, mirror));
     world.run(3 * SECOND);
     let waiting_for = world.status(1).waiting_for;
     world.cuts.clear();
@@ -166,6 +167,7 @@ fn a_standby_fences_no_primary_while_a_mirror_has_no_room_for_its_log() {
     assert!(world.is_ready(0) && world.confirmed() > confirmed + 50);
     assert!(waiting_for.is_some_and(|what| what.starts_with("room")));
 
+    world.cut(1, 2);
     world.kill(0);
     world.run(3 * SECOND);
     world.mirrors[0].disk.capacity = None;
@@ -174,7 +176,7 @@ fn a_standby_fences_no_primary_while_a_mirror_has_no_room_for_its_log() {
 
 #[test]
 fn a_full_mirror_stops_no_start_that_can_do_without_it() {
-    let mut world = pair_with_a_full_mirror(3);
+    let mut world = pair_with_a_full_mirror();
     world.kill(0);
     assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
 

@@ -8,6 +8,7 @@ mod gateways;
 mod host;
 mod limits;
 mod losses;
+mod machines;
 mod members;
 mod random;
 mod spares;
@@ -48,6 +49,19 @@ fn wipe_mirror(world: &mut World, mirror: usize) {
     world.kill_mirror(mirror);
     world.mirrors[mirror].disk.files.clear();
     world.boot_mirror(mirror);
+}
+
+fn restart_mirror(world: &mut World, mirror: usize) {
+    world.kill_mirror(mirror);
+    world.boot_mirror(mirror);
+}
+
+/// Whether it goes on at about its usual rate, after a second to settle.
+fn commits(world: &mut World) -> bool {
+    world.run(SECOND);
+    let confirmed = world.confirmed();
+    world.run(SECOND);
+    world.confirmed() > confirmed + 50
 }
 
 fn expect_halt(world: &mut World, host: usize, words: &str) {
@@ -283,8 +297,7 @@ fn both_mirrors_can_be_replaced_while_commits_go_on() {
     for old in 0..2 {
         world.kill_mirror(old);
         world.journals[0].settings.mirrors[old] = world.add_mirror();
-        let mirrors = world.journals[0].settings.mirrors.clone();
-        world.hosts[0].with(world.now, |process, io| process.set_mirrors(io, mirrors, Vec::new()).unwrap());
+        spares::configure(&mut world, 0);
         world.expect_progress();
     }
     restart_empty(&mut world);

@@ -1,6 +1,6 @@
 //! Mirrors that are replaced while their journal runs, with and without a standby.
 
-use tallow_journal::{Eager, FileId};
+use tallow_journal::{Eager, FileId, MirrorChange, MirrorLists};
 use tallow_wire::{PublicKey, Time};
 
 use crate::standbys::{can_take_over, pair, pair_with_spares, time_until_ready};
@@ -14,10 +14,15 @@ pub fn members(world: &World, host: usize) -> Vec<usize> {
     places
 }
 
+/// The operator's command, with the config's lists.
 pub fn configure(world: &mut World, host: usize) {
+    while !world.is_ready(host) {
+        assert!(world.hosts[host].halted.is_none() && world.now.time < Time(0) + 600 * SECOND);
+        world.step();
+    }
     let settings = world.journals[0].settings.clone();
-    world.hosts[host]
-        .with(world.now, |process, io| process.set_mirrors(io, settings.mirrors, settings.spares).unwrap());
+    let change = MirrorChange::Set(MirrorLists { mirrors: settings.mirrors, spares: settings.spares });
+    world.hosts[host].with(world.now, |process, io| process.change_mirrors(io, Some(change)).unwrap());
 }
 
 #[test]
@@ -43,38 +48,38 @@ fn a_spare_replaces_a_lost_mirror_under_load_and_a_start_from_nothing_finds_it()
 
 #[test]
 fn a_mirror_that_is_soon_back_keeps_its_place() {
-    let mut world = pair_with_spares(1, 2, 1);
+    let mut world = pair_with_spares(1, 3, 1);
     world.kill_mirror(1);
     world.run(3 * SECOND);
     world.boot_mirror(1);
     world.run(10 * SECOND);
-    assert_eq!(members(&world, 0), [0, 1]);
+    assert_eq!(members(&world, 0), [0, 1, 2]);
 }
 
 #[test]
 fn a_standby_takes_over_after_an_idle_primary_has_replaced_a_silent_mirror() {
-    let mut world = pair_with_spares(2, 2, 1);
+    let mut world = pair_with_spares(2, 3, 1);
     world.load = 0.0;
     world.mirrors[0].paused_until = FOR_EVER;
     world.run(20 * SECOND);
-    assert!(members(&world, 0) == [1, 2] && can_take_over(&world, 0) && can_take_over(&world, 1));
+    assert!(members(&world, 0) == [1, 2, 3] && can_take_over(&world, 0) && can_take_over(&world, 1));
     world.hosts[0].paused_until = FOR_EVER;
     assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
-    assert_eq!(members(&world, 1), [1, 2]);
+    assert_eq!(members(&world, 1), [1, 2, 3]);
 }
 
 #[test]
 fn mirrors_that_were_replaced_and_come_back_give_a_standby_nothing() {
-    let mut world = pair_with_spares(3, 2, 2);
+    let mut world = pair_with_spares(3, 3, 3);
     world.kill(1);
-    for lost in 0..2 {
+    for lost in 0..3 {
         world.cut(0, lost);
         world.run(10 * SECOND);
     }
-    assert_eq!(members(&world, 0), [2, 3]);
+    assert_eq!(members(&world, 0), [3, 4, 5]);
     let epoch = world.status(0).epoch;
-    // The standby's config and disk know only the first two, and it can reach no others.
-    (2..4).for_each(|mirror| world.cut(1, mirror));
+    // The standby's config and disk know only the first three, and it can reach no others.
+    (3..6).for_each(|mirror| world.cut(1, mirror));
     world.boot(1);
     world.run(10 * SECOND);
     assert!(!world.is_ready(1) && world.is_ready(0) && world.status(0).epoch == epoch);
@@ -82,13 +87,13 @@ fn mirrors_that_were_replaced_and_come_back_give_a_standby_nothing() {
 
 /// The old mirror and the standby could otherwise commit on one side, and the primary and the new one on the other.
 #[test]
-fn a_mirror_that_only_the_primarys_config_replaces_does_not_split_the_journal() {
-    let mut world = pair(4, 2);
+fn a_mirror_that_the_standbys_config_does_not_name_does_not_split_the_journal() {
+    let mut world = pair(4, 3);
     let old = world.journals[0].settings.mirrors.clone();
     world.journals[0].settings.mirrors[1] = world.add_mirror();
     configure(&mut world, 0);
     world.run(5 * SECOND);
-    assert_eq!(members(&world, 0), [0, 2]);
+    assert_eq!(members(&world, 0), [0, 2, 3]);
     world.journals[0].settings.mirrors = old;
 
     world.cut(0, 0);
@@ -109,25 +114,25 @@ fn a_spare_replaces_a_mirror_that_answers_but_cannot_write() {
         |world| world.mirrors[1].unwritable = Some(FileId::Archive(world.hosts[0].key)),
     ];
     for fault in faults {
-        let mut world = pair_with_spares(5, 2, 2);
+        let mut world = pair_with_spares(5, 3, 2);
         world.expects_closing = true;
         fault(&mut world);
-        world.mirrors[2].disk_stuck_until = FOR_EVER;
+        world.mirrors[3].disk_stuck_until = FOR_EVER;
         world.run(20 * SECOND);
-        assert_eq!(members(&world, 0), [0, 3], "the first spare hangs too");
+        assert_eq!(members(&world, 0), [0, 2, 4], "the first spare hangs too");
     }
 }
 
 #[test]
 fn a_new_mirror_that_has_nothing_yet_is_shown_as_behind() {
-    let mut world = pair_with_spares(6, 2, 1);
+    let mut world = pair_with_spares(6, 3, 1);
     world.journals[0].settings.mirrors[1] = world.add_mirror();
-    world.kill_mirror(3);
+    world.kill_mirror(4);
     configure(&mut world, 0);
     world.run(8 * SECOND);
     let caught_up = |world: &World| Vec::from_iter(world.status(0).mirrors.iter().map(|it| it.caught_up));
-    assert_eq!(caught_up(&world), [true, true, false]);
-    world.boot_mirror(3);
+    assert_eq!(caught_up(&world), [true, true, true, false]);
+    world.boot_mirror(4);
     world.run(3 * SECOND);
-    assert!(members(&world, 0) == [0, 3] && caught_up(&world) == [true, true]);
+    assert!(members(&world, 0) == [0, 2, 4] && caught_up(&world) == [true; 3]);
 }

@@ -47,7 +47,7 @@ pub fn time_until_ready(world: &mut World, host: usize) -> Duration {
 
 #[test]
 fn a_standby_takes_over_from_a_silent_primary_which_comes_back_as_the_standby() {
-    let mut world = pair(1, 2);
+    let mut world = pair(1, 3);
     for (old, new) in [(0, 1), (1, 0), (0, 1)] {
         world.hosts[old].paused_until = FOR_EVER;
         assert!(time_until_ready(&mut world, new) < Duration::from_millis(1_300));
@@ -65,14 +65,14 @@ fn a_standby_takes_over_from_a_silent_primary_which_comes_back_as_the_standby() 
 
 #[test]
 fn a_primary_that_exits_is_replaced_without_the_wait() {
-    let mut world = pair(2, 2);
+    let mut world = pair(2, 3);
     world.kill(0);
     assert!(time_until_ready(&mut world, 1) < Duration::from_millis(400));
 }
 
 #[test]
 fn when_both_start_at_once_only_the_last_primary_claims() {
-    let mut world = pair(13, 2);
+    let mut world = pair(13, 3);
     (0..2).for_each(|host| world.kill(host));
     world.run(SECOND);
     world.boot(1);
@@ -84,7 +84,7 @@ fn when_both_start_at_once_only_the_last_primary_claims() {
 
 #[test]
 fn a_standby_holds_the_archive_before_it_is_needed() {
-    let mut world = pair(3, 2);
+    let mut world = pair(3, 3);
     world.load = 0.0;
     world.run(3 * SECOND);
     let archive = |host: usize| &world.hosts[host].disk.files[&FileId::Archive(world.hosts[0].key)];
@@ -93,7 +93,7 @@ fn a_standby_holds_the_archive_before_it_is_needed() {
 
 #[test]
 fn a_standby_replays_a_large_checkpoint_before_it_is_needed() {
-    let mut world = pair(11, 2);
+    let mut world = pair(11, 3);
     world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = 1 << 20;
     world.run(20 * SECOND);
     let replayed = |world: &World| world.hosts[1].service.as_ref().unwrap().machine().replayed_bytes;
@@ -105,13 +105,13 @@ fn a_standby_replays_a_large_checkpoint_before_it_is_needed() {
 
 #[test]
 fn trouble_at_the_mirrors_or_an_idle_primary_causes_no_takeover() {
-    let mut world = pair(4, 2);
+    let mut world = pair(4, 3);
     let epoch = world.status(0).epoch;
     let troubles: [fn(&mut World); 6] = [
         |world| world.load = 0.0,
         |world| world.mirrors.iter_mut().for_each(|mirror| mirror.paused_until = world.now.time + 4 * SECOND),
         |world| world.hosts[0].paused_until = world.now.time + Duration::from_millis(600),
-        |world| (0..2).for_each(|mirror| (world.kill_mirror(mirror), world.boot_mirror(mirror)).1),
+        |world| (0..3).for_each(|mirror| (world.kill_mirror(mirror), world.boot_mirror(mirror)).1),
         |world| wipe_mirror(world, 1),
         |world| world.cut(0, 0),
     ];
@@ -123,10 +123,10 @@ fn trouble_at_the_mirrors_or_an_idle_primary_causes_no_takeover() {
 }
 
 #[test]
-fn a_standby_waits_while_a_mirror_is_down_or_empty_and_the_primary_can_come_back() {
+fn a_standby_waits_while_one_mirror_is_down_and_another_down_or_empty() {
     for is_emptied in [false, true] {
-        let mut world = pair(5, 2);
-        world.kill_mirror(0);
+        let mut world = pair(5, 3);
+        [0, 2].into_iter().for_each(|mirror| world.kill_mirror(mirror));
         world.run(SECOND);
         assert!(!can_take_over(&world, 0) && !can_take_over(&world, 1));
         world.kill(0);
@@ -138,8 +138,9 @@ fn a_standby_waits_while_a_mirror_is_down_or_empty_and_the_primary_can_come_back
         if !is_emptied {
             wipe_mirror(&mut world, 0);
         }
+        world.boot_mirror(2);
         world.boot(0);
-        world.expect_progress();
+        heal(&mut world);
     }
 }
 
@@ -153,7 +154,7 @@ fn with_three_mirrors_a_takeover_needs_only_two() {
 
 #[test]
 fn a_primary_that_was_replaced_unawares_passes_no_read_barrier() {
-    let mut world = pair(7, 2);
+    let mut world = pair(7, 3);
     let passes = |world: &mut World| {
         let call = |barrier: bool, world: &mut World| {
             let now = world.now;
@@ -169,14 +170,14 @@ fn a_primary_that_was_replaced_unawares_passes_no_read_barrier() {
     world.load = 0.0;
     world.run(SECOND);
     assert!(passes(&mut world));
-    (0..2).for_each(|mirror| world.cut(0, mirror));
+    (0..3).for_each(|mirror| world.cut(0, mirror));
     time_until_ready(&mut world, 1);
     assert!(!passes(&mut world));
 }
 
 #[test]
 fn a_standby_that_could_not_read_the_log_stops_at_once_and_fences_nothing() {
-    let mut world = pair(8, 2);
+    let mut world = pair(8, 3);
     world.kill(1);
     world.boots_older_program = true;
     world.boot(1);
@@ -186,7 +187,7 @@ fn a_standby_that_could_not_read_the_log_stops_at_once_and_fences_nothing() {
 
 #[test]
 fn a_standby_whose_disk_is_full_fences_nothing() {
-    let mut world = pair(9, 2);
+    let mut world = pair(9, 3);
     world.load = 0.0;
     world.run(3 * SECOND);
     world.hosts[1].disk_full = true;
@@ -210,7 +211,8 @@ fn a_second_copy_whose_disk_is_full_fences_nothing() {
 
 #[test]
 fn a_standby_that_finds_a_mirror_old_leaves_the_journal_to_its_frozen_primary() {
-    let mut world = pair(10, 2);
+    let mut world = pair(10, 3);
+    world.cut(1, 2);
     let backup = world.mirrors[1].disk.files.clone();
     world.run(3 * SECOND);
     world.hosts[0].paused_until = world.now.time + 6 * SECOND;
@@ -230,7 +232,7 @@ fn nothing_confirmed_is_lost_under_random_takeovers() {
 }
 
 fn run(seed: u64) {
-    let mut world = pair_with_spares(seed, [2, 2, 3][seed as usize % 3], seed as usize % 4);
+    let mut world = pair_with_spares(seed, [3, 3, 4][seed as usize % 3], seed as usize % 4);
     // With such a checkpoint the log is long enough to be followed, always or at times.
     world.ballast_bytes = [0, 0, 0, 50_000, 150_000][seed as usize % 5];
     world.hosts[0].service.as_mut().unwrap().machine_mut().ballast_bytes = world.ballast_bytes;
@@ -259,7 +261,7 @@ fn nor_is_it_when_a_mirror_is_spoilt_in_their_midst_and_disks_hang() {
 }
 
 fn run_with_a_bad_mirror(seed: u64) {
-    let mut world = pair_with_spares(seed, [2, 2, 3][seed as usize % 3], seed as usize % 4 / 2);
+    let mut world = pair_with_spares(seed, [3, 3, 4][seed as usize % 3], seed as usize % 4 / 2);
     let mirrors = world.mirrors.len();
     world.expects_closing = true;
     if seed % 5 < 2 {
@@ -271,7 +273,7 @@ fn run_with_a_bad_mirror(seed: u64) {
     for _ in 0..5 {
         let (victim, strikes) = (world.random.random_range(0..mirrors), world.random.random_range(2..10));
         let (mut backup, spoils_at) = (Default::default(), world.random.random_range(1..strikes));
-        // The worst case: only the primary and the victim have the last commits, and both fail together.
+        // The worst case: the last commits are on a bare majority, and one of those fails with the primary.
         let is_worst = world.random.random();
         if is_worst {
             (0..2).for_each(|host| world.cut(host, (victim + 1) % mirrors));
@@ -305,7 +307,7 @@ fn run_with_a_bad_mirror(seed: u64) {
     }
 }
 
-fn strike(world: &mut World) {
+pub fn strike(world: &mut World) {
     let (host, mirror) = (world.random.random_range(0..2), world.random.random_range(0..world.mirrors.len()));
     let until = world.now.time + Duration::from_millis(world.random.random_range(0..2_500));
     match world.random.random_range(0..8) {
@@ -319,7 +321,7 @@ fn strike(world: &mut World) {
     }
 }
 
-fn restart_fenced(world: &mut World) {
+pub fn restart_fenced(world: &mut World) {
     for host in 0..2 {
         if let Some(cause) = &world.hosts[host].halted {
             assert!(is_fenced(cause), "{cause}");
@@ -329,7 +331,7 @@ fn restart_fenced(world: &mut World) {
 }
 
 /// Returns the primary, once it confirms and has a standby.
-fn heal(world: &mut World) -> usize {
+pub fn heal(world: &mut World) -> usize {
     world.cuts.clear();
     for _ in 0..20 {
         let confirmed = world.confirmed();
@@ -347,7 +349,8 @@ fn heal(world: &mut World) -> usize {
 
 #[test]
 fn a_mirror_whose_disk_hangs_lets_no_standby_fence_the_primary() {
-    let mut world = pair(14, 2);
+    let mut world = pair(14, 3);
+    world.cut(1, 2);
     let epoch = world.status(0).epoch;
     world.mirrors[1].disk_stuck_until = FOR_EVER;
     world.hosts[0].paused_until = world.now.time + 2 * SECOND;
@@ -360,7 +363,8 @@ fn a_standby_is_not_shown_as_ready_while_its_disk_or_an_idle_mirrors_hangs() {
     let disks: [fn(&mut World) -> &mut Time; 2] =
         [|world| &mut world.hosts[1].disk_stuck_until, |world| &mut world.mirrors[0].disk_stuck_until];
     for disk in disks {
-        let mut world = pair(15, 2);
+        let mut world = pair(15, 3);
+        world.kill_mirror(2);
         world.load = 0.0;
         world.run(3 * SECOND);
         *disk(&mut world) = FOR_EVER;
@@ -375,14 +379,22 @@ fn a_standby_is_not_shown_as_ready_while_its_disk_or_an_idle_mirrors_hangs() {
 #[test]
 fn a_primary_that_cannot_commit_leaves_the_journal_to_a_standby_that_can() {
     let mut world = pair(16, 3);
-    world.hosts[0].disk_stuck_until = FOR_EVER;
+    world.cut(0, 1);
     world.mirrors[0].disk_stuck_until = FOR_EVER;
     assert!(time_until_ready(&mut world, 1) < 14 * SECOND);
 }
 
 #[test]
+fn a_primary_whose_machines_disk_hangs_commits_on_the_other_mirrors() {
+    let mut world = pair(16, 3);
+    world.hosts[0].disk_stuck_until = FOR_EVER;
+    world.mirrors[0].disk_stuck_until = FOR_EVER;
+    assert!(crate::commits(&mut world) && world.is_ready(0));
+}
+
+#[test]
 fn a_slow_standby_leaves_the_journal_to_the_one_that_has_taken_over() {
-    let mut world = pair(17, 2);
+    let mut world = pair(17, 3);
     let slow = world.add_host(0);
     world.instances.insert(slow, 3);
     world.boot(slow);
@@ -408,7 +420,7 @@ fn a_takeover_does_not_wait_for_whichever_of_three_mirrors_is_lost_with_the_prim
 
 #[test]
 fn a_standby_that_the_journal_outgrows_says_so_while_the_primary_runs() {
-    let mut world = pair(19, 2);
+    let mut world = pair(19, 3);
     world.hosts[1].service.as_mut().unwrap().machine_mut().is_older = true;
     world.run(5 * SECOND);
     assert!(world.hosts[1].halted.as_deref().is_some_and(is_outgrown) && world.is_ready(0));

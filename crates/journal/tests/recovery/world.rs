@@ -222,6 +222,22 @@ impl World {
         self.trunks.iter_mut().for_each(|trunks| trunks.disconnect(&mut self.mirrors, mirror));
     }
 
+    /// A snapshot with the mirror's memory. It cannot be cloned, so the mirror itself is set aside, and a restart on a
+    /// copy of its disk goes on in its place.
+    pub fn freeze_mirror(&mut self, mirror: usize) -> Host<Mirror> {
+        self.disconnect(|wire| wire.mirror == mirror);
+        let mut later = Host::new(self.mirrors[mirror].key);
+        later.disk.files = self.mirrors[mirror].disk.files.clone();
+        let snapshot = std::mem::replace(&mut self.mirrors[mirror], later);
+        self.boot_mirror(mirror);
+        snapshot
+    }
+
+    pub fn thaw_mirror(&mut self, mirror: usize, snapshot: Host<Mirror>) {
+        self.kill_mirror(mirror);
+        self.mirrors[mirror] = snapshot;
+    }
+
     pub fn cut(&mut self, host: usize, mirror: usize) {
         self.cuts.push((host, mirror));
         self.disconnect(|wire| (wire.host, wire.mirror) == (host, mirror));
@@ -236,6 +252,15 @@ impl World {
 
     pub fn status(&self, host: usize) -> JournalStatus {
         self.hosts[host].service.as_ref().map(|process| process.status(self.now.time)).unwrap_or_default()
+    }
+
+    pub fn vouch(&mut self, host: usize) -> Result<(), String> {
+        self.hosts[host].with(self.now, |process, io| process.vouch(io)).unwrap()
+    }
+
+    pub fn waits_for(&self, host: usize, words: &str) -> bool {
+        let status = self.status(host);
+        status.waiting_for.or(status.poll_awaits).is_some_and(|what| what.contains(words))
     }
 
     pub fn is_ready(&self, host: usize) -> bool {

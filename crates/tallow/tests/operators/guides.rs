@@ -65,15 +65,15 @@ fn going_live() {
     guide.follow_until(&mut world, "## Move or replace a mirror");
     world.run("hub", "tallow ledger deposit $DANA_INVITE 70 KES --customer main");
     eventually("the deposit shows", || world.balance("dana") == "70.00");
-    let config = fs::read_to_string(world.path("dana/tallow.toml")).unwrap();
-    let second = config.lines().rfind(|line| line.starts_with("    { key")).unwrap();
-    world.set_variable("OTHER_MIRROR", second.trim_end_matches(','));
-    world.kill("dana", "tallow mirror -c mirror-1/tallow.toml");
+    await_output(&world, "dana", "tallow status", "so a takeover is possible");
+    world.kill("dana", "tallow mirror -c mirror-3/tallow.toml");
     guide.finish(&mut world);
-    let new_key = world.variable("MIRROR").split('"').nth(1).unwrap().to_owned();
+    let new_key = world.variable("MIRROR").split('@').next().unwrap().to_owned();
     await_output(&world, "dana", "tallow status --json", &new_key);
-    await_output(&world, "dana", "tallow status", "2 of 2 caught up");
+    await_output(&world, "dana", "tallow status", "3 of 3 caught up");
+    assert!(fs::read_to_string(world.path("dana/standby/tallow.toml")).unwrap().contains(&new_key));
 
+    world.kill("dana", "tallow node -c standby/tallow.toml");
     world.stop_node("dana", Signal::KILL);
     fs::remove_dir_all(world.path("dana/data")).unwrap();
     world.start("dana", "tallow node");
@@ -135,6 +135,10 @@ fn failing_over() {
     guide.follow_until(&mut world, "## Add a spare mirror");
     assert_ne!(primary(&world), before);
     await_standby(&world);
+    // The page has the first instance as the primary.
+    if primary(&world) != 1 {
+        world.run("alice", "tallow handover");
+    }
     guide.finish(&mut world);
     await_output(&world, "alice", "tallow status", "1 of 1 connected");
     assert_eq!(balances(&world), ["4967.50", "5032.50"]);

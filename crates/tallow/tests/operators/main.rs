@@ -146,6 +146,8 @@ fn a_replaced_mirror_brings_back_a_node_that_lost_its_disk() {
         config.replace(config.lines().find(|line| line.contains("{ key =")).unwrap(), &format!("{entry},"))
     });
     world.signal_node("alice", Signal::HUP);
+    guides::await_output(&world, "alice", "tallow status", "tallow mirrors apply");
+    world.run("alice", "tallow mirrors apply");
     eventually("the new mirror catches up", || {
         let status = world.json("alice", "tallow status");
         let mut mirrors = status["journal"]["mirrors"].as_array().unwrap().iter();

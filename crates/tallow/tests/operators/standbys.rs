@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tallow_server::config::{Config, HubConfig};
 
 use crate::world::{World, eventually, four_free_ports};
 
@@ -17,6 +18,7 @@ impl Pair {
     pub fn set_up(world: &mut World, operator: &'static str, command: &str) -> Self {
         let pair = Self { operator, lines: CONFIGS.map(|config| format!("tallow {command}{config}")) };
         world.run(operator, &format!("tallow init-standby --address 127.0.0.1:{}", four_free_ports()));
+        world.start(operator, "tallow mirror -c mirror-3/tallow.toml");
         world.kill(operator, &pair.lines[0]);
         world.start(operator, &pair.lines[0]);
         assert_eq!(pair.journal(world)["standby"]["can_take_over"], false);
@@ -131,17 +133,62 @@ fn a_standby_is_refused_where_it_could_not_follow() {
 }
 
 #[test]
+fn a_first_standby_brings_a_mirror_unless_the_primarys_machine_has_one_of_three() {
+    let world = World::empty();
+    for (name, mirrors, added) in [
+        ("two", "a.example:7700 b.example:7700", Some("one.example:7702")),
+        ("three", "a.example:7700 b.example:7700 c.example:7700", Some("one.example:7702")),
+        ("one-here", "one.example:7710 b.example:7700", Some("two.example:7702")),
+        ("enough", "one.example:7710 b.example:7700 c.example:7700", None),
+    ] {
+        let options = mirrors.replace(' ', " --mirror ");
+        world.run(
+            name,
+            &format!("tallow init-hub york --asset USD:2 --address one.example:7700 --mirror {options}"),
+        );
+        world.run(name, "tallow init-standby --address two.example:7700");
+        for file in ["tallow.toml", "standby/tallow.toml"] {
+            let config = HubConfig::read(&world.path(name).join(file)).unwrap();
+            let listed = config.process.mirrors.into_iter().map(|mirror| mirror.address);
+            assert!(listed.eq(mirrors.split(' ').chain(added)), "{name}");
+        }
+    }
+}
+
+#[test]
+fn one_command_writes_three_machines_for_a_hub_that_outlives_any_one() {
+    let mut world = World::empty();
+    let [one, two, three] = [(); 3].map(|()| format!("127.0.0.1:{}", four_free_ports()));
+    let init = format!("tallow init-hub york --asset USD:2 --address {one} --standby {two}");
+    assert!(world.fail("hub", &init, 2).contains("--mirror"));
+    assert!(world.fail("hub", &format!("{init} --mirror {two}"), 1).contains("two processes"));
+    assert!(!world.path("hub/secret.key").exists());
+    let made = world.json("hub", &format!("{init} --mirror {three}"));
+    let lines = Vec::from_iter(made["start"].as_array().unwrap().iter().map(|line| line.as_str().unwrap()));
+    lines.iter().for_each(|line| world.start("hub", line));
+    let deposit = format!("tallow ledger deposit {} 10 USD", made["key"].as_str().unwrap());
+    for machine in [&[0, 3][..], &[1, 4], &[2]] {
+        eventually("all is well", || {
+            let status = world.attempt("hub", "tallow status").unwrap_or_default();
+            status.contains("3 of 3 caught up") && status.contains("a takeover is possible")
+        });
+        machine.iter().for_each(|line| world.kill("hub", lines[*line]));
+        world.run("hub", &deposit);
+        machine.iter().for_each(|line| world.start("hub", lines[*line]));
+    }
+    assert_eq!(world.json("hub", "tallow ledger balances")[0][1]["available"], "30.00");
+}
+
+#[test]
 fn p7_a_spare_replaces_a_lost_mirror_so_that_a_takeover_is_possible_again() {
     let mut world = World::after_the_guide();
     let init = format!(
         "tallow init-mirror --address 127.0.0.1:{} --client $ALICE_KEY --dir spare",
         four_free_ports()
     );
-    let entry = world.run("alice", &init).lines().last().unwrap().to_owned();
-    world.edit("alice/tallow.toml", |text| {
-        text.replace("mirrors = [", &format!("spares = [{entry}]\nmirrors = ["))
-    });
+    world.run_and_note("alice", &init);
     world.start("alice", "tallow mirror -c spare/tallow.toml");
+    world.run("alice", "tallow mirrors add $MIRROR --spare");
     let pair = Pair::set_up(&mut world, "alice", "node");
     assert!(world.run("alice", "tallow status").contains("1 of 1 connected"));
 

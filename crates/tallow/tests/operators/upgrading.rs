@@ -8,6 +8,7 @@ use std::process::Command;
 use serde_json::Value;
 use tallow_money::{Signed, Total};
 
+use crate::guides::await_output;
 use crate::world::{World, eventually, four_free_ports};
 
 const OPERATORS: [&str; 5] = ["hub", "alice", "bob", "carol", "dora"];
@@ -39,9 +40,23 @@ fn unpack(version: u8) -> (World, Value) {
     (world, shown)
 }
 
+/// The step that the upgrade asks of a process with a standby and two mirrors.
+fn add_third_mirror(world: &World, operator: &str) {
+    let (folder, config) = (world.path(operator), format!("{operator}/tallow.toml"));
+    if folder.join("standby").exists() && !folder.join("mirror-3").exists() {
+        let key = tallow_server::config::read_key(&folder.join("secret.key")).unwrap().public();
+        let address = format!("127.0.0.1:{}", four_free_ports());
+        let made = world
+            .run(operator, &format!("tallow init-mirror --address {address} --client {key} --dir mirror-3"));
+        let line = made.lines().last().unwrap();
+        world.edit(&config, |config| config.replacen("mirrors = [", &format!("mirrors = [{line},"), 1));
+    }
+}
+
 /// With its mirrors, and without its standby.
 fn start(world: &mut World, operator: &str) {
-    for mirror in ["mirror-1", "mirror-2", "spare"] {
+    add_third_mirror(world, operator);
+    for mirror in ["mirror-1", "mirror-2", "mirror-3", "spare"] {
         if world.path(operator).join(mirror).exists() {
             world.start(operator, &format!("tallow mirror -c {mirror}/tallow.toml"));
         }
@@ -51,10 +66,21 @@ fn start(world: &mut World, operator: &str) {
 
 /// With no hub to ask, a node whose mirrors restart with it waits for its operator's word that no disk went back.
 fn start_alone(world: &mut World, operator: &str) {
-    let data = world.path(operator).join("data");
-    fs::create_dir_all(&data).unwrap();
-    fs::write(data.join("not-restored"), "").unwrap();
     start(world, operator);
+    let config = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
+    let config: toml::Table = config.parse().unwrap();
+    eventually(&format!("{operator} is ready"), || {
+        let Ok(mut stream) = TcpStream::connect(config["api"]["listen"].as_str().unwrap()) else {
+            return false;
+        };
+        let mut answer = String::new();
+        write!(stream, "GET /ready HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).ok();
+        if answer.contains("to show that the books are not old") {
+            world.run(operator, "tallow vouch");
+        }
+        answer.split(' ').nth(1) == Some("204")
+    });
 }
 
 /// Asks with the admin token until the node answers.
@@ -266,6 +292,11 @@ fn goes_on(version: u8, at_hub: [u64; 2]) {
     let (mut world, shown) = unpack(version);
     // Dora's payment in doubt would reach Carol, whose balance is to show only Alice's.
     OPERATORS.iter().filter(|it| **it != "dora").for_each(|operator| start(&mut world, operator));
+    // So the hub, whose voters have all restarted on one machine, waits for her. Version 1 has no Dora.
+    if version > 1 {
+        await_output(&world, "hub", "tallow status", "tallow vouch");
+        world.run("hub", "tallow vouch");
+    }
     let name = |operator: &str, label: &str| shown["names"][operator][label].as_str().unwrap().to_owned();
     let before = |operator: &str| dollars(&shown["nodes"][operator]["accounts"]["main"]["balances"]);
     let balance = |operator| dollars(&get(&world, operator, "/accounts/main")["balances"]);

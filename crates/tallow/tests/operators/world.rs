@@ -168,7 +168,6 @@ impl World {
     pub fn note(&mut self, operator: &str, printed: &str) {
         for line in printed.lines() {
             match line.split_whitespace().collect::<Vec<_>>()[..] {
-                ["{", "key", ..] => self.set_variable("MIRROR", line),
                 [label, value] if label.chars().all(char::is_alphabetic) => {
                     self.set_variable(&label.to_uppercase(), value);
                     self.variables

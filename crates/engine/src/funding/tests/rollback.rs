@@ -281,7 +281,8 @@ fn books_that_their_operator_vouches_for_await_no_hub_and_keep_their_credit() {
     world.node.journal.commit();
     world.node.journal.has_restarted_copies = true;
     for is_vouched_for in [false, true, false] {
-        world.crash_node_and(|node| node.funding.is_vouched_for = is_vouched_for);
+        world.crash_node_and(|_| ());
+        assert!(!is_vouched_for || world.node.call(|node, cx| node.funding.vouch(cx)));
         world.node.journal.commit();
         assert_eq!(world.node.machine.funding.awaited_hubs().is_empty(), is_vouched_for);
         assert_eq!(world.lane(0).unused(), usd("100"));
