@@ -34,11 +34,13 @@ def _caught_up(evidence: Evidence, loss: Event, since: float) -> list[Event]:
 
 
 def _restarted(evidence: Evidence, loss: Event) -> set[Process]:
-    """The mirrors that have just restarted, and were not shown as caught up between that and the loss."""
+    """The mirrors that have just restarted or been frozen, and were not shown as caught up between that and the loss."""
     lost = lost_instance(evidence, loss)
     since = loss["since"] - (WITNESSED_S if loss["steady"] else UNWITNESSED_S)
     since = max([since, *(event["asked"] for event in _caught_up(evidence, loss, since))])
     names = {event["process"] for event in evidence.of("restart") if since < event["t"] < loss["t"]}
+    pauses = (event for event in evidence.of("fault") if loss["waited"] == THIRD and "pause" in event.get("fault", ""))
+    names |= {event["target"] for event in pauses if since - event["seconds"] < event["t"] < loss["t"]}
     return {mirror for mirror in lost.mirrors if mirror.name in names}
 
 

@@ -19,11 +19,11 @@ UNWITNESSED_S = 30
 WITNESSED_S = 10
 STEADY_TRIES = 3
 RESTART, THIRD, WRITE_OFF = "restart", "third mirror", "write-off"
-# The words of each wait for the last primary. The first that match name it.
+# The words of each wait. The first that match name it. All but the first are those of 0873548, before an upgrade.
 WAITS = {
-    THIRD: "every standby, or the third mirror",
-    RESTART: "the last primary: a mirror has restarted",
-    WRITE_OFF: "the last primary: it went on without mirror",
+    THIRD: ("since a voter that has restarted may have lost commits", "every standby, or the third mirror"),
+    RESTART: ("the last primary: a mirror has restarted",),
+    WRITE_OFF: ("the last primary: it went on without mirror",),
 }
 WAITS_FOR_HUB = "to show that the books are not old"
 # A wait that ends by itself within this is none.
@@ -76,7 +76,8 @@ class Takeovers:
 
         def wait() -> str:
             lines = self._processes.log(other)[logged:].splitlines()
-            return next((cause for line in reversed(lines) for cause, words in WAITS.items() if words in line), "")
+            said = ((cause, line) for line in reversed(lines) for cause in WAITS)
+            return next((cause for cause, line in said if any(words in line for words in WAITS[cause])), "")
 
         serving = asyncio.create_task(self._served(first, lost))
         async with loss(lost):

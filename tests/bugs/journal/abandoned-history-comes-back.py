@@ -1,12 +1,11 @@
 """After `accept_loss`, a mirror that returns keeps the abandoned history, and spoils the next restore.
 
 Mirror 2 is down during 6,000 payments. The node's disk is lost and mirror 1 is out of reach, so the operator starts
-from mirror 2 with a new mirror and accept_loss, and 20,000 other payments are made. Mirror 1 is put back by a reload,
+from mirror 2 with a new mirror and accept_loss, and 20,000 other payments are made. Mirror 1 is put back by a command,
 and shows as caught up. Then the node's folder is lost again. With --control mirror 1 is emptied before it returns.
 """
 
 import shutil
-import signal
 import time
 
 from journal_rig import Mirror, Proxy, Site, endpoints, run
@@ -42,8 +41,7 @@ def case(net, control):
     if control:
         shutil.rmtree(one.data)
     one.start()
-    node.set("mirrors", endpoints([one, two]))
-    node.process.send_signal(signal.SIGHUP)
+    node.use_mirrors([one, two])
     need("mirror 1 to catch up", lambda: one.key in str(node.journal()) and node.is_mirrored())
     time.sleep(2)
     need("a credit", lambda: node.credit("7") and node.is_mirrored())

@@ -1,7 +1,7 @@
-"""A standby that is started with `not-restored` while it cannot reach the mirrors keeps that word through all that follows.
+"""A standby that is vouched for while it cannot reach the mirrors keeps that word through all that follows.
 
 The primary confirms a credit, and is then put back to a snapshot with its mirrors while the hub is down. It waits, and dies.
-The standby is let through, and serves the old books. With --control it never had the file.
+The standby is let through, and serves the old books. With --control it never had the word.
 """
 
 import shutil
@@ -24,9 +24,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     standby.kill()
     for proxy in proxies:
         proxy.is_cut = True
-    if not control:
-        (standby.data / "not-restored").touch()
     standby.start()
+    if not control:
+        need("its answer", lambda: "would change nothing" in standby.run("vouch").err)
 
     def reboot(step) -> None:
         for process in machine:
@@ -41,14 +41,14 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     confirmed = primary.balance()
     hub.stop()
     reboot(lambda data, snapshot: (shutil.rmtree(data), shutil.copytree(snapshot, data)))
-    need("the wait", lambda: "not-restored" in str(primary.api("GET", "/ready")), 40)
+    need("the wait", lambda: primary.waits_for("hub york"), 40)
     primary.kill()
     for proxy in proxies:
         proxy.is_cut = False
-    need("the takeover", lambda: not standby.journal()["standby"]["is_standby"], 40)
+    need("the takeover", lambda: "starting as the primary" in standby.log.read_text(), 40)
     served = within(8, standby.is_ready)
     saw = f"a balance of {standby.balance()}, where {confirmed} was confirmed" if served else "that it does"
-    return not served, f"expected it to wait for the hub; saw {saw}"
+    return not served and standby.waits_for("tallow vouch"), f"expected it to wait for the hub; saw {saw}"
 
 
 run(case)

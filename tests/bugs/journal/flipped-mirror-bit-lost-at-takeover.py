@@ -1,6 +1,6 @@
-"""One flipped bit on one mirror loses a confirmed payment at a takeover, though the primary's disk has it.
+"""One flipped bit on one mirror loses a confirmed payment at a takeover, though the primary's machine has it.
 
-Mirror 2 is down, so the payment is on the primary's disk and mirror 1. The power fails, and a bit flips in mirror 1's
+Mirror 2 is down, so the payment is on mirror 1 and the primary's. The power fails, and a bit flips in mirror 1's
 last block, which it takes for a torn write. The primary comes back a few seconds after the others.
 With --control no bit is flipped.
 """
@@ -34,13 +34,14 @@ def case(net, control):
     site.mirrors[1].kill()
     order = {"key": "rent", "to": site.node.address, "amount": "400"}
     need("a payment", lambda: primary.api("POST", f"{bob}/payments", order, token=token)[1]["state"] == "complete")
-    for process in (primary, standby, site.mirrors[0]):
+    for process in (primary, site.mirrors[2], standby, site.mirrors[0]):
         process.kill()
     if not control:
         flip_in_last_block(site.mirrors[0].data)
-    for process in (*site.mirrors, standby):
+    for process in (*site.mirrors[:2], standby):
         process.start()
     within(6, standby.is_ready)
+    site.mirrors[2].start()
     primary.start()
     need("both instances", lambda: standby.can_take_over() or primary.can_take_over())
     serving = standby if standby.is_ready() else primary

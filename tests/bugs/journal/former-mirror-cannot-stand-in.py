@@ -5,7 +5,6 @@ again, with an empty disk. With --control the empty mirror has a new key.
 """
 
 import shutil
-import signal
 
 from journal_rig import Mirror, Site, endpoints, run
 from operators import need, within
@@ -16,8 +15,7 @@ def case(net, control):
     node, (first, other) = site.primary, site.mirrors
     need("a credit", node.credit)
     second = Mirror(net, site.node.folder / "second", site.node.key).start()
-    node.set("mirrors", endpoints([second, other]))
-    node.process.send_signal(signal.SIGHUP)
+    node.use_mirrors([second, other])
     in_use = lambda: {mirror["key"] for mirror in node.journal()["mirrors"]}
     need("the move", lambda: in_use() == {second.key, other.key} and node.is_mirrored())
     need("a credit", node.credit)
@@ -28,10 +26,12 @@ def case(net, control):
     node.kill()
     empty = (Mirror(net, site.node.folder / "third", site.node.key) if control else first).start()
     node.set("mirrors", endpoints([empty, other]))
-    node.start()
-    if within(45, node.credit):
+    node.start().vouch()
+    need("the start", node.is_ready)
+    node.use_mirrors([empty, other])
+    if within(45, lambda: node.credit() and in_use() == {empty.key, other.key} and node.is_mirrored()):
         return False, "expected a start; seen: one"
-    return True, f"expected a start; seen: after 45 s it waits for {node.journal()['waiting_for']}"
+    return True, f"expected a start; seen: after 45 s it waits for {node.api('GET', '/ready')}"
 
 
 run(case)

@@ -1,6 +1,6 @@
 """With one mirror's disk full, a 3 s break in the primary's connections takes both instances down.
 
-The primary goes on committing with its own disk and the other mirror, and says that no takeover is possible. When its
+The primary goes on committing with the mirror on its machine and the other one, and says that no takeover is possible. When its
 connections are closed, the full mirror stops saying that it is full. So the standby fences the primary, and then cannot
 start. With --control the disk is not filled. The disk is a tmpfs that only the mirror sees, so this needs `unshare`.
 With --spare a spare stands by, and the break comes before it has replaced the mirror.
@@ -23,6 +23,9 @@ def case(net, control):
     node.set(
         "mirrors", "[" + ", ".join(it.endpoint(by.port) for it, by in zip(site.mirrors, proxies, strict=True)) + "]"
     )
+
+    beside = Proxy(net, site.mirrors[2].port)
+    standby.config.write_text(standby.config.read_text().replace(f":{beside.target}", f":{beside.port}"))
 
     def start_on_small_disk():
         full.data.mkdir(exist_ok=True)
@@ -47,6 +50,7 @@ def case(net, control):
         with open(f"{disk}/other-files", "wb") as file:
             os.posix_fallocate(file.fileno(), 0, free.f_bavail * free.f_frsize - 1_500_000)
         need("the mirror to refuse", lambda: pay() and any(it["refusal"] for it in node.journal()["mirrors"]))
+        beside.has_ended = True  # Or the standby could do without the full mirror.
         need("the primary to rule a takeover out", lambda: not node.can_take_over())
     need("the primary to go on", node.credit)
 

@@ -1,4 +1,4 @@
-"""Backups, moves of mirrors and an upgrade from 4724764, in several orders, and after each a restore from every backup.
+"""Backups, moves of mirrors and an upgrade from 0873548, in several orders, and after each a restore from every backup.
 
 A restore has all that was confirmed, or says why it does not start. With --control all is on this version.
 """
@@ -20,7 +20,13 @@ ORDERS = [
     ["leave", "leave", "upgrade"],
     ["stop", "leave", "upgrade", "leave"],
 ]
-CURES = ["the config does not name", "no copy has the journal", "no connection", "two copies of the journal"]
+CURES = [
+    "tallow vouch",
+    "the config does not name",
+    "no copy has the journal",
+    "no connection",
+    "two copies of the journal",
+]
 
 
 def move(net: Network, site: Site, name: str, fate: str) -> Mirror:
@@ -28,7 +34,10 @@ def move(net: Network, site: Site, name: str, fate: str) -> Mirror:
     node, old = site.primary, site.mirrors.pop(0)
     site.mirrors.append(Mirror(net, site.node.folder / name, site.node.key).start())
     node.set("mirrors", endpoints(site.mirrors))
-    node.process.send_signal(signal.SIGHUP)
+    if net.binary == Path(os.environ["TALLOW_PREVIOUS"]).resolve():
+        node.process.send_signal(signal.SIGHUP)
+    else:
+        node.use_mirrors(site.mirrors)
     keys = {mirror.key for mirror in site.mirrors}
     need("the move", lambda: {mirror["key"] for mirror in node.journal()["mirrors"]} == keys and node.is_mirrored())
     if fate != "leave":
@@ -78,7 +87,7 @@ def follow(net: Network, hub: Hub, name: str, steps: list[str], new: Path) -> li
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     new = net.binary
-    old = net.binary = new if control else Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    old = net.binary = new if control else Path(os.environ["TALLOW_PREVIOUS"]).resolve()
     hub, faults = net.hub("york", "USD:2"), []
     for number, steps in enumerate(ORDERS):
         net.binary = old

@@ -39,7 +39,7 @@ def main(control: bool) -> bool:
 
         for number, old in enumerate(re.findall(r"\{ key = [^}]*\}", a.config.read_text())):
             a.edit_config(old, new_mirror(a, number)[0])
-            a.process.send_signal(signal.SIGHUP)
+            a.must("mirrors", "apply")
             need("the move", has_moved)
         backup = a.config.read_text()
         for number in range(30):

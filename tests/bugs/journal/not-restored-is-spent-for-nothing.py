@@ -1,7 +1,7 @@
-"""With a standby, the file `not-restored` must end the wait for a hub, and no restart leave that to the standby.
+"""With a standby, the operator's word must end the wait for a hub, and no restart leave that to the standby.
 
-The site reboots while the hub is down. The operator creates the file at the instance that asks for it.
-It restarts that only if the advice says so. With --control the standby is left down.
+The site reboots while the hub is down. The operator vouches at the instance that asks for it.
+With --control the standby is left down.
 """
 
 import time
@@ -23,21 +23,12 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         process.kill()
     for process in [primary, *site.mirrors] + ([] if control else [standby]):
         process.start()
-    need("the advice", lambda: "not-restored" in str(primary.api("GET", "/ready")), 40)
+    need("the advice", lambda: primary.waits_for("hub york"), 40)
     time.sleep(4)
-    advice = str(primary.api("GET", "/ready"))
-    (primary.data / "not-restored").touch()
-    if "and restart" in advice:
-        primary.process.terminate()
-        primary.process.wait()
-        time.sleep(1)
-        primary.start()
-    held = within(25, lambda: primary.credit() or standby.credit()) and not (primary.data / "not-restored").exists()
+    primary.vouch()
+    held = within(25, lambda: primary.credit() or standby.credit())
     said = [it.api("GET", "/ready")[1] for it in (primary, standby)]
-    return (
-        held,
-        f"expected the node to serve; saw {held}. File left: {(primary.data / 'not-restored').exists()}. {said}",
-    )
+    return held, f"expected the node to serve; saw {held}. {said}"
 
 
 run(case)

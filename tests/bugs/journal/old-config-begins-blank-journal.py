@@ -6,9 +6,8 @@ With --control the backup is of the present config.
 
 import re
 import shutil
-import signal
 
-from journal_rig import Mirror, Site, endpoints, run
+from journal_rig import Mirror, Site, run
 from operators import Network, need, within
 
 
@@ -19,8 +18,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     need("a credit", lambda: node.credit("100"))
     backup = node.config.read_text()
     new = [Mirror(net, site.node.folder / f"new-{number}", site.node.key).start() for number in range(2)]
-    node.set("mirrors", endpoints(new))
-    node.process.send_signal(signal.SIGHUP)
+    node.use_mirrors(new)
     keys = {mirror.key for mirror in new}
     need("the move", lambda: {mirror["key"] for mirror in node.journal()["mirrors"]} == keys and node.is_mirrored())
     hub.stop()

@@ -21,11 +21,13 @@ def case(net, control):
     node.kill()
     new = Mirror(net, site.node.folder / "new", site.node.key).start()
     node.set("mirrors", endpoints([new, other]))
-    node.start()
-    if within(45, node.credit):
+    node.start().vouch()
+    need("the start", node.is_ready)
+    node.use_mirrors([new, other])
+    if within(45, lambda: node.credit() and node.is_mirrored()):
         return False, "expected a start; seen: one"
     print(*node.log.read_text().splitlines()[-3:], sep="\n")
-    return True, f"expected a start; seen: after 45 s it waits for {node.journal()['waiting_for']}"
+    return True, f"expected a start; seen: after 45 s it waits for {node.api('GET', '/ready')}"
 
 
 run(case)

@@ -1,7 +1,7 @@
 """A mirror that is put back forgets its promise, so a replaced primary confirms a payment again: the money is spent twice.
 
 The primary is cut off, and the standby takes over and pays out all of bob's 100. Mirror 1 is then put back to a moment
-before that. The old primary then reaches that mirror alone, which the new primary cannot reach just then.
+before that. The old primary then reaches that mirror besides its own, which the new primary cannot reach just then.
 With --control the mirror keeps its disk.
 """
 
@@ -14,8 +14,8 @@ from operators import HOST, need, within
 
 def case(net, control):
     site = Site(net, net.hub("york", "USD:2"), standbys=1)
-    old, new, (first, second) = site.primary, site.standbys[0], site.mirrors
-    proxies = {pair: Proxy(net, pair[1].port) for pair in ((old, first), (old, second), (new, first))}
+    old, new, (first, second, beside) = site.primary, site.standbys[0], site.mirrors
+    proxies = {pair: Proxy(net, pair[1].port) for pair in ((old, first), (old, second), (new, first), (new, beside))}
     for (instance, mirror), proxy in proxies.items():
         instance.config.write_text(instance.config.read_text().replace(f"{HOST}:{mirror.port}", f"{HOST}:{proxy.port}"))
     site.start()
@@ -30,7 +30,7 @@ def case(net, control):
         return status == 200 and body["state"] == "complete"
 
     time.sleep(2)
-    proxies[old, first].is_cut = proxies[old, second].is_cut = True
+    proxies[old, first].is_cut = proxies[old, second].is_cut = proxies[new, beside].is_cut = True
     first.pause()
     shutil.copytree(first.data, snapshot)
     first.resume()

@@ -1,34 +1,17 @@
-"""A node with a standby, two mirrors and a spare goes from 4724764 to this version under load, and loses nothing.
+"""A node with a standby, three mirrors and a spare goes from 0873548 to this version under load, and loses nothing.
 
 The processes are upgraded in three orders, and the primary is killed after each step, so that takeovers meet mirrors
 and logs of both versions. With --control all begin on this version.
 """
 
 import os
-import threading
 import time
 from pathlib import Path
 
-from journal_rig import Instance, Process, Site, run
+from journal_rig import Credits, Instance, Process, Site, run
 from operators import Network, need
 
-ORDERS = [[0, 1, 2, 4, 3], [3, 0, 4, 2, 1], [1, 4, 2, 3, 0]]
-
-
-class Credits(threading.Thread):
-    """Credits of 1, each sent under one key until an instance confirms it."""
-
-    def __init__(self, instances: list[Instance]) -> None:
-        super().__init__(daemon=True)
-        self.instances, self.confirmed, self.is_to_end = instances, 0, False
-
-    def run(self) -> None:
-        while not self.is_to_end:
-            body = {"key": f"credit-{self.confirmed}", "amount": "1"}
-            while all(it.api("POST", "/v1/accounts/main/credits", body, 2)[0] != 200 for it in self.instances):
-                time.sleep(0.05)
-            self.confirmed += 1
-            time.sleep(0.005)
+ORDERS = [[0, 1, 2, 3, 5, 4], [4, 0, 5, 3, 2, 1], [1, 5, 3, 2, 4, 0]]
 
 
 def upgrade(net: Network, site: Site, order: list[int], old: Path, new: Path) -> tuple[int, float]:
@@ -79,7 +62,7 @@ def settle_balance(instances: list[Instance]) -> float:
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     new = net.binary
-    old = net.binary = new if control else Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    old = net.binary = new if control else Path(os.environ["TALLOW_PREVIOUS"]).resolve()
     hub, seen = net.hub("york", "USD:2"), []
     for number, order in enumerate(ORDERS):
         net.binary = old

@@ -1,6 +1,6 @@
 """A standby says that a takeover is possible while it is still building its index of history.
 
-The upgrade from 4724764 (TALLOW_OLD_BIN) makes it build the index again. `status` says "possible" after a quarter of a second,
+The upgrade from 0873548 (TALLOW_PREVIOUS) makes it build the index again. `status` says "possible" after a quarter of a second,
 so the guide's handover, or a crash, leaves the node down until the index is whole: about 10 s for each million payments.
 With --deleted there is no upgrade, and `history/` is deleted. With --control the operator waits 20 s more.
 """
@@ -25,7 +25,7 @@ def main(control: bool) -> bool:
     with network() as net:
         new = net.binary
         if "--deleted" not in sys.argv:
-            net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+            net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve()
         a = net.node("a", net.hub("york", "USD:2"), "100000 USD")
         to = a.open_account("shop", "USD")
         pair = Pair(a)

@@ -8,7 +8,7 @@ import time
 
 from frame import run
 from operators import need
-from restores import pays_every_way
+from restores import pays_every_way, start_vouching
 
 
 def case(net, control):
@@ -21,8 +21,7 @@ def case(net, control):
         b.start()
     else:
         b.stop_mirrors()
-        (b.folder / "data/not-restored").touch()
-        b.start()
+        start_vouching(b)
         b.restart()
     return pays_every_way(a, b, c)
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from frame import run
 from operators import HOST, Clock, need
-from pairs import call
+from pairs import add_third_mirror, call
 
 NEW = "the-new-token-0123456789"
 
@@ -24,6 +24,7 @@ def case(net, control):
     new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
     folder, backup = a.folder / "standby", net.folder / "backup"
+    add_third_mirror(a)
     a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", folder)
     configs = [a.config, folder / "tallow.toml"]
     leaked = tomllib.loads(a.config.read_text())["api"]["admin_token"]

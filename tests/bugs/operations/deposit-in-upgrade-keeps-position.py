@@ -30,6 +30,7 @@ def case(net):
         each.stop_mirrors()
     net.binary = newest
     hub.start()
+    hub.must("vouch")  # Or it would wait for the nodes, which are stopped.
     if CONTROL:
         maker.start()
         need("a price", lambda: maker.get("/v1/prices")["risk"])

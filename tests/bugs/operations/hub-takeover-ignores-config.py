@@ -1,7 +1,7 @@
 """A hub's standby takes over with the assets and the mirrors that it read at its own start.
 
 An asset is added to both configs, and the hub hands over: the new primary refuses the asset.
-With --mirror a mirror is replaced in both configs and the primary is reloaded, as docs/guides/going-live.md says. After a
+With --mirror a mirror is replaced in both configs and applied at the primary. After a
 handover the new primary swaps the old mirror back in, and drops the one that both configs name.
 With --control the standby is restarted after the edit.
 """
@@ -41,10 +41,10 @@ def main(control: bool) -> bool:
 
             def uses_new() -> bool:
                 mirrors = pair.journal().get("mirrors", [])
-                return len(mirrors) == 2 and any(it["key"] == key and it["caught_up"] for it in mirrors)
+                return len(mirrors) == 3 and any(it["key"] == key and it["caught_up"] for it in mirrors)
 
             def reload() -> None:
-                pair.processes[first].send_signal(signal.SIGHUP)
+                net.must("mirrors", "apply", "--config", pair.configs[first])
                 need("the new mirror", uses_new)
 
             edit_and_hand_over(lambda text: re.sub(r"\{ key = [^}]*\}", line, text, count=1), reload)

@@ -11,6 +11,7 @@ from operators import HOST, Network, need
 def case(net: Network, control: bool) -> tuple[bool, str]:
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
     a.must("init-standby", "--address", f"{HOST}:{net.ports()}", "--dir", a.folder / "standby")
+    a.start_mirrors()
     first, second = Instance(net, "node", a.config), Instance(net, "node", a.folder / "standby/tallow.toml")
     if not control:
         second.set("admin_token", '"the-standbys-own-token-0123456789"', "api")

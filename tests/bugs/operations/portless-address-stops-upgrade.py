@@ -24,7 +24,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     need("a payment", lambda: carries(a, b) and a.pay(b.address, "1").complete)
     a.stop(signal.SIGTERM)
     net.binary = new
-    a.process = net.spawn("node", a.config, a.log, {})
+    a.launch()
     held = within(20, lambda: a.balance() == 99)
     return held, f"expected the upgraded node to serve; it does: {held}. {a.log.read_text().splitlines()[-1][-100:]}"
 

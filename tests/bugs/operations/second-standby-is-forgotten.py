@@ -17,7 +17,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "100 USD")
     pair = Pair(hub)
-    folder, second, third = hub.folder / "standby-2", f"{HOST}:{hub.port + 4}", f"{HOST}:{hub.port + 6}"
+    folder, second, third = hub.folder / "standby-2", f"{HOST}:{hub.port + 4}", f"{HOST}:{net.ports()}"
     hub.must("init-standby", "--address", third, "--dir", folder)
     if control:
         pair.configs[1].write_text(pair.configs[1].read_text().replace(f',{second}"', f',{second},{third}"'))

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from frame import run
 from operators import HOST, need
-from pairs import call
+from pairs import add_third_mirror, call
 
 NEW = "the-new-token-0123456789"
 
@@ -22,6 +22,7 @@ NEW = "the-new-token-0123456789"
 def case(net, control):
     new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
+    add_third_mirror(a)
     a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", a.folder / "standby")
     configs = [a.config, a.folder / "standby" / "tallow.toml"]
     backup = configs[1].read_text()

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from frame import run
 from operators import HOST, need
-from pairs import call
+from pairs import add_third_mirror, call
 
 NEW = "the-new-token-0123456789"
 NO_UPGRADE = "--no-upgrade" in sys.argv
@@ -25,7 +25,9 @@ def case(net, control):
     if not NO_UPGRADE:
         net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
+    add_third_mirror(a)
     a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", a.folder / "standby")
+    a.start_mirrors()
     configs = [a.config, a.folder / "standby" / "tallow.toml"]
     first = tomllib.loads(a.config.read_text())["api"]["admin_token"]
     leaked = first if control else "the-standbys-own-0123456789"

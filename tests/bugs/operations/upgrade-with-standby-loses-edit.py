@@ -18,7 +18,7 @@ LEAKED, NEW = "the-leaked-token-0123456789", "the-new-token-0123456789"
 
 def main(control):
     with network() as net:
-        new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+        new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS"]).resolve()
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
         shop = f'\n[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token_hash(LEAKED)}"\n'

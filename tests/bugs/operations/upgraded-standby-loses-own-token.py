@@ -12,12 +12,13 @@ from pathlib import Path
 
 from frame import run
 from operators import HOST, Network, need
-from pairs import call
+from pairs import add_third_mirror, call
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
+    add_third_mirror(a)
     a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", a.folder / "standby")
     standby = a.folder / "standby" / "tallow.toml"
     first = tomllib.loads(a.config.read_text())["api"]["admin_token"]

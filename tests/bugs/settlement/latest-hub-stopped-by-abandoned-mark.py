@@ -25,6 +25,7 @@ def main() -> int:
         time.sleep(1.5)
         a.stop(signal.SIGTERM)
         swap(hub, "latest", "snapshot")
+        hub.must("vouch")  # Wrongly, since it waits for a.
         need("the hub", lambda: has_hub(c))
         if not CONTROL:
             for key in ("one", "two", "three", "four"):

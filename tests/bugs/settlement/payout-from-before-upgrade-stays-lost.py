@@ -17,6 +17,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     need("a payout that the hub keeps", lambda: is_paid(payer, payee, "tip", 20))
     save(hub, "old")
     hub.start()
+    need("the hub", lambda: has_hub(payer, payee))
     payee.stop(signal.SIGTERM)
     need("the payout", lambda: is_paid(payer, payee, "rent", 20))
     payer.stop(signal.SIGTERM)

@@ -16,6 +16,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     b.stop()
     save(hub, "old")
     hub.start()
+    hub.must("vouch")  # Or it would wait for the nodes.
     for amount in ("50", "200"):
         hub.must("ledger", "deposit", a.invite, amount, "USD", "--customer", "main")
     save(hub, "latest")

@@ -9,12 +9,14 @@ from wire import CONTROL, run
 
 def case(net: Network) -> tuple[bool, str, str]:
     hub = net.hub("york", "USD:2")
-    net.node("a", hub, "100 USD").stop()
+    a = net.node("a", hub, "100 USD")
+    a.stop()
     hub.stop()
     if not CONTROL:
         hub.stop_mirrors()
     hub.start()
     status = hub.must("status").out
+    a.start()
     is_right = ("waits for" in status) != CONTROL and within(10, lambda: "waits for" not in hub.must("status").out)
     return is_right, "the status to say what the hub waits for, and only while it does", repr(status)
 

@@ -54,6 +54,14 @@ def start_accepting_loss(hub: Hub) -> None:
     hub.edit_config("accept_loss = true\n", "")
 
 
+def start_vouching(node: Node) -> None:
+    """Starts a node that will wait for a hub, and ends that wait as its message says."""
+    node.launch()
+    need("the wait", lambda: re.search("waiting for hub.*tallow vouch", node.log.read_text()))
+    node.must("vouch")
+    need("the start", node.ready)
+
+
 def has_hub(*nodes: Node) -> bool:
     return all(node.get("/v1/status")["hub_accounts"][0]["hub_up"] for node in nodes)
 
