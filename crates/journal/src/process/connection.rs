@@ -55,7 +55,7 @@ pub struct Connection {
     pub heard_at: Time,
     pub quiet_since: Time,
     pub prodded: bool,
-    /// When something last went out. None until the first heartbeat, which tells the mirror to expect more.
+    /// When something last went out. None until a claim's first heartbeat, which tells the mirror to expect more.
     pub beat_at: Option<Time>,
 }
 
@@ -130,6 +130,7 @@ impl Connection {
 
     pub fn claim(&mut self, epoch: Epoch) {
         (self.standing, self.needs_tail, self.clock_set_by) = (Standing::Claimed, true, None);
+        self.beat_at = None;
         self.channel.queue(&Request::Claim(epoch));
     }
 

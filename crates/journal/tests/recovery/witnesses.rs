@@ -145,6 +145,15 @@ fn a_primary_that_was_paused_blames_no_mirror_for_that() {
 }
 
 #[test]
+fn mirrors_that_were_polled_again_still_notice_within_a_second_that_a_busy_primary_has_frozen() {
+    let mut world = pair(16, 3);
+    world.mirrors.iter_mut().for_each(|mirror| mirror.paused_until = world.now.time + 4 * SECOND);
+    world.run(8 * SECOND);
+    world.hosts[0].paused_until = FOR_EVER;
+    assert!(time_until_ready(&mut world, 1) < 2 * SECOND);
+}
+
+#[test]
 fn a_mirror_that_is_emptied_at_any_step_of_a_takeover_needs_no_operator() {
     for (steps, kills_standby) in (45..100).flat_map(|steps| [(steps, false), (steps, true)]) {
         let mut world = pair(5, 3);
