@@ -116,6 +116,12 @@ impl Machine for Shadowed {
         self.call(cx, |node, cx| node.start(cx));
     }
 
+    fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
+        let mut has_ended_wait = false;
+        self.call(cx, |node, cx| has_ended_wait = node.vouch(cx));
+        has_ended_wait
+    }
+
     fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {
         self.call(cx, |node, cx| node.on_net(cx, event));
     }
@@ -236,6 +242,10 @@ impl Journal for Tee<'_> {
 
     fn is_witnessed(&self) -> bool {
         self.journal.is_witnessed()
+    }
+
+    fn is_on_one_machine(&self) -> bool {
+        self.journal.is_on_one_machine()
     }
 
     fn has_mirrors(&self) -> bool {
