@@ -318,10 +318,7 @@ impl Engine for Node {
             Request::SettleLost { key, account, method, amount, charges } => {
                 self.settle_lost(cx, key, (account, method), (amount, charges)).map(done)
             }
-            Request::Vouch => {
-                self.funding.vouch(cx);
-                Ok(done(()))
-            }
+
             Request::Drain => {
                 self.draining.get_or_insert_default().push(ticket);
                 Ok(None)
@@ -404,6 +401,10 @@ impl Machine for Node {
 
     fn preview(&mut self, history: &mut Lookup<'_>) {
         self.unapplied.iter_mut().for_each(|unapplied| unapplied.read_tokens(history));
+    }
+
+    fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
+        self.funding.vouch(cx)
     }
 
     fn forget(&mut self) -> bool {
