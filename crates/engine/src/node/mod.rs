@@ -318,7 +318,6 @@ impl Engine for Node {
             Request::SettleLost { key, account, method, amount, charges } => {
                 self.settle_lost(cx, key, (account, method), (amount, charges)).map(done)
             }
-
             Request::Drain => {
                 self.draining.get_or_insert_default().push(ticket);
                 Ok(None)
