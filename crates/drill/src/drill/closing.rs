@@ -103,8 +103,15 @@ async fn books(mesh: &Mesh, node: usize) -> anyhow::Result<Vec<PeerView>> {
     mesh.ask(node, |api| api.get("/v1/peers")).await
 }
 
-async fn has_captured(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
-    for lane in books(mesh, node).await?.iter().flat_map(|peer| &peer.lanes) {
+/// It has captured what it earned, and its honest peers that are up have answered for every flight.
+async fn is_at_rest(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+    let (peers, hostile) = (books(mesh, node).await?, Brief::new(&mesh.plan, node).hostile);
+    for lane in
+        peers.iter().filter(|peer| peer.up && !hostile.contains(&peer.key)).flat_map(|peer| &peer.lanes)
+    {
+        ensure!(lane.flying_out.value + lane.overdue.value == Total::ZERO);
+    }
+    for lane in peers.iter().flat_map(|peer| &peer.lanes) {
         let method = mesh.plan.methods.iter().find(|method| method.name == lane.method);
         let method = method.context("an unplanned lane")?;
         let due = lane.counters.earned.round_to(method.decimals, Round::Down);
@@ -113,13 +120,13 @@ async fn has_captured(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Empties every customer's account into its wallet, waits for the nodes to capture what they have earned,
+/// Empties every customer's account into its wallet, waits for the nodes to come to rest,
 /// and takes down their books and balances. Gives the honest nodes that did not get that far, and why.
 pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
     let (paid, mut failed) =
         on_each(mesh.nodes().collect(), async |node| is_paid_out(mesh, node).await).await;
     let nodes = Vec::from_iter(paid.into_keys());
-    on_each(nodes.clone(), async |node| has_captured(mesh, node).await).await;
+    on_each(nodes.clone(), async |node| is_at_rest(mesh, node).await).await;
     let (statements, silent) = on_each(nodes, async |node| {
         is_paid_out(mesh, node).await?;
         Ok((books(mesh, node).await?, mesh.balance(node).await?))

@@ -1,10 +1,12 @@
 //! The bundles with money that a node has been sent, each from its Prepare to the node's answer.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use std::hash::Hasher;
+
+use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::{Bundle, Proof};
 use tallow_engine::{LONGEST_EXPIRY, MARGIN};
-use tallow_money::Amount;
+use tallow_money::{Amount, Method};
 use tallow_wire::{NodeId, Time, sha256};
 
 use super::flights::Source;
@@ -27,8 +29,9 @@ pub struct Received {
     most: Amount,
     conditions: Conditions,
     pub flight: Option<Key>,
-    /// The peer has told the node to forget it. If a broken link swallowed its Fulfill, a later Reject proves nothing.
-    is_disowned: bool,
+    /// A Reject under its id may not be its answer. The peer had asked about that id before it sent the bundle, or has had
+    /// it forgotten, perhaps with a Fulfill that a broken link swallowed.
+    is_muddled: bool,
     /// `None` for one that ends at this node.
     trail: Option<Trail>,
     at: Time,
@@ -43,6 +46,7 @@ pub struct Conditions(u64);
 pub struct Trail {
     conditions: Conditions,
     next: NodeId,
+    method: Method,
     hops_after: usize,
 }
 
@@ -60,12 +64,15 @@ pub struct Arrivals {
     waiting: FxHashMap<Trail, Vec<Waiting>>,
     /// What the pages of each peer's `Open` have named so far.
     named: FxHashSet<Key>,
+    /// Unknown ids that a peer has asked about, and when.
+    strays: FxHashMap<Key, Time>,
 }
 
 impl Conditions {
     fn new(hashes: impl Iterator<Item = [u8; 32]>) -> Self {
-        let word = |hash: [u8; 32]| u64::from_le_bytes(*hash.first_chunk().expect("32 bytes hold 8"));
-        Self(hashes.fold(0, |sum, hash| sum.wrapping_mul(31).wrapping_add(word(hash))))
+        let mut hasher = FxHasher::default();
+        hashes.for_each(|hash| hasher.write(&hash));
+        Self(hasher.finish())
     }
 
     pub fn of(bundle: &Bundle<'_>) -> Self {
@@ -79,7 +86,12 @@ impl Conditions {
 
 impl Trail {
     pub fn of_forward(bundle: &Bundle<'_>, next: NodeId) -> Self {
-        Self { conditions: Conditions::of(bundle), next, hops_after: bundle.route.len() }
+        Self {
+            conditions: Conditions::of(bundle),
+            next,
+            method: bundle.method,
+            hops_after: bundle.route.len(),
+        }
     }
 }
 
@@ -101,7 +113,12 @@ impl Arrivals {
     ) {
         let (Source { key, lane, value, .. }, conditions) = (source, Conditions::of(bundle));
         let trail = bundle.route.split_first();
-        let trail = trail.map(|(next, rest)| Trail { conditions, next: next.node, hops_after: rest.len() });
+        let trail = trail.map(|(next, rest)| Trail {
+            conditions,
+            next: next.node,
+            method: next.method,
+            hops_after: rest.len(),
+        });
         if let Some(trail) = trail {
             self.waiting.entry(trail).or_default().push(Waiting {
                 source,
@@ -122,7 +139,7 @@ impl Arrivals {
                 most: value,
                 conditions,
                 flight: None,
-                is_disowned: false,
+                is_muddled: self.strays.remove(&key).is_some(),
                 trail,
                 at,
             },
@@ -134,8 +151,10 @@ impl Arrivals {
     pub fn take<R: Ord>(&mut self, trail: Trail, misfit: impl Fn(&Waiting) -> R) -> Option<Waiting> {
         let alike = self.waiting.get_mut(&trail)?;
         let (place, _) = alike.iter().enumerate().min_by_key(|(_, it)| misfit(it))?;
-        let mut taken = alike.remove(place);
-        taken.source.is_certain = alike.is_empty();
+        if alike.len() > 1 {
+            alike.iter_mut().for_each(|it| it.source.is_certain = false);
+        }
+        let taken = alike.remove(place);
         if alike.is_empty() {
             self.waiting.remove(&trail);
         }
@@ -171,10 +190,11 @@ impl Arrivals {
 
     pub fn reject(&mut self, key: Key, record: &mut Record) -> Option<Received> {
         let Some(Arrival::Open(received)) = record.arrival(&key) else { return None };
-        if !received.is_disowned {
-            let tally = record.tally_mut(received.lane);
-            tally.unanswered = tally.unanswered.saturating_sub(received.least.total());
+        if received.is_muddled {
+            return Some(received);
         }
+        let tally = record.tally_mut(received.lane);
+        tally.unanswered = tally.unanswered.saturating_sub(received.least.total());
         let unsent = received.trail.filter(|_| received.flight.is_none());
         record.set_arrival(key, unsent.is_none().then_some(Arrival::Rejected(received)));
         if let Some(trail) = unsent
@@ -186,8 +206,11 @@ impl Arrivals {
     }
 
     /// The peer still waits for an answer. Gives the bundle's flight.
-    pub fn ask(&mut self, key: Key, record: &mut Record) -> Option<Key> {
-        let arrival = record.arrival(&key)?;
+    pub fn ask(&mut self, now: Time, key: Key, record: &mut Record) -> Option<Key> {
+        let Some(arrival) = record.arrival(&key) else {
+            self.strays.insert(key, now);
+            return None;
+        };
         self.named.insert(key);
         match arrival {
             Arrival::Fulfilled => None,
@@ -204,7 +227,7 @@ impl Arrivals {
     pub fn forget(key: Key, is_honest: bool, record: &mut Record) {
         match record.arrival(&key) {
             Some(Arrival::Open(received)) => {
-                record.set_arrival(key, Some(Arrival::Open(Received { is_disowned: true, ..received })));
+                record.set_arrival(key, Some(Arrival::Open(Received { is_muddled: true, ..received })));
             }
             Some(_) if is_honest => _ = record.set_arrival(key, None),
             _ => {}
@@ -222,6 +245,7 @@ impl Arrivals {
 
     /// Stops following those that came by `before`, unless their flights go on. They stay in the tallies.
     pub fn sweep(&mut self, before: Time, record: &mut Record) {
+        self.strays.retain(|_, at| *at >= before);
         self.waiting.retain(|_, alike| {
             alike.retain(|it| it.deadline >= before);
             !alike.is_empty()

@@ -60,7 +60,7 @@ impl Bundles {
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         if let Some(value) = money_in(bundle) {
             let (source, is_stale) =
-                (Source { key, lane, value, is_certain: false }, self.prices.is_stale(now));
+                (Source { key, lane, value, is_certain: true }, self.prices.is_stale(now));
             self.arrivals.receive(now, source, bundle, is_stale, &mut self.record);
         }
     }
@@ -77,7 +77,7 @@ impl Bundles {
         };
         // One whose Reject a broken link has swallowed still seems to wait. It is older than its like.
         let misfit =
-            |it: &Waiting| (it.deadline + GRACE < expiry.earliest + MARGIN, is_wrong(it), is_swap(it.source));
+            |it: &Waiting| (is_wrong(it), it.deadline + GRACE < expiry.earliest + MARGIN, is_swap(it.source));
         let waiting = arrivals.take(Trail::of_forward(bundle, lanes[lane].peer.node_id()), misfit);
         match waiting.map(|it| (is_swap(it.source), it.had_stale_prices, fee_kept(it.source))) {
             Some((true, true, _)) => record.count_prices(|tally| tally.stale_swaps += 1),
@@ -162,7 +162,7 @@ impl Bundles {
 
     pub fn hear_open(&mut self, now: Time, peer: usize, page: &[(BundleId, Wait)]) {
         for &(id, wait) in page {
-            let flight = self.arrivals.ask(Key { peer, id }, &mut self.record);
+            let flight = self.arrivals.ask(now, Key { peer, id }, &mut self.record);
             self.wait(now, flight, wait);
         }
     }

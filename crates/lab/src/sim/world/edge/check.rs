@@ -192,7 +192,11 @@ impl Edge<'_> {
 
     async fn check_connectors(&self) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
+        let mut carried = BTreeMap::<_, Total>::new();
         for packet in self.given.take() {
+            if packet.is_taken {
+                *carried.entry(packet.account).or_default() += Amount(packet.prepare.amount);
+            }
             if packet.is_taken && !packet.is_answered && packet.prepare.destination != plain {
                 stage.count("packets reimbursed");
             }
@@ -222,8 +226,7 @@ impl Edge<'_> {
         ensure!(self.unpaid().await?.is_empty(), "settled packets are still listed");
         stage.book(self.exit, borne, Total::ZERO);
         for connector in self.connectors {
-            let carried = given.values().filter(|it| it.is_taken && it.account == connector);
-            let carried: Total = carried.map(|it| Amount(it.prepare.amount)).sum();
+            let carried = carried.remove(&connector).unwrap_or_default();
             let paid = stage.balance((self.exit, connector)).await?.balance;
             stage.book(self.exit, Total::ZERO, paid);
             ensure!(paid == carried, "{connector} carried {carried}, and was paid {paid}");
