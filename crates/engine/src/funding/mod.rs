@@ -19,6 +19,7 @@ mod lost_payouts;
 mod lost_refunds;
 pub mod need;
 mod outbox;
+mod own_doubts;
 mod refunds;
 mod reserve;
 mod retirement;

@@ -10,7 +10,7 @@ use crate::accounts::Cause;
 use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
 use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
 use crate::request::{Refusal, Reply, Ticket};
-use crate::store::Side;
+use crate::store::{OwnDoubt, Side};
 
 impl Node {
     pub(super) fn release_review(
@@ -24,6 +24,10 @@ impl Node {
             ReviewState::Held => close(cx, &mut review)?,
             ReviewState::Released => return Ok(review),
             _ => return Err(Refusal::Invalid("it has been returned, so it cannot be released".into())),
+        }
+        if let Some(doubt) = OwnDoubt::find(cx, id) {
+            self.funding.end_own_doubt(cx, &mut self.accounts, (&mut review, doubt), ReviewState::Released);
+            return Ok(review);
         }
         let Review { method, amount, at, .. } = review;
         if review.deposit.is_some_and(|deposit| self.funding.may_have_returned(method, deposit)) {
@@ -62,6 +66,17 @@ impl Node {
         let Review { method, amount, state, .. } = review;
         if state == ReviewState::Released {
             return invalid("it has been released, so only a refund can send it back");
+        }
+        if let Some(doubt) = OwnDoubt::find(cx, id) {
+            if state == ReviewState::Held {
+                self.funding.end_own_doubt(
+                    cx,
+                    &mut self.accounts,
+                    (&mut review, doubt),
+                    ReviewState::Returned,
+                );
+            }
+            return Ok(Some(Reply::Review(review.into())));
         }
         if let Some(deposit) = review.deposit {
             if way.to.is_some() {

@@ -38,5 +38,5 @@ pub use self::record::{Counters, LaneId};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
 pub(crate) use self::stakes::{ClientPacket, Listed, Pair, PairCounters, Stake, StakeRecord};
-pub(crate) use self::trail::{LostLine, LostPayout, Step, TrailPage, UntracedOf};
+pub(crate) use self::trail::{LostLine, LostPayout, OwnDoubt, Step, TrailPage, UntracedOf};
 pub(crate) use self::unpaid::{Unpaid, UnpaidList};

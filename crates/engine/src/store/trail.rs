@@ -53,6 +53,26 @@ pub struct Untraced {
     pub count: u64,
 }
 
+/// What the review of a movement in no customer's name stands for, if that may repeat a lost one.
+pub struct OwnDoubt {
+    pub change: i128,
+    pub at: WallTime,
+}
+
+impl OwnDoubt {
+    pub(crate) fn write(&self, cx: &mut Context<'_>, review: Id) {
+        put(cx, Self::key(review), self);
+    }
+
+    pub(crate) fn find(cx: &mut Context<'_>, review: Id) -> Option<Self> {
+        get(cx, Self::key(review))
+    }
+
+    fn key(review: Id) -> EntryKey {
+        entry_key("doubted movement", own_account(), &review.to_string())
+    }
+}
+
 pub(super) fn put(cx: &mut Context<'_>, key: EntryKey, row: &impl for<'a> Stored<'a>) {
     let value = with_written(row, <[u8]>::to_vec);
     cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value });

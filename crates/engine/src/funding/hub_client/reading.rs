@@ -11,7 +11,7 @@ use crate::funding::deposits::Owner;
 use crate::funding::outbox::{NoRoom, key_of};
 use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
-use crate::funding::{OwnLine, Parts, Record, lost_payouts};
+use crate::funding::{OwnLine, Parts, Record, lost_payouts, own_doubts};
 use crate::history::{Payout, own_account};
 use crate::store::{DoubtedLines, HubProgress, Side};
 
@@ -117,6 +117,15 @@ impl HubClient {
             if is_receipt && Payout::find(cx, &key).is_some_and(|it| it.is_back() && it.to == line.posting.from));
         let is_to_stranger = payout.is_none() && to.is_some_and(|to| to != own);
         let mut is_posted = payout.is_some();
+        let is_outside = line.posting.from.is_none() || to.is_none();
+        let loss = self.accounts.get(&method.asset()).map(|account| account.outbox.loss);
+        let is_in_doubt = is_outside
+            && payout.is_none()
+            && !line.makes_good()
+            && loss.is_some_and(|loss| loss.may_be_repeated_by(change));
+        if is_in_doubt && !parts.accounts.reviews.has_room(own_account(), method) {
+            return Err(NoRoom);
+        }
         let owner = if self.deposits.is_repeat(cx, parts, (self.hub, &self.trail), line) {
             Owner::Repeat
         } else if is_receipt {
@@ -156,13 +165,15 @@ impl HubClient {
             if !is_posted {
                 parts.accounts.post(cx, Side::Hub, Side::Equity, (method, Signed(change)), Cause::Line);
             }
-            let (loss, is_outside) = (&mut account.outbox.loss, line.posting.from.is_none() || to.is_none());
+            let loss = &mut account.outbox.loss;
             // On a doubted line, the loss that is made good may be one that only the lost books had counted.
             if owner == Owner::Repeat || (line.makes_good() && line.number > self.progress.doubted.last) {
                 loss.apply(cx, parts.accounts, method, change);
                 own_money = 0;
-            } else if line.makes_good() || may_repeat || (loss.has_untraced && (is_outside || returns_again))
-            {
+            } else if is_in_doubt && owner == Owner::Node {
+                own_doubts::hold(cx, parts.accounts, (self.trail.rewinds(), line), method, change);
+                own_money = 0;
+            } else if line.makes_good() || may_repeat || (loss.has_untraced && returns_again) {
                 own_money = loss.make_good(cx, parts.accounts, method, change);
             }
         }

@@ -3,7 +3,7 @@ use tallow_ledger::Mark;
 use super::*;
 use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
-use crate::store::{DoubtedLines, HubProgress, Loss, LostLine, LostPayout, Spill, Step, TrailPage};
+use crate::store::{DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, Spill, Step, TrailPage};
 
 layout!(enum FundingRecord {
     0 => Progress(hub: Name, progress: HubProgress),
@@ -58,6 +58,12 @@ layout!(
 layout!(
     struct Untraced {
         count: u64,
+    }
+);
+layout!(
+    struct OwnDoubt {
+        change: i128,
+        at: WallTime,
     }
 );
 layout!(
