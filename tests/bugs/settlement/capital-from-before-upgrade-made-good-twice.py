@@ -28,6 +28,8 @@ def case(net, control):
     need("the loss to be listed", lambda: listed(a) == 500)
     hub.must(*order)
     time.sleep(2)
+    for review in a.get("/v1/reviews")["reviews"]:
+        a.must("review", "return", review["id"], "--account", review["account"])  # As its memo says of a repeat.
     left = listed(a)
     make_good(hub, a)
     time.sleep(2)

@@ -1,6 +1,6 @@
 """As new-deposit-hides-hubs-loss, but the last release read the lost deposit.
 
-The repeat is held, and returned as its memo says. With --control the new capital comes after it.
+Both are held, and decided as their memos say. With --control the new capital comes after the repeat.
 """
 
 from frame import run

@@ -16,7 +16,10 @@ def new_capital_during_a_loss(net, control, was_read_by_last_release=False):
         time.sleep(1)
         if was_read_by_last_release:
             for review in a.get("/v1/reviews")["reviews"]:
-                a.must("review", "return", review["id"], "--account", "main")
+                # As its memo says: the repeat is returned, and what is new is released.
+                a.must(
+                    "review", "return" if words[0] == "400" else "release", review["id"], "--account", review["account"]
+                )
         return listed(a)
 
     lost, new = ["400", "USD", "--customer", "main", "--key", "wire-1"], ["1000", "USD", "--key", "wire-2"]
