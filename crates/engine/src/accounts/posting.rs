@@ -9,8 +9,8 @@ use tallow_wire::Time;
 
 use super::{Accounts, Free};
 use crate::books::Books;
-use crate::business::Review;
-use crate::history::{Activity, Credit, Payment, Payout};
+use crate::business::{Review, ReviewState};
+use crate::history::{Activity, Credit, Payment, Payout, PayoutState, own_account};
 use crate::refusal::Refusal;
 use crate::settings::Account;
 use crate::store::{Party, Record, Side, Sums, Transfer, entry_key};
@@ -71,14 +71,39 @@ impl Sums {
 }
 
 impl Cause<'_> {
-    /// The amount that its row shows.
-    fn amount(self) -> Option<(Method, Total)> {
+    /// Whether a posting says what its row does.
+    fn fits(self, (from, to): (Side, Side), amount: (Method, Total)) -> bool {
+        use Side::{Customer, Equity, Held, Hub, HubLoss, Payouts};
+        let is_of = |row: &Credit, sides| (from, to) == sides && amount == (row.method, row.amount);
         match self {
-            Self::Credit(row, _) | Self::Reversal(row) | Self::Deposit(row) | Self::Fee(row, _) => {
-                Some((row.method, row.amount))
+            Self::Credit(row, _) => is_of(row, (Equity, Customer(row.account))),
+            Self::Reversal(row) => is_of(row, (Customer(row.account), Equity)),
+            Self::Deposit(row) => {
+                is_of(row, (Hub, Customer(row.account)))
+                    || row.account == own_account() && is_of(row, (Hub, Equity))
             }
-            Self::Payout(payout) => Some((payout.method, payout.amount)),
-            _ => None,
+            Self::Fee(row, payment) => is_of(row, (Customer(payment.order.account), Customer(row.account))),
+            Self::Payout(payout) => {
+                let owner = if payout.is_capital() { Equity } else { Customer(payout.account) };
+                let has_its_sides = match payout.state {
+                    PayoutState::Pending => (from, to) == (owner, Payouts),
+                    PayoutState::Paid => matches!((from, to), (Payouts, Hub | Equity)),
+                    PayoutState::Returned(_) => {
+                        to == owner || payout.is_refund() && matches!(to, HubLoss | Equity)
+                    }
+                };
+                has_its_sides && amount == (payout.method, payout.amount)
+            }
+            Self::Charge => matches!((from, to), (Customer(_), Equity)),
+            Self::Review(review) => match review.state {
+                ReviewState::Held => to == Held(review.account),
+                ReviewState::Returning => [Payouts, Customer(own_account())].contains(&to),
+                _ => from == Held(review.account) && to.account().is_none(),
+            },
+            Self::Release(review, ..) => (from, to) == (Held(review.account), Customer(review.account)),
+            Self::Refund | Self::Line | Self::LostRecords | Self::WriteOff => {
+                from.account().or(to.account()).is_none()
+            }
         }
     }
 }
@@ -110,7 +135,7 @@ impl Accounts {
         let Signed(change) = change.into();
         let ((from, to), amount) =
             (if change < 0 { (to, from) } else { (from, to) }, Total(change.unsigned_abs()));
-        assert!(cause.amount().is_none_or(|it| it == (method, amount)), "a posting differs from its row");
+        assert!(cause.fits((from, to), (method, amount)), "a posting differs from its row");
         self.check_policies(cx.now.time, (from, to), (method, amount), cause)?;
         if amount > Total::ZERO {
             Record::Posting { from, to, method, amount }.append(cx, Urgency::Now);

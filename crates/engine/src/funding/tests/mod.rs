@@ -3,6 +3,7 @@ mod deposits;
 mod endings;
 mod lost_books;
 mod lost_lines;
+mod lying_hub;
 mod own_money;
 mod payouts;
 mod reclaiming;

@@ -10,7 +10,7 @@ use tallow_ledger::{
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime};
 
-use crate::accounts::{Accounts, Cause};
+use crate::accounts::Accounts;
 use crate::books::{Books, Lane, LaneId, Load};
 use crate::business::BalanceSheet;
 use crate::event::Event;
@@ -84,7 +84,9 @@ impl Node {
 
     /// As a client's packets move a balance, with no row.
     pub fn post(&mut self, cx: &mut Context<'_>, from: Side, to: Side, amount: &str) {
-        self.accounts.post(cx, from, to, (method(), usd(amount)), Cause::Line);
+        let posting = Record::Posting { from, to, method: method(), amount: usd(amount) };
+        posting.append(cx, Urgency::Now);
+        self.accounts.replay(posting);
     }
 
     pub fn split(&mut self) -> (&mut Funding, Parts<'_>) {
@@ -110,6 +112,7 @@ impl Machine for Node {
         match Record::read(record)? {
             Record::Counters(id, counters) => self.books.replay(id, counters),
             Record::Funding(record) => self.funding.replay(record),
+            Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             record => self.accounts.replay(record),
         }
         Ok(())
