@@ -7,7 +7,7 @@ use tallow_lab::sim::{Counts, World, sweep};
 const SEEDS: u64 = 140;
 
 /// A check proves nothing about what never happens.
-const MUST_HAPPEN: [&str; 17] = [
+const MUST_HAPPEN: [&str; 18] = [
     "business payments",
     "invoices paid",
     "refunds",
@@ -25,6 +25,7 @@ const MUST_HAPPEN: [&str; 17] = [
     "jumps of time",
     "nodes put back",
     "hubs put back",
+    "requests at the counter",
 ];
 
 #[test]

@@ -5,6 +5,7 @@
 //! the world by a script in [`SCRIPTS`], or a step in one that is there.**
 
 mod books;
+mod counter;
 mod crowds;
 mod desk;
 mod edge;
@@ -45,7 +46,10 @@ const SCRIPTS: [Script; 6] = [
 ];
 
 /// Only in the second act.
-const ROLLBACKS: Script = ("rollbacks", |stage| Box::pin(rollbacks::play(stage)));
+const ROLLBACKS: [Script; 2] = [
+    ("rollbacks", |stage| Box::pin(rollbacks::play(stage))),
+    ("counter", |stage| Box::pin(counter::play(stage))),
+];
 
 /// They run once those have ended.
 pub(super) const AT_REST: [Script; 2] = [
@@ -121,7 +125,7 @@ impl World {
     pub(super) fn scripts(&self, act: &Act) -> Vec<Script> {
         let mut dice = self.plan.rng("scripts", act.number);
         let drawn = SCRIPTS.into_iter().filter(|_| dice.random_ratio(3, 4));
-        drawn.chain((!act.put_back.is_empty()).then_some(ROLLBACKS)).collect()
+        drawn.chain(ROLLBACKS.into_iter().filter(|_| !act.put_back.is_empty())).collect()
     }
 
     /// When the scenario itself first gives a payment an excuse for failing.
