@@ -74,7 +74,7 @@ logic() {
   each "nextest 'not (binary_id(/^tallow::(lab|promises|operators|interop|browser)$/) | package(tallow-net))'" \
     "cargo test --quiet --locked --workspace --doc"
 }
-broken_rules() { alone tests/broken-rules/run.py; }
+broken_rules() { alone tests/broken-rules/run.py && tests/broken-rules/postings.py; }
 
 # Runs a linter on the tracked files that match a pattern.
 on() {

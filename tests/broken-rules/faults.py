@@ -74,6 +74,31 @@ thread_local! {
     > = Default::default();
     pub(crate) static REVIVING: std::cell::Cell<bool> = Default::default();
 }
+
+static POSTING: std::sync::LazyLock<Option<String>> =
+    std::sync::LazyLock::new(|| std::env::var("TALLOW_BREAK_POSTING").ok());
+
+pub(crate) fn checks_postings() -> bool {
+    broken("")
+}
+
+/// For postings.py. With `list` it says which seed reaches which posting, and otherwise it spoils the one that is named.
+#[track_caller]
+pub(crate) fn spoil_posting(to: store::Side, amount: i128) -> (store::Side, i128) {
+    use store::Side::{Equity, Fees};
+    thread_local!(static SEEN: std::cell::RefCell<std::collections::HashSet<String>> = Default::default());
+    let Some(chosen) = POSTING.as_deref().filter(|_| amount != 0) else { return (to, amount) };
+    let caller = std::panic::Location::caller();
+    let place = format!("{}:{}", caller.file(), caller.line());
+    if chosen == "list" && SEEN.with_borrow_mut(|seen| seen.insert(place.clone())) {
+        eprintln!("posting {place} {}", std::thread::current().name().unwrap_or_default());
+    }
+    match chosen.strip_suffix(&place) {
+        Some("amount ") => (to, amount + amount.signum()),
+        Some("side ") => (if to == Equity { Fees } else { Equity }, amount),
+        _ => (to, amount),
+    }
+}
 """
 
 PRELUDES = {"crates/wire/src/lib.rs": SWITCH, "crates/engine/src/lib.rs": ENGINE_STATE}
@@ -86,7 +111,22 @@ PATCHES = [
     ("books/earnings.rs", "fill.given.total() - given", "fill.given.saturating_sub(given).total()"),
     ("accounts/posting.rs", "taken.total() - given", "taken.saturating_sub(given).total()"),
     ("accounts/posting.rs", "fill.given.total() - given", "fill.given.saturating_sub(given).total()"),
-    ("funding/counts.rs", "if posted == counted {", """if posted == counted || !crate::broken("") {"""),
+    (
+        "accounts/posting.rs",
+        "let Signed(change) = change.into();",
+        "$0 let (to, change) = crate::spoil_posting(to, change);",
+    ),
+    (
+        "accounts/posting.rs",
+        "let sums = self.sums.entry(method).or_default();",
+        """let (to, amount) = match std::panic::Location::caller().file() == file!() {
+            true => crate::spoil_posting(to, amount.0 as i128),
+            false => (to, amount.0 as i128),
+        };
+        let amount = Total(amount as u128);
+        $0""",
+    ),
+    ("funding/counts.rs", "if posted == counted {", "if posted == counted || !crate::checks_postings() {"),
     (
         "books.rs",
         "assert!(*earned + *released <= hold_in.funded",
@@ -289,7 +329,7 @@ PATCHES = [
         "let ((from, inward), (to, outward)) = (side_of(from), side_of(to));",
         """$0
         if to != Side::Lanes && crate::broken("credit-customers-twice") {
-            self.enter(Side::Equity, to, outward, given.total());
+            Self::enter(self, Side::Equity, to, outward, given.total());
         }""",
     ),
     (
