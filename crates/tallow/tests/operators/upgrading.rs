@@ -151,6 +151,16 @@ fn assert_statement_adds_up(world: &World, operator: &str, account: &str, balanc
     );
 }
 
+/// What each balance sheet shows while its hub is down.
+fn without_hub(books: &Value) -> Vec<[Total; 5]> {
+    let figures = |sheet: &Value| {
+        let of = |field: &str| sheet[field].as_str().unwrap().parse::<Total>().unwrap();
+        let prepaid = of("in_holds") + of("stranded");
+        [of("owed_to_customers"), of("owed_in_payouts"), of("owed_to_peers"), of("uncaptured"), prepaid]
+    };
+    books.as_array().unwrap().iter().map(figures).collect()
+}
+
 /// With no peer or hub up, nothing can have moved.
 fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
     let shown = &shown["nodes"][operator];
@@ -176,6 +186,9 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
             new["state"] = "open".into();
         }
         assert!(covers(&new, old), "{operator}'s {path}: {new} was {old}");
+    }
+    if let Some(old) = shown.get("books") {
+        assert_eq!(without_hub(&get(world, operator, "/books")), without_hub(old), "{operator}'s books");
     }
     let settings = get(world, operator, "/settings");
     for key in ["fee_ppm", "quote_band_ppm", "routes", "maker", "subscribe", "trusted_makers", "dust"] {
