@@ -78,6 +78,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "No standby could take over {{ $labels.instance }} now"
+      - alert: TallowConfigNotInForce
+        expr: tallow_config_problems > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "An edit of the config of {{ $labels.instance }} is not in force: `tallow reload` says what to run"
       - alert: TallowCommitsSlow
         expr: tallow_commit_lag_seconds > 0.1
         for: 2m

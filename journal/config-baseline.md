@@ -1,5 +1,7 @@
 # Which of a config's values are edits
 
+This was the design up to 0873548. [One home for each setting](settings.md) replaced it.
+
 A node applies only what was edited in its file, so that no restart undoes a command. But the file may be fresh, come from a backup, or have fallen behind at a
 standby, and the same edit reaches the journal twice when it is made in two instances' files.
 

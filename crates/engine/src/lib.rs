@@ -50,7 +50,8 @@ pub use request::{
     QuotedHop, Refusal, Reply, Request, Ticket,
 };
 pub use settings::{
-    Account, Change, Gateway, Interledger, Limits, OpenAccounts, Peer, Settings, SettingsFile, Stamps, Taken,
+    Account, Change, Difference, Gateway, HIDDEN, Interledger, Limits, OpenAccounts, Peer, Proposal, Seed,
+    Settings, Webhook, name_entries,
 };
 pub use store::HistoryRow;
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};

@@ -24,7 +24,7 @@ use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
 pub use crate::refusal::{LONGEST_KEY, LONGEST_MEMO, Refusal};
 pub(crate) use crate::refusal::{check_key, check_new_key};
-use crate::settings::{Account, Change, Gateway, OpenAccounts, Settings, SettingsFile, Taken};
+use crate::settings::{Account, Change, Difference, Gateway, OpenAccounts, Proposal, Settings, Webhook};
 use crate::view::{AccountView, CreditView, PayoutView, PeerView, Status};
 
 /// Each packet costs the node work, and costs the customer nothing.
@@ -153,10 +153,14 @@ pub enum Request {
     Change(Change),
     /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.
     Reopen(Name, Account),
-    /// Applies what was edited in the settings file since it was last read.
-    Reload(Box<SettingsFile>),
-    /// For the data folder: how far its config has been taken since the start. Answers [`Reply::Taken`].
-    Taken,
+    /// Answers [`Reply::Difference`].
+    Apply(Box<Proposal>),
+    /// The settings without the routes that connectors have announced, and their version. Answers [`Reply::Export`].
+    Export,
+    /// Replaces or removes the admin token, the read token or both.
+    ResetTokens(Vec<(business::Role, Option<String>)>),
+    /// Further addresses of hubs, which a start that waits for one dials too. It changes no setting.
+    SeekHubs(BTreeMap<Name, String>),
     Freeze {
         peer: Name,
         frozen: bool,
@@ -225,7 +229,8 @@ pub enum Reply {
     Terms(Box<Account>),
     Routes(BTreeMap<String, Gateway>),
     Bookmarks(BTreeMap<String, String>),
-    Taken(Option<Taken>),
+    Difference(Box<Difference>),
+    Export(Box<Settings>, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -279,8 +284,10 @@ pub enum Output {
     Accounts(OpenAccounts),
     /// An account that has changed since.
     Account(Name, Option<Arc<Account>>),
-    /// All of the operator's named tokens, at start and when one changes.
+    /// All of the operator's tokens, at start and when one changes. Before the start, as the log shows them.
     Tokens(Tokens),
+    /// All of them, at start and when one changes.
+    Webhooks(BTreeMap<Name, Webhook>),
     /// At start.
     Preparer(Preparer),
     /// It depends on no record.

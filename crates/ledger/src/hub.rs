@@ -14,8 +14,8 @@ use crate::roll_call::RollCall;
 use crate::sessions::Sessions;
 use crate::store::{records, rows};
 use crate::{
-    Earlier, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, Naming, PAGE, Refusal, Reply, Request,
-    Settings, SettingsError, Subscription, ToHub, wire,
+    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, PAGE, Refusal, Reply, Request, Settings,
+    SettingsError, Subscription, ToHub, wire,
 };
 
 /// A hub whose disk is further behind than this takes no more work.
@@ -24,9 +24,8 @@ pub(crate) const MAX_LAG: Duration = Duration::from_secs(2);
 pub struct Hub {
     /// With the operator that is in office.
     pub(crate) settings: Settings,
-    /// The operator that the config names, and whether its last reading changed that.
-    pub(crate) configured: Naming,
-    pub(crate) was_edited: bool,
+    /// Another instance's config may name another operator.
+    pub(crate) has_standbys: bool,
     /// What its methods carry after the `@`.
     pub(crate) name: Option<Name>,
     pub(crate) ledger: Ledger,
@@ -46,8 +45,7 @@ impl Hub {
         settings.check()?;
         let (name, ledger, sessions, budgets, to_import, journal) = Default::default();
         Ok(Self {
-            configured: Naming { key: settings.operator, earlier: Earlier::Nothing, has_standbys: false },
-            was_edited: false,
+            has_standbys: false,
             settings,
             name,
             ledger,
@@ -74,12 +72,15 @@ impl Hub {
     }
 
     /// What the operator is told until the next call.
-    pub fn note_journal(&mut self, status: JournalStatus) -> &JournalStatus {
+    pub fn note_journal(&mut self, status: JournalStatus) {
         self.journal = status;
         // A standby knows of it too, and has its own reason to wait.
         if self.ledger.lost_run().is_some() {
             self.journal.waiting_for.get_or_insert_with(|| LATEST_DATA.into());
         }
+    }
+
+    pub fn journal(&self) -> &JournalStatus {
         &self.journal
     }
 
@@ -144,7 +145,6 @@ impl Hub {
         if !self.allowance(conn, caller).take_frame(cx.now.time, bytes.len()) {
             return self.sessions.dismiss(cx, conn);
         }
-        self.note_caller(cx, caller);
         let id = match wire::request_id(bytes) {
             Ok(id) => id,
             Err(error) => {

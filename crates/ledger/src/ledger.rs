@@ -46,8 +46,8 @@ pub(crate) enum Change {
     Run(Run),
     /// A member has proved that the ledger lacks some of the run that began then.
     Lost(WallTime),
-    /// Of the key in office.
-    Standing(Standing),
+    /// Format version 3 noted how sure it was of the key in office. It changes nothing.
+    Standing,
     /// An addition to what is counted as this account's, though it came or went through another.
     Attribute(PublicKey, Name, Outside),
     /// This operator's statement has been followed for that up to this line.
@@ -61,18 +61,6 @@ pub(crate) struct Outside {
     pub withdrawn: Signed,
 }
 
-/// How sure it is that the key in office is the right one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Standing {
-    /// It came with a start, and nobody has been seen to hold it, so it may be a slip.
-    #[default]
-    Unused,
-    /// Or a reload has named it.
-    Used,
-    /// It is one of several that format version 2 listed, which did not say whose config was right.
-    Assumed,
-}
-
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
     accounts: BTreeMap<PublicKey, Account>,
@@ -82,7 +70,6 @@ pub struct Ledger {
     operators: BTreeSet<PublicKey>,
     /// Those of them that took office since format version 2, oldest first.
     succession: Vec<PublicKey>,
-    standing: Standing,
     /// The key that format version 2 added last, if no checkpoint has hidden that.
     newest: Option<PublicKey>,
     has_imported_keys: bool,
@@ -209,10 +196,6 @@ impl Ledger {
         &self.succession
     }
 
-    pub(crate) fn standing(&self) -> Standing {
-        self.standing
-    }
-
     pub(crate) fn newest_operator(&self) -> Option<PublicKey> {
         self.newest
     }
@@ -261,9 +244,9 @@ impl Ledger {
             Change::Lost(run) => self.lost_run = Some(*run),
             Change::InOffice(key) => {
                 self.succession.push(*key);
-                (self.standing, self.newest) = (Standing::Unused, None);
+                self.newest = None;
             }
-            Change::Standing(standing) => self.standing = *standing,
+            Change::Standing => {}
             Change::Attribute(key, asset, more) => {
                 let sum = self.attributions.entry((*key, *asset)).or_default();
                 sum.deposited += more.deposited;

@@ -23,7 +23,6 @@ mod wire;
 
 pub use hub::Hub;
 pub use ledger::Ledger;
-pub use operators::{Earlier, Naming};
 pub use orders::MAX_LIVE_HOLDS;
 pub use protocol::*;
 pub use sessions::LAZY_PUSH;

@@ -6,105 +6,59 @@
 use tallow_journal::{Context, Journal};
 use tallow_wire::PublicKey;
 
-use crate::ledger::{Account, Change, Standing};
+use crate::ledger::{Account, Change};
 use crate::store::rows::{self, Done};
 use crate::{Hub, Line, Movement, MovementKey, Posting};
 
 const IMPORTED_PER_ROUND: usize = 4096;
-const REPLACED: &str = "the config names a key that was replaced. To bring it back, name the key in office and \
-                        reload, then name this one and reload";
-
-/// What a hub's data folder knows of the config's `operator` before it named the key that it names now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Earlier {
-    /// The folder was empty, so the config may come from a backup.
-    Nothing,
-    /// It has not changed since format version 2 used the folder.
-    Inherited,
-    Key(PublicKey),
-}
-
-/// What the config says of the operator.
-#[derive(Clone, Copy, Debug)]
-pub struct Naming {
-    pub key: PublicKey,
-    pub earlier: Earlier,
-    /// Another instance's config may name another key.
-    pub has_standbys: bool,
-}
 
 impl Hub {
-    /// Takes the key from a config that was read. A hub that has started must then call [`Hub::record_operator`].
-    pub fn set_operator(&mut self, naming: Naming) {
-        self.was_edited = std::mem::replace(&mut self.configured, naming).key != naming.key;
+    pub fn with_standbys(mut self, has_standbys: bool) -> Self {
+        self.has_standbys = has_standbys;
+        self
     }
 
-    /// Puts the config's key in office. The old one is refused from its next request.
-    ///
-    /// A config from a backup may name a key that has leaked, so a former key returns only by a reload: after an
-    /// edit since the start, after one that mends a slip, or by the first reload where the key was only assumed.
-    pub fn record_operator(&mut self, cx: &mut Context<'_>) -> Result<(), &'static str> {
-        let may_return = match (self.configured.earlier, self.ledger.standing()) {
-            (Earlier::Key(slip), Standing::Unused) => self.ledger.succession().last() == Some(&slip),
-            (Earlier::Inherited, Standing::Assumed) => true,
-            _ => false,
-        };
-        let was_edited = std::mem::take(&mut self.was_edited);
-        self.appoint(cx, was_edited || may_return)?;
-        // A reload is the operator's word for the key, as a start is not.
-        if self.ledger.standing() != Standing::Used {
-            self.write(cx, Change::Standing(Standing::Used)).expect("it moves no money");
-        }
-        Ok(())
+    /// The key in office, once the hub has started.
+    pub fn operator(&self) -> PublicKey {
+        self.settings.operator
     }
 
-    /// For a start, and so a takeover.
-    fn find_operator(&mut self, cx: &mut Context<'_>) {
-        self.was_edited = false;
-        let (Naming { key, has_standbys, .. }, known) = (self.configured, self.ledger.operators());
-        if has_standbys && self.ledger.succession().is_empty() && known.len() > 1 && known.contains(&key) {
-            match self.ledger.newest_operator() {
-                Some(newest) => self.put_in_office(cx, newest, Standing::Used),
-                None => self.put_in_office(cx, key, Standing::Assumed),
-            }
-        }
-        if let Err(cause) = self.appoint(cx, false) {
-            tracing::error!(cause, operator = %self.settings.operator, "the operator's key stays as it was");
-        }
-    }
-
-    fn appoint(&mut self, cx: &mut Context<'_>, may_return: bool) -> Result<(), &'static str> {
-        let (key, in_office) = (self.configured.key, self.ledger.succession().last().copied());
-        let is_known = self.ledger.operators().contains(&key);
-        self.settings.operator = in_office.unwrap_or(key);
-        if in_office == Some(key) {
+    /// Puts the key in office. The old one is refused from its next request.
+    pub fn set_operator(
+        &mut self,
+        cx: &mut Context<'_>,
+        key: PublicKey,
+        is_reinstated: bool,
+    ) -> Result<(), &'static str> {
+        if key == self.settings.operator {
             return Ok(());
         }
-        if in_office.is_some() && is_known && !may_return {
-            return Err(REPLACED);
+        match self.ledger.operators().contains(&key) {
+            true if !is_reinstated => {
+                return Err("that key was replaced, and may have leaked: if it has not, add --reinstate");
+            }
+            false if self.ledger.account(key).is_some() => return Err("that is a member's key"),
+            _ => self.put_in_office(cx, key),
         }
-        if in_office.is_some() && !is_known && self.ledger.account(key).is_some() {
-            return Err("the config names a member's key");
-        }
-        self.put_in_office(cx, key, Standing::Unused);
         Ok(())
     }
 
-    fn put_in_office(&mut self, cx: &mut Context<'_>, key: PublicKey, standing: Standing) {
+    /// The config counts only for a ledger that has nobody in office: a new one, or one of format version 2 or before.
+    fn find_operator(&mut self, cx: &mut Context<'_>) {
+        if let Some(in_office) = self.ledger.succession().last() {
+            self.settings.operator = *in_office;
+            return;
+        }
+        // A standby's config may have missed a change of key.
+        let (named, known) = (self.settings.operator, self.ledger.operators());
+        let may_be_stale = self.has_standbys && known.contains(&named);
+        self.put_in_office(cx, self.ledger.newest_operator().filter(|_| may_be_stale).unwrap_or(named));
+    }
+
+    fn put_in_office(&mut self, cx: &mut Context<'_>, key: PublicKey) {
         self.settings.operator = key;
         self.note_operator(cx, key);
         self.write(cx, Change::InOffice(key)).expect("it moves no money");
-        if standing != Standing::Unused {
-            self.write(cx, Change::Standing(standing)).expect("it moves no money");
-        }
-    }
-
-    /// A key that somebody holds is no slip.
-    pub(crate) fn note_caller(&mut self, cx: &mut Context<'_>, caller: PublicKey) {
-        let has_replaced = self.ledger.succession().len() > 1;
-        if caller == self.settings.operator && has_replaced && self.ledger.standing() == Standing::Unused {
-            self.write(cx, Change::Standing(Standing::Used)).expect("it moves no money");
-        }
     }
 
     /// What lies in a former operator's account stays there, until the new one withdraws it.

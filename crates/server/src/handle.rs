@@ -150,18 +150,6 @@ impl<Q: FromParty, R> Handle<Q, R> {
         Pending(receiver).await
     }
 
-    /// For the process's own requests, one at a time, which need not wait until others are served.
-    pub(crate) async fn ask_even_if_starting(&self, request: Q) -> Result<R, Unavailable> {
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut queue = self.0.queue();
-            queue.closed.filter(|why| *why != Unavailable::Starting).map_or(Ok(()), Err)?;
-            queue.letters.push_urgent(Party::Operator, [(request, Some(sender))].into_iter());
-        }
-        self.0.waker.wake_by_ref();
-        Pending(receiver).await
-    }
-
     /// A clean stop waits until this is dropped.
     pub(crate) fn linger(&self) -> Arc<()> {
         self.0.lingering.clone()

@@ -18,12 +18,13 @@ use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tallow_engine::business::Role;
 use tallow_wire::{PublicKey, SecretKey, Signature, hmac};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::config::{ProcessConfig, random_bytes, read_key};
+use crate::config::{ProcessConfig, Token, random_bytes, read_key};
 use crate::handle::{FromParty, Handle, Inbox, Party};
 
 const PURPOSE: &str = "signed order";
@@ -42,6 +43,12 @@ pub enum Order {
     Vouch,
     /// Answers the [`tallow_journal::MirrorLists`] that the command is to write to the config.
     Mirrors(Option<tallow_journal::MirrorChange>),
+    /// Answers, in sentences, what the config asks for that is not in force.
+    ConfigProblems,
+    /// For a node. A role that is not listed keeps its token.
+    ResetTokens(Vec<(Role, Option<Token>)>),
+    /// For a hub. A key that was replaced returns only if it is `reinstated`.
+    SetOperator { key: PublicKey, is_reinstated: bool },
 }
 
 /// The process has read the order, and has not carried it out.
@@ -107,7 +114,7 @@ pub(crate) struct Orders(Inbox<Order, Answer>);
 pub(crate) struct Caller(oneshot::Sender<Answer>);
 
 impl Caller {
-    pub fn answer(self, answer: Result<impl Serialize, String>) {
+    pub fn answer<T: Serialize>(self, answer: Result<T, String>) {
         self.0.send(answer.map(|value| serde_json::json!(value)).map_err(Refused)).ok();
     }
 }

@@ -43,6 +43,10 @@ impl fmt::Display for Unheard {
 impl std::error::Error for Unheard {}
 
 impl Exit {
+    pub fn is_unheard(error: &anyhow::Error) -> bool {
+        error.is::<Unheard>()
+    }
+
     /// A refusal, unless [`Exit::of_repeat`] says otherwise.
     pub fn unheard(cause: String) -> anyhow::Error {
         Unheard(cause).into()

@@ -1,5 +1,6 @@
 //! The `tallow` command.
 
+mod config_edits;
 mod exit;
 #[cfg(all(target_os = "linux", target_env = "gnu", target_arch = "x86_64"))]
 mod huge_pages;
@@ -72,6 +73,8 @@ enum Command {
     Hub(Serve),
     /// Run a mirror
     Mirror(Serve),
+    /// Have a running process read its config again, and fail if an edit there is not in force
+    Reload(setup::ConfigFile),
     #[command(flatten)]
     Operate(node::NodeCommand),
     /// Operate a hub: status, deposits, withdrawals, balances, holds and statements
@@ -109,6 +112,7 @@ impl Command {
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),
             Self::Mirror(serve) => serve.run(|config| run_mirror(config, &Direct)),
+            Self::Reload(file) => config_edits::reload(&file.config),
             Self::Operate(command) => command.run(),
             Self::Ledger(ledger) => ledger.run(),
             #[cfg(feature = "lab")]

@@ -124,6 +124,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let cues = Arc::new(Cues::new(episodes, notes));
     let (config, harness) =
         (folder.config(), Drilled { cues: cues.clone(), delays, starts: starts_file(&folder) });
+    let own_folder = folder.clone();
     // What is told of a node is kept in its first instance's folder, or one of that name on another host.
     let folder = ProcessFolder(folder.0.join("..").join(process.to_string()));
     fs::create_dir_all(&folder.0)?;
@@ -131,7 +132,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
         Process::Mirror(_) => run_mirror(&config, &harness),
         Process::Hub(_) => run_hub(&config, &harness),
         Process::Node(_) => run_node(&config, &harness, |node| {
-            let NodeConfig { process, node: settings, .. } = NodeConfig::read(&config)?;
+            let (process, settings) = (NodeConfig::read(&config)?.process, own_folder.planned_settings()?);
             let stage = Rc::new(ShortStage { cues: cues.clone(), file: split_file(&folder) });
             let node = shortage::wrap(Box::new(node), shortage.as_ref(), &settings, stage);
             let (has_standby, may_be_killed) =

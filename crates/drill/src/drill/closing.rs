@@ -15,7 +15,6 @@ use tallow_lab::treasury::surplus;
 use tallow_lab::witness::Witness;
 use tallow_money::{Round, Total};
 use tallow_server::api::NewPayout;
-use tallow_server::config::{Config, NodeConfig};
 use tokio::time::sleep;
 
 use super::cast::{split_file, witness_file};
@@ -139,8 +138,8 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
 pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()> {
     for node in mesh.own_nodes() {
         let folder = mesh.folder.of(Process::Node(node));
-        let witness = Witness::new(&NodeConfig::read(&folder.config())?.node, &Brief::default())
-            .read(&witness_file(&folder));
+        let witness =
+            Witness::new(&folder.planned_settings()?, &Brief::default()).read(&witness_file(&folder));
         let witness = witness.with_context(|| format!("cannot read the witness of node{node}"))?;
         evidence.add_witness(&mesh.plan, node, &witness);
         if let Ok(split) = fs::read(split_file(&folder)) {

@@ -27,8 +27,12 @@ pub use cast::run_drilled;
 pub use demo::demo;
 pub use record::{Record, merge};
 use tallow_engine::Account;
+use tallow_engine::business::Role;
 use tallow_lab::plan::{HEALING, Process, WARM_UP, customer};
 use tallow_lab::report::Report;
+use tallow_server::api::ClientError;
+use tallow_server::config::{Config, NodeConfig};
+use tallow_server::signed;
 use tallow_wire::WallTime;
 use tokio::time::sleep;
 
@@ -260,15 +264,25 @@ impl Drill {
     }
 }
 
-/// A machine that lost its disk draws new tokens, while a node that its mirrors restore keeps the customer's old one.
+/// A machine that lost its disk draws new tokens, while a node that its mirrors restore keeps the old ones.
 async fn renew_token(mesh: Arc<Mesh>, node: usize) {
     let (path, token) = (format!("/v1/accounts/{}", customer()), mesh.folder.customer_token(node));
     let settings = mesh.plan.node_settings(node, &|process| mesh.layout.address(process), &token);
     let Account { method, largest_packet, .. } = settings.accounts[&customer()];
     let terms = serde_json::json!({ "method": method, "largest_packet": largest_packet, "token": token });
-    while mesh.ask(node, |api| api.put::<serde_json::Value>(&path, &terms)).await.is_err() {
+    let config = mesh.folder.of(Process::Node(node)).config();
+    while let Err(error) = mesh.ask(node, |api| api.put::<serde_json::Value>(&path, &terms)).await {
+        if error.downcast_ref().is_some_and(ClientError::is_unauthorized) {
+            let config = config.clone();
+            tokio::task::spawn_blocking(move || reset_admin_token(&config)).await.ok();
+        }
         sleep(POLL).await;
     }
+}
+
+fn reset_admin_token(config: &Path) -> anyhow::Result<()> {
+    let NodeConfig { process, api, .. } = NodeConfig::read(config)?;
+    signed::send(&process, &signed::Order::ResetTokens(vec![(Role::Admin, Some(api.admin_token))]))
 }
 
 async fn until(holds: impl Fn() -> bool) {

@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use data_encoding::HEXLOWER;
+use tallow_engine::Settings;
 use tallow_journal::GatewaySettings;
 use tallow_lab::plan::{Instance, Plan, Process};
 use tallow_server::Permit;
 use tallow_server::config::{
-    ApiConfig, Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, Token, write_key, write_private,
+    ApiConfig, Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, SettingsFile, Token, write_key,
+    write_private,
 };
 use tallow_wire::hmac;
 
@@ -121,7 +123,8 @@ impl Folder {
     pub fn configure(&self, plan: &Plan, layout: &Layout, instance: Instance) -> anyhow::Result<()> {
         let (folder, process) = (self.of(instance), instance.process);
         let (key_file, data, listen) = (PathBuf::from("key"), PathBuf::from("data"), layout.listen(instance));
-        if !matches!(process, Process::Mirror(_)) && instance.number == 1 && !folder.config().exists() {
+        let is_new = !folder.config().exists();
+        if !matches!(process, Process::Mirror(_)) && instance.number == 1 && is_new {
             Permit::grant(&folder.0)?;
         }
         write_key(&folder.0.join(&key_file), &plan.secret_key(process))?;
@@ -147,9 +150,15 @@ impl Folder {
             Process::Node(node) => {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
                 let api = ApiConfig::new(layout.listen_for_api(instance), admin_token);
-                let node = plan.node_settings(node, &addresses, &self.customer_token(node));
-                NodeConfig { process: common, api, feed: None, webhooks: Default::default(), node }
-                    .write(&folder.config())
+                let settings = plan.node_settings(node, &addresses, &self.customer_token(node));
+                let hub_addresses =
+                    settings.hubs.iter().map(|(name, hub)| (*name, hub.address.clone())).collect();
+                let settings = SettingsFile::from(settings);
+                settings.write(&folder.planned())?;
+                if is_new {
+                    settings.write(&folder.0.join(common.first_settings_file()))?;
+                }
+                NodeConfig { hub_addresses, ..NodeConfig::new(common, api) }.write(&folder.config())
             }
         }
     }
@@ -166,6 +175,15 @@ pub struct ProcessFolder(pub PathBuf);
 impl ProcessFolder {
     pub fn config(&self) -> PathBuf {
         self.0.join("tallow.toml")
+    }
+
+    fn planned(&self) -> PathBuf {
+        self.0.join("planned.toml")
+    }
+
+    /// Those that the plan gives a node, whatever its journal has by now.
+    pub fn planned_settings(&self) -> anyhow::Result<Settings> {
+        SettingsFile::read(&self.planned()).map(Settings::from)
     }
 
     pub fn data(&self) -> PathBuf {

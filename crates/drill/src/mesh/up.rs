@@ -7,9 +7,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tallow_engine::Address;
+use tallow_engine::{Address, Peer, Settings};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::{Scenario, Standbys};
 use tallow_lab::treasury::Treasury;
@@ -206,7 +207,7 @@ async fn serve(mesh: &Arc<Mesh>, on_ready: impl FnOnce(&Listing)) -> anyhow::Res
     let mut opened = None;
     mesh.launch(async { opened = Some((&mut opening).await) }).await?;
     opened.transpose()?.transpose()?;
-    mesh.ready().await?;
+    tokio::try_join!(mesh.ready(), try_join_all(mesh.nodes().map(|node| readdress(mesh, node))))?;
     mesh.roll.set_start(mesh.agree_on_start().await?);
 
     let listing = Listing::of(mesh, super::map::serve(mesh.clone()).await?);
@@ -220,6 +221,30 @@ async fn serve(mesh: &Arc<Mesh>, on_ready: impl FnOnce(&Listing)) -> anyhow::Res
             eprintln!("  to start it again: tallow {} --config {}", process.process.role(), config.display());
         }
     }
+}
+
+/// A network that comes back may have other ports than its journals know.
+async fn readdress(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+    let planned = mesh.folder.of(Process::Node(node)).planned_settings()?;
+    let known: Settings = loop {
+        match mesh.ask(node, |api| api.get("/v1/settings?accounts=false")).await {
+            Ok(known) => break known,
+            Err(_) => tokio::time::sleep(WATCH).await,
+        }
+    };
+    for (name, hub) in planned.hubs {
+        if known.hubs.get(&name).is_some_and(|old| old.key == hub.key && *old != hub) {
+            let path = format!("/v1/hubs/{name}");
+            mesh.ask(node, |api| api.put::<()>(&path, &hub)).await?;
+        }
+    }
+    for (name, Peer { key, address, .. }) in planned.peers {
+        if let Some(old) = known.peers.get(&name).filter(|old| old.key == key && old.address != address) {
+            let (path, peer) = (format!("/v1/peers/{name}"), Peer { address, ..old.clone() });
+            mesh.ask(node, |api| api.put::<()>(&path, &peer)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// The orders have the same keys every time, so a network that comes back gets no more money.

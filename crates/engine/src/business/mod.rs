@@ -55,7 +55,7 @@ pub(crate) use self::policy::Policy;
 pub use self::review::{HubDeposit, Review, ReviewCursor, ReviewState};
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
-pub use self::staff::{Action, NamedToken, Tokens};
+pub use self::staff::{Action, ApiTokens, NamedToken, Role, Tokens};
 use crate::address::Address;
 use crate::order::{Minimum, Mode};
 

@@ -16,16 +16,18 @@ mod switching;
 mod unpaid;
 mod views;
 
+use std::cell::Cell;
+
 use crate::gate::{Gate, Held};
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
-use self::operator::{Reloads, RemovedPeers, RouteOrigins, Unapplied};
+use self::operator::{Applications, RemovedPeers, RouteOrigins, Unstarted};
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::bookmarks::Bookmarks;
 use crate::books::Books;
-use crate::business::{Auditor, Tokens};
+use crate::business::{ApiTokens, Auditor, Tokens};
 use crate::event::Event;
 use crate::frame::Frame;
 use crate::funding::Funding;
@@ -34,7 +36,7 @@ use crate::payments::Payments;
 use crate::prices::Prices;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::routes::Routes;
-use crate::settings::{Settings, SettingsFile};
+use crate::settings::{Seed, Settings, Versions};
 use crate::store::{Periods, Record};
 use crate::switch::{LONGEST_EXPIRY, Switch};
 
@@ -71,10 +73,9 @@ pub struct Node {
     key: PublicKey,
     id: NodeId,
     settings: Settings,
-    /// The settings file as it was last applied, and as it is at this start.
-    filed: Settings,
-    unapplied: Option<Unapplied>,
-    reloads: Reloads,
+    versions: Versions,
+    unstarted: Unstarted,
+    applications: Applications,
 
     books: Books,
     accounts: Accounts,
@@ -90,6 +91,9 @@ pub struct Node {
     /// Set from the first start on.
     periods: Option<Periods>,
     tokens: Tokens,
+    /// Before the start: those in the last log that was checked, and those that the API was last told of.
+    tokens_in_log: Cell<Option<ApiTokens>>,
+    previewed_tokens: Option<ApiTokens>,
     bookmarks: Bookmarks,
     route_origins: RouteOrigins,
 
@@ -102,21 +106,21 @@ pub struct Node {
 }
 
 impl Node {
-    /// What was edited in the file since the journal last saw it is applied at start.
-    pub fn new(key: SecretKey, file: impl Into<SettingsFile>) -> Result<Self, String> {
-        let file = file.into();
-        file.settings.check()?;
-        Ok(Self::blank(key, Some(Unapplied::new(file))))
+    /// Only a journal that has no settings yet takes the seed.
+    pub fn new(key: SecretKey, seed: impl Into<Seed>) -> Result<Self, String> {
+        let seed = seed.into();
+        seed.settings.check()?;
+        Ok(Self::blank(key, seed))
     }
 
-    fn blank(key: SecretKey, unapplied: Option<Unapplied>) -> Self {
+    fn blank(key: SecretKey, seed: Seed) -> Self {
         Self {
             key: key.public(),
             id: key.public().node_id(),
             settings: Settings::default(),
-            filed: Settings::default(),
-            unapplied,
-            reloads: Reloads::default(),
+            versions: Versions::NONE,
+            unstarted: Unstarted::new(seed),
+            applications: Applications::default(),
             books: Books::default(),
             accounts: Accounts::default(),
             links: Links::default(),
@@ -130,6 +134,8 @@ impl Node {
             auditor: Auditor::default(),
             periods: None,
             tokens: Tokens::default(),
+            tokens_in_log: Cell::default(),
+            previewed_tokens: None,
             bookmarks: Bookmarks::default(),
             route_origins: RouteOrigins::new(),
             gate: Gate::default(),
@@ -255,7 +261,7 @@ impl Engine for Node {
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, request: Request) {
         self.current_period(cx);
         self.with_payments(|payments, host| payments.absorb_waiting(cx, host));
-        let Some(request) = self.reloads.let_pass(ticket, request) else { return };
+        let Some(request) = self.applications.let_pass(ticket, request) else { return };
         // `None`: the part that took the request will answer it.
         let later = |()| None;
         let reply = match request {
@@ -318,8 +324,13 @@ impl Engine for Node {
             }
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
-            Request::Reload(file) => return self.begin_reload(cx, ticket, *file),
-            Request::Taken => Ok(Some(Reply::Taken(self.reloads.taken))),
+            Request::Apply(proposal) => self.begin_applying(cx, ticket, *proposal).map(later),
+            Request::Export => Ok(Some(Reply::Export(Box::new(self.own_settings()), self.versions.current))),
+            Request::ResetTokens(tokens) => self.reset_tokens(cx, tokens).map(done),
+            Request::SeekHubs(addresses) => {
+                self.seek_hubs(cx, &addresses);
+                Ok(done(()))
+            }
             Request::Freeze { peer, frozen } => self.freeze(cx, peer, frozen).map(done),
             Request::WriteOff { key, peer, method, amount } => {
                 self.write_off(cx, key, peer, method, amount).map(done)
@@ -356,7 +367,6 @@ impl Engine for Node {
     }
 
     fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
-        outputs.extend(self.unapplied.as_mut().and_then(Unapplied::take_tokens).map(Output::Tokens));
         self.gate.take_outputs(outputs);
     }
 }
@@ -372,11 +382,11 @@ impl Machine for Node {
     }
 
     fn check(&self, records: &[&[u8]], history: &mut Lookup<'_>) -> Result<(), Malformed> {
-        self.try_start(records, history)
+        self.check_records(records, history)
     }
 
     fn preview(&mut self, history: &mut Lookup<'_>) {
-        self.unapplied.iter_mut().for_each(|unapplied| unapplied.read_tokens(history));
+        self.preview_tokens(history);
     }
 
     fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
@@ -384,7 +394,7 @@ impl Machine for Node {
     }
 
     fn forget(&mut self) -> bool {
-        *self = Self::blank(self.secret.clone(), self.unapplied.take());
+        *self = Self::blank(self.secret.clone(), std::mem::take(&mut self.unstarted.seed));
         true
     }
 
@@ -398,7 +408,6 @@ impl Machine for Node {
     }
 
     fn start(&mut self, cx: &mut Context<'_>) {
-        let is_of_first_format = self.is_of_first_format();
         self.open_sums(cx);
         self.current_period(cx);
         self.links.start(cx.now.time);
@@ -419,7 +428,7 @@ impl Machine for Node {
         self.gate.pass(Output::Preparer(self.payments.preparer()));
         self.connect_all(cx);
         let barred = self.with_payments(|payments, host| payments.barred_accounts(host));
-        self.apply_file(cx, is_of_first_format);
+        self.take_seed(cx);
         self.with_payments(|payments, host| payments.resume(cx, host));
         for (account, cause) in barred {
             self.payments.stop_all(cx, account, cause);
@@ -451,7 +460,7 @@ impl Machine for Node {
     fn end_round(&mut self, cx: &mut Context<'_>) {
         self.current_period(cx);
         self.release(cx);
-        self.advance_reload(cx);
+        self.go_on_applying(cx);
         self.with_switch(|switch, parts| switch.expire(cx, parts));
         self.links.fire_timers(cx);
         self.note_silences();
@@ -488,7 +497,7 @@ impl Machine for Node {
             self.books.deadline(),
             self.links.deadline(),
             self.removed.deadline(),
-            self.reloads.deadline(),
+            self.applications.deadline(),
             self.payments.deadline(),
             self.funding.deadline(),
             self.prices.deadline(),

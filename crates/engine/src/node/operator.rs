@@ -1,27 +1,27 @@
 //! What an operator does to a running node. All of it is journalled, and nothing else changes a limit.
 
-mod file;
+mod api_tokens;
+mod apply;
 mod learned;
-mod reload;
+mod past;
 mod removed;
 mod retired;
 mod rules;
-mod sifting;
-mod start;
+mod seed;
 mod terms;
-mod traces;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{Endpoint, PublicKey};
 
+pub(crate) use self::apply::Applications;
 pub(crate) use self::learned::RouteOrigins;
-pub(crate) use self::reload::Reloads;
+use self::past::Past;
 pub(crate) use self::removed::RemovedPeers;
-pub(crate) use self::start::Unapplied;
-use self::traces::Trace;
+pub(crate) use self::seed::Unstarted;
 use crate::accounts::Cause;
 use crate::books::{Lane, LaneId};
 use crate::history::own_account;
@@ -131,6 +131,7 @@ impl Node {
     }
 
     fn make(&mut self, cx: &mut Context<'_>, change: Change) {
+        self.count_change(cx, &change);
         for prefix in self.routes_revoked_by(&change) {
             self.enact(cx, Change::Route(prefix, None));
         }
@@ -144,7 +145,7 @@ impl Node {
             self.payments.finish_stopping(cx, name);
         }
         Record::Change(Cow::Borrowed(&change)).append(cx, Urgency::Now);
-        self.leave_traces(cx, &change);
+        self.note_past(cx, &change);
         let mut removed = None;
         match &change {
             Change::Hub(name, hub) => self.funding.set_hub(cx, *name, hub.as_ref()),
@@ -159,7 +160,11 @@ impl Node {
         }
         let peers = self.peers_affected_by(&change);
         let account = if let Change::Account(name, _) = change { Some(name) } else { None };
+        let is_webhook = matches!(change, Change::Webhook(..));
         self.apply(change);
+        if is_webhook {
+            self.gate.output(cx, Output::Webhooks(self.settings.webhooks.clone()));
+        }
         if let Some(name) = account {
             self.gate.output(cx, Output::Account(name, self.settings.accounts.get_shared(&name)));
         }
@@ -222,6 +227,18 @@ impl Node {
         let removed = self.links.iter().filter(|link| !link.wanted).map(|link| link.key);
         Vec::from_iter(removed).into_iter().for_each(|peer| self.begin_parting(cx, peer));
         self.gate.pass(Output::Accounts(self.settings.accounts.clone()));
+        self.gate.pass(Output::Webhooks(self.settings.webhooks.clone()));
+    }
+
+    /// No command reaches a node that waits for a hub, which may have moved. Only the hub can answer with its key.
+    pub(super) fn seek_hubs(&self, cx: &mut Context<'_>, addresses: &BTreeMap<Name, String>) {
+        for name in self.funding.awaited_hubs() {
+            if let Some((hub, other)) = self.settings.hubs.get(&name).zip(addresses.get(&name))
+                && hub.address != *other
+            {
+                cx.net.keep(&Endpoint { key: hub.key, address: format!("{},{other}", hub.address) });
+            }
+        }
     }
 
     pub(super) fn freeze(&mut self, cx: &mut Context<'_>, name: Name, frozen: bool) -> Result<(), Refusal> {
@@ -255,7 +272,7 @@ impl Node {
         if let Some((key, first)) = key.zip(memo.as_ref().and_then(|memo| memo.find(cx))) {
             return if terms == first { Ok(()) } else { Err(Refusal::KeyReused(key)) };
         }
-        let removed = |unknown| Memo::new(Trace::PeerKey(name).key()).find(cx).ok_or(unknown);
+        let removed = |unknown| Memo::new(Past::PeerKey(name).key()).find(cx).ok_or(unknown);
         let lane = self.books.find(self.peer(name).map(|peer| peer.key).or_else(removed)?, method);
         let lane =
             lane.ok_or_else(|| Refusal::NotFound(format!("there is no lane {method} with peer {name}")))?;

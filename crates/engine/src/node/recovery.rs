@@ -62,7 +62,9 @@ impl Node {
             Record::Change(change) => {
                 self.apply(change.into_owned());
             }
-            Record::Filed(change) => self.filed.apply(change.into_owned()),
+            Record::Versions(versions) => self.versions = versions,
+            Record::ApiTokens(tokens) => self.tokens.api = Some(tokens),
+            Record::Filed(change) => self.unstarted.replay_filed(change.into_owned()),
             Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
             Record::Announced(sequence, profile, keeps_records) => {
                 self.announcer.predates_records = !keeps_records;
@@ -81,12 +83,13 @@ impl Node {
             write(Record::Counters(id, *lane.counters()));
         }
         self.books.stake_records().map(Record::Stake).for_each(&mut write);
-        let from_nothing = |settings: &Settings| {
-            let others = Settings { accounts: OpenAccounts::default(), ..settings.clone() };
-            others.changes_since(&Settings::default()).into_iter().map(Cow::Owned)
-        };
-        from_nothing(&self.settings).map(Record::Change).for_each(&mut write);
-        from_nothing(&self.filed).map(Record::Filed).for_each(&mut write);
+        let others = Settings { accounts: OpenAccounts::default(), ..self.settings.clone() };
+        others
+            .changes_since(&Settings::default())
+            .into_iter()
+            .for_each(|it| write(Record::Change(Cow::Owned(it))));
+        write(Record::Versions(self.versions));
+        self.tokens.api.map(Record::ApiTokens).into_iter().for_each(&mut write);
         for link in self.links.iter() {
             link.frozen.then_some(Record::Frozen(link.key, true)).into_iter().for_each(&mut write);
             link.replies.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
@@ -117,10 +120,7 @@ impl Node {
 
     /// There may be millions, so they are made from a snapshot, as the journal has room for them.
     pub(super) fn account_records(&self) -> impl Iterator<Item = Record<'static>> + use<> {
-        let filed = self.filed.accounts.snapshot();
-        let filed = filed.map(|(name, account)| Change::Account(name, Some(Account::clone(&account))));
         pack_accounts(self.settings.accounts.snapshot())
-            .chain(filed.map(Cow::Owned).map(Record::Filed))
             .chain(self.accounts.checkpoint())
             .chain(self.accounts.policies.checkpoint())
             .chain(self.accounts.reviews.checkpoint())

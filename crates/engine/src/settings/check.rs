@@ -80,6 +80,7 @@ impl Settings {
                 Err(format!("the capital of {method}: there is no hub named {}", method.hub()))
             }
             Change::Capital(method, Some(_)) => has_room(&self.capital, method, MAX_LISTED, "capitals"),
+            Change::Webhook(name, Some(_)) => has_room(&self.webhooks, name, MAX_LISTED, "webhooks"),
             Change::Subscribe(makers) if makers.len() > MAX_SUBSCRIPTIONS => {
                 Err(format!("subscribe to at most {MAX_SUBSCRIPTIONS} makers"))
             }

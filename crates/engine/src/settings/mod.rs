@@ -2,8 +2,8 @@
 
 mod accounts;
 mod check;
-mod edits;
-mod stamps;
+mod entries;
+mod file;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,11 +16,14 @@ use tallow_wire::{Endpoint, NodeId, PublicKey, TokenHash};
 use utoipa::ToSchema;
 
 pub use self::accounts::OpenAccounts;
-pub(crate) use self::edits::{Edit, Marks, PRESENCE, Place, TOKEN, mark};
-pub use self::stamps::{SettingsFile, Stamps, Taken};
-pub(crate) use self::stamps::{Since, Trail};
+pub(crate) use self::entries::Place;
+pub(crate) use self::file::Versions;
+pub use self::file::{Difference, Proposal, Seed, name_entries};
 pub(crate) use self::twins::{twins, twins_in};
 use crate::prices::MakerSettings;
+
+/// Stands for a secret in whatever shows the settings. Given back, it keeps that secret.
+pub const HIDDEN: &str = "(hidden)";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -45,6 +48,22 @@ pub struct Settings {
     /// The most that is prepaid in a method over all its lanes, and so the most that all peers together can take.
     /// A method without one funds every lane to its hold limit.
     pub capital: BTreeMap<Method, Total>,
+    /// A file has them beside `[node]`, and the read token does not see them.
+    #[serde(skip)]
+    pub webhooks: BTreeMap<Name, Webhook>,
+}
+
+/// Where events are posted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Webhook {
+    pub url: String,
+    /// Signs each request.
+    pub secret: String,
+    /// Only this account's events are sent, as its own stream would give them.
+    pub account: Option<Name>,
+    /// The cursor at which to begin if nothing has been delivered yet. Defaults to the start of the history.
+    pub after: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -145,10 +164,11 @@ pub enum Change {
     TrustedMakers(BTreeSet<NodeId>),
     Dust(BTreeMap<Name, Amount>),
     Capital(Method, Option<Total>),
+    Webhook(Name, Option<Webhook>),
 }
 
 impl Change {
-    /// The keys that lead to its entry in a config's `[node]` table.
+    /// The keys that lead to its entry in a file's `[node]` table, or for a webhook beside it.
     pub fn place(&self) -> Vec<&str> {
         match self {
             Self::Fee(_) => vec!["fee_ppm"],
@@ -163,6 +183,7 @@ impl Change {
             Self::TrustedMakers(_) => vec!["trusted_makers"],
             Self::Dust(_) => vec!["dust"],
             Self::Capital(method, _) => vec!["capital", method.as_str()],
+            Self::Webhook(name, _) => vec!["webhooks", name.as_str()],
         }
     }
 }
@@ -185,6 +206,7 @@ impl Default for Settings {
             trusted_makers: BTreeSet::new(),
             dust: BTreeMap::new(),
             capital: BTreeMap::new(),
+            webhooks: BTreeMap::new(),
         }
     }
 }
@@ -231,6 +253,32 @@ impl Account {
     const fn default_largest_packet() -> Amount {
         Amount::whole(100)
     }
+
+    /// With a connector's token, whoever reads the settings could spend the node's credit there.
+    pub fn hide_secret(&mut self) {
+        if self.interledger.token.is_some() {
+            Arc::make_mut(&mut self.interledger).token = Some(HIDDEN.into());
+        }
+    }
+
+    pub(crate) fn keep_hidden(&mut self, known: Option<&Self>) {
+        let secret = known.and_then(|known| known.interledger.token.as_ref());
+        if self.interledger.token.as_deref() == Some(HIDDEN) && secret.is_some() {
+            Arc::make_mut(&mut self.interledger).token = secret.cloned();
+        }
+    }
+}
+
+impl Webhook {
+    pub fn hide_secret(&mut self) {
+        self.secret = HIDDEN.into();
+    }
+
+    pub(crate) fn keep_hidden(&mut self, known: Option<&Self>) {
+        if let Some(known) = known.filter(|_| self.secret == HIDDEN) {
+            self.secret.clone_from(&known.secret);
+        }
+    }
 }
 
 impl Settings {
@@ -263,6 +311,7 @@ impl Settings {
             Change::TrustedMakers(makers) => self.trusted_makers = makers,
             Change::Dust(dust) => self.dust = dust,
             Change::Capital(method, capital) => set(&mut self.capital, method, capital),
+            Change::Webhook(name, webhook) => set(&mut self.webhooks, name, webhook),
         }
     }
 

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallow_journal::{Context, Entry, EntryKey, Lookup};
+use tallow_journal::{Context, Entry, EntryKey};
 use tallow_money::{Method, Name};
-use tallow_wire::WallTime;
 
 use super::codec::{read_whole, with_written};
 use super::entry_key;
@@ -20,12 +19,6 @@ impl ClosedAccounts {
     pub(crate) fn named_like(cx: &mut Context<'_>, name: Name) -> Self {
         let found = cx.journal.find(&key_of(name));
         found.map(|value| read_whole(&value).expect("the history holds what we wrote")).unwrap_or_default()
-    }
-
-    /// The row for such names, as it is stored.
-    pub(crate) fn entry(history: &mut Lookup<'_>, name: Name) -> Option<Entry> {
-        let key = key_of(name);
-        Some(Entry { key, owner: String::new(), at: WallTime(0), value: history(&key)? })
     }
 
     pub(crate) fn add(cx: &mut Context<'_>, name: Name, methods: impl Iterator<Item = Method>) {

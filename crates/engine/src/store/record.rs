@@ -12,12 +12,12 @@ use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
 use super::{Handed, Outside, Side, StakeRecord, Sums, UnpaidList};
-use crate::business::{Earnings, NamedToken, Policy, Review, Tariff};
+use crate::business::{ApiTokens, Earnings, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
 use crate::prices::{self, Fill};
 use crate::routes::Profile;
-use crate::settings::{Account, Change};
+use crate::settings::{Account, Change, Versions};
 
 #[derive(Debug)]
 #[expect(
@@ -66,7 +66,10 @@ pub(crate) enum Record<'a> {
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     Change(Cow<'a, Change>),
-    /// A change to our copy of the settings file, against which its next version is compared.
+    /// Of the settings. The first ends a start that took in a file.
+    Versions(Versions),
+    ApiTokens(ApiTokens),
+    /// Only up to version 3, which kept a copy of the settings file: a change to that.
     Filed(Cow<'a, Change>),
     Frozen(PublicKey, bool),
     /// With whether the announcement said that the node keeps a record of its clients' packets.

@@ -6,7 +6,7 @@ use tallow_wire::{Malformed, decode, encode};
 
 use super::unknown_version;
 use super::v1::{self, Record};
-use crate::ledger::{Account, Change, Ledger, Outside, Standing};
+use crate::ledger::{Account, Change, Ledger, Outside};
 use crate::marks::Run;
 
 pub fn append(cx: &mut Context<'_>, change: Change) {
@@ -38,8 +38,6 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
     assert_eq!(ledger.unbalanced_asset(), None, "money was created or destroyed");
     let operators = ledger.operators().iter().copied().map(v1::Change::Operator);
     let operators = operators.chain(ledger.succession().iter().copied().map(v1::Change::InOffice));
-    let standing = Some(ledger.standing()).filter(|it| *it != Standing::Unused);
-    let operators = operators.chain(standing.map(|it| Change::Standing(it).into()));
     let changes = operators.chain(ledger.has_imported_keys().then_some(v1::Change::KeysImported));
     let runs = ledger.runs().iter().copied().map(Change::Run).chain(ledger.lost_run().map(Change::Lost));
     let changes = changes.chain(runs.chain(ledger.attributions()).map(Into::into));
@@ -74,11 +72,7 @@ impl From<Change> for v1::Change {
                 Self::Attribute { account, asset, deposited: deposited.0, withdrawn: withdrawn.0 }
             }
             Change::Attributed(operator, lines) => Self::Attributed(operator, lines),
-            Change::Standing(standing) => Self::Standing(match standing {
-                Standing::Unused => v1::Standing::Unused,
-                Standing::Used => v1::Standing::Used,
-                Standing::Assumed => v1::Standing::Assumed,
-            }),
+            Change::Standing => Self::Standing(v1::Standing::Used),
         }
     }
 }
@@ -102,11 +96,7 @@ impl From<v1::Change> for Change {
                 Outside { deposited: Signed(deposited), withdrawn: Signed(withdrawn) },
             ),
             v1::Change::Attributed(operator, lines) => Self::Attributed(operator, lines),
-            v1::Change::Standing(standing) => Self::Standing(match standing {
-                v1::Standing::Unused => Standing::Unused,
-                v1::Standing::Used => Standing::Used,
-                v1::Standing::Assumed => Standing::Assumed,
-            }),
+            v1::Change::Standing(_) => Self::Standing,
         }
     }
 }

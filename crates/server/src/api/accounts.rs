@@ -4,7 +4,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, Keep};
-use tallow_engine::{Account, AccountView, Address, Change, CreditView, Interledger, PayoutView, Request};
+use tallow_engine::{
+    Account, AccountView, Address, Change, CreditView, HIDDEN, Interledger, PayoutView, Request,
+};
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{PublicKey, TokenHash};
 use utoipa::{IntoParams, ToSchema};
@@ -14,9 +16,6 @@ use super::auth::{Operator, Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{Api, ApiError, Routes, Shared, ask};
 use crate::config::Token;
-
-/// Stands for `interledger.token` when settings are shown, and keeps that token when they are sent back.
-pub const HIDDEN: &str = "(hidden)";
 
 pub fn routes() -> Routes {
     Routes::new()

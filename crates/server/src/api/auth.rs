@@ -4,24 +4,26 @@
 //! account's routes and nothing else. A named token is like one of the first two, but manages no tokens.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method as Verb, header};
 use serde::Deserialize;
+use tallow_engine::business::Role;
 use tallow_engine::{Account, Request, own_account};
 use tallow_money::{Method, Name};
 use tallow_wire::TokenHash;
 
 use super::extract::Path;
+use super::own_config::MEND_TOKENS;
 use super::places::Holder;
 use super::shares::Turn;
 use super::{Api, ApiError, Cause, ask};
-use crate::config::hash_with_role;
 
 /// The node's operator.
 pub struct Operator {
-    /// Unless its token is one of the config's.
+    /// Unless its token is the admin token or the read token.
     pub name: Option<Name>,
     token: String,
     /// The request needs no more than the read token.
@@ -86,6 +88,20 @@ fn unauthorized() -> ApiError {
     ApiError::new(Cause::Unauthorized, "the bearer token is missing, or does not open this route")
 }
 
+const CANNOT_CHECK: &str = "this instance has not read the journal lately, so it can check no token: \
+     see /ready, or run `tallow status` on its machine";
+
+fn refuse(api: &Api, token: &str) -> ApiError {
+    let config = &api.settings.borrow().config;
+    if config.read_token.iter().chain([&config.admin_token]).any(|it| it.matches(token)) {
+        return ApiError::new(
+            Cause::Unauthorized,
+            format!("the config's token is not in force: {MEND_TOKENS}"),
+        );
+    }
+    unauthorized()
+}
+
 impl Operator {
     pub fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
         let (token, only_reads) =
@@ -105,33 +121,28 @@ impl Operator {
 
     /// Or a token that is about to be revoked could make itself another.
     pub fn check_is_admin(&self) -> Result<(), ApiError> {
-        let forbidden =
-            |_| Err(ApiError::new(Cause::Forbidden, "only the config's admin token manages tokens"));
+        let forbidden = |_| Err(ApiError::new(Cause::Forbidden, "only the admin token manages tokens"));
         self.name.map_or(Ok(()), forbidden)
     }
 
+    pub fn check_may_change(&self, api: &Api) -> Result<(), ApiError> {
+        Self::identify(api, &self.token, false).map(drop)
+    }
+
     fn identify(api: &Api, token: &str, only_reads: bool) -> Result<Option<Name>, ApiError> {
-        let config = &api.settings.borrow().config;
-        let is_admin = config.admin_token.matches(token);
-        let (name, is_reader) = if is_admin || config.read_token.as_ref().is_some_and(|it| it.matches(token))
-        {
-            // Only a node that is ready knows which tokens are revoked.
-            if !only_reads {
-                api.node.ready()?;
-            }
-            if api.tokens.borrow().revoked.contains(&hash_with_role(is_admin, token)) {
-                return Err(ApiError::new(
-                    Cause::Unauthorized,
-                    "this token was replaced: put a new one in the config",
-                ));
-            }
-            (None, !is_admin)
-        } else {
-            // Until the node is ready it has no named tokens, and a good one would look bad.
+        let tokens = api.tokens.borrow();
+        let known = tokens.api.filter(|_| api.signs.knows_log.load(Relaxed));
+        let role = known.ok_or_else(|| ApiError::new(Cause::Unavailable, CANNOT_CHECK))?.role_of(token);
+        // Until the node is ready it has no named tokens, and a good one would look bad.
+        if role.is_none() || !only_reads {
             api.node.ready()?;
+        }
+        let (name, is_reader) = if let Some(role) = role {
+            (None, role == Role::Read)
+        } else {
             let offered = TokenHash::of(token);
-            let found = api.tokens.borrow().iter().find(|(_, named)| named.hash == offered);
-            found.map(|(name, named)| (Some(name), named.read_only)).ok_or_else(unauthorized)?
+            let found = tokens.iter().find(|(_, named)| named.hash == offered);
+            found.map(|(name, named)| (Some(name), named.read_only)).ok_or_else(|| refuse(api, token))?
         };
         if is_reader && !only_reads {
             return Err(ApiError::new(

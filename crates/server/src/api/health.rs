@@ -187,13 +187,14 @@ impl Api {
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
         let problems = obstacle(&journal).into_iter().chain(disk).chain(mirrors).chain(standby).chain(hubs);
         let losses = status.hub_accounts.iter().filter_map(|account| account.loss());
-        let problems: Vec<_> = problems
+        let mut problems: Vec<_> = problems
             .chain(losses)
             .chain(self.draining())
             .chain(hung)
             .chain(feed)
             .chain(status.maker_stops.clone())
             .collect();
+        problems.extend(self.config_problems(is_durable).await);
         if self.signs.has_standbys && !is_durable {
             return Err(ApiError::new(
                 Cause::Unavailable,
@@ -212,7 +213,7 @@ impl Api {
                 }
             }
         };
-        // A round may be long, as with a large reload, so only a long silence shows that the logic has frozen.
+        // A round may be long, as with a large file of settings, so only a long silence shows that the logic has frozen.
         let journal = timeout(LONG_STALL, answer).await.map_err(|_| frozen())??;
         self.was_stalled.store(journal.lag >= STALL, Relaxed);
         let cause = obstacle(&journal).filter(|_| journal.lag >= patience);
@@ -246,7 +247,12 @@ fn only_reads(request: &Request) -> bool {
     matches!(request, Status | Peers | Prices | Settings | Routes | Account(_) | Accounts { .. })
         || matches!(
             request,
-            Request::Probe | Request::FetchPrices | Payment { .. } | Pending { .. } | Quote { .. }
+            Request::Probe
+                | Request::Export
+                | Request::FetchPrices
+                | Payment { .. }
+                | Pending { .. }
+                | Quote { .. }
         )
         || matches!(request, Request::Business(request) if request.only_reads())
 }

@@ -44,7 +44,8 @@ async fn metrics(_: Operator, State(api): Shared) -> Result<impl IntoResponse, A
     };
     let journal = api.journal.ask(()).await?;
     let webhooks = api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.health())).collect();
-    Ok(page(Scrape { journal, webhooks, node }))
+    let config_problems = api.config_problems(node.is_some()).await.len();
+    Ok(page(Scrape { journal, config_problems, webhooks, node }))
 }
 
 pub(super) fn page(metrics: impl Collector) -> impl IntoResponse {
@@ -57,6 +58,7 @@ pub(super) fn page(metrics: impl Collector) -> impl IntoResponse {
 #[derive(Debug)]
 struct Scrape {
     journal: JournalStatus,
+    config_problems: usize,
     /// Whether each gets new events through, and how many it has had refused.
     webhooks: Vec<(Name, (bool, usize))>,
     node: Option<Views>,
@@ -88,6 +90,7 @@ impl Collector for Scrape {
         let out = &mut Out(encoder);
         out.one(Gauge, "ready", "Whether the node takes requests", flag(self.node.is_some()))?;
         journal(out, &self.journal)?;
+        config(out, &self.journal, self.config_problems)?;
         webhooks(out, &self.webhooks)?;
         let Some(Views { status, peers, prices: view, sheets }) = &self.node else { return Ok(()) };
         traffic(out, status)?;
@@ -123,6 +126,16 @@ pub(super) fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
     let mirrors = (journal.mirrors.iter())
         .map(|mirror| ([("mirror", mirror.key.to_string())], flag(mirror.connected && mirror.caught_up)));
     out.each(Gauge, "mirror_up", "Whether the mirror is connected and has caught up", mirrors)
+}
+
+pub(super) fn config(out: &mut Out, journal: &JournalStatus, problems: usize) -> fmt::Result {
+    let problems = problems + journal.config_problem().iter().count();
+    out.one(
+        Gauge,
+        "config_problems",
+        "Ways in which the config differs from what is in force",
+        problems as f64,
+    )
 }
 
 fn webhooks(out: &mut Out, hooks: &[(Name, (bool, usize))]) -> fmt::Result {

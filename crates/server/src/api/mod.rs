@@ -23,6 +23,7 @@ mod new_payment;
 mod open_payments;
 mod openapi;
 mod operator;
+mod own_config;
 mod paging;
 mod payments;
 mod pieces;
@@ -30,6 +31,7 @@ mod places;
 mod reviews;
 mod search;
 mod settings;
+mod settings_file;
 mod settings_in_force;
 mod shares;
 mod staff;
@@ -40,6 +42,7 @@ mod unpaid;
 mod unread;
 
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
@@ -74,23 +77,36 @@ pub use payments::repeats::RepeatCheck;
 pub use reviews::{Return, ReviewPage, Screening};
 pub use search::Search;
 pub(crate) use settings::ApiSettings;
+pub use settings_file::{Difference, DifferingEntry, PATH as SETTINGS_FILE_PATH};
 pub use staff::{TokenTerms, TokenView};
 pub use statements::{Statement, TransactionPage};
 pub use unpaid::UnpaidPage;
 
 use crate::directory::Directory;
-use crate::events::Events;
+use crate::events::{Events, Webhooks};
 use crate::interledger::Links;
 use crate::interledger::pointer::Resolver;
+use crate::signed::{Caller, Order};
 use crate::storage::HistoryReader;
 use crate::{Handle, NodeAccess, NodeHandle, Round, Signs};
 
 /// For a response that streams. Without it nginx, and the proxies that are built on it, keep back all but whole buffers.
 const UNBUFFERED: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
 
+/// What the API has of the process around the node.
+pub(crate) struct Local {
+    pub config: PathBuf,
+    /// One for each time that the config should be in force.
+    pub checks: UnboundedReceiver<()>,
+    pub orders: UnboundedReceiver<(Order, Caller)>,
+    pub webhooks: Webhooks,
+}
+
 /// What every route shares.
 pub(crate) struct Api {
     settings: watch::Receiver<ApiSettings>,
+    own_config: own_config::OwnConfig,
+    webhooks: Webhooks,
     pub id: NodeId,
     pub node: NodeHandle,
     journal: Handle<(), JournalStatus>,
@@ -153,6 +169,11 @@ impl Api {
                         self.directory.set(name, account);
                     }
                     Output::Tokens(tokens) => _ = self.tokens.send_replace(tokens),
+                    Output::Webhooks(webhooks) => {
+                        if let Err(error) = self.webhooks.set(webhooks) {
+                            tracing::error!("the webhooks stay as they were: {error:#}");
+                        }
+                    }
                     Output::Preparer(preparer) => _ = self.preparer.set(preparer),
                     Output::Deliver { id, account, prepare } => self.links.send(account, prepare, Some(id)),
                     Output::Reply(..) | Output::Event(_) => {}
@@ -174,6 +195,7 @@ fn recorded_routes() -> Routes {
     accounts::routes()
         .merge(books::routes())
         .merge(operator::routes())
+        .merge(settings_file::routes())
         .merge(staff::routes())
         .merge(reviews::routes())
         .merge(unpaid::routes())
@@ -202,6 +224,7 @@ pub(crate) async fn serve(
     settings: watch::Receiver<ApiSettings>,
     key: SecretKey,
     access: NodeAccess,
+    Local { config, checks, orders, webhooks }: Local,
 ) -> anyhow::Result<()> {
     let NodeAccess { node, journal, status, handover, signs, events, history, rounds, inline } = access;
     let listener = listener::Listener::new(listener, settings.clone())?.with_inline(inline);
@@ -211,6 +234,8 @@ pub(crate) async fn serve(
     let resolver = Resolver::new(settings.borrow().config.private_pointers);
     let api = Arc::new(Api {
         settings,
+        own_config: own_config::OwnConfig::new(config),
+        webhooks,
         id,
         node,
         journal,
@@ -246,6 +271,11 @@ pub(crate) async fn serve(
         })
         .layer(axum::middleware::map_response_with_state(api.clone(), health::confirm_refusal))
         .with_state(api.clone());
-    let (never, ()) = tokio::join!(listener.serve(router), api.follow(rounds));
+    let (never, ..) = tokio::join!(
+        listener.serve(router),
+        api.follow(rounds),
+        api.obey(orders),
+        api.log_config_problems(checks)
+    );
     match never {}
 }

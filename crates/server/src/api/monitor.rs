@@ -17,14 +17,15 @@ use tallow_wire::TokenHash;
 use tokio::sync::watch;
 
 use super::listener::Listener;
-use super::metrics::{Out, flag, journal, page};
+use super::metrics::{Out, config, flag, journal, page};
 use super::{ApiError, ApiSettings, Cause, bearer};
 use crate::config::{ApiConfig, MonitorConfig};
 use crate::handle::{Handle, Inbox};
 
 #[derive(Debug)]
 pub enum Vitals {
-    Hub(JournalStatus),
+    /// With the number of problems in its config.
+    Hub(JournalStatus, usize),
     Mirror(MirrorLoad),
 }
 
@@ -69,10 +70,10 @@ impl Monitor {
 impl Vitals {
     fn obstacle(&self) -> Option<String> {
         match self {
-            Self::Hub(JournalStatus { waiting_for: Some(what), .. }) => {
+            Self::Hub(JournalStatus { waiting_for: Some(what), .. }, _) => {
                 Some(format!("the hub is waiting for {what}"))
             }
-            Self::Hub(journal) => journal.stalled.then(|| "the hub cannot commit".into()),
+            Self::Hub(journal, _) => journal.stalled.then(|| "the hub cannot commit".into()),
             Self::Mirror(_) => None,
         }
     }
@@ -95,7 +96,9 @@ impl Collector for Vitals {
         let out = &mut Out(encoder);
         out.one(Gauge, "ready", "Whether the process takes requests", flag(self.obstacle().is_none()))?;
         let load = match self {
-            Self::Hub(status) => return journal(out, status),
+            Self::Hub(status, problems) => {
+                return journal(out, status).and_then(|()| config(out, status, *problems));
+            }
             Self::Mirror(load) => load,
         };
         out.one(Gauge, "journals", "Journals that this mirror lists", load.listed as f64)?;

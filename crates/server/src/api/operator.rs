@@ -171,7 +171,7 @@ async fn peers(_: Operator, State(api): Shared) -> Result<Json<Vec<PeerView>>, A
 /// Add or change a peer. Lanes that the body does not list stay as they are
 #[utoipa::path(put, path = "/v1/peers/{peer}", request_body = Peer, responses((status = NO_CONTENT)))]
 async fn set_peer(_: Operator, State(api): Shared, Path(name): Path<Name>, Json(peer): Json<Peer>) -> Done {
-    check_is_no_mirror(&api, peer.key).await?;
+    check_no_mirror_among(&api, vec![peer.key]).await?;
     api.order(Request::Change(Change::Peer(name, Some(peer)))).await
 }
 
@@ -238,13 +238,13 @@ async fn write_off(
 /// Add a hub, or change its address
 #[utoipa::path(put, path = "/v1/hubs/{hub}", request_body = Endpoint, responses((status = NO_CONTENT)))]
 async fn set_hub(_: Operator, State(api): Shared, Path(name): Path<Name>, Json(hub): Json<Endpoint>) -> Done {
-    check_is_no_mirror(&api, hub.key).await?;
+    check_no_mirror_among(&api, vec![hub.key]).await?;
     api.order(Request::Change(Change::Hub(name, Some(hub)))).await
 }
 
-async fn check_is_no_mirror(api: &Api, key: PublicKey) -> Result<(), ApiError> {
+pub(super) async fn check_no_mirror_among(api: &Api, keys: Vec<PublicKey>) -> Result<(), ApiError> {
     let JournalStatus { mirrors, spares, .. } = api.journal.ask(()).await?;
-    let is_taken = mirrors.iter().chain(&spares).any(|mirror| mirror.key == key);
+    let is_taken = mirrors.iter().chain(&spares).any(|mirror| keys.contains(&mirror.key));
     if is_taken { Err(ApiError::invalid(MIRRORS_KEY)) } else { Ok(()) }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -17,7 +16,6 @@ use tokio::task::yield_now;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::accounts::HIDDEN;
 use super::auth::{Customer, Operator};
 use super::extract::{Json, Query};
 use super::{ApiError, Routes, Shared, ask};
@@ -32,12 +30,18 @@ pub fn routes() -> Routes {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-struct Parts {
+pub(super) struct Parts {
     /// `false` leaves the accounts out.
     accounts: Option<bool>,
 }
 
-/// The settings in force: the file's, with every later change
+impl Parts {
+    pub fn has_accounts(&self) -> bool {
+        self.accounts != Some(false)
+    }
+}
+
+/// The settings in force, without the webhooks
 #[utoipa::path(get, path = "/v1/settings", params(Parts), responses((status = OK, body = Settings)))]
 async fn settings(
     _: Operator,
@@ -45,7 +49,7 @@ async fn settings(
     Query(parts): Query<Parts>,
 ) -> Result<impl IntoResponse, ApiError> {
     let mut settings = *ask!(api, Request::Settings => Settings);
-    let accounts = Some(std::mem::take(&mut settings.accounts)).filter(|_| parts.accounts != Some(false));
+    let accounts = Some(std::mem::take(&mut settings.accounts)).filter(|_| parts.has_accounts());
     let entries = accounts.unwrap_or_default().snapshot().enumerate().map(|(index, (name, account))| {
         format!("{}\"{name}\":{}", if index == 0 { "" } else { "," }, to_json(&shown(&account)))
     });
@@ -72,12 +76,9 @@ fn to_json(value: &impl serde::Serialize) -> String {
     serde_json::to_string(value).expect("our own types have string keys")
 }
 
-/// With a connector's token, the holder of the read token could spend the node's credit there.
 fn shown(account: &Account) -> Account {
     let mut account = account.clone();
-    if account.interledger.token.is_some() {
-        Arc::make_mut(&mut account.interledger).token = Some(HIDDEN.into());
-    }
+    account.hide_secret();
     account
 }
 

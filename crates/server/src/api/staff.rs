@@ -7,13 +7,13 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tallow_engine::HIDDEN;
 use tallow_engine::business::{NamedToken, Request};
 use tallow_money::Name;
 use tallow_wire::TokenHash;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::accounts::HIDDEN;
 use super::auth::{Operator, Pager};
 use super::extract::{Json, Path, Query, parse_json, read_body};
 use super::history::{self, HistoryPage, Paging};
@@ -136,8 +136,8 @@ pub async fn record(State(api): Shared, request: extract::Request, next: Next) -
 
 /// What is recorded of a body, and the body again.
 async fn show(path: &str, body: Body) -> Result<(String, Body), ApiError> {
-    // A batch may never end. Its payments are in the account's history.
-    if path.ends_with("/batches") {
+    // A batch may never end. Its payments are in the account's history. The engine records what a file changes.
+    if path.ends_with("/batches") || path == super::settings_file::PATH {
         return Ok((String::new(), body));
     }
     let body = read_body(body).await?;

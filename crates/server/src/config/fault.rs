@@ -19,6 +19,11 @@ impl Fault {
         Self::new(&[vec!["node"], change.place()].concat(), cause)
     }
 
+    /// For settings that did not come as text.
+    pub fn describe_by_place(&self) -> String {
+        format!("{}: {}", self.place.join("."), self.cause)
+    }
+
     pub fn describe(&self, text: &str) -> String {
         let document = DeTable::parse(text).ok();
         let (mut table, mut offset) = (document.as_ref().map(|document| document.get_ref()), 0);
@@ -48,6 +53,14 @@ mod tests {
     use tallow_wire::PublicKey;
 
     use crate::config::{Config, NodeConfig};
+
+    fn error_of_first_start(text: &str) -> String {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("tallow.toml");
+        std::fs::write(&path, text).unwrap();
+        crate::Permit::grant(folder.path()).unwrap();
+        format!("{:#}", NodeConfig::read(&path).and_then(|config| config.seed(&path)).unwrap_err())
+    }
 
     #[test]
     fn an_error_never_quotes_a_token() {
@@ -98,9 +111,7 @@ mod tests {
                 api = {{ listen = "127.0.0.1:2", admin_token = "0123456789abcdef" }}
                 {line}"#
             );
-            let file = tempfile::NamedTempFile::new().unwrap();
-            std::fs::write(&file, text).unwrap();
-            let error = format!("{:#}", NodeConfig::read(file.path()).unwrap_err());
+            let error = error_of_first_start(&text);
             assert!(error.contains("line 3: ") && error.contains(cause), "{error}");
         }
     }
@@ -115,9 +126,7 @@ mod tests {
             lanes."KES@nairobi" = {{ hold = "10", cap = "5", largest_packet = "1" }}"#,
             PublicKey([1; 32])
         );
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, text).unwrap();
-        let error = format!("{:#}", NodeConfig::read(file.path()).unwrap_err());
+        let error = error_of_first_start(&text);
         assert!(
             error.contains("line 5: lane KES@nairobi with peer bob: there is no hub named nairobi"),
             "{error}"

@@ -5,18 +5,21 @@
 mod fault;
 mod fixed;
 mod key_file;
+mod settings_file;
 mod text;
 mod token;
 
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tallow_engine::{Settings, Webhook};
 use tallow_journal::{Eager, GatewaySettings};
 use tallow_money::Name;
 use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey, TokenHash};
@@ -25,10 +28,10 @@ use crate::feed::MIN_PERIOD_MS;
 pub use fault::Fault;
 pub use fixed::Fixed;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
+pub use settings_file::SettingsFile;
+pub(crate) use settings_file::{webhook_fault, webhook_key, webhook_start};
 pub use text::read_text;
-pub use token::{Token, hash_with_role};
-
-use crate::events::Cursor;
+pub use token::Token;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,10 +39,26 @@ pub struct NodeConfig {
     pub process: ProcessConfig,
     pub api: ApiConfig,
     pub feed: Option<FeedConfig>,
+    /// Where a start that waits for a hub looks for it, besides the address in the journal.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub webhooks: BTreeMap<Name, WebhookConfig>,
-    #[serde(default)]
-    pub node: tallow_engine::Settings,
+    pub hub_addresses: BTreeMap<Name, String>,
+    /// Earlier releases kept these two here. They count only when a journal begins, or is upgraded.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub webhooks: BTreeMap<Name, Webhook>,
+    pub node: Option<Settings>,
+}
+
+impl NodeConfig {
+    pub fn new(process: ProcessConfig, api: ApiConfig) -> Self {
+        Self {
+            process,
+            api,
+            feed: None,
+            hub_addresses: BTreeMap::new(),
+            webhooks: BTreeMap::new(),
+            node: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +210,11 @@ impl ProcessConfig {
         "first-start".into()
     }
 
+    /// What a node's new journal begins with. The first start deletes it.
+    pub fn first_settings_file(&self) -> PathBuf {
+        self.first_start_file.with_file_name("first-settings.toml")
+    }
+
     const fn default_longest_round_ms() -> u8 {
         tallow_journal::pacing::LONGEST_ROUND_MS
     }
@@ -200,6 +224,7 @@ impl ProcessConfig {
 #[serde(deny_unknown_fields)]
 pub struct ApiConfig {
     pub listen: SocketAddr,
+    /// A copy for commands. Only a new journal takes it from here, or `tallow token reset --from-config`.
     pub admin_token: Token,
     /// Sees all that the admin token sees, and changes nothing.
     pub read_token: Option<Token>,
@@ -249,31 +274,6 @@ pub struct FeedConfig {
     pub every_ms: u64,
 }
 
-/// Where events are posted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WebhookConfig {
-    pub url: String,
-    /// Signs each request.
-    pub secret: Token,
-    /// Only this account's events are sent, as its own stream would give them.
-    pub account: Option<Name>,
-    /// Where to begin if nothing has been delivered yet. Defaults to the start of the history.
-    #[serde(default)]
-    pub after: Cursor,
-}
-
-impl WebhookConfig {
-    /// That which signs each request. Standard Webhooks' libraries decode a secret with this prefix.
-    pub(crate) fn key(&self) -> Result<Vec<u8>, &'static str> {
-        let Some(key) = self.secret.as_str().strip_prefix("whsec_") else {
-            return Ok(self.secret.as_str().into());
-        };
-        let key = data_encoding::BASE64_NOPAD.decode(key.trim_end_matches('=').as_bytes());
-        key.map_err(|_| "a secret that starts with whsec_ must go on in base64")
-    }
-}
-
 /// A node keeps one address for each key, so it would look for the mirror at the other's.
 pub(crate) const MIRRORS_KEY: &str = "that is the key of one of this node's mirrors";
 
@@ -314,7 +314,7 @@ pub trait Config: Serialize + DeserializeOwned {
 
 impl Config for NodeConfig {
     fn fixed(&self) -> Fixed {
-        let Self { process, api, feed: _, webhooks: _, node: _ } = self;
+        let Self { process, api, feed: _, hub_addresses: _, webhooks: _, node: _ } = self;
         let ApiConfig {
             listen,
             tls,
@@ -332,20 +332,9 @@ impl Config for NodeConfig {
     }
 
     fn fault(&self) -> Option<Fault> {
-        for (name, webhook) in &self.webhooks {
-            let fault = |key, cause: &str| Some(Fault::new(&["webhooks", name.as_str(), key], cause));
-            if !is_http_url(&webhook.url) {
-                return fault("url", "a webhook's url starts with http:// or https://");
-            }
-            if let Err(cause) = webhook.key() {
-                return fault("secret", cause);
-            }
-        }
-        let peers = self.node.peers.iter().map(|(name, peer)| ("peers", name, peer.key));
-        for (kind, name, key) in peers.chain(self.node.hubs.iter().map(|(name, hub)| ("hubs", name, hub.key)))
-        {
-            if self.process.endpoints().any(|(_, mirror)| mirror.key == key) {
-                return Some(Fault::new(&["node", kind, name.as_str(), "key"], MIRRORS_KEY));
+        for (name, address) in &self.hub_addresses {
+            if let Err(cause) = Endpoint::check_address(address) {
+                return Some(Fault::new(&["hub_addresses", name.as_str()], cause));
             }
         }
         if let Some(FeedConfig { source, every_ms }) = &self.feed {
@@ -367,7 +356,7 @@ impl Config for NodeConfig {
                 "write it as https://host, in lower case and with no query",
             ));
         }
-        self.process.fault().or_else(|| self.node.first_fault().map(Fault::in_settings))
+        self.process.fault().or_else(|| webhook_fault(&self.webhooks, false))
     }
 
     fn anchor(&mut self, folder: &Path) {
@@ -428,6 +417,11 @@ impl Config for MirrorConfig {
     fn anchor(&mut self, folder: &Path) {
         anchor(folder, [&mut self.key_file, &mut self.data]);
     }
+}
+
+/// It differs once the file has been written. Unlike the time of the contents, no copy sets it back.
+pub(crate) fn modified(path: &Path) -> Option<(i64, i64)> {
+    path.metadata().ok().map(|file| (file.ctime(), file.ctime_nsec()))
 }
 
 fn anchor<'a>(folder: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {

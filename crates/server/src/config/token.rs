@@ -5,7 +5,8 @@ use std::fmt;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
-use tallow_wire::{TokenHash, sha256};
+use tallow_engine::business::Role;
+use tallow_wire::{SecretKey, sha256};
 
 use super::random_bytes;
 
@@ -21,6 +22,11 @@ impl Token {
         Self(HEXLOWER.encode(&random_bytes::<20>()))
     }
 
+    /// For `init`, which thus writes a lost config again with the tokens that the journal began with.
+    pub fn first(key: &SecretKey, role: Role) -> Self {
+        Self(HEXLOWER.encode(&key.derive(&format!("first {role} token"))[..20]))
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -29,11 +35,6 @@ impl Token {
     pub fn matches(&self, offered: &str) -> bool {
         verify_slices_are_equal(&sha256(self.0.as_bytes()), &sha256(offered.as_bytes())).is_ok()
     }
-}
-
-/// What a node remembers of a config's token. An admin token that became the read token is revoked as the first.
-pub fn hash_with_role(is_admin: bool, token: &str) -> TokenHash {
-    TokenHash::of(&format!("{} {token}", if is_admin { "admin" } else { "read" }))
 }
 
 impl TryFrom<String> for Token {

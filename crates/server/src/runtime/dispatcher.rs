@@ -52,6 +52,8 @@ pub struct Signs {
     pub is_draining: AtomicBool,
     /// Commits had stopped when requests were last taken in.
     pub is_stalled: AtomicBool,
+    /// The process serves, or has lately been able to read the log, so it knows which tokens are in force.
+    pub knows_log: AtomicBool,
 }
 
 /// What one round gives the API. Passing it whole costs the logic one wake-up rather than one for each reply,

@@ -6,7 +6,7 @@
 mod cpus;
 mod dispatcher;
 mod driver;
-mod filing;
+mod hub_operator;
 mod instance;
 mod machine;
 mod node;
@@ -28,10 +28,11 @@ use crate::api::{Monitor, Vitals};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::memory;
 use crate::signed::{Order, Orders};
-use crate::storage::{DataFolder, Device, Files, HistoryIndex, OperatorFile};
+use crate::storage::{DataFolder, Device, Files, HistoryIndex};
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
+use hub_operator::HubOperator;
 use instance::{Ending, Progress, accepts_loss, last_epoch, run_instance, standby_settings};
 pub use node::run_node;
 pub use permit::Permit;
@@ -66,7 +67,7 @@ pub struct Direct;
 
 impl Harness for Direct {}
 
-/// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors and the operator's key from the file again.
+/// Returns at SIGTERM or SIGINT. SIGHUP reads the mirrors from the file again.
 pub fn run_hub(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let config = HubConfig::read(path)?;
     run_instance(config.process.clone(), |progress| serve_hub(path, config, harness, progress))
@@ -79,7 +80,7 @@ fn serve_hub(
     progress: &mut Progress,
 ) -> anyhow::Result<Ending> {
     let (fixed, HubConfig { process: config, hub, monitor: listener }) = (config.fixed(), config);
-    let (mut named, operator) = (OperatorFile::read(&config), hub.operator);
+    let mut operator = HubOperator::new(path);
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let monitor = Monitor::new(driver.waker());
@@ -87,11 +88,10 @@ fn serve_hub(
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let work = async || tokio::try_join!(serving, hearing).map(drop);
     let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), work)?;
-    let mut process =
-        journalled(Hub::new(hub)?.named(config.name).sealing(&key), key, &config, data.history()?, harness);
-    process.machine_mut().set_operator(named.name(operator));
+    let hub = Hub::new(hub)?.named(config.name).sealing(&key).with_standbys(config.instance.is_some());
+    let mut process = journalled(hub, key, &config, data.history()?, harness);
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
-    let (mut modified, mut edited) = (None, None);
+    let (mut modified, mut edited, mut has_served) = (None, None, false);
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
@@ -99,11 +99,7 @@ fn serve_hub(
             Some(Signal::Stop) => return Ok(Ending::Stopped),
             Some(Signal::Reload(config)) => {
                 look_for_mirrors(&mut process, &mut driver, config.process);
-                process.machine_mut().set_operator(named.name(config.hub.operator));
-                match process.call(&mut driver.io(), Hub::record_operator) {
-                    Some(Err(cause)) => tracing::error!(cause, "the operator's key stays as it was"),
-                    _ => tracing::info!("the operator's key is in force"),
-                }
+                operator.log_config_problem(&process);
             }
             None => {}
         }
@@ -112,20 +108,28 @@ fn serve_hub(
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
+                Order::ConfigProblems => caller.answer(Ok(Vec::from_iter(operator.config_problem(&process)))),
+                Order::SetOperator { key, is_reinstated } => {
+                    operator.set(&mut process, &mut driver, (key, is_reinstated), caller)
+                }
+                Order::ResetTokens(_) => caller.answer::<()>(Err("that is no order for a hub".into())),
             }
         }
         // A takeover reads the config as any start does, and may come in any round.
         if may_take_over
-            && let now = filing::modified(path)
+            && let now = crate::config::modified(path)
             && std::mem::replace(&mut modified, now) != now
             && let Ok(config) = HubConfig::read(path)
         {
-            process.machine_mut().set_operator(named.name(config.hub.operator));
             edited = Some(config);
         }
         driver.finish(&mut process)?;
         (progress.epoch, progress.has_committed) = (process.epoch(), process.has_committed());
         may_take_over &= !process.is_ready();
+        operator.answer_committed(&mut process, &mut driver);
+        if process.is_ready() && !std::mem::replace(&mut has_served, true) {
+            operator.log_config_problem(&process);
+        }
         if let Some(config) = edited.take_if(|_| process.is_ready()) {
             look_for_mirrors(&mut process, &mut driver, config.process);
             if let Err(cause) = process.machine_mut().set_assets(config.hub.assets) {
@@ -135,8 +139,10 @@ fn serve_hub(
         permit.spend_if(process.is_ready());
         let status = process.status(driver.now().time);
         let has_handed_over = process.machine().is_handing_over() && status.lag.is_zero();
-        let status = process.machine_mut().note_journal(status);
-        monitor.answer(|| Vitals::Hub(status.clone()));
+        process.machine_mut().note_journal(status);
+        monitor.answer(|| {
+            Vitals::Hub(process.machine().journal().clone(), operator.config_problem(&process).iter().count())
+        });
         if has_handed_over {
             return Ok(Ending::HandedOver);
         }

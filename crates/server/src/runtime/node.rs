@@ -1,10 +1,11 @@
 //! A node's loop: the common rounds, with requests going in and outputs coming out.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use tallow_engine::{Engine, Node, Status};
+use tallow_engine::{Engine, Node, Request, Status};
 use tallow_journal::{JournalStatus, Service};
 use tallow_wire::Time;
 use tokio::sync::oneshot::error::RecvError;
@@ -13,15 +14,14 @@ use tokio::time::{sleep, timeout};
 
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
-use super::filing::Filing;
 use super::instance::{Ending, Progress, run_instance};
 use super::permit::Permit;
 use super::priority::Priority;
-use super::reload::{Reloader, poll_feeds};
+use super::reload::{FilesAtStart, Reloader, poll_feeds};
 use super::side::{Side, Signal};
 use super::{Harness, journalled, look_for_mirrors};
 use crate::Handle;
-use crate::api::ApiSettings;
+use crate::api::{ApiSettings, Local};
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
 use crate::inline::Inline;
@@ -33,11 +33,13 @@ const DRAIN_TIMEOUT: Duration = tallow_engine::LONGEST_EXPIRY.saturating_add(Dur
 /// How long a node whose copies may have gone back waits for all of its hubs. After that, one is enough.
 const HUB_PATIENCE: Duration = Duration::from_secs(2);
 const HUB_POLL: Duration = Duration::from_millis(20);
+/// An instance that has been out of touch with the log for this long may not know that a token was revoked.
+const TOKENS_LAST: Duration = Duration::from_secs(10);
 /// For the side thread to write the last replies.
 const LAST_REPLIES: Duration = Duration::from_millis(50);
 
-/// Returns once the node has drained after SIGTERM or SIGINT, or at a second one. SIGHUP applies what was edited
-/// in the file. `wrap` may put something around the node's logic; `Ok` does not.
+/// Returns once the node has drained after SIGTERM or SIGINT, or at a second one. SIGHUP reads the config
+/// again. `wrap` may put something around the node's logic; `Ok` does not.
 pub fn run_node<E: Engine>(
     path: &Path,
     harness: &dyn Harness,
@@ -55,10 +57,12 @@ fn serve_node<E: Engine>(
     progress: &mut Progress,
 ) -> anyhow::Result<Ending> {
     let (key, data) = (read_key(&config.process.key_file)?, DataFolder::lock(&config.process.data)?);
-    let (filing, file) = Filing::open(path, &config);
-    let (fixed, NodeConfig { process: config, api, feed, webhooks, node: _ }) = (config.fixed(), config);
-    let (engine, at_start) = (Node::new(key.clone(), file).map_err(anyhow::Error::msg)?, filing.clone());
-    let engine = wrap(engine.rereading(Box::new(|| at_start.at_start())))?;
+    let engine = Node::new(key.clone(), config.seed(path)?).map_err(anyhow::Error::msg)?;
+    let (fixed, hub_addresses) = (config.fixed(), config.hub_addresses());
+    let NodeConfig { process: config, api, feed, node, .. } = config;
+    drop(node);
+    let mut files = Some(FilesAtStart::new(path, &api));
+    let engine = wrap(engine)?;
     let mut sockets = open_sockets(&key, config.listen)?;
     let inline = Inline::new(&mut sockets)?;
     let mut driver = Driver::on(sockets, &data, config.longest_round(), harness);
@@ -66,26 +70,26 @@ fn serve_node<E: Engine>(
     let history = data.history()?;
     let (mut dispatcher, access) =
         Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());
-    let webhooks = Webhooks::open(webhooks, data.webhooks(), access.events.clone(), access.node.clone())?;
+    let webhooks = Webhooks::open(data.webhooks(), access.events.clone(), access.node.clone());
     let mut process = journalled(engine, key.clone(), &config, history, harness);
     let handle = access.node.clone();
     let first_answer = dispatcher.started();
-    let (to_file, configs) = mpsc::unbounded_channel();
+    drop(dispatcher.ask_for_loop(Request::SeekHubs(hub_addresses)));
+    let ((to_api, for_api), (to_check, checks)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let local = Local { config: path.into(), checks, orders: for_api, webhooks: webhooks.clone() };
     let mut reloader = Reloader {
         api: watch::Sender::new(ApiSettings::load(api)?),
         feed: watch::Sender::new(feed),
-        webhooks: webhooks.clone(),
-        to_file,
+        checks: to_check.clone(),
     };
+    let (signs, mut saw_log_at) = (access.signs.clone(), None);
     let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let side = Side::<NodeConfig>::spawn(path, fixed, driver.waker(), move || async move {
-        let reloads = filing.run(configs, access.node.clone());
         let feed = poll_feeds(feed, access.node.clone());
         let first_answer = hear_hubs(first_answer, access.journal.clone(), access.status.clone());
-        let open = open_after(first_answer, access.node.clone(), webhooks);
-        tokio::try_join!(open, reloads, feed, hearing, crate::api::serve(listener, api, key, access))
-            .map(drop)
+        let open = open_after(first_answer, access.node.clone(), webhooks, to_check);
+        tokio::try_join!(open, feed, hearing, crate::api::serve(listener, api, key, access, local)).map(drop)
     })?;
 
     let mut drain: Option<(Time, oneshot::Receiver<Answer>)> = None;
@@ -127,6 +131,7 @@ fn serve_node<E: Engine>(
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
+                order => drop(to_api.send((order, caller))),
             }
         }
         if driver.was_called() && dispatcher.is_asked_to_hand_over() && drain.is_none() {
@@ -140,6 +145,14 @@ fn serve_node<E: Engine>(
         driver.finish(&mut process)?;
         (progress.epoch, progress.has_committed) = (process.epoch(), process.has_committed());
         permit.spend_if(process.is_ready());
+        files.take_if(|_| process.is_ready()).into_iter().for_each(FilesAtStart::reload_if_edited);
+        if files.is_some() || !signs.knows_log.load(Relaxed) {
+            let now = driver.now().time;
+            if process.is_ready() || can_read_log(&process.status(now)) {
+                saw_log_at = Some(now);
+            }
+            signs.knows_log.store(saw_log_at.is_some_and(|at| now < at + TOKENS_LAST), Relaxed);
+        }
         priority.end_round();
     }
     drop(dispatcher);
@@ -155,16 +168,22 @@ fn serve_node<E: Engine>(
     Ok(ending)
 }
 
+fn can_read_log(journal: &JournalStatus) -> bool {
+    2 * journal.mirrors.iter().filter(|mirror| mirror.connected).count() >= journal.mirrors.len()
+}
+
 /// Outputs come in order, so the accounts that a node starts with come before its first answer. The API passes
 /// that answer on, and therefore knows every account before it serves a request.
 async fn open_after(
     first_answer: impl Future<Output = Result<Answer, RecvError>>,
     node: NodeHandle,
     webhooks: Webhooks,
+    to_check: mpsc::UnboundedSender<()>,
 ) -> anyhow::Result<()> {
     if first_answer.await.is_ok() {
         node.open();
         webhooks.start();
+        to_check.send(()).ok();
     }
     Ok(())
 }

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use crate::config::{ProcessConfig, write_private};
 
-/// The file that `init` leaves for the first start.
-pub struct Permit(Option<PathBuf>);
+/// The files that `init` leaves for the first start.
+pub struct Permit(Vec<PathBuf>);
 
 impl Permit {
     /// For a new config in this folder.
@@ -16,7 +16,8 @@ impl Permit {
     }
 
     pub fn find(config: &ProcessConfig) -> Self {
-        Self(Self::lets_begin(config).then(|| config.first_start_file.clone()))
+        let files = [config.first_start_file.clone(), config.first_settings_file()];
+        Self(files.into_iter().filter(|file| file.exists()).collect())
     }
 
     pub fn lets_begin(config: &ProcessConfig) -> bool {
@@ -25,10 +26,10 @@ impl Permit {
 
     /// Once the process is ready, its journal exists.
     pub fn spend_if(&mut self, is_ready: bool) {
-        if let Some(file) = self.0.take_if(|_| is_ready)
-            && let Err(error) = fs::remove_file(&file)
-        {
-            tracing::error!(%error, "delete {}, or a start that finds no copy begins empty books", file.display());
+        for file in self.0.extract_if(.., |_| is_ready) {
+            if let Err(error) = fs::remove_file(&file) {
+                tracing::error!(%error, "delete {}, or a start that finds no copy begins empty books", file.display());
+            }
         }
     }
 }

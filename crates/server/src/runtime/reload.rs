@@ -1,42 +1,56 @@
-//! Puts a node's config in force again, after SIGHUP.
+//! Puts a node's config in force again, after SIGHUP. It changes no setting and no token.
 
+use std::path::{Path, PathBuf};
+
+use rustix::process::{Signal, getpid, kill_process};
 use serde_json::json;
-use tallow_engine::business;
+use tallow_engine::{Request, business};
 use tokio::sync::{mpsc, watch};
 
 use super::NodeHandle;
 use super::dispatcher::Dispatcher;
 use crate::api::ApiSettings;
-use crate::config::{FeedConfig, NodeConfig, random_bytes};
-use crate::events::Webhooks;
+use crate::config::{ApiConfig, FeedConfig, NodeConfig, modified, random_bytes};
 use crate::feed::poll;
 
 pub struct Reloader {
     pub api: watch::Sender<ApiSettings>,
     pub feed: watch::Sender<Option<FeedConfig>>,
-    pub webhooks: Webhooks,
-    pub to_file: mpsc::UnboundedSender<NodeConfig>,
+    pub checks: mpsc::UnboundedSender<()>,
 }
 
 impl Reloader {
-    /// Credentials do not wait for the journal, nor share the fate of other edits: one may have leaked.
     pub fn reload(&mut self, dispatcher: &mut Dispatcher, config: NodeConfig) {
-        let (api, feed, webhooks) = (config.api.clone(), config.feed.clone(), config.webhooks.clone());
+        drop(dispatcher.ask_for_loop(Request::SeekHubs(config.hub_addresses())));
+        let NodeConfig { api, feed, .. } = config;
         let api_changed = json!(self.api.borrow().config) != json!(api);
         self.api.send_modify(|settings| settings.reload(api));
         let feed_changed = self.feed.send_if_modified(|old| std::mem::replace(old, feed) != *old);
-        let body = json!({"api_changed": api_changed, "feed_changed": feed_changed, "webhooks": Vec::from_iter(webhooks.keys())});
+        let body = json!({"api_changed": api_changed, "feed_changed": feed_changed});
         let (id, request, body) = (random_bytes(), "SIGHUP".into(), body.to_string());
         drop(
             dispatcher
                 .ask_for_loop(business::Request::Record { id, by: None, request, body, error: None }.into()),
         );
-        tracing::info!("the API's tokens are in force");
-        match self.webhooks.reload(webhooks) {
-            Ok(()) => tracing::info!("the webhooks are in force"),
-            Err(error) => tracing::error!("the webhooks stay as they were: {error:#}"),
+        tracing::info!("the API's certificate and the feed are in force");
+        self.checks.send(()).ok();
+    }
+}
+
+/// A config and the files that it names, as they were when the process read them.
+pub struct FilesAtStart(Vec<(PathBuf, Option<(i64, i64)>)>);
+
+impl FilesAtStart {
+    pub fn new(config: &Path, api: &ApiConfig) -> Self {
+        let tls = api.tls.iter().flat_map(|tls| [&*tls.certificate, &tls.key]);
+        Self(tls.chain([config]).map(|file| (file.into(), modified(file))).collect())
+    }
+
+    /// A standby may take over long after that.
+    pub fn reload_if_edited(self) {
+        if self.0.iter().any(|(file, then)| modified(file) != *then) {
+            kill_process(getpid(), Signal::HUP).ok();
         }
-        self.to_file.send(config).ok();
     }
 }
 

@@ -3,8 +3,6 @@
 mod disk;
 mod files;
 mod history;
-mod operator;
-mod stamps;
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
@@ -20,8 +18,6 @@ use crate::config::{read_key, write_key};
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
 pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch, is_index_damage};
-pub use operator::OperatorFile;
-pub use stamps::StampFile;
 
 /// Present while the process that has the folder drains, so that its successor waits for it.
 const STOPPING: &str = "stopping";
@@ -68,7 +64,6 @@ impl DataFolder {
         Ok(Self { path: path.into(), _lock: lock })
     }
 
-    /// Where the webhooks note how far they have come.
     /// For `init`, should the mirror's config be lost with its client's. A full disk must not stop the start.
     pub fn keep_mirror_key(&self, key: &SecretKey) {
         let path = self.path.join(MIRROR_KEY);
@@ -77,6 +72,7 @@ impl DataFolder {
         }
     }
 
+    /// Where the webhooks note how far they have come.
     pub fn webhooks(&self) -> PathBuf {
         self.path.join("webhooks")
     }

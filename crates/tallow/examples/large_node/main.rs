@@ -18,7 +18,6 @@ use anyhow::{Context, ensure};
 use clap::{Parser, Subcommand};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use rustix::param::clock_ticks_per_second;
-use rustix::process::{Pid, Signal, kill_process};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tallow_money::Total;
@@ -61,7 +60,7 @@ enum Trial {
     File { rows: u64 },
     /// Make so many payments, and then list and export the history
     History { payments: u64 },
-    /// Put so many accounts in the config, and reload it twice
+    /// Put so many accounts in a file of settings, and apply it twice
     Config { accounts: u64 },
     /// Make so many payments and accounts with a standby, and then freeze each primary in turn
     Takeover { payments: u64, accounts: u64 },
@@ -227,9 +226,15 @@ impl Bench {
         Ok(String::new())
     }
 
-    async fn reload(&self, accounts: std::ops::Range<u64>) -> anyhow::Result<()> {
+    async fn apply(&self, accounts: std::ops::Range<u64>) -> anyhow::Result<()> {
+        let run = async |line: &str| {
+            let mut command = self.site.shell(line);
+            ensure!(tokio::task::spawn_blocking(move || command.status()).await??.success(), "{line} failed");
+            Ok(String::new())
+        };
+        self.time("an export", run("tallow settings export > settings.toml")).await?;
         let mut file =
-            BufWriter::new(File::options().append(true).open(self.site.dir.join("alice/tallow.toml"))?);
+            BufWriter::new(File::options().append(true).open(self.site.dir.join("alice/settings.toml"))?);
         for number in accounts.clone() {
             let hash = TokenHash::of(&number.to_string());
             writeln!(
@@ -238,16 +243,8 @@ impl Bench {
             )?;
         }
         file.flush()?;
-        let reload = async {
-            kill_process(Pid::from_raw(self.site.pid().try_into()?).context("no process")?, Signal::HUP)?;
-            let (since, last) = (Instant::now(), format!("/v1/accounts/filed-{}", accounts.end - 1));
-            while self.site.api.get::<IgnoredAny>(&last).await.is_err() {
-                ensure!(since.elapsed() < Duration::from_secs(120), "it was refused: see the node's log");
-                sleep(Duration::from_millis(20)).await;
-            }
-            Ok(String::new())
-        };
-        self.time(&format!("a reload that adds {}", accounts.end - accounts.start), reload).await?;
+        let what = format!("a file that adds {}", accounts.end - accounts.start);
+        self.time(&what, run("tallow settings apply settings.toml")).await?;
         self.wait("after it", Duration::from_secs(5)).await
     }
 
@@ -295,8 +292,8 @@ impl Bench {
                 self.take_over().await
             }
             Trial::Config { accounts } => {
-                self.reload(0..accounts).await?;
-                self.reload(accounts..accounts + 1).await?;
+                self.apply(0..accounts).await?;
+                self.apply(accounts..accounts + 1).await?;
                 self.command(&format!("{CAPPED} tallow status")).await
             }
         }

@@ -7,20 +7,22 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tallow_journal::JournalStatus;
 use tallow_ledger::{Line, Posting, Request};
 use tallow_money::Name;
-use tallow_server::HubClient;
 use tallow_server::api::HubTotals;
 use tallow_server::config::{Config, HubConfig, read_key};
+use tallow_server::{HubClient, HubError};
 use tallow_wire::{Endpoint, PublicKey};
 
 use self::listing::list;
 use self::movements::{MovementArgs, Owner};
-use crate::output::{Format, columns, or_dash, row, timestamp};
+use crate::config_edits::{problems_in, set_operator};
+use crate::exit::Exit;
+use crate::output::{Format, columns, or_dash, remark, row, timestamp};
 use crate::setup::{ConfigFile, OPERATOR_KEY_FILE};
 use crate::standby::{self, HANDOVER_POLL, HANDOVER_TIMEOUT};
 
@@ -56,6 +58,15 @@ enum Action {
     },
     /// Record money that left the hub
     Withdraw(MovementArgs),
+    /// Put another key in the operator's office. It needs the hub's secret.key, and the machine that serves
+    Operator {
+        /// The public key that `tallow keygen` printed
+        #[arg(value_name = "KEY")]
+        new: PublicKey,
+        /// Even if it was the operator's before, and has been replaced
+        #[arg(long)]
+        reinstate: bool,
+    },
     /// List the accounts' balances
     Balances {
         #[arg(value_parser = owner)]
@@ -96,18 +107,21 @@ impl Ledger {
     }
 
     pub fn run(self) -> anyhow::Result<()> {
+        if let Action::Operator { new, reinstate } = self.action {
+            return set_operator(&self.file.config, new, reinstate, &self.format);
+        }
         let HubConfig { process, hub, .. } = HubConfig::read(&self.file.config)?;
         let key_file =
             self.operator_key.unwrap_or_else(|| self.file.config.with_file_name(OPERATOR_KEY_FILE));
         let secret = read_key(&key_file)?;
-        ensure!(secret.public() == hub.operator, "{} is not this hub's operator key", key_file.display());
         let others = process.instance.and(process.public_address).map(|all| format!(",{all}"));
         let address = format!("{}{}", crate::local_address(process.listen), others.unwrap_or_default());
         let endpoint = Endpoint { key: read_key(&process.key_file)?.public(), address };
         let client = HubClient::new(&secret, endpoint, TIMEOUT)?;
         let mut operator = Operator { hub: client, name: process.name, format: self.format };
-        match self.action {
-            Action::Status => operator.status(),
+        let done = match self.action {
+            Action::Status => operator.status(problems_in(&self.file.config).unwrap_or_default()),
+            Action::Operator { .. } => unreachable!("it needs no operator"),
             Action::Handover => operator.hand_over(),
             Action::Deposit { movement, customer: None } => operator.deposit(movement),
             Action::Deposit { movement, customer: Some(customer) } => {
@@ -117,14 +131,24 @@ impl Ledger {
             Action::Balances { owner } => operator.balances(owner),
             Action::Holds { owner } => operator.holds(owner),
             Action::Statement { owner, totals } => operator.statement(owner, totals),
-        }
+        };
+        // The hub takes any key but the operator's for a stranger's, and says only that.
+        done.inspect_err(|_| {
+            if secret.public() != hub.operator {
+                remark(format!("{} is not the operator's key that the config names", key_file.display()));
+            }
+            problems_in(&self.file.config).unwrap_or_default().iter().for_each(remark);
+        })
     }
 }
 
 impl Operator {
-    fn status(&mut self) -> anyhow::Result<()> {
-        let journal =
-            self.hub.status().context("the hub is down, or is starting and waits for its mirrors")?;
+    fn status(&mut self, mut problems: Vec<String>) -> anyhow::Result<()> {
+        let journal = match self.hub.status() {
+            Err(HubError::Refused(refusal)) => return Err(Exit::Refused.because(refusal)),
+            status => status.context("the hub is down, or is starting and waits for its mirrors")?,
+        };
+        problems.extend(journal.config_problem().map(String::from));
         let caught_up = journal.mirrors.iter().filter(|mirror| mirror.caught_up).count();
         let totals = [
             row!["Hub", or_dash(self.name)],
@@ -134,10 +158,10 @@ impl Operator {
         let behind = journal.mirrors.iter().filter(|mirror| !mirror.caught_up);
         let behind = behind.map(|mirror| row![if mirror.connected { "Behind" } else { "Down" }, mirror.key]);
         let stopped = journal.waiting_for.iter().map(|what| row!["Stopped", format!("it waits for {what}")]);
-        let config = journal.config_problem().map(|problem| row!["Problem", problem]);
+        let config = problems.iter().map(|problem| row!["Problem", problem]);
         let rows = totals.into_iter().chain(stopped).chain(standby::rows(&journal));
         let text = columns(rows.chain(behind).chain(config));
-        self.format.show(&json!({"name": self.name, "journal": journal}), |_| text)
+        self.format.show(&json!({"name": self.name, "journal": journal, "problems": problems}), |_| text)
     }
 
     fn hand_over(&mut self) -> anyhow::Result<()> {

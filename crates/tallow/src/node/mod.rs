@@ -21,6 +21,7 @@ mod retire;
 mod reviews;
 mod routes;
 mod sent;
+mod settings;
 mod sheet;
 mod staff;
 mod statement;
@@ -79,8 +80,12 @@ pub enum NodeCommand {
     Account(Do<accounts::AccountAction>),
     /// List, release or return what screened accounts have received
     Review(Do<reviews::ReviewAction>),
-    /// Make or revoke an operator's token for one person or program
+    /// Make or revoke an operator's token for one person or program, or reset the admin or read token
     Token(Do<staff::TokenAction>),
+    /// Export all the settings as a file, or apply one
+    Settings(Do<settings::SettingsAction>),
+    /// Move the settings out of a config of an earlier release
+    UpgradeConfig(Remote),
     /// List who changed what
     Actions(At<staff::Actions>),
     /// List peers
@@ -163,7 +168,18 @@ impl NodeCommand {
             Self::Actions(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Review(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Unpaid(Do { action, remote }) => remote.run(async |node| action.run(node).await),
-            Self::Token(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Token(Do { action: staff::TokenAction::Reset(reset), remote }) => {
+                anyhow::ensure!(
+                    remote.is_local(),
+                    "this is signed with secret.key, so name the node with --config, and not --api"
+                );
+                reset.run(remote.config(), remote.format())
+            }
+            Self::Token(Do { action: staff::TokenAction::Named(action), remote }) => {
+                remote.run(async |node| action.run(node).await)
+            }
+            Self::Settings(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::UpgradeConfig(remote) => settings::upgrade_config(remote),
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::RetireHub(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
@@ -17,6 +17,7 @@ use tallow_money::{Method, Name};
 use tallow_server::api::{Cause, Client, ClientError, Handover, Health};
 use tallow_server::config::{Config, NodeConfig};
 
+use crate::config_edits::{journal_of, problems_in};
 use crate::exit::Exit;
 use crate::ledger::Ledger;
 use crate::output::{Format, columns, print, printable, spinner};
@@ -95,10 +96,18 @@ impl Remote {
             return Ledger::status(self.file, self.format).run();
         }
         super::block_on(async {
+            let config = self.is_local().then(|| self.file.config.clone());
             let (node, url) = self.open()?;
             // A standby whose primary is out of reach has only its own journal to show.
-            let Err(error) = node.wait_for(&url).await else { return show(&node).await };
-            match node.client.get::<JournalStatus>("/v1/journal").await {
+            let Err(error) = node.wait_for(&url).await else {
+                return show(&node).await.map_err(|error| with_problems(error, config.as_deref()));
+            };
+            let signed = config.as_deref().and_then(|config| journal_of(config).ok());
+            match if let Some(journal) = signed {
+                Ok(journal)
+            } else {
+                node.client.get::<JournalStatus>("/v1/journal").await
+            } {
                 Ok(journal) if journal.standby.is_some_and(|it| it.is_standby && !it.has_primary) => {
                     let down = journal.mirrors.iter().filter(|mirror| !mirror.connected);
                     let down: String =
@@ -107,7 +116,10 @@ impl Remote {
                     Err(anyhow!("no instance serves: this one is waiting for {what}{down}"))
                 }
                 Ok(journal) if journal.standby.is_some_and(|it| it.is_standby) => {
-                    node.format.show(&json!({"journal": journal}), |_| columns(standby::rows(&journal)))
+                    let problems = config.and_then(|config| problems_in(&config).ok()).unwrap_or_default();
+                    let rows = problems.iter().map(|problem| ["Problem".into(), problem.clone()]);
+                    let text = columns(standby::rows(&journal).into_iter().chain(rows));
+                    node.format.show(&json!({"journal": journal, "problems": problems}), |_| text)
                 }
                 _ => Err(error),
             }
@@ -126,8 +138,21 @@ impl Remote {
         node.wait_for(&url).await.map(|()| node)
     }
 
+    pub fn config(&self) -> &Path {
+        &self.file.config
+    }
+
+    pub fn format(&self) -> &Format {
+        &self.format
+    }
+
+    /// Whether it is found by its config.
+    pub fn is_local(&self) -> bool {
+        self.api.is_none() || self.inherited.api
+    }
+
     fn is_hub(&self) -> bool {
-        (self.api.is_none() || self.inherited.api) && describes_hub(&self.file.config)
+        self.is_local() && describes_hub(&self.file.config)
     }
 
     fn open(mut self) -> anyhow::Result<(Node, String)> {
@@ -267,6 +292,14 @@ impl Node {
             Err(_) => self.account_methods().await?,
         };
         currency.among(&known)
+    }
+}
+
+/// A token that was refused may have been edited in the config.
+fn with_problems(error: anyhow::Error, config: Option<&Path>) -> anyhow::Error {
+    match config.and_then(|config| problems_in(config).ok()).unwrap_or_default().first() {
+        Some(problem) if Exit::is_unheard(&error) => Exit::unheard(problem.clone()),
+        _ => error,
     }
 }
 

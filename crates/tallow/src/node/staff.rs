@@ -8,6 +8,7 @@ use tallow_server::api::{HistoryPage, TokenTerms, TokenView};
 use tallow_server::config::Token;
 
 use super::remote::{Node, explain};
+use crate::config_edits::ResetToken;
 use crate::exit::Exit;
 use crate::output::{columns, or_dash, row, table, timestamp};
 
@@ -15,6 +16,14 @@ const MAX_PAGE: usize = 1_000;
 
 #[derive(Subcommand)]
 pub enum TokenAction {
+    #[command(flatten)]
+    Named(NamedTokenAction),
+    /// Replace the admin or read token. It needs no token, only secret.key and the machine that serves
+    Reset(ResetToken),
+}
+
+#[derive(Subcommand)]
+pub enum NamedTokenAction {
     /// Make an operator's token for one person or program, in place of any with that name, and print it
     Add {
         name: Name,
@@ -35,7 +44,7 @@ pub struct Actions {
     limit: usize,
 }
 
-impl TokenAction {
+impl NamedTokenAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let all = async || node.get::<Vec<TokenView>>("/v1/tokens").await;
         match self {

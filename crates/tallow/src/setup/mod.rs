@@ -11,12 +11,13 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
 use tallow_engine::Address;
+use tallow_engine::business::Role as TokenRole;
 use tallow_money::{Method, Name};
 use tallow_server::Permit;
 use tallow_server::config::{
     Config, HubConfig, NodeConfig, Token, random_bytes, read_key, write_key, write_private,
 };
-use tallow_server::storage::{StampFile, mirror_key_in};
+use tallow_server::storage::mirror_key_in;
 use tallow_wire::{Endpoint, PublicKey, SecretKey, TokenHash};
 
 use crate::output::{Format, columns, print, row};
@@ -115,25 +116,26 @@ impl InitNode {
             .with_context(|| format!("the hub keeps {:?}: choose one with --asset", hub.assets))?;
         let method = Method::new(asset.as_str(), hub.name.as_str())?;
         let api = place.local(1)?;
-        let is_recovery = place.dir.join(KEY_FILE).exists();
-        let config = place.write(|process| {
+        let config = place.write(|process, key| {
+            let [admin, read] = [TokenRole::Admin, TokenRole::Read].map(|role| Token::first(key, role));
             format!(
                 include_str!("node.toml.in"),
                 process = process,
                 api = api,
-                admin_token = Token::random().as_str(),
-                read_token = Token::random().as_str(),
-                hub = hub.name,
-                hub_key = hub.endpoint.key,
-                hub_address = hub.endpoint.address,
-                account = OWN_ACCOUNT,
-                method = method,
-                token_sha256 = TokenHash::of(Token::random().as_str()),
+                admin_token = admin.as_str(),
+                read_token = read.as_str()
             )
         })?;
-        if is_recovery {
-            StampFile::clear(&NodeConfig::read(&config)?.process.data)?;
-        }
+        let settings = format!(
+            include_str!("first-settings.toml.in"),
+            hub = hub.name,
+            hub_key = hub.endpoint.key,
+            hub_address = hub.endpoint.address,
+            account = OWN_ACCOUNT,
+            method = method,
+            token_sha256 = TokenHash::of(Token::random().as_str()),
+        );
+        write_private(&NodeConfig::read(&config)?.process.first_settings_file(), settings)?;
         let invite = invite_in(&config)?;
         let address = Address { node: invite.endpoint.key.node_id(), method, account: OWN_ACCOUNT.parse()? };
         place.finish("node", Some(address))
@@ -152,7 +154,7 @@ impl InitHub {
         }
         let assets: String =
             settings.assets.iter().map(|(asset, places)| format!("{asset} = {places}\n")).collect();
-        place.write(|process| {
+        place.write(|process, _| {
             format!(
                 include_str!("hub.toml.in"),
                 process = process,
@@ -228,7 +230,7 @@ impl Place {
     }
 
     /// Writes the key, the mirrors' folders, and the config that `config` makes from its `[process]` table.
-    fn write(&self, config: impl FnOnce(String) -> String) -> anyhow::Result<PathBuf> {
+    fn write(&self, config: impl FnOnce(String, &SecretKey) -> String) -> anyhow::Result<PathBuf> {
         let mirrors = self.mirrors()?;
         let is_local = |address: &HostPort| listen_address(address).ip().is_loopback();
         let has_local = mirrors.iter().any(|(_, address)| is_local(address));
@@ -259,7 +261,7 @@ impl Place {
             mirrors = toml_list(&entries),
         );
         Permit::grant(&self.dir)?;
-        write_private(&path, config(process)).map(|()| path)
+        write_private(&path, config(process, &read_key(&self.dir.join(KEY_FILE))?)).map(|()| path)
     }
 
     /// Writes the standby's folder, which is made from the finished primary's, and says what to start where.
@@ -375,9 +377,13 @@ fn listen_address(public: &HostPort) -> SocketAddr {
 }
 
 pub fn describes_hub(config: &Path) -> bool {
+    has_table(config, "hub")
+}
+
+pub fn has_table(config: &Path, name: &str) -> bool {
     let table =
         tallow_server::config::read_text(config).ok().and_then(|text| text.parse::<toml::Table>().ok());
-    table.is_some_and(|table| table.contains_key("hub"))
+    table.is_some_and(|table| table.contains_key(name))
 }
 
 /// The invite of the node or hub that the file describes.

@@ -10,7 +10,6 @@ use tallow_journal::{host_of, mirrors_needed};
 use tallow_server::config::{
     Config, HubConfig, NodeConfig, ProcessConfig, read_key, write_key, write_private,
 };
-use tallow_server::storage::StampFile;
 use tallow_wire::MAX_INSTANCES;
 use toml_edit::{Array, DocumentMut, value};
 
@@ -120,7 +119,6 @@ impl InitStandby {
         standby["process"].as_table_like_mut().and_then(|process| process.remove("gateway"));
         if let Some(node) = &node {
             self.place_api(node, &addresses[0].parse()?, [&mut primary, &mut standby])?;
-            StampFile::copy(&process.data, &self.dir.join(DATA_FOLDER))?;
         }
 
         if let Some(monitor) = monitor {

@@ -7,7 +7,7 @@ use tallow_journal::{Context, Urgency};
 
 use crate::node::Node;
 use crate::request::Refusal;
-use crate::settings::{Account, Change, Gateway};
+use crate::settings::{Account, Change, Gateway, Settings};
 use crate::store::Record;
 
 /// Whether each route was learned. Earlier releases did not say, so theirs count as the operator's until they are announced.
@@ -79,14 +79,16 @@ impl Node {
             .collect()
     }
 
-    /// The operator's route for just this prefix. The file's are the operator's, even if they are announced too.
+    /// The operator's route for just this prefix.
     fn own_route(&self, prefix: &str) -> Option<Gateway> {
-        let is_learned = self.route_origins.get(prefix) == Some(&true);
-        self.settings
-            .routes
-            .get(prefix)
-            .copied()
-            .filter(|to| !is_learned || self.filed.routes.get(prefix) == Some(to))
+        self.settings.routes.get(prefix).copied().filter(|_| self.route_origins.get(prefix) != Some(&true))
+    }
+
+    /// What the operator has decided, and so what a file says.
+    pub(in crate::node) fn own_settings(&self) -> Settings {
+        let mut settings = self.settings.clone();
+        settings.routes.retain(|prefix, _| self.own_route(prefix).is_some());
+        settings
     }
 
     fn account_at(&self, gateway: Gateway) -> Option<&Account> {

@@ -6,7 +6,7 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name};
 use tallow_wire::Endpoint;
 
-use super::traces::Trace;
+use super::past::Past;
 use crate::node::Node;
 use crate::request::Refusal;
 use crate::settings::{Change, Peer, Settings, twins, twins_in};
@@ -35,7 +35,7 @@ impl Node {
     /// For a name that is not open. An account with no money may still have invoices, a freeze or a fee, and format
     /// version 2 left no other trace of it.
     pub(super) fn was_closed(&self, cx: &mut Context<'_>, name: Name) -> bool {
-        Trace::Closed(name).is_there(cx)
+        Past::Closed(name).is_there(cx)
             || self.accounts.has_books(cx, name)
             || self.accounts.policies.has(name)
             || cx.journal.has_owner(name.as_str())

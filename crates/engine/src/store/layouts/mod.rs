@@ -27,10 +27,10 @@ use super::{
     Counters, FundingRecord, Handed, KeptFulfill, LaneId, LowFee, Party, Periods, Progress, Record, Side,
     StakeRecord, Sums, Transfer, UnpaidList,
 };
-use crate::business::{Earnings, NamedToken, Policy, Review};
+use crate::business::{ApiTokens, Earnings, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
-use crate::settings::{Account, Change};
+use crate::settings::{Account, Change, Versions};
 
 scalars!(Amount, Ppm, Name, Method, WallTime, PublicKey, ExchangeKey, NodeId, TokenHash, BundleId, PacketId);
 
@@ -55,6 +55,8 @@ layout!(enum<'a> Record<'a> {
     6 => PaymentEnded(key: EntryKey),
     7 => Change(change: Cow<'a, Change>),
     8 => Filed(change: Cow<'a, Change>),
+    75 => Versions(versions: Versions),
+    76 => ApiTokens(tokens: ApiTokens),
     9 => Frozen(peer: PublicKey, frozen: bool),
     10 => Announced(sequence: u64, profile: Cow<'a, Profile>, #[since(3, false)] keeps_records: bool),
     11 => Prices(record: crate::prices::Record),

@@ -5,7 +5,7 @@ use tallow_wire::Endpoint;
 
 use super::*;
 use crate::prices::MakerSettings;
-use crate::settings::{Account, Gateway, Interledger, Limits, Peer};
+use crate::settings::{Account, Gateway, Interledger, Limits, Peer, Webhook};
 
 layout!(enum Change {
     0 => Fee(fee: Ppm),
@@ -20,7 +20,28 @@ layout!(enum Change {
     9 => TrustedMakers(makers: BTreeSet<NodeId>),
     10 => Dust(dust: BTreeMap<Name, Amount>),
     11 => Capital(method: Method, capital: Option<Total>),
+    20 => Webhook(name: Name, webhook: Option<Webhook>),
 });
+layout!(
+    struct Webhook {
+        url: String,
+        secret: String,
+        account: Option<Name>,
+        after: Option<String>,
+    }
+);
+layout!(
+    struct Versions {
+        current: u64,
+        applied: u64,
+    }
+);
+layout!(
+    struct ApiTokens {
+        admin: Option<TokenHash>,
+        read: Option<TokenHash>,
+    }
+);
 layout!(
     struct Endpoint {
         key: PublicKey,

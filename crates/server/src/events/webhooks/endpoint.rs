@@ -5,11 +5,12 @@ use std::time::Duration;
 use data_encoding::{BASE64, HEXLOWER};
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
+use tallow_engine::Webhook;
 use tallow_wire::{hmac, sha256};
 
 use super::backlog::Parcel;
 use crate::clock::since_1970;
-use crate::config::WebhookConfig;
+use crate::config::webhook_key;
 use crate::fetch::client_builder;
 
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -35,8 +36,8 @@ pub enum Blame {
 }
 
 impl Endpoint {
-    pub fn new(config: &WebhookConfig) -> anyhow::Result<Self> {
-        let key = config.key().map_err(anyhow::Error::msg)?;
+    pub fn new(config: &Webhook) -> anyhow::Result<Self> {
+        let key = webhook_key(config).map_err(anyhow::Error::msg)?;
         Ok(Self { url: config.url.clone(), key, http: client_builder().timeout(TIMEOUT).build()? })
     }
 

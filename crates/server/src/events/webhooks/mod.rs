@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
+use tallow_engine::Webhook;
 use tallow_money::Name;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -26,7 +27,7 @@ use self::files::{load, save};
 pub use self::hook::{Hook, WebhookView};
 use self::place::Place;
 use super::{Cursor, Events, Notices};
-use crate::config::WebhookConfig;
+use crate::config::webhook_start;
 use crate::runtime::NodeHandle;
 
 /// A crash can forget the notices of this long before it.
@@ -43,7 +44,7 @@ impl Hooks {
     }
 }
 
-/// Starts and stops webhooks as the config changes. Any thread may use it.
+/// Starts and stops webhooks as the settings change. Any thread may use it.
 #[derive(Clone)]
 pub struct Webhooks(Arc<Mutex<Supervisor>>);
 
@@ -64,19 +65,11 @@ enum Task {
 
 impl Webhooks {
     /// Comes before the node gives its first notice.
-    pub fn open(
-        configs: BTreeMap<Name, WebhookConfig>,
-        folder: PathBuf,
-        events: Events,
-        node: NodeHandle,
-    ) -> anyhow::Result<Self> {
-        if !configs.is_empty() {
-            events.notices.restore(load(&folder.join(NOTICES)).unwrap_or_default());
-        }
+    pub fn open(folder: PathBuf, events: Events, node: NodeHandle) -> Self {
+        events.notices.restore(load(&folder.join(NOTICES)).unwrap_or_default());
         let supervisor =
             Supervisor { folder, events, node, runtime: None, tasks: BTreeMap::new(), notice_keeper: None };
-        let webhooks = Self(Arc::new(Mutex::new(supervisor)));
-        webhooks.reload(configs).map(|()| webhooks)
+        Self(Arc::new(Mutex::new(supervisor)))
     }
 
     /// Comes once the node has its whole history.
@@ -87,7 +80,7 @@ impl Webhooks {
     }
 
     /// Puts exactly these webhooks in force, or changes nothing. One that stays goes on from where it is.
-    pub fn reload(&self, configs: BTreeMap<Name, WebhookConfig>) -> anyhow::Result<()> {
+    pub fn set(&self, configs: BTreeMap<Name, Webhook>) -> anyhow::Result<()> {
         let supervisor = &mut *self.supervisor();
         let (old, mut hooks) = (supervisor.events.webhooks.all().clone(), BTreeMap::new());
         let (mut kept, mut added) = (BTreeMap::new(), Vec::new());
@@ -99,7 +92,10 @@ impl Webhooks {
             } else {
                 let place = Place::new(name, config.account, &supervisor.folder, supervisor.node.clone());
                 let hook = Hook::new(name, config.account, endpoint, place);
-                added.push((name, Task::Waiting(hook.clone(), config.after)));
+                added.push((
+                    name,
+                    Task::Waiting(hook.clone(), webhook_start(&config).map_err(anyhow::Error::msg)?),
+                ));
                 hooks.insert(name, hook);
             }
         }

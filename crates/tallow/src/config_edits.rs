@@ -1,0 +1,123 @@
+//! What goes with an edit of a config: a reload that says whether it is in force, and the commands for the two things
+//! of which a config has only a copy, which are a node's tokens and a hub's operator.
+
+use std::fs::{self, File, TryLockError};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use clap::{Args, ValueEnum};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use tallow_engine::business::Role;
+use tallow_journal::JournalStatus;
+use tallow_server::config::{
+    Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, Token, read_text, write_private,
+};
+use tallow_server::signed::{self, Order, Refused};
+use tallow_wire::PublicKey;
+use toml_edit::{DocumentMut, value};
+
+use crate::exit::Exit;
+use crate::output::{Format, columns, print, remark, row};
+use crate::setup::{describes_hub, has_table};
+
+#[derive(Args)]
+pub struct ResetToken {
+    /// The one to replace
+    #[arg(value_enum, default_value = "admin")]
+    role: Which,
+    /// Put both of the config's tokens in force, and make none
+    #[arg(long, conflicts_with = "role")]
+    from_config: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Which {
+    Admin,
+    Read,
+}
+
+/// Keeps the file's comments, its order and its mode.
+pub fn edit_toml(path: &Path, edit: impl FnOnce(&mut DocumentMut)) -> anyhow::Result<()> {
+    let path = path.canonicalize()?;
+    let (mut document, mode) = (read_text(&path)?.parse()?, path.metadata()?.permissions());
+    edit(&mut document);
+    write_private(&path, document.to_string())?;
+    Ok(fs::set_permissions(&path, mode)?)
+}
+
+fn order(process: &ProcessConfig, order: &Order) -> anyhow::Result<()> {
+    signed::send(process, order)
+        .map_err(|error| if error.is::<Refused>() { Exit::Refused.because(error) } else { error })
+}
+
+fn process_in(config: &Path) -> anyhow::Result<ProcessConfig> {
+    Ok(if describes_hub(config) {
+        HubConfig::read(config)?.process
+    } else {
+        NodeConfig::read(config)?.process
+    })
+}
+
+/// What the config asks for that is not in force, as its process on this machine says.
+pub fn problems_in(config: &Path) -> anyhow::Result<Vec<String>> {
+    signed::send(&process_in(config)?, &Order::ConfigProblems)
+}
+
+pub fn journal_of(config: &Path) -> anyhow::Result<JournalStatus> {
+    signed::send(&process_in(config)?, &Order::Journal)
+}
+
+pub fn reload(config: &Path) -> anyhow::Result<()> {
+    if !has_table(config, "process") {
+        return hang_up(&MirrorConfig::read(config)?.data).and_then(|()| print("Reloaded"));
+    }
+    hang_up(&process_in(config)?.data)?;
+    let mut problems = problems_in(config)?;
+    problems.extend(journal_of(config)?.config_problem().map(String::from));
+    if problems.is_empty() { print("Reloaded") } else { Err(Exit::Refused.because(problems.join("\nand "))) }
+}
+
+fn hang_up(data: &Path) -> anyhow::Result<()> {
+    let lock = data.join("lock");
+    let is_held =
+        File::open(&lock).is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)));
+    ensure!(is_held, "no process of this machine runs on {}", data.display());
+    let id = fs::read_to_string(&lock)?.parse().ok().and_then(Pid::from_raw);
+    Ok(kill_process(id.with_context(|| format!("{} names no process", lock.display()))?, Signal::HUP)?)
+}
+
+impl ResetToken {
+    pub fn run(self, path: &Path, format: &Format) -> anyhow::Result<()> {
+        let NodeConfig { process, api, .. } = NodeConfig::read(path)?;
+        if self.from_config {
+            let tokens = vec![(Role::Admin, Some(api.admin_token)), (Role::Read, api.read_token)];
+            order(&process, &Order::ResetTokens(tokens))?;
+            let done = "The config's tokens are in force, and those that they replace are revoked";
+            return format.show(&json!({"done": done}), |_| done);
+        }
+        let (role, token) =
+            (if matches!(self.role, Which::Admin) { Role::Admin } else { Role::Read }, Token::random());
+        order(&process, &Order::ResetTokens(vec![(role, Some(token.clone()))]))?;
+        copy_to(path, &process, ["api", &format!("{role}_token")], token.as_str());
+        format.show(&json!({"token": token}), |_| columns([row!["Token", token.as_str()]]))
+    }
+}
+
+pub fn set_operator(path: &Path, key: PublicKey, is_reinstated: bool, format: &Format) -> anyhow::Result<()> {
+    let process = HubConfig::read(path)?.process;
+    order(&process, &Order::SetOperator { key, is_reinstated })?;
+    copy_to(path, &process, ["hub", "operator"], &key.to_string());
+    let done = format!("{key} is the operator, and no other key is");
+    format.show(&json!({"done": done}), |_| &done)
+}
+
+/// The journal has it by now, so a config that cannot be written is no failure.
+fn copy_to(path: &Path, process: &ProcessConfig, [table, key]: [&str; 2], text: &str) {
+    if let Err(error) = edit_toml(path, |config| config[table][key] = value(text)) {
+        remark(format!("Set `{table}.{key}` in the config yourself: {error:#}"));
+    }
+    if process.instance.is_some() {
+        remark(format!("Copy `{table}.{key}` to the other instances' configs."));
+    }
+}

@@ -1,0 +1,158 @@
+//! All of a node's settings as one file, out of the journal and back into it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Subcommand;
+use serde_json::Value;
+use tallow_engine::Settings;
+use tallow_server::api::{Difference, DifferingEntry, SETTINGS_FILE_PATH};
+use tallow_server::config::{Config, NodeConfig, SettingsFile, read_text, write_private};
+
+use super::remote::{Node, Remote, explain};
+use crate::config_edits::edit_toml;
+use crate::output::{print, printable, remark};
+use crate::setup::describes_hub;
+
+const SETTINGS_FILE: &str = "settings.toml";
+const HEADING: &str =
+    "# A node's settings. An edit counts once you run `tallow settings apply` on this file.\n\n";
+
+#[derive(Subcommand)]
+pub enum SettingsAction {
+    /// Print the settings in force, as a file to edit and apply. Secrets are hidden
+    Export {
+        /// Leave the accounts out, so that the file leaves them alone
+        #[arg(long)]
+        no_accounts: bool,
+    },
+    /// Make the settings those of a file, and show the difference
+    Apply {
+        #[arg(value_name = "FILE")]
+        path: PathBuf,
+        /// Only check and show
+        #[arg(long)]
+        dry_run: bool,
+        /// Also overwrite what has changed since the file was exported
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+impl SettingsAction {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        match self {
+            Self::Export { no_accounts } => {
+                let file: SettingsFile =
+                    node.get(&format!("{SETTINGS_FILE_PATH}?accounts={}", !no_accounts)).await?;
+                let text = to_text(&file)?;
+                node.format.show(&file, |_| text.trim_end())
+            }
+            Self::Apply { path, dry_run, force } => apply(node, &path, dry_run, force).await,
+        }
+    }
+}
+
+fn to_text(file: &SettingsFile) -> anyhow::Result<String> {
+    Ok(format!("{HEADING}{}", toml::to_string(file)?))
+}
+
+async fn apply(node: &Node, path: &Path, dry_run: bool, force: bool) -> anyhow::Result<()> {
+    let file = SettingsFile::read(path)?;
+    let route = format!("{SETTINGS_FILE_PATH}?dry_run={dry_run}&force={force}");
+    let difference: Difference = node.client.put(&route, &file).await.map_err(explain)?;
+    // Otherwise its next edit of the same entry would conflict with this one.
+    if !dry_run && file.version.is_some_and(|version| version != difference.version) {
+        let set =
+            |file: &mut toml_edit::DocumentMut| file["version"] = toml_edit::value(difference.version as i64);
+        if let Err(error) = edit_toml(path, set) {
+            remark(format!("Set `version = {}` in the file yourself: {error:#}", difference.version));
+        }
+    }
+    node.format.show(&difference, |Difference { version, count, entries, unlisted_accounts }| {
+        let mut lines = Vec::from_iter(entries.iter().flat_map(lines_of));
+        lines.extend((*count > entries.len()).then(|| format!("and {} more", count - entries.len())));
+        if *unlisted_accounts > 0 {
+            lines.push(format!(
+                "The file lists no accounts, so those that are open ({unlisted_accounts}) stay as they are"
+            ));
+        }
+        let entries = if *count == 1 { "1 entry".into() } else { format!("{count} entries") };
+        lines.push(match count {
+            0 => format!("No difference. The settings have version {version}"),
+            _ if dry_run => format!("{entries} would change. This was a dry run"),
+            _ => format!("Changed {entries}. The settings have version {version}"),
+        });
+        lines.join("\n")
+    })
+}
+
+/// One for an entry that comes or goes, and otherwise one for each value that changes.
+fn lines_of(DifferingEntry { entry, old, new }: &DifferingEntry) -> Vec<String> {
+    fn compare(place: &str, old: &Value, new: &Value, lines: &mut Vec<String>) {
+        match (old, new) {
+            _ if old == new => {}
+            (Value::Null, _) => lines.push(format!("+ {place} = {new}")),
+            (_, Value::Null) => lines.push(format!("- {place} = {old}")),
+            (Value::Object(before), Value::Object(after)) => {
+                for key in before.keys().chain(after.keys().filter(|key| !before.contains_key(*key))) {
+                    compare(&format!("{place}.{key}"), &old[key], &new[key], lines);
+                }
+            }
+            _ => lines.push(format!("~ {place}: {old} -> {new}")),
+        }
+    }
+    let mut lines = Vec::new();
+    compare(entry, old, new, &mut lines);
+    if lines.is_empty() {
+        lines.push(format!("~ {entry}: a new secret"));
+    }
+    lines.iter().map(|line| printable(line)).collect()
+}
+
+/// Takes `[node]` and `[webhooks]` out of a config of an earlier release. It changes nothing in the journal.
+pub fn upgrade_config(remote: Remote) -> anyhow::Result<()> {
+    let path = remote.config().to_owned();
+    let config = (!describes_hub(&path)).then(|| NodeConfig::read(&path)).transpose()?;
+    let Some(config) = config.filter(NodeConfig::has_settings) else {
+        return print(format!("{} has no settings, so there is nothing to do", path.display()));
+    };
+    let (exported, kept) = (path.with_file_name(SETTINGS_FILE), path.with_added_extension("old"));
+    remote.run(async |node| {
+        let file = node.get(SETTINGS_FILE_PATH).await;
+        let file: SettingsFile = file.context("this needs a node that serves, on this release")?;
+        let (text, in_force) = (to_text(&file)?, Settings::from(file));
+        ensure!(
+            !exported.exists() || read_text(&exported)? == text,
+            "{} already exists: move it away, and run this again",
+            exported.display()
+        );
+        let kept = (0..).map(|number| if number == 0 { kept.clone() } else { kept.with_added_extension(number.to_string()) }).find(|it| !it.exists());
+        let kept = kept.expect("the numbers do not end");
+        write_private(&kept, fs::read(&path)?)?;
+        write_private(&exported, text)?;
+        edit_toml(&path, |config| {
+            config.retain(|table, _| !["node", "webhooks"].contains(&table));
+            // `init` ended its files with an example of a peer.
+            if config.trailing().as_str().is_some_and(|comment| comment.contains("[node.")) {
+                config.set_trailing("");
+            }
+        })?;
+
+        let differing = config.settings_beside(&in_force).changes_since(&in_force);
+        let differing = differing.into_iter().map(|new| DifferingEntry::new(in_force.counterpart(&new), new));
+        // The export hides secrets, so two that are the same look different from it.
+        let lines = Vec::from_iter(differing.filter(|it| it.old != it.new).flat_map(|it| lines_of(&it)));
+        let [path, exported, kept] = [&path, &exported, &kept].map(|file| file.display());
+        let mut done = format!("Moved the settings out of {path}, and kept the old file as {kept}.\n{exported} has the settings in force.");
+        if !lines.is_empty() {
+            done += &format!(
+                "\n\nThe old file would have changed these, which stay as they are:\n{}\n\n\
+                 If you want any of that, edit {exported} and run `tallow settings apply {exported}`.",
+                lines.join("\n")
+            );
+        }
+        node.say(done)
+    })
+}
