@@ -35,6 +35,10 @@ fn listed(rig: &mut Rig) -> Vec<AccountView> {
     all
 }
 
+fn forced(file: tallow_engine::Settings) -> Request {
+    Request::Apply(Box::new(tallow_engine::Proposal { force: true, ..file.into() }))
+}
+
 #[test]
 fn a_name_that_differs_only_in_case_is_refused() {
     let layout = Rig::line(2);
@@ -43,8 +47,8 @@ fn a_name_that_differs_only_in_case_is_refused() {
     change(&mut rig, Change::Account(name("amina"), Some(terms()))).unwrap();
     assert_invalid(change(&mut rig, Change::Account(name("Amina"), Some(terms()))), "taken for amina");
     assert_invalid(rig.ask(0, Request::Reopen(name("Amina"), terms())), "taken for amina");
-    file.accounts.insert(name("AMINA"), terms());
-    assert_invalid(rig.ask(0, Request::Reload(Box::new(file.into()))), "taken for amina");
+    ["amina", "AMINA"].into_iter().for_each(|it| file.accounts.insert(name(it), terms()));
+    assert_invalid(rig.ask(0, forced(file)), "taken for amina");
 
     // Those who paid a closed account still have its address.
     change(&mut rig, Change::Account(customer(), None)).unwrap();
@@ -72,7 +76,7 @@ fn a_method_that_no_joined_hub_keeps_is_refused() {
         let lane = Change::Lane(Process::Node(1).name(), method, Some(Limits::for_hold(Rig::HOLD)));
         assert_invalid(change(&mut rig, lane), cause);
         file.accounts.insert(name("amina"), Account { method, ..terms() });
-        assert_invalid(rig.ask(0, Request::Reload(Box::new(file.into()))), cause);
+        assert_invalid(rig.ask(0, Request::Apply(Box::new(file.into()))), cause);
     }
 
     change(&mut rig, Change::Hub(name("york"), Some(Rig::endpoint(Process::Hub(1))))).unwrap();
@@ -91,7 +95,7 @@ fn a_closed_accounts_money_stays_listed_and_no_file_hands_it_over() {
         change(&mut rig, Change::Account(account, None)).unwrap();
     }
     file.accounts.insert(customer(), terms());
-    assert_invalid(rig.ask(0, Request::Reload(Box::new(file.into()))), "reopen");
+    assert_invalid(rig.ask(0, forced(file)), "reopen");
 
     let [view] = &listed(&mut rig)[..] else { panic!("only the account with money is listed") };
     assert_eq!((view.name, view.closed, view.balances[0].balance), (customer(), true, Rig::FUNDS));

@@ -1,7 +1,9 @@
 //! What an operator changes while a node runs, and what survives its restart.
 
 use tallow_engine::frame::Frame;
-use tallow_engine::{Account, Change, Limits, Order, PaymentState, Refusal, Reply, Request};
+use tallow_engine::{
+    Account, Change, Limits, Order, PaymentState, Proposal, Refusal, Reply, Request, Settings,
+};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
@@ -39,16 +41,22 @@ fn a_restart_does_not_raise_a_limit_that_was_lowered() {
 #[test]
 fn an_edit_to_the_file_undoes_no_other_field_that_a_command_has_changed() {
     let layout = Rig::line(2);
-    let mut file = layout.settings[0].clone();
+    let stale = layout.settings[0].clone();
     let mut rig = layout.start(12);
     let (lower, rotated) = (Limits::for_hold(Total::whole(100)), Account::new(Rig::method(), "a new token"));
     rig.ask(0, Request::Change(Change::Lane(PEER.name(), Rig::method(), Some(lower)))).unwrap();
     rig.ask(0, Request::Change(Change::Account(customer(), Some(rotated.clone())))).unwrap();
 
     for count in [7, 8] {
-        file.peers.get_mut(&PEER.name()).unwrap().lanes.get_mut(&Rig::method()).unwrap().count = count;
-        file.accounts.insert(customer(), Account { count, ..file.accounts[&customer()].clone() });
-        rig.ask(0, Request::Reload(Box::new(file.clone().into()))).unwrap();
+        let edit = |mut settings: Settings, version| {
+            settings.peers.get_mut(&PEER.name()).unwrap().lanes.get_mut(&Rig::method()).unwrap().count =
+                count;
+            settings.accounts.insert(customer(), Account { count, ..settings.accounts[&customer()].clone() });
+            Request::Apply(Box::new(Proposal { version: Some(version), ..settings.into() }))
+        };
+        assert!(rig.ask(0, edit(stale.clone(), 1)).unwrap_err().to_string().contains("would undo"));
+        let Ok(Reply::Export(fresh, version)) = rig.ask(0, Request::Export) else { panic!("no settings") };
+        rig.ask(0, edit(*fresh, version)).unwrap();
 
         let Ok(Reply::Settings(live)) = rig.ask(0, Request::Settings) else { panic!("no settings") };
         assert_eq!(rig.lane(0, 1).limits, Some(Limits { count, ..lower }));
@@ -139,7 +147,7 @@ fn a_file_with_one_bad_edit_changes_nothing() {
     lanes.insert(Rig::method(), Limits::for_hold(Total::whole(5)));
     lanes.insert("USD@nowhere".parse().unwrap(), Limits::for_hold(Rig::HOLD));
 
-    let refusal = rig.ask(0, Request::Reload(Box::new(file.into()))).unwrap_err();
+    let refusal = rig.ask(0, Request::Apply(Box::new(file.into()))).unwrap_err();
     assert!(refusal.to_string().contains("no hub named nowhere"), "{refusal}");
     assert_eq!(rig.lane(0, 1).limits, Some(Limits::for_hold(Rig::HOLD)));
 }

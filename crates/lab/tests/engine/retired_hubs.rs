@@ -37,7 +37,7 @@ fn pay_out_under(rig: &mut Rig, key: &str) -> PayoutState {
 fn a_retired_hub_carries_nothing_more_and_only_it_can_have_its_name_again() {
     for (payouts, lost) in [(LostPayouts::Paid, 7), (LostPayouts::Returned, 0)] {
         let layout = Rig::line(2);
-        let (mut file, hub) = (layout.settings[0].clone(), Rig::method().hub());
+        let (file, hub) = (layout.settings[0].clone(), Rig::method().hub());
         let account = file.accounts[&customer()].clone();
         let mut rig = layout.start(1);
         rig.ask(0, Request::Change(Change::Capital(Rig::method(), Some(Rig::HOLD)))).unwrap();
@@ -60,10 +60,9 @@ fn a_retired_hub_carries_nothing_more_and_only_it_can_have_its_name_again() {
         rig.run(SECOND * 10);
         assert_eq!(gain(&mut rig, 1), 0);
 
-        file.hubs.clear();
-        file.accounts.remove(&customer());
-        file.peers.values_mut().for_each(|peer| peer.lanes.clear());
-        rig.ask(0, Request::Reload(Box::new(file.into()))).expect("the file can be tidied");
+        let Ok(Reply::Export(file, version)) = rig.ask(0, Request::Export) else { panic!("no settings") };
+        let file = tallow_engine::Proposal { version: Some(version), ..(*file).into() };
+        rig.ask(0, Request::Apply(Box::new(file))).expect("its capital stays, and is no fault in a file");
 
         let namesake = Endpoint { key: Rig::endpoint(Process::Node(9)).key, ..Rig::endpoint(HUB) };
         assert!(rig.ask(0, Request::Change(Change::Hub(hub, Some(namesake)))).is_err());

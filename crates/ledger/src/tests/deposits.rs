@@ -34,9 +34,10 @@ fn p6_the_operators_keys_outlive_its_secret() {
         hub.order(BOB, once(9, withdraw(BOB, 1))).unwrap();
         hub.0.checkpoint();
         if !knows_its_operators {
-            hub.0.journal.records.retain(|(_, record)| !matches!(record[..], [1, 0, 3 | 4, ..]));
+            hub.0.journal.records.retain(|(_, record)| !matches!(record[..], [1, 0, 3..=5, ..]));
         }
-        hub.replace_operator(NEW_OPERATOR);
+        hub.start_naming(NEW_OPERATOR);
+        hub.appoint(NEW_OPERATOR, false).unwrap();
 
         assert_eq!(orders.map(|order| hub.order(NEW_OPERATOR, order)), [Ok(whole(50)), Ok(whole(5))]);
         let again = hub.ask(NEW_OPERATOR, Request::DepositFor(for_customer(CAROL, 20)));
@@ -56,7 +57,7 @@ fn p6_the_operators_keys_outlive_its_secret() {
 fn p6_no_key_of_a_former_operator_is_taken_for_new_while_a_long_ledger_is_searched() {
     let mut hub = Rig::opened();
     hub.open_many(5000);
-    hub.0.journal.records.retain(|(_, record)| !matches!(record[..], [1, 0, 3 | 4, ..]));
+    hub.0.journal.records.retain(|(_, record)| !matches!(record[..], [1, 0, 3..=5, ..]));
     hub.0.restart(Hub::new(Settings { operator: key(NEW_OPERATOR), assets: [(usd(), 2)].into() }).unwrap());
     let repeat = once(1000 + u128::from(ALICE), deposit(ALICE, whole(1000)));
     hub.0.on_net(NetEvent::Up(Conn(NEW_OPERATOR.into()), key(NEW_OPERATOR)));

@@ -89,9 +89,18 @@ impl Rig {
         hub
     }
 
-    /// Starts the hub again, with another operator's key in its settings.
-    fn replace_operator(&mut self, who: u8) {
-        self.0.restart(Hub::new(Settings { operator: key(who), assets: [(usd(), 2)].into() }).unwrap());
+    fn appoint(&mut self, who: u8, is_reinstated: bool) -> Result<(), &'static str> {
+        self.0.call(|hub, cx| hub.set_operator(cx, key(who), is_reinstated))
+    }
+
+    /// Starts the hub again, as one of several instances whose config names this operator.
+    fn start_naming(&mut self, who: u8) {
+        self.0.settle();
+        self.0.restart(
+            Hub::new(Settings { operator: key(who), assets: [(usd(), 2)].into() })
+                .unwrap()
+                .with_standbys(true),
+        );
         self.connect();
     }
 

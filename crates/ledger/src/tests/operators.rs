@@ -5,21 +5,6 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::ledger::Change;
-use crate::{Earlier, Naming};
-
-fn reload(hub: &mut Rig, who: u8) -> Result<(), &'static str> {
-    hub.0.machine.set_operator(Naming { key: key(who), ..hub.0.machine.configured });
-    hub.0.call(Hub::record_operator)
-}
-
-/// One of several instances starts.
-fn start(hub: &mut Rig, who: u8, earlier: Earlier) {
-    hub.0.settle();
-    let mut next = Hub::new(Settings { operator: key(who), assets: [(usd(), 2)].into() }).unwrap();
-    next.set_operator(Naming { key: key(who), earlier, has_standbys: true });
-    hub.0.restart(next);
-    hub.connect();
-}
 
 fn is_operator(hub: &mut Rig, who: u8) -> bool {
     if who > STRANGER {
@@ -30,104 +15,43 @@ fn is_operator(hub: &mut Rig, who: u8) -> bool {
 }
 
 #[test]
-fn a_replaced_key_returns_by_an_edit_and_never_by_an_old_config() {
+fn a_replaced_key_returns_only_if_it_is_reinstated() {
     let mut hub = Rig::opened();
-    reload(&mut hub, STRANGER).unwrap();
+    hub.appoint(STRANGER, false).unwrap();
     for has_checkpoint in [false, true] {
         hub.0.settle();
         has_checkpoint.then(|| hub.0.checkpoint());
-        hub.replace_operator(OPERATOR);
-        assert!(reload(&mut hub, OPERATOR).is_err());
+        hub.start_naming(OPERATOR);
+        assert!(hub.appoint(OPERATOR, false).is_err());
         assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
     }
-    reload(&mut hub, STRANGER).and_then(|()| reload(&mut hub, OPERATOR)).unwrap();
+    hub.appoint(OPERATOR, true).unwrap();
     assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [true, false]);
 }
 
 #[test]
-fn a_slip_is_mended_by_a_reload_unless_somebody_holds_its_key() {
-    for is_held in [false, true] {
-        let mut hub = Rig::opened();
-        start(&mut hub, STRANGER, Earlier::Key(key(OPERATOR)));
-        assert!(!is_held || is_operator(&mut hub, STRANGER));
-        hub.0.settle();
-        hub.0.checkpoint();
-        start(&mut hub, OPERATOR, Earlier::Key(key(STRANGER)));
-        assert!(!is_operator(&mut hub, OPERATOR));
-        assert_eq!(reload(&mut hub, OPERATOR).is_err(), is_held);
-        assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [!is_held, is_held]);
-    }
-}
-
-#[test]
-fn a_key_that_a_reload_has_named_is_no_slip_though_it_was_never_used() {
-    for came_with_a_start in [false, true] {
-        let mut hub = Rig::opened();
-        came_with_a_start.then(|| start(&mut hub, STRANGER, Earlier::Key(key(OPERATOR))));
-        reload(&mut hub, STRANGER).unwrap();
-        start(&mut hub, OPERATOR, Earlier::Key(key(STRANGER)));
-        assert!(reload(&mut hub, OPERATOR).is_err());
-        assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
-    }
-}
-
-/// The key that an instance's config names, and what its data folder has noted.
-#[derive(Clone, Copy)]
-struct Files {
-    config: u8,
-    noted: Option<(u8, Earlier)>,
-}
-
-impl Files {
-    fn read(&mut self) -> Naming {
-        let earlier = match self.noted {
-            Some((last, earlier)) if last == self.config => earlier,
-            Some((last, _)) => Earlier::Key(key(last)),
-            None => Earlier::Nothing,
-        };
-        self.noted = Some((self.config, earlier));
-        Naming { key: key(self.config), earlier, has_standbys: true }
-    }
-}
-
-#[test]
-fn no_rotated_key_returns_in_random_sequences_of_reloads_takeovers_and_restores() {
+fn only_the_last_key_that_was_appointed_works_whatever_any_start_finds_in_its_config() {
     for seed in 0..300 {
         let (mut hub, mut rng) = (Rig::opened(), ChaCha8Rng::seed_from_u64(seed));
-        let first = Files { config: OPERATOR, noted: Some((OPERATOR, Earlier::Nothing)) };
-        let (mut keys, mut backups, [mut primary, mut standby]) = (vec![OPERATOR], vec![first], [first; 2]);
-        for step in 0..40 {
-            let action = rng.random_range(0..8);
-            match action {
+        let (mut keys, mut in_office) = (vec![OPERATOR], OPERATOR);
+        for step in 0..30 {
+            let any = keys[rng.random_range(0..keys.len())];
+            match rng.random_range(0..5) {
                 0 => {
-                    primary.config = 100 + step;
-                    keys.push(primary.config);
-                    if rng.random() {
-                        standby.config = primary.config;
-                    }
+                    in_office = 100 + step;
+                    keys.push(in_office);
+                    hub.appoint(in_office, false).unwrap();
                 }
-                1 | 2 => {}
-                3 => std::mem::swap(&mut primary, &mut standby),
-                4 => {
-                    let backup = backups[rng.random_range(0..backups.len())];
-                    let noted = [None, backup.noted, primary.noted][rng.random_range(0..3)];
-                    primary = Files { noted, ..backup };
+                1 => {
+                    keys.push(100 + step);
+                    hub.start_naming(100 + step);
                 }
-                5 => backups.push(primary),
-                6 => hub.0.checkpoint(),
-                _ => assert!(is_operator(&mut hub, keys[keys.len() - 1]), "seed {seed}, step {step}"),
-            }
-            match (action, primary.read()) {
-                (0 | 1, naming) => {
-                    hub.0.machine.set_operator(naming);
-                    _ = hub.0.call(Hub::record_operator);
-                }
-                (2..=4, naming) => start(&mut hub, primary.config, naming.earlier),
-                _ => {}
+                2 | 3 => hub.start_naming(any),
+                _ => hub.0.checkpoint(),
             }
             hub.0.settle();
-            for former in &keys[..keys.len() - 1] {
-                assert!(!is_operator(&mut hub, *former), "seed {seed}, step {step}");
+            for who in &keys {
+                assert_eq!(is_operator(&mut hub, *who), *who == in_office, "seed {seed}, step {step}");
             }
         }
     }
@@ -146,42 +70,17 @@ fn rotated_by_format_2(has_checkpoint: bool) -> Rig {
 }
 
 #[test]
-fn no_stale_config_returns_a_key_once_the_log_or_a_reload_has_named_its_successor() {
+fn a_standbys_stale_config_does_not_bar_the_key_that_format_2_had_put_in_its_place() {
     for (has_checkpoint, first) in [(false, OPERATOR), (false, STRANGER), (true, OPERATOR), (true, STRANGER)]
     {
-        for earlier in [Earlier::Inherited, Earlier::Key(key(STRANGER))] {
-            let mut hub = rotated_by_format_2(has_checkpoint);
-            start(&mut hub, first, Earlier::Inherited);
-            if has_checkpoint {
-                start(&mut hub, STRANGER, Earlier::Inherited);
-                reload(&mut hub, STRANGER).unwrap();
-            }
-            start(&mut hub, OPERATOR, earlier);
-            assert!(reload(&mut hub, OPERATOR).is_err(), "{has_checkpoint} {first} {earlier:?}");
-            assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
-        }
-    }
-}
-
-#[test]
-fn a_config_from_a_backup_does_not_replace_a_key_that_was_only_assumed() {
-    let mut hub = rotated_by_format_2(true);
-    start(&mut hub, STRANGER, Earlier::Inherited);
-    start(&mut hub, OPERATOR, Earlier::Key(key(STRANGER)));
-    assert!(reload(&mut hub, OPERATOR).is_err());
-    assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
-}
-
-#[test]
-fn a_standbys_stale_config_does_not_bar_the_key_that_format_2_had_put_in_its_place() {
-    for has_checkpoint in [false, true] {
         let mut hub = rotated_by_format_2(has_checkpoint);
-        start(&mut hub, OPERATOR, Earlier::Inherited);
-        assert!(has_checkpoint || !is_operator(&mut hub, OPERATOR));
-        start(&mut hub, STRANGER, Earlier::Inherited);
-        reload(&mut hub, STRANGER).unwrap();
-        start(&mut hub, OPERATOR, Earlier::Nothing);
-        assert!(reload(&mut hub, OPERATOR).is_err());
+        hub.start_naming(first);
+        // A checkpoint hides which key came last.
+        if has_checkpoint {
+            hub.appoint(STRANGER, true).unwrap();
+        }
+        hub.start_naming(OPERATOR);
+        assert!(hub.appoint(OPERATOR, false).is_err(), "{has_checkpoint} {first}");
         assert_eq!([OPERATOR, STRANGER].map(|who| is_operator(&mut hub, who)), [false, true]);
     }
 }
@@ -189,8 +88,8 @@ fn a_standbys_stale_config_does_not_bar_the_key_that_format_2_had_put_in_its_pla
 #[test]
 fn a_members_key_never_takes_office() {
     let mut hub = Rig::opened();
-    assert!(reload(&mut hub, ALICE).is_err());
-    hub.replace_operator(ALICE);
+    assert!(hub.appoint(ALICE, true).is_err());
+    hub.start_naming(ALICE);
     assert_eq!([OPERATOR, ALICE].map(|who| is_operator(&mut hub, who)), [true, false]);
     assert_eq!(hub.order(ALICE, once(1, transfer(BOB, 5))), Ok(whole(5)));
 }
@@ -200,7 +99,7 @@ fn a_replaced_key_funds_no_hold() {
     let mut hub = Rig::opened();
     hub.order(OPERATOR, once(2, deposit(OPERATOR, whole(500)))).unwrap();
     hub.order(OPERATOR, fund(BOB, 1)).unwrap();
-    reload(&mut hub, STRANGER).unwrap();
+    hub.appoint(STRANGER, false).unwrap();
     assert_eq!([BOB, CAROL].map(|to| hub.order(OPERATOR, fund(to, 100))), [Err(Refusal::NotAllowed); 2]);
     assert_eq!(hub.order(STRANGER, once(3, withdraw(OPERATOR, 499))), Ok(whole(499)));
 }

@@ -175,7 +175,6 @@ fn rotating_keys() {
         world.json("alice", "tallow token add carol")["token"].as_str().unwrap().into(),
     ];
     world.set_variable("NEW_ADMIN_TOKEN", "a-new-token-for-the-admin");
-    world.set_variable("NEW_READ_TOKEN", "a-new-token-for-the-reader");
     Guide::open("rotating-keys").finish(&mut world);
 
     await_output(&world, "alice", "tallow status", "Peers");

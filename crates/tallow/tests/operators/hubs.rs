@@ -6,8 +6,6 @@ use std::{fs, thread};
 use rustix::process::Signal;
 use serde_json::Value;
 use tallow_money::Total;
-use tallow_server::config::{random_bytes, read_key, write_key};
-use tallow_wire::SecretKey;
 
 use crate::world::{World, eventually, four_free_ports};
 
@@ -62,13 +60,9 @@ fn a_key_books_once_though_the_operators_secret_is_replaced() {
         world.run("hub", "tallow ledger withdraw $ALICE_INVITE 3 KES --key fees");
     };
     run_all(&world);
-    restart_hub(&mut world, |world| {
-        let file = world.path("hub/operator.key");
-        let (old, new) = (read_key(&file).unwrap().public(), SecretKey::from_seed(random_bytes()));
-        fs::remove_file(&file).unwrap();
-        write_key(&file, &new).unwrap();
-        world.edit("hub/tallow.toml", |config| config.replace(&old.to_string(), &new.public().to_string()));
-    });
+    world.run_and_note("hub", "tallow keygen new.key");
+    world.run("hub", "tallow ledger operator $KEY");
+    restart_hub(&mut world, |world| _ = world.run("hub", "mv new.key operator.key"));
     run_all(&world);
     assert_eq!(booked(&world), Total::whole(10_117));
 }

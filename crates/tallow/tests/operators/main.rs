@@ -20,7 +20,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
-use world::{World, eventually, four_free_ports, maker_with_a_feed};
+use world::{World, become_a_maker, eventually, four_free_ports};
 
 #[test]
 fn two_operators_who_follow_the_guide_pay_each_other_in_six_commands() {
@@ -122,9 +122,10 @@ fn limits_change_without_a_restart_and_outlive_one() {
     fs::write(world.path("alice/tallow.toml"), "[process").unwrap();
     world.signal_node("alice", Signal::HUP);
     eventually("the bad file is refused", || world.log("alice").contains("the config stays as it was"));
-    fs::write(world.path("alice/tallow.toml"), config.replace("accounts.main", "accounts.shop")).unwrap();
-    world.signal_node("alice", Signal::HUP);
-    eventually("the edit applies", || world.json("alice", "tallow accounts")[1]["name"] == "shop");
+    assert!(world.fail("alice", "tallow reload", 1).contains("line 1"));
+    fs::write(world.path("alice/tallow.toml"), config).unwrap();
+    world.edit_settings("alice", |settings| settings.replace("accounts.main", "accounts.shop"));
+    assert_eq!(world.json("alice", "tallow accounts")[1]["name"], "shop");
 
     assert!(world.stop_node("alice", Signal::TERM).success());
     world.start("alice", "tallow node");
@@ -173,7 +174,7 @@ fn a_swap_goes_through_a_peer_that_has_become_a_maker() {
         world.run("york", &format!("tallow ledger deposit ${}_INVITE 500 USD", operator.to_uppercase()));
         world.run(operator, &format!("tallow peer limits {peer} USD@york --hold 100"));
     }
-    world.edit("bob/tallow.toml", |config| config + &maker_with_a_feed(60_000));
+    become_a_maker(&world, "bob", 60_000);
     fs::write(world.path("bob/prices.json"), r#"{"prices": {"KES": "0.01"}}"#).unwrap();
     world.stop_node("bob", Signal::TERM);
     world.start("bob", "tallow node");

@@ -13,7 +13,7 @@ use tallow_server::config::{Config, NodeConfig};
 use tallow_wire::hmac;
 
 use crate::standbys::Pair;
-use crate::world::{World, eventually, four_free_ports, maker_with_a_feed};
+use crate::world::{World, become_a_maker, eventually, four_free_ports};
 
 const SECRET: &str = "what-only-the-shop-and-the-node-know";
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -210,7 +210,7 @@ fn open_bobs_shop(world: &World) -> TcpListener {
     let shop = TcpListener::bind("127.0.0.1:0").unwrap();
     shop.set_nonblocking(true).unwrap();
     let url = format!("http://{}/hook", shop.local_addr().unwrap());
-    world.edit("bob/tallow.toml", |text| {
+    world.edit_settings("bob", |text| {
         format!("{text}\n[webhooks.shop]\nurl = '{url}'\nsecret = '{SECRET}'\n")
     });
     shop
@@ -219,8 +219,8 @@ fn open_bobs_shop(world: &World) -> TcpListener {
 #[test]
 fn a_webhook_and_a_stream_go_on_at_the_standby_from_where_they_were() {
     let mut world = World::after_the_guide();
-    let shop = open_bobs_shop(&world);
     let pair = Pair::set_up(&mut world, "bob", "node");
+    let shop = open_bobs_shop(&world);
     let mut stream = ask_bob(&world, "/v1/events", None);
     // The second payment is offered only once the place after the first is saved, and so on.
     for memo in ["taken", "refused", "last", "open"] {
@@ -251,7 +251,6 @@ fn a_webhook_and_a_stream_go_on_at_the_standby_from_where_they_were() {
 fn a_webhook_is_signed_and_retried_across_restarts_until_it_is_taken() {
     let mut world = World::after_the_guide();
     let shop = open_bobs_shop(&world);
-    restart_bob(&mut world, Signal::TERM);
 
     let refused = take_delivery(&shop, 500);
     assert_eq!(take_delivery(&shop, 302), refused);
@@ -303,7 +302,7 @@ fn the_metrics_say_that_the_feed_has_stopped_naming_an_asset() {
         format!("tallow init-hub york --asset USD:2 --no-mirrors --address 127.0.0.1:{}", four_free_ports());
     world.run_and_note("york", &init);
     world.run("bob", "tallow join $YORK_INVITE");
-    world.edit("bob/tallow.toml", |config| config + &maker_with_a_feed(3_000));
+    become_a_maker(&world, "bob", 3_000);
     let feed = |world: &World, asset| {
         fs::write(world.path("bob/prices.json"), format!(r#"{{"prices": {{"{asset}": "0.01"}}}}"#)).unwrap();
     };

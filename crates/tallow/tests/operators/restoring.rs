@@ -48,6 +48,10 @@ fn p7_the_key_alone_brings_back_a_lost_folder() {
 
     world.run("hub", &init);
     lines.iter().for_each(|line| world.start("hub", line));
+    // `init-hub` has made another operator's key, and the ledger's own is lost with the folder.
+    let refusal = world.fail("hub", "tallow ledger balances", 1);
+    let mend = refusal.split('`').find(|part| part.starts_with("tallow ledger operator ")).expect(&refusal);
+    world.run("hub", mend);
     assert_eq!(deposited(&world), "10.00");
 }
 
@@ -94,12 +98,11 @@ fn a_node_whose_config_cannot_be_applied_stops_before_it_fences_the_one_that_run
     let is_listen = |line: &str| line.starts_with("listen");
     let lines = config.lines().map(|line| if is_listen(line) { "listen = \"127.0.0.1:0\"" } else { line });
     let twin = lines.collect::<Vec<_>>().join("\n").replace("\"data\"", "\"twin\"");
-    // Only the journal knows that there is a peer named bob already.
-    let peer = format!("\n[node.peers.BOB]\nkey = \"{}\"\n", tallow_wire::PublicKey([7; 32]));
-    fs::write(world.path("alice/twin.toml"), twin + &peer).unwrap();
+    // A fault in what a config still has stops the start. Its settings are inert, and cannot.
+    fs::write(world.path("alice/twin.toml"), twin + "\n[hub_addresses]\nnairobi = 'no port'\n").unwrap();
 
     let error = world.fail("alice", "tallow node -c twin.toml", 1);
-    assert!(error.contains("cannot be applied"), "{error}");
+    assert!(error.contains("host:port"), "{error}");
     world.run("alice", "tallow pay $BOB_ADDRESS 1 KES");
     assert_eq!(epoch(), before);
 }

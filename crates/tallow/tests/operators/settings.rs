@@ -1,4 +1,4 @@
-//! Settings do what they say: after SIGHUP, after a recovery, and when a command is run again.
+//! Settings do what they say: in a file, after a recovery, and when a command is run again.
 
 use std::fs;
 use std::process::Command;
@@ -36,24 +36,12 @@ fn settings(world: &World) -> Value {
     runtime.block_on(client.unwrap().get("/v1/settings")).unwrap()
 }
 
-fn reload(world: &World, edit: impl FnOnce(String) -> String) {
-    let reloads = || world.log("alice").matches("under [node] are in force").count();
-    let before = reloads();
-    world.edit("alice/tallow.toml", edit);
-    world.signal_node("alice", Signal::HUP);
-    eventually("the edit applies", || {
-        let log = world.log("alice");
-        assert!(!log.contains("ERROR"), "{log}");
-        reloads() > before
-    });
-}
-
-/// Gives Alice's file more than `init` wrote, and returns the settings that are then in force.
+/// Gives Alice more settings than `init` wrote, and returns them.
 fn grow_the_file(world: &mut World) -> Value {
     let init = format!("tallow init-hub mombasa --asset USD:2 --address 127.0.0.1:{}", four_free_ports());
     world.run_and_note("mombasa", &init);
     world.run("alice", "tallow join $MOMBASA_INVITE");
-    reload(world, |config| config.replace("fee_ppm = 100", "fee_ppm = 250") + SHOP + MAKER);
+    world.edit_settings("alice", |config| config.replace("fee_ppm = 100", "fee_ppm = 250") + SHOP + MAKER);
     let settings = settings(world);
     assert!(settings["accounts"]["shop"].is_object() && settings["maker"].is_object());
     settings
@@ -75,9 +63,9 @@ fn a_fresh_file_deletes_nothing() {
         lines.iter().for_each(|line| world.start("alice", line));
         assert_eq!(settings(&world), before);
 
-        // The new file's edits count, and they too undo nothing else.
+        // An edit undoes nothing else.
+        world.edit_settings("alice", |settings| settings.replace("fee_ppm = 250", "fee_ppm = 300"));
         world.stop_node("alice", Signal::KILL);
-        world.edit("alice/tallow.toml", |config| config.replace("fee_ppm = 100", "fee_ppm = 300"));
         world.start("alice", "tallow node");
         let mut after = settings(&world);
         assert_eq!(std::mem::replace(&mut after["fee_ppm"], 250.into()), 300);
@@ -88,6 +76,9 @@ fn a_fresh_file_deletes_nothing() {
 #[test]
 fn a_file_from_a_backup_undoes_nothing() {
     let mut world = World::after_the_guide();
+    let exported = world.run("alice", "tallow settings export");
+    world.edit("alice/tallow.toml", |config| config + &exported[exported.find("[node]").unwrap()..]);
+    fs::write(world.path("alice/old.toml"), exported).unwrap();
     let lines = world.kill_all("alice");
     let copy = |world: &World, from, to| {
         assert!(
@@ -112,54 +103,121 @@ fn a_file_from_a_backup_undoes_nothing() {
         }
         lines.iter().for_each(|line| world.start("alice", line));
         assert_eq!(settings(&world), before);
-        reload(&world, |config| config.replace("fee_ppm = 100", "fee_ppm = 250") + SHOP + MAKER);
+        assert!(world.fail("alice", "tallow reload", 3).contains("fee_ppm"));
+        assert!(world.fail("alice", "tallow settings apply old.toml", 3).contains("accounts.shop"));
+        assert_eq!(settings(&world), before);
     }
 
-    // What is deleted from a file that the node has read is deleted.
-    world.stop_node("alice", Signal::KILL);
-    world.edit("alice/tallow.toml", |config| config.replace(SHOP, ""));
-    world.start("alice", "tallow node");
+    // What is deleted from a file that is up to date is deleted.
+    world.edit_settings("alice", |text| {
+        let mut file: toml_edit::DocumentMut = text.parse().unwrap();
+        file["node"]["accounts"].as_table_mut().unwrap().remove("shop");
+        file.to_string()
+    });
     assert!(settings(&world)["accounts"]["shop"].is_null());
 }
 
 #[test]
-fn sighup_replaces_the_tokens_adds_a_webhook_and_names_what_needs_a_restart() {
+fn a_file_that_is_kept_shows_its_difference_and_can_be_applied_again_and_again() {
     let world = World::after_the_guide();
-    let api = config(&world).api;
-    let old = [api.admin_token, api.read_token.unwrap()];
-    let shop = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let hook = format!(
-        "[webhooks.shop]\nurl = \"http://{}\"\nsecret = \"0123456789abcdef\"\n",
-        shop.local_addr().unwrap()
-    );
-    reload(&world, |config| {
-        let config = old
-            .iter()
-            .fold(config, |config, old| config.replace(old.as_str(), &format!("new-{}", old.as_str())));
-        config.replace("[process]", "[process]\nlongest_round_ms = 3") + &hook
-    });
+    world.run("alice", "tallow settings export --no-accounts > kept.toml");
+    let (before, apply) = (settings(&world), "tallow settings apply kept.toml");
+    world.edit("alice/kept.toml", |text| text.replace("hold = \"1000.00\"", "hold = \"900\" # Ticket 7"));
+    let shown = world.run("alice", &format!("{apply} --dry-run"));
+    assert!(shown.contains(r#"~ peers.bob.lanes.KES@nairobi.hold: "1000.00" -> "900.00""#), "{shown}");
+    assert_eq!(settings(&world), before);
+    assert!(world.run("alice", apply).contains("Changed 1 entry"));
+    assert!(world.run("alice", apply).contains("No difference"));
 
-    for token in old.iter().map(|token| token.as_str()) {
-        world.fail("alice", &format!("tallow peers --token {token}"), 3);
-        world.run("alice", &format!("tallow peers --token new-{token}"));
-    }
-    assert!(world.log("alice").contains("need a restart: process.longest_round_ms\n"));
-    shop.set_nonblocking(true).unwrap();
-    eventually("the webhook is called", || shop.accept().is_ok());
+    world.run("alice", "tallow account add juma KES");
+    world.edit("alice/kept.toml", |text| text.replace("\"900\" # Ticket 7", "\"800\""));
+    world.run("alice", apply);
+    let lane = |world: &World| settings(world)["peers"]["bob"]["lanes"]["KES@nairobi"]["hold"].take();
+    assert!(lane(&world) == "800.00" && settings(&world)["accounts"]["juma"].is_object());
+
+    world.run("alice", "tallow peer limits bob KES --hold 10");
+    assert!(world.fail("alice", apply, 3).contains("peers.bob.lanes.KES@nairobi"));
+    assert!(
+        world.fail("bob", "tallow settings apply ../alice/kept.toml --force", 3).contains("another node")
+    );
+    assert_eq!(lane(&world), "10.00");
+    world.run("alice", &format!("{apply} --force"));
+    assert_eq!(lane(&world), "800.00");
 }
 
 #[test]
-fn sighup_replaces_a_hubs_operator_key() {
+fn a_token_that_is_replaced_in_the_config_is_reported_until_a_command_revokes_it() {
+    let world = World::after_the_guide();
+    let api = config(&world).api;
+    let old = [api.admin_token, api.read_token.unwrap()];
+    let [admin, read] = old.each_ref().map(|token| token.as_str());
+    world.edit("alice/tallow.toml", |config| {
+        let config =
+            [admin, read].iter().fold(config, |config, old| config.replace(old, &format!("new-{old}")));
+        config.replace("[process]", "[process]\nlongest_round_ms = 3")
+    });
+    let (mend, metrics) = (
+        "tallow token reset --from-config",
+        format!("curl -H 'Authorization: Bearer {read}' http://{}/metrics", api.listen),
+    );
+    for line in ["tallow reload", "tallow status", "tallow peers"] {
+        assert!(world.fail("alice", line, 3).contains(mend), "{line}");
+    }
+    assert!(world.run("alice", &format!("tallow status --token {admin}")).contains(mend));
+    assert!(world.run("alice", &metrics).contains("tallow_config_problems 1"));
+    eventually("the log says so too", || world.log("alice").contains(mend));
+    assert!(world.log("alice").contains("need a restart: process.longest_round_ms\n"));
+
+    world.run("alice", mend);
+    for token in [admin, read] {
+        world.fail("alice", &format!("tallow peers --token {token}"), 3);
+        world.run("alice", &format!("tallow peers --token new-{token}"));
+    }
+    assert_eq!(world.json("alice", "tallow status")["problems"], serde_json::json!([]));
+
+    world.edit("alice/tallow.toml", |config| config.replace(&format!("new-{admin}"), admin));
+    assert!(world.fail("alice", mend, 3).contains("never works again"));
+    world.run("alice", "tallow token reset");
+    world.run("alice", "tallow reload");
+    world.fail("alice", &format!("tallow peers --token new-{admin}"), 3);
+}
+
+#[test]
+fn a_webhook_is_added_by_a_file_whose_export_keeps_its_secret_hidden() {
+    let world = World::after_the_guide();
+    let shop = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let hook = format!(
+        "[webhooks.shop]\nurl = 'http://{}'\nsecret = '0123456789abcdef'\n",
+        shop.local_addr().unwrap()
+    );
+    world.edit_settings("alice", |settings| settings + &hook);
+    shop.set_nonblocking(true).unwrap();
+    eventually("the webhook is called", || shop.accept().is_ok());
+
+    let exported = world.run("alice", "tallow settings export");
+    assert!(exported.contains("[webhooks.shop]") && !exported.contains("0123456789abcdef"));
+    assert!(!world.run("alice", "tallow actions").contains("0123456789abcdef"));
+    fs::write(world.path("alice/settings.toml"), exported).unwrap();
+    assert!(world.run("alice", "tallow settings apply settings.toml").contains("No difference"));
+    let read_token = config(&world).api.read_token.unwrap();
+    world.fail("alice", &format!("tallow settings export --token {}", read_token.as_str()), 3);
+}
+
+#[test]
+fn only_a_command_replaces_a_hubs_operator_key() {
     let world = World::after_the_guide();
     let (file, deposit) =
         (world.path("hub/operator.key"), "tallow ledger deposit $ALICE_INVITE 20 KES --customer main");
     world.run("hub", &format!("{deposit} --key before"));
     let (old, new) = (read_key(&file).unwrap().public(), SecretKey::from_seed(random_bytes()));
-    fs::copy(world.path("hub/tallow.toml"), world.path("hub/old.toml")).unwrap();
     world.edit("hub/tallow.toml", |config| config.replace(&old.to_string(), &new.public().to_string()));
-    world.signal("hub", "tallow hub", Signal::HUP);
-    eventually("the edit applies", || world.log("hub").contains("the operator's key is in force"));
-    world.fail("hub", &format!("{deposit} --key stolen -c old.toml"), 3);
+    let mend = format!("tallow ledger operator {}", new.public());
+    assert!(world.fail("hub", "tallow reload", 3).contains(&mend));
+    assert!(world.run("hub", "tallow status").contains(&mend));
+    world.run("hub", &mend);
+    world.run("hub", "tallow reload");
+    world.fail("hub", &format!("{deposit} --key stolen"), 3);
+    assert!(world.fail("hub", &format!("tallow ledger operator {old}"), 3).contains("--reinstate"));
 
     fs::remove_file(&file).unwrap();
     write_key(&file, &new).unwrap();
@@ -235,14 +293,15 @@ fn status_and_metrics_say_that_both_mirrors_are_down() {
 }
 
 #[test]
-fn a_start_finishes_a_large_reload_that_a_crash_cut_short() {
+fn a_repeat_finishes_a_large_file_that_a_crash_cut_short() {
     const ADDED: usize = 20_000;
     let mut world = World::after_the_guide();
     let count = |world: &World| settings(world)["accounts"].as_object().unwrap().len();
     let (before, api) = (count(&world), config(&world).api);
     let shops = (0..ADDED).map(|number| SHOP.replace("shop", &format!("shop-{number:05}")));
-    world.edit("alice/tallow.toml", |config| config + &String::from_iter(shops));
-    world.signal_node("alice", Signal::HUP);
+    let file = world.run("alice", "tallow settings export") + &String::from_iter(shops);
+    fs::write(world.path("alice/settings.toml"), file).unwrap();
+    world.start("alice", "tallow settings apply settings.toml");
     let first = format!(
         "tallow balance --account shop-00000 --api http://{} --token {}",
         api.listen,
@@ -250,6 +309,12 @@ fn a_start_finishes_a_large_reload_that_a_crash_cut_short() {
     );
     eventually("the first edits are durable", || world.attempt("", &first).is_some());
 
-    world.kill_all("alice").iter().for_each(|line| world.start("alice", line));
+    world
+        .kill_all("alice")
+        .iter()
+        .filter(|line| !line.contains("apply"))
+        .for_each(|line| world.start("alice", line));
+    eventually("the node is back", || world.attempt("alice", "tallow status").is_some());
+    world.run("alice", "tallow settings apply settings.toml");
     assert_eq!(count(&world), before + ADDED);
 }

@@ -95,7 +95,7 @@ fn p7_a_hubs_standby_takes_over_and_its_nodes_follow() {
 }
 
 #[test]
-fn a_standby_whose_config_opens_a_closed_account_stops_and_fences_nothing() {
+fn a_standby_whose_config_opens_a_closed_account_says_so_and_fences_nothing() {
     let mut world = World::after_the_guide();
     let pair = Pair::set_up(&mut world, "alice", "node");
     world.run("alice", "tallow account add shop KES");
@@ -109,8 +109,11 @@ fn a_standby_whose_config_opens_a_closed_account_stops_and_fences_nothing() {
         tallow_wire::TokenHash::of("secret")
     );
     world.edit("alice/standby/tallow.toml", |text| format!("{text}\n[node.accounts.shop]\n{account}\n"));
-    let error = world.fail("alice", &pair.lines[1], 1);
-    assert!(error.contains("a closed account named shop"), "{error}");
+    world.start("alice", &pair.lines[1]);
+    eventually("the standby says that its edit is not in force", || {
+        let reload = world.output_of("alice", "tallow reload -c standby/tallow.toml");
+        String::from_utf8_lossy(&reload.stderr).contains("tallow upgrade-config")
+    });
     assert_eq!(pair.journal(&world)["epoch"], epoch);
 }
 

@@ -36,6 +36,7 @@ fn unpack(version: u8) -> (World, Value) {
             .map(|folder| format!("{operator}/{folder}tallow.toml"));
         configs.iter().filter(|file| world.path(file).exists()).for_each(|file| world.edit(file, relocate));
     }
+    fs::write(world.path("ports.json"), serde_json::to_string(&ports).unwrap()).unwrap();
     let shown = serde_json::from_slice(&fs::read(world.path("shown.json")).unwrap()).unwrap();
     (world, shown)
 }
@@ -53,8 +54,26 @@ fn add_third_mirror(world: &World, operator: &str) {
     }
 }
 
-/// With its mirrors, and without its standby.
+/// A node's journal has the recorded ports of those that its config names, so it is told where they are now.
 fn start(world: &mut World, operator: &str) {
+    launch(world, operator);
+    if operator == "hub" {
+        return;
+    }
+    let read = |file: &str| fs::read_to_string(world.path(file)).unwrap();
+    let ports: Vec<(u16, u16)> = serde_json::from_str(&read("ports.json")).unwrap();
+    let config = read(&format!("{operator}/tallow.toml"));
+    let moves = ports.iter().map(|(old, new)| [old, new].map(|port| format!("127.0.0.1:{port}")));
+    get(world, operator, "/status");
+    world.edit_settings(operator, |settings| {
+        moves
+            .filter(|[_, new]| config.contains(new))
+            .fold(settings, |settings, [old, new]| settings.replace(&old, &new))
+    });
+}
+
+/// With its mirrors, and without its standby.
+fn launch(world: &mut World, operator: &str) {
     add_third_mirror(world, operator);
     for mirror in ["mirror-1", "mirror-2", "mirror-3", "spare"] {
         if world.path(operator).join(mirror).exists() {
@@ -66,7 +85,7 @@ fn start(world: &mut World, operator: &str) {
 
 /// With no hub to ask, a node whose mirrors restart with it waits for its operator's word that no disk went back.
 fn start_alone(world: &mut World, operator: &str) {
-    start(world, operator);
+    launch(world, operator);
     let config = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
     let config: toml::Table = config.parse().unwrap();
     eventually(&format!("{operator} is ready"), || {
@@ -212,6 +231,35 @@ fn what_version_2_stored_opens_with_the_same_balances_history_and_settings() {
 #[test]
 fn what_version_3_stored_opens_with_the_same_balances_history_and_settings() {
     opens_the_same(3);
+}
+
+#[test]
+fn one_command_takes_the_settings_out_of_each_releases_config_and_changes_none() {
+    for (version, operator) in [(1, "alice"), (2, "alice"), (2, "dora"), (3, "alice"), (3, "dora")] {
+        let (mut world, _) = unpack(version);
+        start_alone(&mut world, operator);
+        let config = || fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
+        let (before, old_config) = (get(&world, operator, "/settings/file"), config());
+        let hooks = old_config.parse::<toml::Table>().unwrap().remove("webhooks");
+        assert_eq!(
+            before["webhooks"].as_object().map(|it| it.len()),
+            hooks.map(|it| it.as_table().unwrap().len())
+        );
+        // Its hub is on another port than the journal has.
+        let refusal = world.fail(operator, "tallow reload", 3);
+        assert!(refusal.contains("hubs.york") && refusal.contains("tallow upgrade-config"), "{refusal}");
+        fs::write(world.path(operator).join("old.toml"), &old_config[old_config.find("\n[node").unwrap()..])
+            .unwrap();
+        assert!(world.fail(operator, "tallow settings apply old.toml", 3).contains("would undo"));
+
+        assert!(world.run(operator, "tallow upgrade-config").contains("~ hubs.york.address"));
+        assert!(world.run(operator, "tallow upgrade-config").contains("nothing to do"));
+        assert!(!config().contains("\n[node") && !config().contains("\n[webhooks"));
+        assert_eq!(fs::read_to_string(world.path(operator).join("tallow.toml.old")).unwrap(), old_config);
+        world.run(operator, "tallow reload");
+        assert!(world.run(operator, "tallow settings apply settings.toml").contains("No difference"));
+        assert_eq!(get(&world, operator, "/settings/file"), before);
+    }
 }
 
 #[test]

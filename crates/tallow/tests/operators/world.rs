@@ -49,6 +49,13 @@ impl World {
         fs::write(self.path(file), edit(fs::read_to_string(self.path(file)).unwrap())).unwrap();
     }
 
+    /// Exports the settings of the operator's node, edits them, and applies them.
+    pub fn edit_settings(&self, operator: &str, edit: impl FnOnce(String) -> String) {
+        let file = self.path(operator).join("settings.toml");
+        fs::write(file, edit(self.run(operator, "tallow settings export"))).unwrap();
+        self.run(operator, "tallow settings apply settings.toml");
+    }
+
     /// Kills the process that `line` started.
     pub fn kill(&mut self, operator: &str, line: &str) {
         let mut child = self.running.remove(&(operator.into(), line.into())).unwrap();
@@ -127,8 +134,12 @@ impl World {
         output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
     }
 
+    pub fn output_of(&self, operator: &str, line: &str) -> Output {
+        self.shell(operator, line).output().unwrap()
+    }
+
     pub fn output(&self, operator: &str, line: &str, code: i32) -> Output {
-        let output = self.shell(operator, line).output().unwrap();
+        let output = self.output_of(operator, line);
         assert_eq!(
             output.status.code(),
             Some(code),
@@ -217,9 +228,9 @@ pub fn four_free_ports() -> u16 {
     }
 }
 
-/// For the end of a config. The maker trades dollars at `york` for shillings, by `prices.json`.
-pub fn maker_with_a_feed(valid_ms: u32) -> String {
-    format!(
+/// The maker trades dollars at `york` for shillings, by `prices.json`. Its feed counts from the next reload.
+pub fn become_a_maker(world: &World, operator: &str, valid_ms: u32) {
+    let maker = format!(
         r#"
         [node.maker]
         unit = "USD"
@@ -228,9 +239,9 @@ pub fn maker_with_a_feed(valid_ms: u32) -> String {
         loss_budget = "10"
         position_limits = {{ USD = "100", KES = "10000" }}
         valid_ms = {valid_ms}
-        [feed]
-        source = "prices.json"
-        every_ms = 100
     "#
-    )
+    );
+    world.edit_settings(operator, |settings| settings + &maker);
+    let feed = "[feed]\nsource = 'prices.json'\nevery_ms = 100\n";
+    world.edit(&format!("{operator}/tallow.toml"), |config| config + feed);
 }

@@ -72,7 +72,8 @@ fn p7_a_stop_outlasts_restarts_and_everybody_is_told_of_it() {
     assert!(!moves_money(&mut world));
     let standing = world.ask(0, Request::Standing { mark: None, line_at: None });
     assert_eq!(standing, Reply::Standing(Standing::WentBack));
-    assert!(world.hub.machine.note_journal(Default::default()).waiting_for.is_some());
+    world.hub.machine.note_journal(Default::default());
+    assert!(world.hub.machine.journal().waiting_for.is_some());
 }
 
 #[test]

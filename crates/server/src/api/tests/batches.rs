@@ -84,8 +84,8 @@ async fn an_open_request_stops_paying_once_its_token_is_replaced() {
         caller.unwrap().send(Ok(Reply::Done)).unwrap();
     };
     let batches = [open(&rig, AMINA).await, tokio::join!(open(&rig, ADMIN), record).0];
+    rig.set_tokens("a-new-admin-token");
     rig.set_account("amina", "a-new-token").await;
-    rig.settings.send_modify(|settings| settings.config.admin_token = crate::config::Token::random());
     for (sender, mut outcomes) in batches {
         sender.send(swap("stolen")).unwrap();
         assert_eq!(outcomes.next().await.unwrap().unwrap().error.unwrap().code, Cause::Unauthorized);

@@ -56,7 +56,15 @@ impl Rig {
         Self::starting(None).open().await
     }
 
+    fn set_tokens(&self, admin: &str) {
+        let tokens = tallow_engine::business::ApiTokens::new(admin, Some(READER));
+        self.rounds
+            .send(Round { outputs: vec![Output::Tokens(Some(tokens).into())], replies: Vec::new() })
+            .unwrap();
+    }
+
     async fn open(self) -> Self {
+        self.set_tokens(ADMIN);
         self.set_account("amina", AMINA).await;
         self.set_account("bruno", BRUNO).await;
         self.requests.handle().open();
@@ -83,7 +91,7 @@ impl Rig {
         let access = NodeAccess {
             handover: Inbox::new(Waker::noop().clone()).handle(),
             node: requests.handle(),
-            signs: std::sync::Arc::default(),
+            signs: Arc::new(crate::Signs { knows_log: true.into(), ..Default::default() }),
             journal: Inbox::new(Waker::noop().clone()).handle(),
             status: Inbox::new(Waker::noop().clone()).handle(),
             events: Events::new(history.clone(), &key),
@@ -92,7 +100,17 @@ impl Rig {
             inline: inline.host(),
         };
         let settings = watch::Sender::new(ApiSettings::load(config).unwrap());
-        tokio::spawn(serve(listener, settings.subscribe(), key, access));
+        let local = super::Local {
+            config: folder.path().join("tallow.toml"),
+            checks: mpsc::unbounded_channel().1,
+            orders: mpsc::unbounded_channel().1,
+            webhooks: crate::events::Webhooks::open(
+                folder.path().into(),
+                access.events.clone(),
+                requests.handle(),
+            ),
+        };
+        tokio::spawn(serve(listener, settings.subscribe(), key, access, local));
         let http = crate::fetch::client_builder().tls_certs_only([]).build().unwrap();
         let logic = Some((sockets, inline));
         Self {

@@ -13,10 +13,10 @@ use tallow_wire::{SecretKey, hmac};
 use tokio::time::{sleep, timeout};
 
 use super::Webhooks;
-use crate::config::WebhookConfig;
 use crate::events::{Cursor, Events};
 use crate::handle::Inbox;
 use crate::storage::HistoryIndex;
+use tallow_engine::Webhook;
 
 const KEY: [u8; 24] = [0xfb; 24];
 
@@ -29,7 +29,7 @@ struct Shop {
 
 struct Rig {
     shop: Arc<Mutex<Shop>>,
-    config: WebhookConfig,
+    config: Webhook,
     events: Events,
     webhooks: Webhooks,
     marks: Arc<Mutex<BTreeMap<String, String>>>,
@@ -83,9 +83,9 @@ impl Rig {
     async fn start(refuses: Option<(&'static str, Option<StatusCode>)>) -> Self {
         let shop = Arc::new(Mutex::new(Shop { refuses, taken: Vec::new() }));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let config = WebhookConfig {
+        let config = Webhook {
             url: format!("http://{}", listener.local_addr().unwrap()),
-            secret: format!("whsec_{}", BASE64.encode(&KEY)).try_into().unwrap(),
+            secret: format!("whsec_{}", BASE64.encode(&KEY)),
             account: None,
             after: Default::default(),
         };
@@ -99,7 +99,7 @@ impl Rig {
         let node = requests.handle();
         node.open();
         tokio::spawn(keep_marks(requests, Arc::clone(&marks)));
-        let webhooks = Webhooks::open(BTreeMap::new(), folder.path().into(), events.clone(), node).unwrap();
+        let webhooks = Webhooks::open(folder.path().into(), events.clone(), node);
         webhooks.start();
         let rig = Self { shop, config, events, webhooks, marks, folder };
         rig.reload();
@@ -107,7 +107,7 @@ impl Rig {
     }
 
     fn reload(&self) {
-        self.webhooks.reload([("shop".parse().unwrap(), self.config.clone())].into()).unwrap();
+        self.webhooks.set([("shop".parse().unwrap(), self.config.clone())].into()).unwrap();
     }
 
     fn give(&self, labels: &[&str]) {
@@ -171,7 +171,7 @@ async fn a_refused_event_holds_up_only_its_subject_and_is_tried_again_after_a_re
     })
     .await;
 
-    rig.webhooks.reload(BTreeMap::new()).unwrap();
+    rig.webhooks.set(BTreeMap::new()).unwrap();
     *rig.shop.lock().unwrap() = Shop::default();
     rig.reload();
     rig.until_taken(&["hub_down york", "hub_up york"]).await;
@@ -194,14 +194,13 @@ async fn discarding_an_event_lets_the_next_of_its_subject_go() {
 #[tokio::test]
 async fn a_standard_secret_signs_with_its_decoded_key_and_can_be_replaced() {
     let mut rig = Rig::start(None).await;
-    let right =
-        std::mem::replace(&mut rig.config.secret, "another-long-secret".to_string().try_into().unwrap());
+    let right = std::mem::replace(&mut rig.config.secret, "another-long-secret".into());
     rig.reload();
     rig.give(&["hub_up york"]);
     rig.until(|rig| rig.refused().len() == 1).await;
 
-    rig.config.secret = "whsec_not*base64*at*all".to_string().try_into().unwrap();
-    let refusal = rig.webhooks.reload([("shop".parse().unwrap(), rig.config.clone())].into()).unwrap_err();
+    rig.config.secret = "whsec_not*base64*at*all".into();
+    let refusal = rig.webhooks.set([("shop".parse().unwrap(), rig.config.clone())].into()).unwrap_err();
     assert!(format!("{refusal:#}").contains("base64"));
     rig.config.secret = right;
     rig.reload();

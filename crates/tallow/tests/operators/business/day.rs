@@ -1,6 +1,5 @@
 //! A business day by the guides, and what else screening and the record of changes must cover.
 
-use rustix::process::Signal;
 use serde_json::Value;
 use tallow_money::Signed;
 
@@ -140,22 +139,26 @@ fn config_edits_a_drain_and_what_staff_do_for_an_account_are_recorded() {
     world.run("alice", "tallow invoice void $INVOICE --account amina --token $TOKEN");
     world.run("alice", "tallow pay $BOB_ADDRESS 1 KES --account amina --key paid --token $TOKEN");
     world.fail("alice", "tallow payment paid --cancel --account amina --token $TOKEN", 3);
-    world.edit("alice/tallow.toml", |config| config + "\n[node.dust]\nKES = \"0.5\"\n");
-    world.signal_node("alice", Signal::HUP);
-    await_output(&world, "alice", "tallow actions", "config edit");
+    world.run("alice", "tallow reload");
+    await_output(&world, "alice", "tallow actions", "SIGHUP");
+    world.edit_settings("alice", |settings| settings.replace("[node.dust]", "[node.dust]\nKES = \"0.5\""));
     let api: toml::Table = std::fs::read_to_string(world.path("alice/tallow.toml")).unwrap().parse().unwrap();
     let url = format!("http://{}/v1/drain", api["api"]["listen"].as_str().unwrap());
     world.run("alice", &format!("curl --fail -X POST -H \"Authorization: Bearer $TOKEN\" {url}"));
     restart(&mut world, "alice");
 
-    let actions = world.json("alice", "tallow actions --limit 7");
+    let actions = world.json("alice", "tallow actions --limit 8");
     let summary =
         |it: &Value| format!("{} {}", it["by"], it["request"].as_str().unwrap().rsplit('/').next().unwrap());
     let summary = actions.as_array().unwrap().iter().map(|it| summary(it).replace('"', ""));
     let by_dan = ["dan cancel", "dan payments?wait_s=45", "dan void", "dan invoices"];
     assert_eq!(
         Vec::from_iter(summary),
-        [&["dan drain", "null config edit", "null SIGHUP"][..], &by_dan].concat()
+        [
+            &["dan drain", "null settings applied", "null file?dry_run=false&force=false", "null SIGHUP"][..],
+            &by_dan
+        ]
+        .concat()
     );
     assert!(actions[1]["body"].as_str().unwrap().contains("dust"));
 }

@@ -1,4 +1,4 @@
-//! A reload with more edits than one round makes.
+//! A file of settings with more changes than one round makes.
 
 use tallow_engine::{Account, Change, Refusal, Reply, Request, Settings};
 use tallow_lab::sim::Rig;
@@ -30,9 +30,9 @@ fn added(rig: &mut Rig) -> usize {
 #[test]
 fn other_requests_are_answered_while_it_is_under_way() {
     let (mut rig, _, file) = start(1);
-    let reload = rig.send(0, Request::Reload(Box::new(file.into())));
+    let applying = rig.send(0, Request::Apply(Box::new(file.into())));
     assert!(added(&mut rig) < ADDED);
-    rig.wait(reload).unwrap();
+    rig.wait(applying).unwrap();
     assert_eq!(added(&mut rig), ADDED);
 }
 
@@ -40,27 +40,27 @@ fn other_requests_are_answered_while_it_is_under_way() {
 fn a_fault_in_its_last_edit_refuses_them_all() {
     let (mut rig, _, mut file) = start(2);
     file.accounts.insert(name(ADDED), Account { method: "USD@yrok".parse().unwrap(), ..terms() });
-    assert!(matches!(rig.ask(0, Request::Reload(Box::new(file.into()))), Err(Refusal::Invalid(_))));
+    assert!(matches!(rig.ask(0, Request::Apply(Box::new(file.into()))), Err(Refusal::Invalid(_))));
     assert_eq!(added(&mut rig), 0);
 }
 
 #[test]
-fn a_second_reload_follows_the_first() {
+fn a_second_file_follows_the_first() {
     let (mut rig, mut second, first) = start(3);
     second.accounts.insert(name(ADDED - 1), terms());
-    let reloads = [first, second].map(|file| rig.send(0, Request::Reload(Box::new(file.into()))));
-    reloads.into_iter().for_each(|reload| drop(rig.wait(reload).unwrap()));
+    let applyings = [first, second].map(|file| rig.send(0, Request::Apply(Box::new(file.into()))));
+    applyings.into_iter().for_each(|applying| drop(rig.wait(applying).unwrap()));
     assert_eq!(added(&mut rig), 1);
 }
 
 #[test]
 fn a_command_that_comes_between_waits_and_cannot_stop_it_half_way() {
     let (mut rig, _, file) = start(4);
-    let reload = rig.send(0, Request::Reload(Box::new(file.into())));
+    let applying = rig.send(0, Request::Apply(Box::new(file.into())));
     let twin = name(ADDED - 1).as_str().to_uppercase().parse().unwrap();
     let answer = rig.ask(0, Request::Change(Change::Account(twin, Some(terms()))));
 
     assert!(matches!(answer, Err(Refusal::Invalid(cause)) if cause.contains("taken for")));
-    rig.wait(reload).unwrap();
+    rig.wait(applying).unwrap();
     assert_eq!(added(&mut rig), ADDED);
 }
