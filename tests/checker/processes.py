@@ -73,10 +73,6 @@ class Processes:
         _write_private(folder / "loss.toml", config)
         self._running[process] = self._spawn(process, "loss.toml")
 
-    def edit_config(self, process: Process, old: str, new: str) -> None:
-        path = self.root / process.name / "tallow.toml"
-        path.write_text(path.read_text().replace(old, new, 1))
-
     def _variant(self, process: Process, disk: str, listen: str | None = None) -> str:
         """Writes a config that names another data folder, and gives the file's name."""
         folder = self.root / process.name

@@ -1,13 +1,11 @@
 """The trial of an operator's slips. Each is noted with what is due and what happened."""
 
-import asyncio
 import signal
-from decimal import Decimal
 
 from machine import Machine
 from plan import Node
 from record import Event
-from web import RETRY_S, call, get, insist
+from web import call, get, insist
 
 ACCOUNT_PATH = "/v1/accounts/leaver"
 BALANCE = 7
@@ -56,16 +54,18 @@ class Slips:
         self._note("its balances", [BALANCE], [float(row["balance"]) for row in balances])
 
     async def _edited_file(self) -> None:
-        """Lowers a lane's hold limit by command, then edits the same lane's cap in the file."""
+        """Lowers a lane's hold limit by command, then edits the same lane's cap in a file of settings."""
         node, processes = self._node, self._machine.processes
         peer, method = node.lanes[0]
         hold, cap = node.limits(peer, method)
         lowered = await self._lane() | {"hold": hold / 2}
         await insist(node, f"PUT /v1/peers/{peer.name}/lanes/{method}", lowered)
-        processes.edit_config(node, f'cap = "{cap}"', f'cap = "{cap / 2}"')
+        settings = await insist(node, "GET /v1/settings/file", b"")
+        settings["node"]["peers"][peer.name]["lanes"][method]["cap"] = str(cap / 2)
+        await insist(node, "PUT /v1/settings/file", settings)
+        self._note("an edited cap", float(cap / 2), float((await self._lane())["cap"]))
+        # The config still has the first limits, as one of an earlier release would.
         processes.send(node, signal.SIGHUP)
-        while Decimal((await self._lane())["cap"]) != cap / 2:
-            await asyncio.sleep(RETRY_S)
         self._note("a lowered hold, after an edit", float(hold / 2), float((await self._lane())["hold"]))
         await self._crash()
         self._note("a lowered hold, after a crash", float(hold / 2), float((await self._lane())["hold"]))

@@ -3,8 +3,6 @@
 --control has the same people make, and be refused, other changes.
 """
 
-import signal
-
 from firm import CONTROL, call, must, open_account, run
 from operators import need
 
@@ -12,10 +10,9 @@ from operators import need
 def case(net):
     node = net.node("a", net.hub("york", "USD:2"), "1000 USD")
     open_account(node, "amina", "77")
-    node.add_config(
+    node.add_settings(
         f'[webhooks.ledger]\nurl = "{net.serve(lambda body: 400)}"\nsecret = "0123456789abcdef"\naccount = "amina"'
     )
-    node.process.send_signal(signal.SIGHUP)
     need("a refused event", lambda: node.get("/v1/webhooks").get("ledger", {}).get("refused"))
     event = node.get("/v1/webhooks")["ledger"]["events"][0]["event"]["id"]
     carol = must(node, "PUT", "/v1/tokens/carol", {})["token"]

@@ -4,7 +4,6 @@
 returned. --control screens the account from the start.
 """
 
-import signal
 import time
 from decimal import Decimal
 
@@ -17,8 +16,7 @@ def case(net):
     address, _ = open_account(b, "shop", ceiling="100")
     events = []
     url = net.serve(lambda body: events.extend(body["events"]) or 200)
-    b.add_config(f'[webhooks.shop]\nurl = "{url}"\nsecret = "0123456789abcdef"\naccount = "shop"')
-    b.process.send_signal(signal.SIGHUP)
+    b.add_settings(f'[webhooks.shop]\nurl = "{url}"\nsecret = "0123456789abcdef"\naccount = "shop"')
     must(b, "PUT", "/v1/accounts/shop/screening", {"screened": CONTROL})
     order = {"key": "k", "to": address, "amount": "300", "mode": "auto", "refundable": True}
     first = must(a, "POST", "/v1/accounts/main/payments?wait_s=2", order)

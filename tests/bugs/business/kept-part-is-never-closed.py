@@ -3,7 +3,6 @@
 100 USD of 300 arrive and stick at a ceiling. The rest is held and returned. --control releases it.
 """
 
-import signal
 import time
 from decimal import Decimal
 
@@ -16,8 +15,7 @@ def case(net):
     address, _ = open_account(b, "shop", ceiling="100")
     events = []
     url = net.serve(lambda body: events.extend(body["events"]) or 200)
-    b.add_config(f'[webhooks.shop]\nurl = "{url}"\nsecret = "0123456789abcdef"\naccount = "shop"')
-    b.process.send_signal(signal.SIGHUP)
+    b.add_settings(f'[webhooks.shop]\nurl = "{url}"\nsecret = "0123456789abcdef"\naccount = "shop"')
     order = {"key": "k", "to": address, "amount": "300", "mode": "auto", "refundable": True}
     first = must(a, "POST", "/v1/accounts/main/payments?wait_s=2", order)
     need("a part to arrive", lambda: Decimal(first["delivered"]) > 0, 0)

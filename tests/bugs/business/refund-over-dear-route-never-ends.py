@@ -4,8 +4,6 @@ a pays c through b, whose fee is 2.5%, with a stated minimum. c refunds one paym
 --control gives b a fee of 1.5%.
 """
 
-import re
-
 from firm import CONTROL, must, open_account, pay, run
 from operators import link, need
 
@@ -13,8 +11,7 @@ from operators import link, need
 def case(net):
     hub = net.hub("york", "USD:2")
     a, b, c = (net.node(name, hub, "10000 USD") for name in "abc")
-    text = re.sub(r"(?m)^fee_ppm = .*\n", "", b.config.read_text())
-    b.config.write_text(re.sub(r"(?m)^\[node\]\n", f"[node]\nfee_ppm = {15000 if CONTROL else 25000}\n", text))
+    b.put("/v1/fee", {"fee_ppm": 15000 if CONTROL else 25000})
     b.restart()
     link(a, b, "1000 USD")
     link(b, c, "1000 USD")

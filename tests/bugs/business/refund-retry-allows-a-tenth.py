@@ -3,8 +3,6 @@
 --control asks only once.
 """
 
-import re
-
 from firm import CONTROL, must, open_account, pay, run
 from operators import Network, link, need
 
@@ -12,8 +10,7 @@ from operators import Network, link, need
 def case(net: Network) -> tuple[bool, str, str]:
     hub = net.hub("york", "USD:2")
     a, b, c = (net.node(name, hub, "10000 USD") for name in "abc")
-    text = re.sub(r"(?m)^fee_ppm = .*\n", "", b.config.read_text())
-    b.config.write_text(re.sub(r"(?m)^\[node\]\n", "[node]\nfee_ppm = 90000\n", text))
+    b.put("/v1/fee", {"fee_ppm": 90000})
     b.restart()
     link(a, b, "1000 USD")
     link(b, c, "1000 USD")

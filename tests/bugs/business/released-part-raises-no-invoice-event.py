@@ -16,7 +16,7 @@ def case(net):
     allow_loopback_pointers(a)
     events = []
     hook = net.serve(lambda body: events.extend(body["events"]) or 200)
-    b.add_config(f'[webhooks.shop]\nurl = "{hook}"\nsecret = "0123456789abcdef0123"')
+    b.add_settings(f'[webhooks.shop]\nurl = "{hook}"\nsecret = "0123456789abcdef0123"')
     b.restart()
     need("a payment", lambda: a.pay(b.address, "1").complete)
     url, invoice = open_invoice(b, "100")

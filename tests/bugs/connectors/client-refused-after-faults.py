@@ -16,7 +16,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     hub = net.hub("york", "USD:2")
     a, cheap, other, c = (net.node(name, hub, "10000 USD") for name in ("a", "cheap", "other", "c"))
     line = Proxy(net, hub.port)
-    c.edit_config(f"{HOST}:{hub.port}", f"{HOST}:{line.port}")
+    c.replace_address(f"{HOST}:{hub.port}", f"{HOST}:{line.port}")
     c.restart()
     cheap.put("/v1/fee", {"fee_ppm": 0})
     other.put("/v1/fee", {"fee_ppm": 10000})

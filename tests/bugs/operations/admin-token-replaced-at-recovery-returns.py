@@ -1,12 +1,11 @@
 """An admin token that was replaced during a recovery is not revoked, and works again with the backed-up config.
 
 The machine is lost with its admin token, so the operator puts a new one in the restored config before the first start.
-At a second recovery from the same backup the lost token opens everything. With --control the token is replaced just
-after the first start, by a reload.
+At a second recovery from the same backup the lost token opens everything. With --control the token is put there just
+after the first start. Either way `token reset` follows.
 """
 
 import shutil
-import signal
 import time
 import tomllib
 
@@ -31,10 +30,9 @@ def main(control):
         if control:
             a.start()
         a.edit_config(lost, "the-new-admin-token-0123456789")
-        if control:
-            a.process.send_signal(signal.SIGHUP)
-        else:
+        if not control:
             a.start()
+        a.must("token", "reset", "--from-config")
         need("the new token", lambda: call(a.config, "GET", "/v1/accounts")[0] == 200)
         if call(a.config, "GET", "/v1/accounts", lost)[0] != 401:
             raise SetupError("the token was not replaced")

@@ -12,13 +12,13 @@ def main(control):
         a = net.node("a", net.hub("york", "USD:2"), "5 USD")
         kinds = []
         url = net.serve(lambda body: kinds.extend(event["data"]["key"] for event in body["events"]) or 204)
-        a.add_config(f'[webhooks.shop]\nurl = "{url}"\nsecret = "0123456789abcdef"\naccount = "main"')
         a.stop()
         # Only a folder of format 2 has such a file. This one names a place that the history does not have.
         file = a.folder / "data/webhooks/shop.cursor"
         file.parent.mkdir(exist_ok=True)
         file.write_text('{"1":"start"}' if control else '{"1":"1-2745091862230415306-0"}')
         a.start()
+        a.add_settings(f'[webhooks.shop]\nurl = "{url}"\nsecret = "0123456789abcdef"\naccount = "main"')
         a.must("deposit", "1", "USD", "--key", "later")
         a.restart()
         arrived = within(10, lambda: "later" in kinds)

@@ -1,4 +1,4 @@
-"""A node is killed as soon as its first start is ready. A peer that is then taken out of its config stays.
+"""A node is killed as soon as its first start is ready. A peer that is then taken out of its settings stays.
 
 The data folder had not yet noted that the journal took the config. --control lets the first run last a second.
 """
@@ -7,6 +7,7 @@ import time
 
 from frame import run
 from operators import HOST, Network, Node
+from pairs import without_table
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -14,14 +15,14 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     other = net.node("other", hub, "1 USD")
     for name in "abcde":
         node = Node(net, name, "init", name, "--hub", hub.invite, "--asset", "USD")
-        first = node.config.read_text()
         lanes = 'lanes."USD@york" = { hold = "10", cap = "5", largest_packet = "1" }'
-        node.add_config(f'[node.peers.other]\nkey = "{other.key}"\naddress = "{HOST}:{other.port}"\n{lanes}')
+        node.add_first_settings(f'[node.peers.other]\nkey = "{other.key}"\naddress = "{HOST}:{other.port}"\n{lanes}')
         node.start()
         time.sleep(control)
         node.stop()
-        node.config.write_text(first)
         node.start()
+        node.edit_settings(without_table("node.peers.other"))
+        node.restart()
         kept += "other" in node.peers()
     return kept == 0, f"expected the peer to be gone from five nodes; it stayed at {kept}"
 

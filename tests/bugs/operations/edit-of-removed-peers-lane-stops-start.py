@@ -7,19 +7,23 @@ import signal
 import time
 
 from operators import network, within
-from pairs import run
+from pairs import run, set_amount
 
 
 def main(control):
     with network() as net:
         hub = net.hub("york", "USD:2")
         a, b = net.node("a", hub, "5000 USD"), net.node("b", hub, "5000 USD")
-        a.add_config(
+        a.add_settings(
             f'[node.peers.b]\nkey = "{b.key}"\nlanes."USD@york" = {{ hold = "2000", cap = "5", largest_packet = "5" }}'
         )
+        a.keep_settings_in_config()
         a.restart()
+        file = a.folder / "before.toml"
+        file.write_text(set_amount("hold", "2000", "1000")(a.must("settings", "export").out))
         a.must("peer", *(("close", "b", "USD") if control else ("remove", "b")))
-        a.edit_config('hold = "2000"', 'hold = "1000"')
+        a.edit_config('hold = "2000.00"', 'hold = "1000"')
+        a.must("settings", "apply", file, "--force")
         a.process.send_signal(signal.SIGHUP)
         time.sleep(1)
         lanes = list(a.get("/v1/settings")["peers"].get("b", {}).get("lanes", []))

@@ -1,7 +1,8 @@
 """After a start that failed, a lone node no longer applies the next edit of its config: a replaced token keeps paying.
 
 The node was once recovered from a backed-up config that lacked one customer. Later it is stopped, and one start fails
-because its API port is taken. The operator replaces a leaked token in the config, and starts it. With --twice there
+because its API port is taken. The operator replaces a leaked token in the config, starts it and applies the edit.
+With --twice there
 was no recovery, and the port is still taken at a start on a first edit. With --control no start fails.
 """
 
@@ -22,7 +23,8 @@ def main(control):
     with network() as net:
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
-        a.add_config(ACCOUNT.format("shop", token_hash(LEAKED)))
+        a.add_settings(ACCOUNT.format("shop", token_hash(LEAKED)))
+        a.keep_settings_in_config()
         a.restart()
         hub.must("ledger", "deposit", a.invite, "500", "USD", "--customer", "shop")
         need("the deposit", lambda: a.balance("shop") == 500)
@@ -30,6 +32,7 @@ def main(control):
         if "--twice" not in sys.argv:
             backup = a.config.read_text()
             a.add_config(kiosk)
+            a.add_settings(kiosk)
             a.restart()
             a.stop()
             shutil.rmtree(a.folder / "data")
@@ -50,6 +53,7 @@ def main(control):
             fail_to_start()
         a.edit_config(token_hash(LEAKED), token_hash(NEW))
         a.start()
+        a.edit_settings(lambda text: text.replace(token_hash(LEAKED), token_hash(NEW)))
 
         def look():
             order = {"key": str(time.time()), "to": a.address, "amount": "100"}

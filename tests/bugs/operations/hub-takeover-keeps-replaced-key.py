@@ -1,4 +1,4 @@
-"""A hub's operator key that is replaced in both configs still creates money after the primary is restarted.
+"""A hub's operator key that is replaced by command and in both configs still creates money after the primary is restarted.
 
 The standby takes over with the key that it read at its own start. With --control both are reloaded first.
 """
@@ -21,8 +21,7 @@ def main(control: bool) -> bool:
         for name in ("tallow.toml", "secret.key", "operator.key"):
             shutil.copy(hub.folder / name, leaked)
         old = tomllib.loads(hub.config.read_text())["hub"]["operator"]
-        new = net.must("keygen", hub.folder / "new.key").out.split()[-1]
-        (hub.folder / "new.key").replace(hub.folder / "operator.key")
+        new = hub.replace_operator(pair.configs[first])
         for config, process in zip(pair.configs, pair.processes, strict=True):
             config.write_text(config.read_text().replace(old, new))
             if control:

@@ -25,9 +25,12 @@ def main(control):
         time.sleep(8)
         fires = False
         for config in pair.configs if pair else [a.config]:
-            metrics = dict(
-                line.split() for line in call(config, "GET", "/metrics")[1].splitlines() if not line.startswith("#")
-            )
+            status, text = call(config, "GET", "/metrics")
+            # An instance that cannot read the journal checks no token. The alert fires on `up == 0` too.
+            if status == 503:
+                fires = True
+                continue
+            metrics = dict(line.split() for line in text.splitlines() if not line.startswith("#"))
             fires |= metrics["tallow_ready"] == "0.0" and metrics["tallow_standby"] != "1.0"
         status, balance = a.run("status"), a.run("balance")
         print(

@@ -8,11 +8,10 @@ backup is taken just after the upgrade.
 import os
 import shutil
 import signal
-import time
 from pathlib import Path
 
 from operators import network
-from pairs import call, run, token_hash
+from pairs import call, run, set_amount, token_hash
 
 OLD, NEW = "the-leaked-token-0123456789", "its-replacement-0123456789"
 
@@ -44,11 +43,9 @@ def main(control):
             shutil.copytree(a.folder, backup, dirs_exist_ok=True)
             a.start()
 
-        a.edit_config(token_hash(OLD), token_hash(NEW))
-        a.edit_config('hold = "2000"', 'hold = "10"')
-        a.add_config(account("juma", "0123456789abcdef"))
-        a.process.send_signal(signal.SIGHUP)
-        time.sleep(1)
+        a.edit_settings(lambda text: text.replace(token_hash(OLD), token_hash(NEW)))
+        a.edit_settings(set_amount("hold", "2000", "10"))
+        a.add_settings(account("juma", "0123456789abcdef"))
         hub.must("ledger", "deposit", a.invite, "70", "USD", "--customer", "juma")
 
         def look():

@@ -8,7 +8,6 @@ With --control the new key has run one command first.
 import shutil
 import signal
 import time
-import tomllib
 
 from operators import Outcome, SetupError, network
 from pairs import run
@@ -19,11 +18,8 @@ def main(control: bool) -> bool:
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
         leaked, backup = net.folder / "leaked.key", hub.config.read_text()
-        shutil.move(hub.folder / "operator.key", leaked)
-        new = net.must("keygen", hub.folder / "operator.key").out.split()[-1]
-        hub.edit_config(tomllib.loads(backup)["hub"]["operator"], new)
-        hub.process.send_signal(signal.SIGHUP)
-        time.sleep(1)
+        shutil.copy(hub.folder / "operator.key", leaked)
+        hub.replace_operator()
         if control:
             hub.must("status")
         hub.stop(signal.SIGTERM)

@@ -1,15 +1,14 @@
 """An old config that is put back beside an intact data folder revives a replaced token and an old limit, and closes an account.
 
-The config is backed up. A leaked token is then replaced, a hold lowered and a customer added, by edits and a reload.
+The config is backed up. A leaked token is then replaced, a hold lowered and a customer added, by `settings apply`.
 The config is lost, and the backup is put in its place. With --control the current config is kept.
 """
 
 import base64
 import hashlib
-import signal
-import time
 
 from firm import CONTROL, call, run
+from pairs import set_amount
 
 OLD, NEW = "the-leaked-token-0123456789", "its-replacement-0123456789"
 
@@ -25,17 +24,17 @@ def account(name, token):
 def case(net):
     hub = net.hub("york", "USD:2")
     a, b = net.node("a", hub, "10000 USD"), net.node("b", hub, "10000 USD")
-    a.add_config(account("shop", OLD))
-    a.add_config(
+    a.add_settings(account("shop", OLD))
+    a.add_settings(
         f'[node.peers.b]\nkey = "{b.key}"\nlanes."USD@york" = {{ hold = "2000", cap = "5", largest_packet = "5" }}'
     )
+    a.keep_settings_in_config()
     a.restart()
     backup = a.config.read_text()
-    a.edit_config(hashed(OLD), hashed(NEW))
-    a.edit_config('hold = "2000"', 'hold = "10"')
-    a.add_config(account("juma", "0123456789abcdef"))
-    a.process.send_signal(signal.SIGHUP)
-    time.sleep(1)
+    a.must("upgrade-config")
+    a.edit_settings(lambda text: text.replace(hashed(OLD), hashed(NEW)))
+    a.edit_settings(set_amount("hold", "2000", "10"))
+    a.add_settings(account("juma", "0123456789abcdef"))
     hub.must("ledger", "deposit", a.invite, "70", "USD", "--customer", "juma")
 
     def look():

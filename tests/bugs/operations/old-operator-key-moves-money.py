@@ -6,13 +6,12 @@ With --control that node is not started, and the old key only tries `tallow ledg
 """
 
 import shutil
-import signal
 import time
 import tomllib
 from decimal import Decimal
 
 from firm import CONTROL, run
-from operators import Node, need, within
+from operators import Node, within
 
 
 def case(net):
@@ -25,11 +24,7 @@ def case(net):
     for name in ("tallow.toml", "secret.key", "operator.key"):
         shutil.copy(hub.folder / name, leaked)
 
-    new = net.must("keygen", hub.folder / "new.key").out.split()[-1]
-    hub.edit_config(old, new)
-    (hub.folder / "new.key").replace(hub.folder / "operator.key")
-    hub.process.send_signal(signal.SIGHUP)
-    need("the new key", lambda: "the operator's key is in force" in hub.log.read_text())
+    hub.replace_operator()
 
     def left():
         return sum(Decimal(row[1]["available"]) for row in hub.must("ledger", "balances", old, "--json").json())

@@ -13,6 +13,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.must("init-standby", "--address", f"{HOST}:{net.ports()}", "--dir", a.folder / "standby")
     a.start_mirrors()
     first, second = Instance(net, "node", a.config), Instance(net, "node", a.folder / "standby/tallow.toml")
+    token = first.settings["api"]["admin_token"]
     if not control:
         second.set("admin_token", '"the-standbys-own-token-0123456789"', "api")
     a.stop()
@@ -23,7 +24,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     first.kill()
     need("the takeover", second.is_ready)
     first.start()
-    need("a takeover to be possible", second.can_take_over)
+    need(
+        "a takeover to be possible",
+        lambda: second.api("GET", "/v1/journal", token=token)[1]["standby"]["can_take_over"],
+    )
     second.kill()
     need("the takeover back", first.is_ready)
     status, _ = first.api("GET", "/v1/accounts")

@@ -6,13 +6,12 @@ and reports a refusal, as does every other command on that machine.
 With --control both configs get the same new token.
 """
 
-import re
 import signal
 import subprocess
 import time
 
 from operators import SetupError, need, network
-from pairs import Pair, call, run
+from pairs import Pair, call, give_admin_token, run
 
 
 def main(control: bool) -> bool:
@@ -20,12 +19,11 @@ def main(control: bool) -> bool:
         a, b = net.line(2)
         pair = Pair(a)
         first = pair.primary()
-        for index, config in enumerate(pair.configs):
-            token = f"the-new-admin-token-{0 if control else index}"
-            config.write_text(re.sub(r'admin_token = "[^"]*"', f'admin_token = "{token}"', config.read_text()))
-            pair.processes[index].send_signal(signal.SIGHUP)
-        time.sleep(1)
+        pair.reset_admin_token("the-new-admin-token-0")
         own, other = pair.configs[first], pair.configs[1 - first]
+        give_admin_token(other, f"the-new-admin-token-{0 if control else 1}")
+        pair.processes[1 - first].send_signal(signal.SIGHUP)
+        time.sleep(1)
         need("a payment", lambda: net.run("pay", b.address, "1", "USD", "-c", own).code == 0)
         before = b.balance()
 
@@ -40,9 +38,14 @@ def main(control: bool) -> bool:
         b.process.send_signal(signal.SIGCONT)
         said = command.communicate(timeout=90)[0].strip()
         need(
-            "it to end", lambda: call(other, "GET", "/v1/accounts/main/payments/rent")[1].get("state") == "complete", 40
+            "it to end",
+            lambda: (
+                call(other, "GET", "/v1/accounts/main/payments/rent", "the-new-admin-token-0")[1].get("state")
+                == "complete"
+            ),
+            40,
         )
-        if command.returncode != 4:
+        if command.returncode not in (0, 4):
             raise SetupError(f"the first run exited with {command.returncode}: {said}")
         again = net.run("pay", b.address, "40", "USD", "--key", "rent", "-c", own)
         print(

@@ -1,7 +1,7 @@
 """After a hub's upgrade, a reload with no edit puts a leaked operator key back in office.
 
-Under 4724764 the key was rotated at the primary alone. After the upgrade the real key is in office, the config that
-names it is reloaded, and it deposits. The standby takes over and rightly keeps it, until it gets any SIGHUP. With
+Under 4724764 the key was rotated at the primary alone. After the upgrade the real key is in office, a command
+confirms it, and it deposits. The standby takes over and rightly keeps it, until it gets any SIGHUP. With
 --control it gets none.
 """
 
@@ -61,7 +61,7 @@ def main(control: bool) -> bool:
                 need("the takeover", lambda index=index: pair.primary() == index)
                 pair.start(1 - index)
             if index == 0:
-                pair.processes[0].send_signal(signal.SIGHUP)
+                hub.must("ledger", "operator", new, "--reinstate")
             time.sleep(2)
             if [mint(leaked / "tallow.toml"), mint(hub.config)] != [3, 0]:
                 raise SetupError("the real key is not in office")

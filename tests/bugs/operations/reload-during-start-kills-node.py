@@ -14,12 +14,13 @@ from pairs import Pair, run, token_hash
 def main(control):
     with network() as net:
         a = net.node("a", net.hub("york", "USD:2"), "100 USD")
-        a.add_config(
+        a.add_settings(
             "".join(
                 f'[node.accounts.c{n}]\nmethod = "USD@york"\ntoken_sha256 = "{token_hash(str(n))}"\n'
                 for n in range(50000)
             )
         )
+        a.keep_settings_in_config()
         a.restart()
         pair = Pair(a)
         old = pair.primary()

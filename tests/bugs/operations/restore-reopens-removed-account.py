@@ -6,11 +6,9 @@ removal.
 """
 
 import shutil
-import signal
-import time
 
 from operators import network
-from pairs import call, run, token_hash
+from pairs import call, run, token_hash, without_table
 
 TOKEN = "the-revoked-token-0123456789"
 
@@ -19,14 +17,14 @@ def main(control):
     with network() as net:
         a = net.node("a", net.hub("york", "USD:2"), "10000 USD")
         without = a.config.read_text()
-        a.add_config(
+        a.add_settings(
             f'[node.accounts.connector]\nmethod = "USD@york"\noverdraft = "5000"\ntoken_sha256 = "{token_hash(TOKEN)}"'
         )
+        a.keep_settings_in_config()
         a.restart()
         backup = without if control else a.config.read_text()
         a.config.write_text(without)
-        a.process.send_signal(signal.SIGHUP)
-        time.sleep(1)
+        a.edit_settings(without_table("node.accounts.connector"))
 
         def look():
             overdraft = a.get("/v1/settings")["accounts"].get("connector", {}).get("overdraft")

@@ -8,7 +8,7 @@ import shutil
 import signal
 import time
 
-from operators import network, within
+from operators import HOST, network, within
 from pairs import run
 
 
@@ -25,13 +25,15 @@ def main(control):
         hub.edit_config(*move)
         hub.start()
 
+        address = f'[hub_addresses]\nyork = "{HOST}:{hub.port + 6}"'
         if not control:
-            a.edit_config(*move)
+            a.add_config(address)
         for config in a.folder.glob("mirror-*/tallow.toml"):
             net.spawn("mirror", config, net.folder / "mirrors.log", {})
         node = net.spawn("node", a.config, a.log, {})
         time.sleep(4)
-        a.edit_config(*move)
+        if control:
+            a.add_config(address)
         node.send_signal(signal.SIGHUP)
         join = a.run("join", hub.must("invite").out.split()[-1])
         is_ready = within(10, a.ready)

@@ -1,9 +1,8 @@
-"""A customer's token that is replaced in both configs keeps paying, if the standby was not reloaded for an earlier edit.
+"""A customer's token that is replaced keeps paying, if the standby was not reloaded for an earlier edit.
 
-An earlier edit (a new account) is made in both files, and the primary is reloaded. Later a leaked token is replaced in both
-files, and the primary is restarted, so that the standby takes over. The edit is filed and not applied, and no later
-reload or restart applies it. With --mended the standby is instead restarted on an edit that it refuses, and again on
-the mended one, before a handover. With --control there is no earlier edit.
+An earlier edit (a new account) is applied, and the primary is reloaded. Later a leaked token is replaced, and the primary is
+restarted, so that the standby takes over with a config that has the old token. With --mended an edit is instead refused
+and mended while the standby is down, before a handover. With --control there is no earlier edit.
 """
 
 import signal
@@ -21,7 +20,8 @@ def main(control):
     with network() as net:
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
-        a.add_config(SHOP.format(token_hash(LEAKED)))
+        a.add_settings(SHOP.format(token_hash(LEAKED)))
+        a.keep_settings_in_config()
         a.restart()
         hub.must("ledger", "deposit", a.invite, "500", "USD", "--customer", "shop")
         pair = Pair(a)
@@ -29,18 +29,16 @@ def main(control):
         other = 1 - first
 
         def edit(change):
-            for config in pair.configs:
-                config.write_text(change(config.read_text()))
+            return a.try_settings(change).code
 
         extra = SHOP.format(token_hash("another-token-0123456789")).replace("shop", "kiosk")
         if "--mended" in sys.argv:
             edit(lambda text: text.replace(token_hash(LEAKED), token_hash(NEW)))
             pair.stop(other, signal.SIGTERM)
             if not control:
-                edit(lambda text: text + extra.replace("kiosk", "Shop"))
-                pair.start(other)
-                need("the standby to refuse the edit", lambda: pair.processes[other].poll() is not None)
-                edit(lambda text: text.replace("accounts.Shop", "accounts.kiosk"))
+                if edit(lambda text: text + extra.replace("kiosk", "Shop")) != 3:
+                    raise SetupError("the edit was not refused")
+                edit(lambda text: text + extra)
             pair.start(other)
             time.sleep(1.5)
             pair.await_standby()

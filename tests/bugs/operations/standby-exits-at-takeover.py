@@ -16,9 +16,11 @@ def main(control):
     with network() as net:
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
+        a.keep_settings_in_config()
         pair = Pair(a)
         shop = f'\n[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token_hash("0123456789abcdef")}"\n'
         pair.edit_both(lambda text: text + shop)
+        a.add_settings(shop)
         hub.must("ledger", "deposit", a.invite, "5", "USD", "--customer", "shop")
         if not control:
             pair.stop(1, signal.SIGTERM)

@@ -21,7 +21,8 @@ def main(control: bool) -> bool:
     with network() as net:
         a = net.node("a", net.hub("york", "USD:2"), "100 USD")
         token = token_hash("the-shops-token-0123456789")
-        a.add_config(f'[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token}"\noverdraft = "5000"')
+        a.add_settings(f'[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token}"\noverdraft = "5000"')
+        a.keep_settings_in_config()
         a.restart()
         pair = Pair(a)
         first = pair.primary()
@@ -29,8 +30,12 @@ def main(control: bool) -> bool:
         data, backup = pair.configs[other].parent / "data", net.folder / "backup"
 
         def edit(value: int) -> None:
+            def change(text: str) -> str:
+                return re.sub(r'(?s)(accounts.shop.*?overdraft = )"[\d.]+"', rf'\1"{value}"', text, count=1)
+
             for config in pair.configs:
-                config.write_text(re.sub(r'overdraft = "\d+"', f'overdraft = "{value}"', config.read_text()))
+                config.write_text(change(config.read_text()))
+            a.edit_settings(change)
             time.sleep(0.5)
 
         def overdraft() -> Decimal:

@@ -3,7 +3,6 @@
 With --control the token is replaced in both configs.
 """
 
-import signal
 import tomllib
 
 from operators import need, network, within
@@ -16,10 +15,7 @@ def main(control: bool) -> bool:
         pair = Pair(a)
         first = pair.primary()
         leaked = tomllib.loads(a.config.read_text())["api"]["admin_token"]
-        for index in (first, 1 - first)[: 2 if control else 1]:
-            config = pair.configs[index]
-            config.write_text(config.read_text().replace(leaked, "the-new-admin-token-0123456789"))
-            pair.processes[index].send_signal(signal.SIGHUP)
+        pair.reset_admin_token("the-new-admin-token-0123456789", (0, 1) if control else (first,))
         need("the rotation", lambda: call(pair.configs[first], "GET", "/v1/accounts", leaked)[0] == 401)
 
         def look() -> list[int]:

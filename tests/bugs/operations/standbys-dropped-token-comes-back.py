@@ -1,4 +1,4 @@
-"""A standby's own read token is taken out of its config, with a reload. Its old config is put back, and the token works again after a takeover.
+"""A read token is taken out of a standby's config, and revoked. Its old config is put back, and the token works again after a takeover.
 
 With --control the token was replaced by another, not taken out. With --reload it was replaced, and is tried at the running standby after the reload;
 that form's control does the same at the primary.
@@ -23,9 +23,15 @@ def case(net, control):
     at = primary if RELOAD and control else 1 - primary
     config = pair.configs[at]
 
-    def give(token):
+    def write(config, token):
         text = re.sub(r"(?m)^read_token = .*\n", "", config.read_text())
         config.write_text(text.replace("[api]\n", f'[api]\nread_token = "{token}"\n') if token else text)
+
+    def give(token):
+        """The last time, the command is refused."""
+        for each in pair.configs:
+            write(each, token)
+        net.run("token", "reset", "--from-config", "--config", pair.configs[primary])
         pair.processes[at].send_signal(signal.SIGHUP)
         time.sleep(1.5)
 

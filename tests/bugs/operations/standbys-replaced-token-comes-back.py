@@ -53,6 +53,7 @@ def case(net, control):
     for config, process in zip(configs, both):
         config.write_text(config.read_text().replace(leaked, NEW).replace(first, NEW))
         process.send_signal(signal.SIGHUP)
+    a.must("token", "reset", "--from-config")
     need("the new token", lambda: all(call(it, "GET", "/v1/journal", NEW)[0] == 200 for it in configs))
     need("the old to be off", lambda: all(call(it, "GET", "/v1/journal", leaked)[0] != 200 for it in configs))
     time.sleep(2)

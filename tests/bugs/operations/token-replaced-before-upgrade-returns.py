@@ -26,6 +26,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
 
     def rotate() -> None:
         a.edit_config(leaked, NEW)
+        if control:
+            a.must("token", "reset", "--from-config")
         a.process.send_signal(signal.SIGHUP)
         need("the leaked token to stop", lambda: call(a.config, "GET", "/v1/peers", leaked)[0] == 401)
         time.sleep(1)

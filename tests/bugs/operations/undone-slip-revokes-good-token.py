@@ -28,6 +28,7 @@ def case(net, control):
     give(standby, OWN)
     give(standby, NEW)
     give(primary, NEW)
+    net.must("token", "reset", "--from-config", "--config", pair.configs[primary])
     if not control:
         give(standby, OWN)
         give(standby, NEW)

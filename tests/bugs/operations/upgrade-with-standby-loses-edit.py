@@ -1,4 +1,4 @@
-"""An edit that is made for a rolling upgrade from 4724764 is never applied, if the config was edited before.
+"""An edit that is made for a rolling upgrade from 4724764 is never applied and nothing says so, if the config was edited before.
 
 Under the old release an account is added in both files, and both are reloaded. At the upgrade its token is replaced
 in both, the standby is restarted on the new program, and the primary hands over, as docs/guides/upgrading.md says.
@@ -48,10 +48,16 @@ def main(control):
         a.must("handover")
         net.binary = new
         need("the takeover", lambda: pair.call("GET", "/ready", index=other)[0] == 204)
-        pair.processes[other].send_signal(signal.SIGHUP)
-        time.sleep(1)
+        a.config = pair.configs[other]
+        if "accounts.shop" not in (told := a.run("reload")).err or told.code != 3:
+            print(f"expected a reload to say that the edit is not in force; saw {told}")
+            return True
+        a.must("upgrade-config")
+        a.edit_settings(lambda text: text.replace(token_hash(LEAKED), token_hash(NEW)))
         seen = [pair.call("GET", "/v1/accounts/shop", token, index=other)[0] for token in (LEAKED, NEW)]
-        print(f"expected [401, 200] for the replaced and the new token, after the upgrade and a reload; saw {seen}")
+        print(
+            f"expected [401, 200] for the replaced and the new token, after the steps that the reload named; saw {seen}"
+        )
         return seen != [401, 200]
 
 

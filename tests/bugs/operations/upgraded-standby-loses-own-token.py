@@ -40,8 +40,16 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     start(standby)
     a.stop()
     need("the takeover", lambda: call(standby, "GET", "/ready")[0] == 204, 40)
-    own, other = (call(standby, "GET", "/v1/peers", token)[0] for token in (None, first))
-    return own == 200, f"expected 200 for the token in its config; saw {own}, and {other} for the primary's"
+    # A token that only a standby had ends at the upgrade. The key is the way back in.
+    other = call(standby, "GET", "/v1/peers", first)[0]
+    told = net.run("status", "--config", standby)
+    if told.code and "tallow token reset" in told.err:
+        net.must("token", "reset", "--config", standby)
+    own = call(standby, "GET", "/v1/peers")[0]
+    return (own, other) == (
+        200,
+        200,
+    ), f"expected 200 for the primary's token, and for its own after a reset; saw {other} and {own}"
 
 
 run(case)

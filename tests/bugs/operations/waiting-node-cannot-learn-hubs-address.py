@@ -25,7 +25,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     a.process = net.spawn("node", a.config, a.log, {})
     time.sleep(3)
     joined = a.run("join", hub.invite.replace(old, new))
-    a.edit_config(old, new)
+    a.add_config(f'[hub_addresses]\nyork = "{new}"')
     a.process.send_signal(signal.SIGHUP)
     has_hub = within(15, lambda: any(it["hub_up"] for it in a.get("/v1/status")["hub_accounts"]))
     return has_hub, "the node to reach its hub", f"{has_hub}, and `join` said: {joined.last_line[:160]}"

@@ -16,7 +16,7 @@ def main(control):
         a = net.node("a", hub, "100 USD")
         got = []
         url = net.serve(lambda body: got.extend(event["type"] for event in body["events"]) or 200)
-        a.add_config(f'[webhooks.alerts]\nurl = "{url}"\nsecret = "0123456789abcdefgh"\n')
+        a.add_settings(f'[webhooks.alerts]\nurl = "{url}"\nsecret = "0123456789abcdefgh"\n')
         a.restart()
         need("the first events", lambda: "credit" in got and "hub_up" in got)
         time.sleep(1)

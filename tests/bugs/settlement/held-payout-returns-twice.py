@@ -14,7 +14,7 @@ def case(net):
     a, b = net.node("a", hub, "1000 USD"), net.node("b", hub, "10 USD")
     events = []
     hook = net.serve(lambda body: events.extend(body["events"]) or 200)
-    a.add_config(f'[webhooks.shop]\nurl = "{hook}"\nsecret = "0123456789abcdef0123"')
+    a.add_settings(f'[webhooks.shop]\nurl = "{hook}"\nsecret = "0123456789abcdef0123"')
     a.restart()
     open_account(a, "carol", "100", ceiling="1000" if CONTROL else "100")
     order = {"key": "rent", "amount": "60", "to": b.key, "memo": "landlord"}

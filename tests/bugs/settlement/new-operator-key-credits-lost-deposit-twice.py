@@ -3,9 +3,7 @@
 With --control the operator's key stays.
 """
 
-import signal
 import time
-import tomllib
 
 from operators import Network, need
 from restores import has_hub, restore, save, start_accepting_loss
@@ -24,11 +22,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     start_accepting_loss(hub)
     need("the node to rejoin", lambda: has_hub(a))
     if not CONTROL:
-        key = net.must("keygen", hub.folder / "new.key").out.split()[-1]
-        hub.edit_config(tomllib.loads(hub.config.read_text())["hub"]["operator"], key)
-        (hub.folder / "new.key").replace(hub.folder / "operator.key")
-        hub.process.send_signal(signal.SIGHUP)
-        need("the new key", lambda: "the operator's key is in force" in hub.log.read_text())
+        hub.replace_operator()
     hub.must(*order)
     time.sleep(2)
     return a.balance() == 150, "150 after deposits of 100 and 50", str(a.balance())

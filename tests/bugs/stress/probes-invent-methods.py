@@ -5,12 +5,12 @@ had money and is empty, kills the node. With --config the account is closed by a
 then dies at every start until the edit is undone. With --control the probes name the account's real method.
 """
 
-import signal
 import sys
 import time
 
 from floods import honest_payments
 from operators import FLOOD, SetupError, need, network, within
+from pairs import without_table
 from rawlink import Peer, add_neighbour, last_panic, node_id, raw, seal_part, text
 
 CONTROL, PROBES = "--control" in sys.argv, 34_000 * FLOOD
@@ -24,8 +24,7 @@ def dies(node):
 def main():
     with network() as net:
         relay, victim = net.line(2)
-        victim.add_config(SHOP)
-        victim.process.send_signal(signal.SIGHUP)
+        victim.add_settings(SHOP)
         need("the account", lambda: victim.get("/v1/accounts/shop"))
         shop = victim.get("/v1/accounts/shop")["address"]
         spent = {"key": "k", "to": victim.address, "amount": "5"}
@@ -55,8 +54,7 @@ def main():
         victim.restart()
         rows, sheets = len(victim.get("/v1/accounts/shop")["balances"]), len(victim.get("/v1/books"))
         if "--config" in sys.argv:
-            victim.edit_config(SHOP, "")
-            victim.process.send_signal(signal.SIGHUP)
+            victim.try_settings(without_table("node.accounts.shop"))
         else:
             try:
                 victim.api("DELETE", "/v1/accounts/shop")
@@ -69,7 +67,6 @@ def main():
                 break
             failed_starts += 1
         if failed_starts == 3:
-            victim.add_config(SHOP)
             victim.start()
         print(
             f"expected at most 1 balance and a node that runs on; saw {rows} balances and {sheets} balance sheets after "
