@@ -16,7 +16,7 @@ from machine import Machine
 from market import Market
 from plan import CAPITAL, Family, Node, Process, asset_of, hub_of, worth
 from takeovers import Takeovers
-from web import RETRY_S, get
+from web import RETRY_S, call, get
 
 # Ranges of seconds, and their weights.
 LENGTHS = {(0.1, 2.5): 70, (3.5, 5.5): 15, (6, 20): 15}
@@ -314,7 +314,7 @@ class Faults:
         try:
             # Until a node has seen the mirror go, its `caught_up` speaks of the old disk.
             for node in nodes if target.role == "mirror" else []:
-                while (await _mirrors(node))[target.key.public]["connected"]:
+                while await _counts_on(node, target):
                     await asyncio.sleep(RETRY_S)
         finally:
             self._processes.start(target)
@@ -322,6 +322,14 @@ class Faults:
             await get(node, "/v1/status")
             while not all(m["caught_up"] for m in (await _mirrors(node)).values()):
                 await asyncio.sleep(RETRY_S)
+
+
+async def _counts_on(node: Node, mirror: Process) -> bool:
+    """A start that has yet to read the journal checks no token, and knows nothing of the mirror's disk."""
+    reply = await call(node, "GET /v1/journal", holder="reader")
+    if reply.status != 200:
+        return b"can check no token" not in reply.content
+    return any(m["key"] == mirror.key.public and m["connected"] for m in reply.json()["mirrors"])
 
 
 async def _mirrors(node: Node) -> dict[str, Any]:
