@@ -96,7 +96,7 @@ impl Cause<'_> {
                 };
                 has_its_sides && amount == (payout.method, payout.amount)
             }
-            Self::Charge => matches!((from, to), (Customer(_), Equity)),
+            Self::Charge | Self::Packets => matches!((from, to), (Customer(_), Equity)),
             Self::Review(review) => match review.state {
                 ReviewState::Held => to == Held(review.account),
                 ReviewState::Returning => [Payouts, Customer(own_account())].contains(&to),
