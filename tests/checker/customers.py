@@ -35,7 +35,11 @@ def stated(value: object) -> object:
     """What an older release states too: no ids, no advice, and no fields that say nothing."""
     if not isinstance(value, dict):
         return value
-    nothing = [("refundable", False), *((field, "0.00") for field in ("in_doubt", "written_off", "fee", "withheld"))]
+    nothing = [
+        ("refundable", False),
+        ("short", False),
+        *((field, "0.00") for field in ("in_doubt", "written_off", "fee", "withheld")),
+    ]
     return {
         field: stated(part)
         for field, part in value.items()

@@ -156,8 +156,9 @@ def a_billionth_that_its_payee_forgot(evidence: Evidence) -> Check:
 
 def a_billionth_of_drift_that_its_payer_overlooked(evidence: Evidence) -> Check:
     lane = next(lane for lane in check_lanes.lanes(evidence) if not lane.peer.hostile)
-    for row in evidence.books[lane.node.name]["lanes"]:
-        row["lost"] = str(Decimal(row["lost"]) - BILLIONTH)
+    for event in evidence.of("lanes") + evidence.of("books"):
+        for row in event["lanes"] if event["node"] == lane.node.name else []:
+            row["lost"] = str(Decimal(row.get("lost", 0)) - BILLIONTH)
     return check_lanes.honest_lanes_drift_only_by_lost_flights
 
 

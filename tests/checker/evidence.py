@@ -138,7 +138,18 @@ class Evidence:
         for case, result in self.payments():
             if case.order["payee"] == SHOP and (found := left[case.order["receiver"], Decimal(result["delivered"])]):
                 case.receipts.append(found.pop())
+        for case, result in self.payments():
+            if case.order["payee"] == SHOP and not case.receipts and self.was_denied(result):
+                told, receiver = Decimal(result["delivered"]), case.order["receiver"]
+                larger = [key for key, found in left.items() if found and key[0] == receiver and key[1] > told]
+                case.receipts += [left[min(larger)].pop()] if larger else []
         return [receipt for (_, amount), receipts in left.items() if amount for receipt in receipts]
+
+    def was_denied(self, result: Event) -> bool:
+        """A hostile node said that a bundle of this payment never came. It may have passed it on at its own cost."""
+        hostile = {node.key.node_id for node in self.plan.hostile}
+        log = result.get("attempt_log", [])
+        return any(it["refused_by"] in hostile and it["message"] == "the bundle did not arrive" for it in log)
 
     def accounts(self) -> list[tuple[str, str]]:
         return [(node, account) for node in self.books for account in ACCOUNTS]

@@ -23,7 +23,7 @@ from orders import Orders, order_id
 from plan import ACCOUNT, ACCOUNTS, CAPITAL, CENT, NOBODY, OPENING_BALANCES, Node, worth
 from steps import Steps
 from upgrade import upgrade
-from web import RETRY_S, get, path_of
+from web import RETRY_S, call, get, path_of
 from webhooks import Webhooks
 
 # How long a step may take once no fault is in force, and how long a machine is waited for.
@@ -243,6 +243,8 @@ class Run:
         """Moves every balance to the hubs, then asks again for old orders after a crash."""
         machine, customers = self._machine, self._customers
         await customers.finish()
+        await _each(machine.honest, _wait_until_idle)
+        await _each(machine.honest, _bear_lost_packets)
         await _each(machine.honest, self._empty_accounts)
         await customers.finish()
         for node in machine.honest:
@@ -278,9 +280,19 @@ async def _balance(node: Node) -> Decimal:
 
 
 async def _wait_until_idle(node: Node) -> None:
-    counts = ("pending_payments", "pending_payouts", "bundles_in_flight")
+    counts = ("pending_payments", "pending_payouts", "bundles_in_flight", "bundles_overdue")
     while any(map((await get(node, "/v1/status")).get, counts)):
         await asyncio.sleep(RETRY_S)
+
+
+async def _bear_lost_packets(node: Node) -> None:
+    """What was fulfilled too late stays reserved against its account until the operator decides."""
+    for account in ACCOUNTS:
+        for row in (await get(node, path_of(account)))["balances"]:
+            order = {"key": f"{row['method']} {row['lost']}", "method": row["method"], "amount": row["lost"]}
+            request = f"POST {path_of(account)}/lost"
+            while Decimal(row["lost"]) and (await call(node, request, order | {"charge": False})).status != 204:
+                await asyncio.sleep(RETRY_S)
 
 
 async def _wait_until_captured(node: Node) -> None:
