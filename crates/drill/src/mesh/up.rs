@@ -252,7 +252,8 @@ fn open_accounts(mesh: &Mesh, hub: usize) -> anyhow::Result<()> {
     let (mut client, orders) = (mesh.hub_client(hub)?, Treasury::new(&mesh.plan, hub).opening(&mesh.plan));
     loop {
         match carry_out(&mut client, &orders) {
-            Err(HubError::Unreachable(_)) => {}
+            // A hub that has restarted with its mirrors takes no orders until its nodes have called.
+            Err(HubError::Unreachable(_) | HubError::Refused(tallow_ledger::Refusal::Busy)) => {}
             done => return done.map(drop).with_context(|| format!("cannot open the accounts at hub{hub}")),
         }
     }
