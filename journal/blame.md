@@ -1,5 +1,7 @@
 # Charging a loss to the lane that the packets came from
 
+[Flights](flights.md) have replaced the ceilings and trials of this entry. A loss is still charged to the lane that its packets came from.
+
 A relay loses money when the next hop counts a Fulfill and it does not. That shows on the next hop's lane, but the previous hop can arrange it: by not
 sending a bundle again after a crash, or by making an answer late with a flood, a cut or a stall. Four bugs were different ways to do that, so closing each
 way was not enough. The relay cannot tell which neighbour is at fault, so rule 6 of [the bound](../docs/internals/bound.md) counts the loss against both.

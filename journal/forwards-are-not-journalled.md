@@ -1,5 +1,7 @@
 # Forwards are not journalled
 
+[Flights](flights.md) have reversed this decision.
+
 ## The problem
 
 A node that crashes with packets in flight must finish them when it returns, or its downstream peers have earned what

@@ -54,7 +54,7 @@ pub use settings::{
     Settings, Webhook, name_entries,
 };
 pub use store::HistoryRow;
-pub use switch::{FlightState, FlightView, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
+pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{
     AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, PayoutView, PayoutWait,
     PeerView, Status, Traffic,

@@ -11,7 +11,6 @@ use crate::address::Address;
 use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
-use crate::switch::FlightView;
 use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
 
 const ACCOUNTS_PAGE: usize = 1_000;
@@ -61,11 +60,6 @@ impl Node {
             feed_stalled: self.prices.is_feed_stalled(cx.now),
             maker_stops: self.prices.stops(),
         }
-    }
-
-    /// Oldest first.
-    pub fn flights(&self) -> Vec<FlightView> {
-        self.switch.views()
     }
 
     /// An idle connection is otherwise tested only every 20 or 30 s, which keeps an unwatched node asleep.

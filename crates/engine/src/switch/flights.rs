@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tallow_money::{Amount, Method, Name};
+use tallow_money::Amount;
 use tallow_wire::{Conn, Time, decode};
 
 use super::conditions::Fingerprint;
@@ -16,7 +16,7 @@ use super::{Downstream, Passage};
 use crate::frame::{Bundle, BundleId, Frame, Proof};
 use crate::link::LinkId;
 use crate::routes::Path;
-use crate::store::{LaneId, Party};
+use crate::store::LaneId;
 use crate::timers::{LazyTimers, Timer};
 
 /// A flight ends with its answer. One to an ILP client is only ever held or flying.
@@ -57,25 +57,6 @@ pub(super) struct Flight {
     pub frame: Vec<u8>,
     /// The route that this node picked for a client's packet, to learn from its answer.
     pub path: Option<Path>,
-}
-
-/// A flight, for a checker that recounts the books.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FlightView {
-    pub id: BundleId,
-    pub state: FlightState,
-    /// The lane that it came in on, or else the balance that pays for it.
-    pub source: Result<LaneId, (Name, Method)>,
-    /// `None` if an ILP client has it.
-    pub next_lane: Option<LaneId>,
-    pub taken: Amount,
-    pub given: Amount,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FlightState {
-    Open,
-    Overdue,
 }
 
 impl Flight {
@@ -135,16 +116,6 @@ impl Flight {
     pub fn proofs(&self) -> Option<Vec<Proof<'_>>> {
         let State::Proved(fulfill) = &self.state else { return None };
         Some(proofs_in(fulfill))
-    }
-
-    pub fn view(&self, id: BundleId) -> FlightView {
-        let Passage { upstream, taken, given, .. } = self.passage;
-        let source = match upstream.party() {
-            Party::Lane(lane) => Ok(lane),
-            Party::Account(account, method) => Err((account, method)),
-        };
-        let state = if let State::Overdue = self.state { FlightState::Overdue } else { FlightState::Open };
-        FlightView { id, state, source, next_lane: self.next_lane(), taken, given }
     }
 }
 

@@ -48,7 +48,6 @@ pub use self::client::MAX_POSTS;
 use self::conditions::Conditions;
 use self::exits::Exits;
 use self::flights::{Flight, Flights};
-pub use self::flights::{FlightState, FlightView};
 use self::handed::HandedPackets;
 use self::late::Late;
 use self::listing::Listing;
@@ -204,11 +203,6 @@ impl Switch {
 
     pub fn overdue(&self) -> usize {
         self.flights.overdue()
-    }
-
-    pub fn views(&self) -> Vec<FlightView> {
-        let view = |id| self.flights.get(id).expect("it was just found").view(id);
-        self.flights.ids(|_| true).into_iter().map(view).collect()
     }
 
     /// Of a payment's bundle, with the key and number that it was sent under.
