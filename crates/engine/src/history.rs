@@ -127,9 +127,10 @@ pub struct Receipt {
     pub packets: u32,
     /// What the whole payment was to deliver: an exact amount, or else the sender's amount at the rate so far. Absent if
     /// the sender has not said, as one outside Tallow cannot.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub intended: Option<Total>,
     /// `delivered` is only a part of the payment. If the receipt is also `closed`, it has fallen short.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub short: bool,
     /// Nothing more will be taken.
     pub closed: bool,
@@ -153,6 +154,12 @@ pub struct Receipt {
 }
 
 impl Receipt {
+    /// Ends it before its last piece. One that an earlier release began has yet to be marked as a part.
+    pub(crate) fn close(&mut self) {
+        self.short |= !self.closed && self.taken > Total::ZERO;
+        self.closed = true;
+    }
+
     /// Whether the account has less than the sender meant it to.
     pub(crate) fn is_part(&self) -> bool {
         self.short || self.withheld > Total::ZERO

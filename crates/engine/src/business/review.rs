@@ -20,8 +20,9 @@ pub struct Review {
     /// More of the payment may come.
     pub is_arriving: bool,
     /// As on its receipt: what the whole payment was to deliver, and whether less than that has come.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub intended: Option<Total>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub short: bool,
     pub memo: String,
     pub payer: Option<Box<Payer>>,

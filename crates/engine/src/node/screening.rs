@@ -145,8 +145,9 @@ fn close(cx: &Context<'_>, review: &mut Review) -> Result<(), Refusal> {
 }
 
 fn closed_receipt(cx: &mut Context<'_>, id: Id) -> Receipt {
-    let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes) else {
+    let Some(Activity::Received(mut receipt)) = Activity::find(cx, &id.bytes) else {
         unreachable!("a payment's review commits with its receipt");
     };
-    Receipt { closed: true, ..receipt }
+    receipt.close();
+    receipt
 }

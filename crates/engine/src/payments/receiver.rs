@@ -246,7 +246,7 @@ fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
 fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bool) -> Verdict {
     let Terms { offset, value, parts, least, last, ref memo, stripe, .. } = opened.terms;
     if value == Amount::ZERO {
-        receipt.closed = true;
+        receipt.close();
     }
     // What has been taken only grows, so a volley can begin only once, and its other stripes follow only until the next.
     let volley =

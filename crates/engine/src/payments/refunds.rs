@@ -160,11 +160,12 @@ struct Series {
 impl Host<'_> {
     /// Nothing more arrives under this id.
     pub(super) fn close_receipt(&mut self, cx: &mut Context<'_>, id: Id) {
-        if let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes)
+        if let Some(Activity::Received(mut receipt)) = Activity::find(cx, &id.bytes)
             && !receipt.closed
         {
             let is_withheld = receipt.withheld > Total::ZERO;
-            self.book_receipt(cx, (id.bytes, Receipt { closed: true, ..receipt }), Amount::ZERO, is_withheld);
+            receipt.close();
+            self.book_receipt(cx, (id.bytes, receipt), Amount::ZERO, is_withheld);
         }
     }
 

@@ -69,7 +69,7 @@ layout!(
         stream_total: Total,
         #[since(4, None)]
         intended: Option<Total>,
-        #[since(4, !closed && taken > Total::ZERO)]
+        #[since(4, false)]
         short: bool,
     }
 );
