@@ -34,7 +34,8 @@ every start. So the check comes before each commit. It costs a few lookups for e
 ## Faults
 
 `tests/broken-rules/postings.py` gives each posting an amount that is a billionth too large, and then the wrong side. All 62 faults in the 31 postings that a world reaches fail an assertion,
-each within the first three seeds that reach it. The other posting needs a hub that lies, and taking it out fails the test above.
+each within the first three seeds that reach it. One other needs a hub that lies, and taking it out fails the test above.
+Two later ones, in `funding/own_doubts.rs`, need books of an earlier release, and were not spoilt.
 
 A credit, a fee or a reversal that is left out altogether, row and all, unbalances nothing. Only the world's model of balances can see that.
 
@@ -46,6 +47,7 @@ A receiver listed 19,801 of 50,000 as `complete`, because a closed receipt had n
 - **How much was meant** is sent only in pieces that do not already say it, so a payment of one bundle has the same bytes as before.
   It is shown in the receiver's method, at the rate so far. The sender's amount is in a currency that the receiver does not know, and its minimum may be next to nothing.
 - A payment that 0873548 began does not get the new frame. A bundle that is sealed again must have the same bytes, since its sequence is its IV.
+- The two new fields are left out when empty. At first they were not, and the checker saw old events change across an upgrade.
 - Left: receipts that an earlier release closed stay `complete`, and STREAM has no frame in which an outside sender could say.
 
 ## A hub's figures

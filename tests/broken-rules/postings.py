@@ -19,8 +19,13 @@ SEEDS, TRIES = 420, 3
 # The legs of a bundle enter the sums directly.
 POSTING = re.compile(r"\.(?:try_)?post\(|self\.enter\((?!from, to, method)")
 ASSERTION = re.compile(r"differs from its row|the books do not balance|has under way")
-# It takes a hub that lies, which `funding/tests/lying_hub.rs` has and no world does.
-BEYOND_THE_WORLD = {"funding/outbox.rs came_back 1"}
+BEYOND_THE_WORLD = {
+    # It takes a hub that lies, which `funding/tests/lying_hub.rs` has.
+    "funding/outbox.rs came_back 1",
+    # These take books that an earlier release wrote.
+    "funding/own_doubts.rs hold 1",
+    "funding/own_doubts.rs end_own_doubt 1",
+}
 
 
 def postings() -> dict[str, str]:
