@@ -57,7 +57,7 @@ def case(net):
     deposited = sum(Decimal(row[1]["deposited"]) for row in hub.must("ledger", "balances", b.key, "--json").json())
     lines = len(hub.must("ledger", "statement", b.key, "--json").json())
     print(f"the repeat exits {again.code}; the member's statement shows {lines} lines")
-    return deposited == 800, "800 booked under one key", f"{deposited}"
+    return deposited == 801, "800 booked under one key, beside the 1 for its customer", f"{deposited}"
 
 
 run(case)
