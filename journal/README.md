@@ -7,6 +7,17 @@ those of the commit that recorded them. The current ones are in [Performance](..
 |---|---|
 | [Bundles](bundles.md) | Why a link carries bundles and a whole payment is one; why hedging was dropped |
 | [Forwards are not journalled](forwards-are-not-journalled.md) | Finishing packets after a crash by sending them again, and what that costs |
+| [Flights](flights.md) | Journalling each forward and asking by id, which replaced sending again and blame |
+| [The witness](witness.md) | Following a flight across restarts, from the frames alone |
+| [Voters](voters.md) | One quorum rule, and three machines |
+| [Settings](settings.md) | One home for each setting and token |
+| [Posting](posting.md) | One double-entry way to move money |
+| [The Interledger edge](interledger-edge.md) | Recording what it used to guess |
+| [Ordinary networks](ordinary-networks.md) | Proxies, firewalls, certificates and bare hosts |
+| [Corrected payrolls](corrected-payrolls.md) | A changed amount in a file with no keys |
+| [The random world](random-world.md) | All features and faults in one simulation, and which old fixes it catches |
+| [A bad hour](bad-hour.md) | Measuring bad payments, and what the third release scores |
+| [Quick CI](quick-ci.md) | Stages side by side, and the order of the engine's imports |
 | [Connections](connections.md) | Keeping one connection for each key when both ends dial |
 | [Strangers](strangers.md) | Keeping sockets and open files for members, when anyone can make a key |
 | [Commits](commits.md) | Which copies a commit waits for, and which kind of write it uses |
@@ -22,7 +33,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Clocks](clocks.md) | What a clock may decide, and what a wrong one can still do |
 | [Records of deliveries](delivery-records.md) | Journalling each packet that a client is given, and paying only against that |
 | [Cost of the fixes](cost-of-fixes.md) | Speed and memory against the second release |
-| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md) and [sixth](changed-checks-6.md) readings | Each check that a fix changed, and a second reader's verdict on it |
+| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md), [sixth](changed-checks-6.md) and [seventh](changed-checks-7.md) readings | Each check that a fix changed, and a second reader's verdict on it |
 | [Strict checks](strict-checks.md) | Restoring the checks that were eased, and the allowances that stay |
 | [Formats](formats.md) | Changing what is stored and sent, while old folders still open |
 | [The config's baseline](config-baseline.md) | Telling an edit from a fresh or restored config |
