@@ -81,3 +81,10 @@ The trial's p99 in ms, over three runs of 10 s at 2,000 payments a second, on fo
 | A killed primary | 126 to 191 | 112 to 262 |
 | The primary and one of three mirrors have syncs of 200 ms | 11,532 to 12,250 | 57 to 116 |
 | `handover` with one packet at a frozen peer | 4,314 to 4,772 | 494 to 635 |
+
+As built, with a handover that drains for 0.3 s, that last p99 was 523, 505 and 377 ms, against 4,256, 18,005 and 4,478 for 0873548 on the same crowded machine. No payment was lost or doubled.
+A relay that handed over in the same way paused for 0.47 to 0.59 s, and no lane drifted, in 7 runs of `handover-waits-for-frozen-peer`.
+
+## A wrong guess in the build
+
+A mirror that was claimed again on the same connection was never sent a first heartbeat while commits kept coming, so it would have given a frozen primary 30 s. No test of the journal saw that. The random world did, in 2 seeds of 140, as a standby that called that mirror behind.

@@ -7,7 +7,6 @@ use tallow_journal::JournalStatus;
 
 use crate::exit::Exit;
 
-/// A node drains for up to 10 s.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 pub const HANDOVER_POLL: Duration = Duration::from_millis(50);
 

@@ -30,6 +30,8 @@ use crate::storage::DataFolder;
 
 /// A node that is told to stop waits no longer than this for its packets, by when all have expired.
 const DRAIN_TIMEOUT: Duration = tallow_engine::LONGEST_EXPIRY.saturating_add(Duration::from_secs(1));
+/// New work is refused meanwhile. The successor finds what is still in flight after this, as in any takeover.
+const HANDOVER_DRAIN: Duration = Duration::from_millis(300);
 /// How long a node whose copies may have gone back waits for all of its hubs. After that, one is enough.
 const HUB_PATIENCE: Duration = Duration::from_secs(2);
 const HUB_POLL: Duration = Duration::from_millis(20);
@@ -137,7 +139,7 @@ fn serve_node<E: Engine>(
         if driver.was_called() && dispatcher.is_asked_to_hand_over() && drain.is_none() {
             tracing::info!("draining, to hand over");
             (ending, drain) =
-                (Ending::HandedOver, Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain())));
+                (Ending::HandedOver, Some((driver.now().time + HANDOVER_DRAIN, dispatcher.drain())));
         }
         if round == Round::Full {
             dispatcher.take_in(&mut process, &mut driver);
