@@ -207,8 +207,13 @@ def faults_never_make_a_maker_alone(evidence: Evidence) -> Iterator[str]:
 
 def no_process_dies_of_itself(evidence: Evidence) -> Iterator[str]:
     hostile = {node.name for node in evidence.plan.hostile}
+    # An instance of the old release may stop once, at a journal that the other has upgraded.
+    old = {it.name for it in evidence.plan.processes if it.pair}
     for event in evidence.of("exit"):
-        if event["process"] not in hostile:
+        is_outgrown = event["t"] < evidence.upgraded_at and "cannot be replayed by this version" in event["log"]
+        if is_outgrown and event["process"] in old:
+            old.remove(event["process"])
+        elif event["process"] not in hostile:
             yield f"{event['process']} exited with {event['code']}: {event['log']}"
 
 

@@ -25,7 +25,8 @@ async def upgrade(machine: Machine, faults: Faults, until: float) -> None:
         async with faults.alone(process.pair or [process]):
             machine.record.add("fault", fault=f"upgrade {process.role}", target=process.name, seconds=0)
             await machine.processes.stop(process, rng.choice([signal.SIGKILL, signal.SIGTERM]))
-            programs.moved.add(process)
+            # An old instance exits once a new one has served, and then needs the new program too.
+            programs.moved.update([process, *process.pair])
             machine.processes.start(process)
             machine.record.add("fault over", target=process.name)
 
