@@ -51,8 +51,10 @@ impl Run<'_> {
     fn finish(&mut self, act: &Act) -> Findings {
         let is_done = |run: &mut Self| run.troupe.as_ref().is_none_or(Troupe::is_done);
         self.wait(LONGEST_ACT, is_done);
-        self.begin(act, &AT_REST);
-        self.wait(LONGEST_ACT, is_done);
+        for script in AT_REST {
+            self.begin(act, &[script]);
+            self.wait(LONGEST_ACT, is_done);
+        }
         let findings = self.troupe.as_mut().expect("a world has one").end_act();
         if self.is_broken { Findings::default() } else { findings }
     }

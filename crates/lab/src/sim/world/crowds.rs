@@ -66,7 +66,7 @@ async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec
         let payment = stage.await_end(from.0, *reply!(Payment, found)).await?;
         check_ending(&payment, stage.arrived(to, payment.id).await?)?;
         ensure!(
-            payment.state == PaymentState::Complete || !stage.is_calm(),
+            payment.state == PaymentState::Complete || !stage.must_pass(from.0, to.0),
             "nothing was in the way of {payment:?}"
         );
         stage.count("payments in crowds");

@@ -87,6 +87,27 @@ impl Stage {
         Ok(lost)
     }
 
+    /// Whether nothing would excuse a payment between these nodes for failing.
+    pub fn must_pass(&self, from: usize, to: usize) -> bool {
+        self.is_calm() && self.has_way(&[from], self.plan().nodes[from].home, to)
+    }
+
+    /// Whether lanes lead on from the last of the nodes `passed`, where the money is in `method`. No way passes a node twice.
+    fn has_way(&self, passed: &[usize], method: usize, to: usize) -> bool {
+        let (plan, node) = (self.plan(), passed[passed.len() - 1]);
+        let gives = |other| other == method || plan.nodes[node].is_maker();
+        if node == to {
+            return gives(plan.nodes[to].home);
+        }
+        let mut lanes = plan.nodes[node].lanes.iter().map(|lane| &plan.lanes[*lane]);
+        lanes.any(|lane| {
+            let next = lane.peer_of(node);
+            gives(lane.method)
+                && !passed.contains(&next)
+                && self.has_way(&[passed, &[next]].concat(), lane.method, to)
+        })
+    }
+
     /// A stated minimum for a swap, unless the node has makers whose quotes it may believe.
     pub fn minimum(&self, from: usize, to: usize, net: Total) -> Option<Minimum> {
         let plan = self.plan();

@@ -4,12 +4,15 @@
 //! is an `async fn` that plays one kind of user through a [`Stage`], and checks what it is told. **A new feature joins
 //! the world by a script in [`SCRIPTS`], or a step in one that is there.**
 
+mod bills;
 mod books;
 mod counter;
 mod crowds;
 mod desk;
 mod edge;
 mod faults;
+mod keys;
+mod limits;
 mod rollbacks;
 mod settings;
 mod stage;
@@ -36,10 +39,12 @@ pub type Counts = BTreeMap<&'static str, u64>;
 pub(super) type Script = (&'static str, fn(Stage) -> LocalBoxFuture<'static, anyhow::Result<()>>);
 
 /// They run side by side. A run leaves each out one time in four, since a busy one can hide what another would show.
-const SCRIPTS: [Script; 6] = [
+const SCRIPTS: [Script; 8] = [
     ("trading", |stage| Box::pin(trading::play(stage))),
     ("edge", |stage| Box::pin(edge::play(stage))),
     ("crowds", |stage| Box::pin(crowds::play(stage))),
+    ("bills", |stage| Box::pin(bills::play(stage))),
+    ("keys", |stage| Box::pin(keys::play(stage))),
     ("settings", |stage| Box::pin(settings::play(stage))),
     ("status", |stage| Box::pin(status::play(stage))),
     ("faults", |stage| Box::pin(faults::play(stage))),
@@ -51,8 +56,9 @@ const ROLLBACKS: [Script; 2] = [
     ("counter", |stage| Box::pin(counter::play(stage))),
 ];
 
-/// They run once those have ended.
-pub(super) const AT_REST: [Script; 2] = [
+/// They run one after another, once those have ended.
+pub(super) const AT_REST: [Script; 3] = [
+    ("limits", |stage| Box::pin(limits::play(stage))),
     ("books at rest", |stage| Box::pin(books::check(stage))),
     ("status at rest", |stage| Box::pin(status::check(stage))),
 ];

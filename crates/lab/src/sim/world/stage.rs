@@ -321,7 +321,8 @@ impl Stage {
         *sums = (sums.0 + paid, sums.1 + got);
     }
 
-    pub(super) fn fail(&self, what: Arguments<'_>) {
+    /// For a script that goes on. Any other returns its error.
+    pub fn fail(&self, what: Arguments<'_>) {
         let violation = format!("at {:.2?}: {}: {what}", self.now(), self.name);
         self.shared.state.borrow_mut().findings.violations.push(violation);
     }

@@ -30,6 +30,9 @@ impl Edge<'_> {
                 join(self.carry(id, account, prepare), join_all(strikes)).await;
                 self.carrying.update(|count| count - 1);
             }
+            Output::Deliver { account, prepare, .. } if account == self.stranger => {
+                self.stage.fail(format_args!("{account} was given a packet for {}", prepare.destination));
+            }
             _ => {}
         };
         self.stage.outputs(self.exit).for_each_concurrent(None, take).await;

@@ -13,8 +13,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{Either, join, join_all, select};
-use tallow_engine::{Change, Gateway, Invitations, Minimum, Mode, Order, Payee, Request, StreamDetails};
+use futures_util::future::{Either, join_all, join3, select};
+use tallow_engine::{
+    Account, Change, Gateway, Interledger, Invitations, Minimum, Mode, Order, Payee, Request, StreamDetails,
+};
 use tallow_ilp::{Prepare, condition_of};
 use tallow_money::{Amount, Name, Total};
 
@@ -35,6 +37,8 @@ struct Edge<'a> {
     client: Who,
     exit: usize,
     connectors: [Name; 2],
+    /// A connector that may announce routes, and to which the operator routes nothing.
+    stranger: Name,
     receivers: RefCell<BTreeMap<String, Receiver>>,
     given: RefCell<Vec<Given>>,
     /// Packets that the connectors have, and have not finished with.
@@ -81,6 +85,14 @@ impl<'a> Edge<'a> {
             stage.fund(who, stage.of_hold(entry, FUNDS)).await?;
         }
         let (prefix, to) = (format!("g.{}", stage.name("out")), stage.plan().address(exit));
+        let who @ (_, stranger) = stage.open_account(exit, "stranger").await?;
+        let interledger = Interledger { accept_routes: vec!["g".into()], ..Interledger::default() }.into();
+        stage
+            .must(
+                exit,
+                Request::Change(Change::Account(stranger, Some(Account { interledger, ..stage.terms(who) }))),
+            )
+            .await?;
         let way_out = Gateway::Node { id: to.node, method: to.method };
         for (node, to) in BTreeMap::from([(entry, way_out), (exit, Gateway::Account(connectors[0]))]) {
             stage.must(node, Request::Change(Change::Route(prefix.clone(), Some(to)))).await?;
@@ -94,6 +106,7 @@ impl<'a> Edge<'a> {
             client,
             exit,
             connectors,
+            stranger,
             receivers,
             given,
             carrying,
@@ -114,7 +127,7 @@ impl<'a> Edge<'a> {
             stage.ask_once(self.payer.0, bought.request()).await;
         };
         let sends = (0..stage.within(0..6)).map(|_| self.send());
-        let (_, sent) = join(join_all(bought.iter().map(pay)), join_all(sends)).await;
+        let (_, sent, ()) = join3(join_all(bought.iter().map(pay)), join_all(sends), self.announce()).await;
         stage.await_healing().await;
         self.mishaps.set(0);
         self.check(&bought, &sent).await
@@ -149,6 +162,17 @@ impl<'a> Edge<'a> {
     /// Every amount differs in its billionths, so no two mistakes cancel in a balance.
     fn amount(&self) -> Amount {
         self.stage.of_hold(self.payer.0, self.stage.within(0.001..0.06)).saturating_amount()
+    }
+
+    /// Some of what it announces lies under the operator's own route, which must win.
+    async fn announce(&self) {
+        for _ in 0..self.stage.within(0..3) {
+            let prefix =
+                format!("{}{}", self.prefix, self.stage.one_of(&["", ".r0", ".r1", ".plain", "-other"]));
+            self.stage
+                .ask_once(self.exit, Request::LearnRoute(prefix, Gateway::Account(self.stranger)))
+                .await;
+        }
     }
 
     fn plain_address(&self) -> String {

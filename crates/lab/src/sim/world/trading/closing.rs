@@ -64,10 +64,10 @@ impl Day<'_> {
             let is_sent = !self.model.reviews[index].tries.is_empty() || stage.once_in(2);
             if is_sent { self.send_back(index).await? } else { self.release(index).await? }
         }
-        ensure!(self.model.reviews.is_empty() || !stage.is_calm(), "{:?} are left", self.model.reviews);
+        ensure!(self.model.reviews.is_empty() || !self.must_pass(), "{:?} are left", self.model.reviews);
         for index in (0..self.model.receipts.len()).rev() {
             // After a fault each may take its whole timeout to fail.
-            if stage.is_calm() || index < 2 {
+            if self.must_pass() || index < 2 || !self.model.receipts[index].tries.is_empty() {
                 self.refund(index).await?;
             }
         }

@@ -73,6 +73,11 @@ impl<'a> Day<'a> {
         self.answered.push((node, request, format!("{reply:?}")));
     }
 
+    fn must_pass(&self) -> bool {
+        let [one, other] = self.nodes;
+        self.stage.must_pass(one, other) && self.stage.must_pass(other, one)
+    }
+
     fn till(&self, node: usize) -> Who {
         (node, self.stage.name("till"))
     }
@@ -100,7 +105,17 @@ impl<'a> Day<'a> {
             (7..9, ..) => self.open_invoice(who).await?,
             (9..12, Some(bill), ..) => self.pay(who, Some(bill)).await?,
             (12, Some(bill), ..) => self.void(bill).await?,
-            (13..15, _, Some(receipt), ..) => self.refund(receipt).await?,
+            (13..15, _, Some(receipt), ..) => {
+                // One that has fallen short is tried again first.
+                self.refund(
+                    receipts
+                        .iter()
+                        .position(|it| !it.tries.is_empty())
+                        .filter(|_| stage.once_in(2))
+                        .unwrap_or(receipt),
+                )
+                .await?
+            }
             (15, .., Some(review), _) => self.release(review).await?,
             (16, .., Some(review), _) => self.send_back(review).await?,
             (17..19, ..) => self.set_closed(who, stage.once_in(4)).await?,

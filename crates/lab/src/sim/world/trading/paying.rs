@@ -4,16 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tallow_engine::business::{self, InvoiceState, WayBack};
-use tallow_engine::{Doubt, LONGEST_EXPIRY, Minimum, Mode, Order, Payment, PaymentState, Reply, Request};
+use tallow_engine::{
+    Doubt, LONGEST_EXPIRY, Minimum, Mode, Order, Payment, PaymentState, Refusal, Reply, Request,
+};
 use tallow_money::Total;
 
 use super::Day;
 use super::model::{Arrival, Outcome, Try};
 use crate::sim::world::desk::{Who, check_ending, reply};
 use crate::sim::world::stage::SECOND;
-
-/// After this a payment is answered as pending, and its operator may lose patience.
-const WAIT: Duration = Duration::from_secs(6);
 
 impl Day<'_> {
     pub(super) async fn pay(&mut self, from: Who, invoice: Option<usize>) -> Result<()> {
@@ -34,11 +33,11 @@ impl Day<'_> {
             Some(bill) => Order { minimum: Minimum::Exact(bill.amount), invoice: Some(bill.id), ..order },
             None => Order { mode: Mode::Auto, minimum: minimum.unwrap_or(order.minimum), ..order },
         };
-        let request = Request::Pay { order: Order { refundable: true, ..order }, wait: WAIT };
+        let request = Request::Pay { order: Order { refundable: true, ..order }, wait: self.wait() };
 
         let has_expired = bill.is_some_and(|it| self.may_have_expired(&it) && !self.has_bad_clock(to.0));
         let expected = self.model.outcome(from, to, amount, invoice);
-        let Some(payment) = self.begin_payment(from.0, &request, expected).await? else { return Ok(()) };
+        let Some(payment) = self.begin_payment(from, &request, expected).await? else { return Ok(()) };
         self.keys += 1;
         let (payment, arrived) = self.end_payment(from.0, to, payment).await?;
         let expected = match expected {
@@ -68,7 +67,7 @@ impl Day<'_> {
             return Ok(());
         }
         let way = self.way(from, to, left.saturating_sub(payer.fee_of(left)));
-        let request = business::Request::Refund { account: from.1, id: receipt.id, way, wait: WAIT };
+        let request = business::Request::Refund { account: from.1, id: receipt.id, way, wait: self.wait() };
         let expected = self.model.outcome(from, to, left, None);
         let (receipt, tries) = self.try_way_back(receipt, to, request.into(), expected).await?;
         for payment in &tries {
@@ -95,7 +94,8 @@ impl Day<'_> {
             return Ok(());
         }
         let (way, amount) = (self.way(from, to, review.left_for(to)), Some(review.amount));
-        let request = business::Request::Return { account: from.1, id: review.id, amount, way, wait: WAIT };
+        let request =
+            business::Request::Return { account: from.1, id: review.id, amount, way, wait: self.wait() };
         let expected = if self.model.of(to).closed { Outcome::Failed } else { Outcome::Paid };
         self.model.mark(review.invoice, InvoiceState::Open);
         let (review, _) =
@@ -107,6 +107,11 @@ impl Day<'_> {
             self.model.reviews[index] = review;
         }
         Ok(())
+    }
+
+    /// After this a payment is answered as pending, and its operator may lose patience.
+    fn wait(&self) -> Duration {
+        self.stage.millis(&[0, 50, 6_000, 6_000, 6_000, 6_000])
     }
 
     /// Mostly to the payer.
@@ -127,7 +132,7 @@ impl Day<'_> {
         expected: Outcome,
     ) -> Result<(Arrival, Vec<Payment>)> {
         let (from, mut tries) = (arrival.to, Vec::new());
-        let Some(last) = self.begin_payment(from.0, &request, expected).await? else {
+        let Some(last) = self.begin_payment(from, &request, expected).await? else {
             return Ok((arrival, tries));
         };
         let (series, count) = last.order.key.rsplit_once(':').expect("a try's key ends in its number");
@@ -151,11 +156,16 @@ impl Day<'_> {
 
     async fn begin_payment(
         &self,
-        node: usize,
+        from: Who,
         request: &Request,
         expected: Outcome,
     ) -> Result<Option<Payment>> {
-        let answer = self.ask(node, request.clone()).await?;
+        // An earlier payment's overdue flight may still hold some of the balance.
+        let is_held = !self.stage.is_calm() && self.stage.balance(from).await?.reserved > Total::ZERO;
+        let answer = self.ask(from.0, request.clone()).await?;
+        if is_held && matches!(answer, Err(Refusal::Insufficient { .. })) {
+            return Ok(None);
+        }
         ensure!(
             answer.is_err() == (expected == Outcome::Refused),
             "{request:?} should be {expected:?}: {answer:?}"
@@ -186,7 +196,7 @@ impl Day<'_> {
     fn judge(&self, payment: &Payment, arrived: Total, expected: Outcome) -> Result<()> {
         let Payment { state, sent, fee, hops, ref order, .. } = *payment;
         let is_right = match expected {
-            Outcome::Paid => state == PaymentState::Complete || !self.stage.is_calm(),
+            Outcome::Paid => state == PaymentState::Complete || !self.must_pass(),
             Outcome::Taken => true,
             Outcome::Failed | Outcome::Refused => sent == Total::ZERO && arrived == Total::ZERO,
         };
