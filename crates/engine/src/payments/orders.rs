@@ -203,7 +203,8 @@ impl Payments {
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
         } else if only_closes && doubt != Doubt::Reserve {
-            self.end(cx, host, entry, sending, PaymentState::Partial);
+            let state = sending.short_state();
+            self.end(cx, host, entry, sending, state);
         } else if only_closes || is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
             if is_repeat {
                 sending.insist_on_offer();

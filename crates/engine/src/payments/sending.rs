@@ -373,10 +373,15 @@ impl Sending {
         if self.progress.remaining() == Total::ZERO && (*told == payment.sent || self.closed) && !is_short {
             Some(PaymentState::Complete)
         } else if self.closed || (!needs_closing && self.is_closing(now)) {
-            Some(if payment.sent == Total::ZERO { PaymentState::Failed } else { PaymentState::Partial })
+            Some(self.short_state())
         } else {
             None
         }
+    }
+
+    /// How it ends if nothing more arrives.
+    pub fn short_state(&self) -> PaymentState {
+        if self.progress.payment.sent == Total::ZERO { PaymentState::Failed } else { PaymentState::Partial }
     }
 
     /// How long to wait before the next step.
