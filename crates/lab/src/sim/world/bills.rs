@@ -1,61 +1,81 @@
-//! Invoices of any size, from a billionth up, that are paid over STREAM as an Open Payments client pays them.
+//! Invoices that are paid over STREAM, as an Open Payments client pays them. A first payment leaves a rest of any size,
+//! from a billionth up, and a second brings that.
 
 use anyhow::{Result, ensure};
-use tallow_engine::business::{InvoiceState, Request as Business};
-use tallow_engine::{Bill, Invitations, Minimum, Mode, Order, Payee, PaymentState, Request, StreamDetails};
+use tallow_engine::business::{Invoice, InvoiceState, Request as Business};
+use tallow_engine::{
+    Bill, Invitations, Minimum, Mode, Order, Payee, Payment, PaymentState, Request, StreamDetails,
+};
 use tallow_money::{SCALE, Total};
 
-use super::desk::reply;
+use super::desk::{Who, reply};
 use super::stage::{SECOND, Stage};
 use crate::plan::Process;
 
 pub async fn play(stage: Stage) -> Result<()> {
-    let [Some(from), Some(to)] = [(); 2].map(|()| stage.any_of(&stage.act.nodes)) else { return Ok(()) };
-    let (payer, shop) = (stage.open_account(from, "wallet").await?, stage.open_account(to, "store").await?);
-    let (funds, address) = (stage.of_hold(from, 2.0), stage.address(shop));
-    stage.fund(payer, funds).await?;
-    let (mut sent, mut borne, mut received) = (Total::ZERO, Total::ZERO, Total::ZERO);
-    for key in (0..stage.within(1..5)).map(|number: u32| number.to_string()) {
-        stage.sleep(stage.some_time() / 4).await;
-        let most = stage.of_hold(to, 0.2).0 as f64;
-        let (account, method, amount) =
-            (shop.1, address.method, Total(most.powf(stage.within(0.0..1.0)) as u128));
-        let open = Business::OpenInvoice {
-            account,
-            key: key.clone(),
-            method,
-            amount,
-            reference: String::new(),
-            expires_in_s: 3_600,
-        };
-        let id = reply!(Invoice, stage.must(to, open).await?).id;
-
-        let invitations = Invitations::new(&stage.plan().secret_key(Process::Node(to)));
-        let bill = Some(Bill { asset: method.asset(), scale: SCALE, due: Some(amount) });
-        let details =
-            StreamDetails { bill, ..invitations.invite_to_invoice(&address, stage.bytes(), &id.to_string()) };
-        let name = Payee::Outside(format!("https://store.example/{id}"));
-        let order = Order::new(payer.1, key, stage.address(payer).method, name, stage.of_hold(from, 0.3));
-        let order = Order { mode: Mode::Auto, minimum: Minimum::Exact(amount), ..order };
-        let request = Request::PayOutside { order, details: details.into(), wait: 5 * SECOND };
-        let payment = stage.await_end(from, *reply!(Payment, stage.must(from, request).await?)).await?;
-
-        let invoice = reply!(Invoice, stage.must(to, Business::Invoice { account, id }).await?);
-        let is_complete = payment.state == PaymentState::Complete;
-        ensure!(is_complete || !stage.must_pass(from, to), "nothing was in the way of {payment:?}");
-        let is_told =
-            payment.delivered == invoice.received && is_complete == (invoice.state == InvoiceState::Paid);
-        ensure!(is_told, "{payment:?} was for {invoice:?}");
-        stage.count("invoices paid over STREAM");
-        (sent, borne, received) =
-            (sent + payment.sent, borne + payment.written_off, received + invoice.received);
+    let Some(to) = stage.any_of(&stage.act.nodes) else { return Ok(()) };
+    let (shop, mut payers) = (stage.open_account(to, "store").await?, Vec::new());
+    for (node, word) in [(to, "neighbour"), (stage.one_of(&stage.act.nodes), "wallet")] {
+        let payer = stage.open_account(node, word).await?;
+        stage.fund(payer, stage.of_hold(node, 2.0)).await?;
+        payers.push((payer, Total::ZERO));
     }
-    let [left, got] = [stage.balance(payer).await?, stage.balance(shop).await?];
-    ensure!(
-        (left.balance + sent, got.balance) == (funds, received),
-        "{sent} left {left:?}, and {received} came to {got:?}"
-    );
-    stage.book(from, sent + borne, Total::ZERO);
+    let mut received = Total::ZERO;
+    for number in 0..stage.within(1..5) {
+        stage.sleep(stage.some_time() / 4).await;
+        let (account, method, amount) =
+            (shop.1, stage.address(shop).method, stage.of_hold(to, stage.within(0.001..0.2)));
+        let (key, reference) = (format!("{number}"), String::new());
+        let open = Business::OpenInvoice { account, key, method, amount, reference, expires_in_s: 3_600 };
+        let mut invoice = *reply!(Invoice, stage.must(to, open).await?);
+        let rest = Total((amount.0 as f64).powf(stage.within(0.0..1.0)) as u128);
+        for (part, rest) in [rest, Total::ZERO].into_iter().enumerate() {
+            let (payer, spent) = &mut payers[if part == 0 { stage.within(0..2) } else { 1 }];
+            let wanted = invoice.due().unwrap_or_default().saturating_sub(rest);
+            if wanted == Total::ZERO {
+                continue;
+            }
+            let (payment, before) = (pay(&stage, *payer, &invoice, (part, wanted)).await?, invoice.received);
+            invoice = *reply!(Invoice, stage.must(to, Business::Invoice { account, id: invoice.id }).await?);
+            let is_complete = payment.state == PaymentState::Complete;
+            ensure!(is_complete || !stage.must_pass(payer.0, to), "nothing was in the way of {payment:?}");
+            let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
+            ensure!(
+                is_paid && before + payment.delivered == invoice.received,
+                "{payment:?} was for {invoice:?}"
+            );
+            *spent += payment.sent;
+            stage.book(payer.0, payment.sent, Total::ZERO);
+            stage.count("payments of invoices over STREAM");
+        }
+        received += invoice.received;
+    }
+    for (payer, spent) in payers {
+        let left = stage.balance(payer).await?;
+        ensure!(left.balance + spent == stage.of_hold(payer.0, 2.0), "{spent} left {left:?}");
+    }
+    let got = stage.balance(shop).await?;
+    ensure!(got.balance == received, "{received} came to {got:?}");
     stage.book(to, Total::ZERO, received);
     Ok(())
+}
+
+async fn pay(
+    stage: &Stage,
+    payer: Who,
+    invoice: &Invoice,
+    (part, wanted): (usize, Total),
+) -> Result<Payment> {
+    let to =
+        stage.plan().nodes.iter().position(|it| it.id == invoice.address.node).expect("it is the plan's");
+    let (invitations, id) =
+        (Invitations::new(&stage.plan().secret_key(Process::Node(to))), invoice.id.to_string());
+    let bill = Some(Bill { asset: invoice.address.method.asset(), scale: SCALE, due: invoice.due() });
+    let details =
+        StreamDetails { bill, ..invitations.invite_to_invoice(&invoice.address, stage.bytes(), &id) };
+    let (name, most) = (Payee::Outside(format!("https://store.example/{id}")), stage.of_hold(payer.0, 0.3));
+    let order = Order::new(payer.1, format!("{id}/{part}"), stage.address(payer).method, name, most);
+    let order = Order { mode: Mode::Auto, minimum: Minimum::Exact(wanted), ..order };
+    let request = Request::PayOutside { order, details: details.into(), wait: 5 * SECOND };
+    stage.await_end(payer.0, *reply!(Payment, stage.must(payer.0, request).await?)).await
 }
