@@ -85,7 +85,8 @@ impl Reach {
             let is_end = node == leg.end && leg.end != graph.owner(leg.start);
             for hop in graph.hops_from(vertex) {
                 let is_open = match is_converter {
-                    true => graph.method(hop.to) != leg.other,
+                    // Another maker's conversion may lack room too, so a leg that needs none has none.
+                    true => graph.method(hop.to) != leg.other && graph.method(leg.start) != leg.method,
                     false if is_end => !graph.is_lane(hop),
                     false => !barred.contains(&graph.owner(hop.to)),
                 };
