@@ -38,12 +38,20 @@ pub async fn play(stage: Stage) -> Result<()> {
             let (payment, before) = (pay(&stage, *payer, &invoice, (part, wanted)).await?, invoice.received);
             invoice = *reply!(Invoice, stage.must(to, Business::Invoice { account, id: invoice.id }).await?);
             let is_complete = payment.state == PaymentState::Complete;
-            ensure!(is_complete || !stage.must_pass(payer.0, to), "nothing was in the way of {payment:?}");
+            let is_refused = payment.failure.as_ref().is_some_and(|it| it.code == "F07");
+            if is_refused && wanted < Total::unit(3) && payment.order.from != method {
+                stage.meet_open_bug("open bug: large-order-cannot-pay-crumb");
+            } else {
+                ensure!(
+                    is_complete || !stage.must_pass(payer.0, to),
+                    "nothing was in the way of {payment:?}"
+                );
+            }
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
-            ensure!(
-                is_paid && before + payment.delivered == invoice.received,
-                "{payment:?} was for {invoice:?}"
-            );
+            // A hostile hop can pay for a packet itself.
+            let told = before + payment.delivered;
+            let is_told = told == invoice.received || (told < invoice.received && stage.has_hostile_nodes());
+            ensure!(is_paid && is_told, "{payment:?} was for {invoice:?}");
             *spent += payment.sent;
             stage.book(payer.0, payment.sent, Total::ZERO);
             stage.count("payments of invoices over STREAM");

@@ -75,7 +75,7 @@ async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec
     Ok(try_join_all(orders.iter().zip(answers).map(follow)).await?.into_iter().flatten().collect())
 }
 
-/// An exact payment may cost no more than its quote's maximum.
+/// An exact payment may cost no more than its quote's maximum. Where no price can move, it may be held to the quote itself.
 async fn draw_order(
     stage: &Stage,
     key: String,
@@ -92,12 +92,9 @@ async fn draw_order(
         let request =
             Business::QuoteExact { account: from.1, from: method, to: stage.address(to), deliver, mode };
         if let Some(Ok(Reply::Quote(quote))) = stage.ask_once(from.0, request).await {
-            return Ok(Order {
-                amount: quote.terms.maximum,
-                minimum: Minimum::Exact(deliver),
-                mode,
-                ..order
-            });
+            let is_tight = stage.plan().methods.len() == 1 && stage.once_in(2);
+            let amount = if is_tight { quote.amount } else { quote.terms.maximum };
+            return Ok(Order { amount, minimum: Minimum::Exact(deliver), mode, ..order });
         }
     }
     let minimum = stage.minimum(from.0, to.0, amount).unwrap_or(order.minimum);

@@ -136,6 +136,10 @@ impl Stage {
         self.shared.put_back.contains(&process)
     }
 
+    pub fn has_hostile_nodes(&self) -> bool {
+        (0..self.plan().nodes.len()).any(|node| self.plan().schedule.is_hostile(node))
+    }
+
     /// Whether connections break by themselves.
     pub fn has_resets(&self) -> bool {
         self.shared.has_resets
@@ -312,6 +316,12 @@ impl Stage {
     /// A sweep shows how often each of these happened, since a check proves nothing about what never does.
     pub fn count(&self, what: &'static str) {
         *self.shared.state.borrow_mut().findings.counts.entry(what).or_default() += 1;
+    }
+
+    /// Counts a bug that is still open, by the name of its page in `journal/bugs`. The script goes on.
+    pub fn meet_open_bug(&self, page: &'static str) {
+        self.tell(format_args!("it has met the open bug {page}"));
+        self.count(page);
     }
 
     /// For the audit: what a customer paid its node, and what one got from it, in the node's home method.

@@ -43,17 +43,12 @@ impl Edge<'_> {
     fn play(&self, amount: Total) -> Total {
         let plan = self.stage.plan();
         let share = match (plan.methods.len(), plan.nodes.len()) {
-            _ if self.has_hostile_nodes() => 1.0,
+            _ if self.stage.has_hostile_nodes() => 1.0,
             (1, nodes) if nodes == 2 || (plan.lanes.len() < nodes && self.stage.is_calm()) => 0.0,
             (1, nodes) => f64::from(RELAY_FEE.0) / 1e6 * nodes as f64,
             _ => MARKET_PLAY,
         };
         Total((CRUMB / plan.home(self.exit).usd.min(1.0) + amount.0 as f64 * share) as u128)
-    }
-
-    fn has_hostile_nodes(&self) -> bool {
-        let plan = self.stage.plan();
-        (0..plan.nodes.len()).any(|node| plan.schedule.is_hostile(node))
     }
 
     /// Orders it again, as a customer would who had no answer.
@@ -94,7 +89,8 @@ impl Edge<'_> {
         }
         let received = self.received(bought).await?;
         // A hostile hop can pay for a packet itself, and spoil its Fulfill.
-        let bought_in = if self.has_hostile_nodes() { received.min(payment.delivered) } else { received };
+        let bought_in =
+            if self.stage.has_hostile_nodes() { received.min(payment.delivered) } else { received };
         check_ending(&payment, bought_in)?;
         self.check_cost(&payment, received)?;
         if payment.state == PaymentState::Complete {
@@ -112,7 +108,7 @@ impl Edge<'_> {
         let worth = self.stage.worth(payment.sent, self.payer.0, self.exit).to_f64();
         let (least, most) = match plan.methods.len() {
             // An outside receiver's rate is what the first packet shows, so a hostile hop can set it.
-            _ if self.has_hostile_nodes() => return Ok(()),
+            _ if self.stage.has_hostile_nodes() => return Ok(()),
             1 => (1.0 - f64::from(RELAY_FEE.0) / 1e6 * (plan.nodes.len() - 2) as f64 - 1e-5, 1.0 + 1e-9),
             _ => (least_share(plan) * (1.0 - MARKET_PLAY), 1.0 + MARKET_PLAY),
         };
@@ -156,7 +152,7 @@ impl Edge<'_> {
                         matches!(reject.code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR);
                     // A hostile hop may say anything.
                     ensure!(
-                        is_open || !is_taken || self.has_hostile_nodes(),
+                        is_open || !is_taken || self.stage.has_hostile_nodes(),
                         "a packet was taken, and got {reject:?}"
                     );
                     if is_taken {
@@ -192,7 +188,7 @@ impl Edge<'_> {
 
     async fn check_connectors(&self) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
-        let mut carried = BTreeMap::<_, Total>::new();
+        let (mut carried, mut repeated) = (BTreeMap::<_, Total>::new(), BTreeSet::new());
         for packet in self.given.take() {
             if packet.is_taken {
                 *carried.entry(packet.account).or_default() += Amount(packet.prepare.amount);
@@ -202,15 +198,22 @@ impl Edge<'_> {
             }
             let earlier = given.insert(HEXLOWER.encode(&packet.prepare.condition), packet);
             // Only a plain packet that its connector has rejected may come again, or one that a hostile hop pays for again.
-            let may_repeat =
-                |it: &Given| (!it.is_taken || self.has_hostile_nodes()) && it.prepare.destination == plain;
+            let may_repeat = |it: &Given| {
+                (!it.is_taken || self.stage.has_hostile_nodes()) && it.prepare.destination == plain
+            };
             ensure!(earlier.as_ref().is_none_or(may_repeat), "a packet was given again: {earlier:?}");
+            repeated.extend(earlier.map(|it| HEXLOWER.encode(&it.prepare.condition)));
         }
 
         let mut borne = Total::ZERO;
         for listed in self.unpaid().await? {
             // A node may have died between a packet's record and its giving.
-            let taken = given.get(&listed.condition).filter(|it| it.is_taken);
+            let mut taken = given.get(&listed.condition).filter(|it| it.is_taken);
+            // Of a packet that a hostile hop has repeated, the listed copy may be one that was not taken.
+            if repeated.contains(&listed.condition) && self.stage.has_hostile_nodes() {
+                let paid = stage.balance((self.exit, listed.account)).await?.balance;
+                taken = taken.filter(|_| carried.get(&listed.account).is_some_and(|all| paid < *all));
+            }
             if let Some(Given { account, prepare, .. }) = taken {
                 let is_right = if prepare.destination == plain {
                     listed.amount.0 == prepare.amount
