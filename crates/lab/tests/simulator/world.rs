@@ -7,7 +7,7 @@ use tallow_lab::sim::{Counts, World, sweep};
 const SEEDS: u64 = 140;
 
 /// A check proves nothing about what never happens.
-const MUST_HAPPEN: [&str; 18] = [
+const MUST_HAPPEN: [&str; 24] = [
     "business payments",
     "invoices paid",
     "refunds",

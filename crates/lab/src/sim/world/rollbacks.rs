@@ -118,6 +118,17 @@ async fn put_back(stage: &Stage, process: Process) -> Result<()> {
     stage.sleep(2 * SECOND).await;
     let halt = stage.take_halt(process);
     ensure!(halt.is_none(), "{process} stopped after it had accepted its loss: {halt:?}");
+    if let Process::Node(node) = process {
+        // Rule 5. Otherwise it could not capture what it earns next, and at rest that no longer shows.
+        for lane in
+            reply!(Peers, stage.must(node, Request::Peers).await?).into_iter().flat_map(|peer| peer.lanes)
+        {
+            ensure!(
+                lane.counters.hold_in.captured <= lane.counters.earned,
+                "{process} has captured more than it has earned: {lane:?}"
+            );
+        }
+    }
     Ok(())
 }
 
