@@ -204,6 +204,13 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
         if new.get("state").is_some_and(|state| state == "expired") {
             new["state"] = "open".into();
         }
+        // A payment that has not ended goes on at once, and says why its receiver cannot be reached.
+        let pending = new.get_mut("payments").and_then(Value::as_array_mut).into_iter().flatten();
+        for (new, old) in pending.zip(old["payments"].as_array().into_iter().flatten()) {
+            if old["failure"].is_null() && new["failure"]["code"] == "T01" {
+                new["failure"] = Value::Null;
+            }
+        }
         assert!(covers(&new, old), "{operator}'s {path}: {new} was {old}");
     }
     if let Some(old) = shown.get("books") {
