@@ -45,7 +45,12 @@ def withdraw_after(
     time.sleep(3)
     is_paid = node.run("withdraw", "150", "USD", "--key", "dividend").code == 0
     line.is_cut = False
-    need("the capture", lambda: Decimal(node.lane(peer)["counters"]["hold_out"]["captured"]) == 101, 40)
+
+    def shows_capture() -> bool:
+        lane = node.lane(peer)
+        return Decimal(lane["counters"]["hold_out"]["captured"]) == 101 and Decimal(lane["loss"]) == 100 * is_lost
+
+    need("the capture, as a loss only if the Fulfill was lost", shows_capture, 40)
     unbacked = Decimal(node.get("/v1/books")[0]["unbacked"])
     saw = f"a withdrawal of 150 was {'paid' if is_paid else 'refused'}, and {unbacked} is unbacked"
     return unbacked == 0, "a node with 50 of its own to keep its customers backed", saw
