@@ -9,6 +9,8 @@ from takeovers import TAKEOVER_S, THIRD, UNWITNESSED_S, WITNESSED_S, WRITE_OFF
 
 # Of the bytes that its users send towards their mirrors. Less would be only the tests of a way that never opened.
 MIN_GATEWAY_SHARE = 0.05
+# A shorter pause cannot put a mirror's clock far enough behind to make it no witness.
+LOST_TIME_S = 2
 
 
 def _unserved(evidence: Evidence, kind: str) -> Iterator[str]:
@@ -40,6 +42,7 @@ def _restarted(evidence: Evidence, loss: Event) -> set[Process]:
     since = max([since, *(event["asked"] for event in _caught_up(evidence, loss, since))])
     names = {event["process"] for event in evidence.of("restart") if since < event["t"] < loss["t"]}
     pauses = (event for event in evidence.of("fault") if loss["waited"] == THIRD and "pause" in event.get("fault", ""))
+    pauses = (event for event in pauses if event["seconds"] >= LOST_TIME_S)
     names |= {event["target"] for event in pauses if since - event["seconds"] < event["t"] < loss["t"]}
     return {mirror for mirror in lost.mirrors if mirror.name in names}
 
