@@ -210,7 +210,7 @@ def no_process_dies_of_itself(evidence: Evidence) -> Iterator[str]:
     # An instance of the old release may stop once, at a journal that the other has upgraded.
     old = {it.name for it in evidence.plan.processes if it.pair}
     for event in evidence.of("exit"):
-        is_outgrown = event["t"] < evidence.upgraded_at and "cannot be replayed by this version" in event["log"]
+        is_outgrown = "cannot be replayed by this version" in event["log"] and event["t"] < evidence.upgraded_at
         if is_outgrown and event["process"] in old:
             old.remove(event["process"])
         elif event["process"] not in hostile:
