@@ -1,6 +1,6 @@
 # Checks that were changed after 0873548
 
-Read up to 347c9cae by a second reader, who wrote none of those judged here. From diffs, the resolutions of merges included. Nothing was built. Only the scripts marked **Done**, and a few small simulations, were run.
+Read up to 3c0053a3 by a second reader, who wrote none of those judged here. From diffs, the resolutions of merges included. Nothing was built. Only the scripts marked **Done**, and a few small simulations, were run.
 "Could hide" means that the check would pass such a fault, not that the fault exists. A star marks a change that its commit's message does not point out.
 
 ## Eased
@@ -8,14 +8,14 @@ Read up to 347c9cae by a second reader, who wrote none of those judged here. Fro
 | Commit | Check | Reason | Strict form |
 |---|---|---|---|
 | fdf046bc* | The edge's and the businesses' random tests | The first had 3,000 seeds, and each of seven events had to happen 150 times. Now 140 worlds, of which a quarter leave it out, need three of each, and no doubt need be written off. The second had 250 steps and knew each outcome. It now has at most 120, and after a grave fault any payment may fail. With a hostile node anywhere, cost is not checked. Could hide: a rare race at a connector, or a wrong refusal after a fault. | Open: run both old tests beside the world. |
-| acef0d7f* | The pinned seeds of `simulator/found.rs` | The list of acts grew from 18 to 22, so a seed's hostile nodes draw other acts. By the arithmetic of the draw, each `replay` of the six seeds for replays is now `garbage` or `stale-prices`, and none of the four for a forger has one. | Open: draw the new acts from dice of their own. |
+| acef0d7f* | The pinned seeds of `simulator/found.rs` | The list of acts grew from 18 to 22, so a seed's hostile nodes draw other acts. Of four seeds that were run before and after, 356 and 2006 have lost their `replay`, and 5170 and 8236 their forger. The tests pass without their subjects. | Open: draw the new acts from dice of their own. |
 | 560750e4 | The checker's lost packets and denied bundles | It writes off whatever an account shows as `lost`, and compares that with nothing. After one hostile "did not arrive", a receiver may have any amount more than its payer was told. Could hide: a customer's money frozen for no lost flight, or a second delivery. | Open: hold `lost` to the lanes' lost flights, and the surplus to the denied bundles. |
-| 4d309db8 | The checker's excuse for a takeover that waits | Any pause of a mirror counts as lost time, but that takes 2 s, and most pauses are shorter. Could hide: a standby that waits needlessly after a short pause. | Open: count only pauses of 2 s or more. |
+| 4d309db8 | The checker's excuse for a takeover that waits | Any pause of a mirror counts as lost time, but that takes 2 s, and most pauses are shorter. Could hide: a standby that waits needlessly after a short pause. | **Done:** only pauses of 2 s or more count. One run held, in which no takeover waited. |
 | 4d309db8* | `standby-ready-before-its-index.py`, plain form | It upgrades from 0873548, whose index has this version, so nothing is built again and it cannot fail. `--deleted` still can. | Open: begin that form with an index of version 1. |
 | fa66880e* | The model of takeovers | The old one showed in CI that a swap of mirrors is safe. The new one's cases for a swap and for `vouch` are ignored, and CI only finds their losses without a rule. | Open: run the smallest case of each. |
 | fc0f4b90* | The random tests of settings and of operators' keys | 200 seeds where there were 600, and 30 steps where there were 40. | Open: the old numbers. |
-| 0bfd41c3 | `upgrade-forgets-given-packet.py` and its slow form | They went with the peers of 4724764, but their subject is an upgrade by a crash while a connector has a packet. No script had that from 0873548. | Open: the same script from 0873548. |
-| 1adecea0* | `withdrawal-outruns-a-capture.py` | Its shared set-up stopped waiting for the lane to show the loss of 100, also where the Fulfill is still lost. Could hide: a loss that no lane shows. | Open: wait for both. |
+| 0bfd41c3 | `upgrade-forgets-given-packet.py` and its slow form | They went with the peers of 4724764, but their subject is an upgrade by a crash while a connector has a packet. No script had that from 0873548. | **Done:** both forms begin at 0873548, and hold. |
+| 1adecea0* | `withdrawal-outruns-a-capture.py` | Its shared set-up stopped waiting for the lane to show the loss of 100, also where the Fulfill is still lost. Could hide: a loss that no lane shows. | **Done:** it waits for the capture and the loss. Both scripts hold. |
 | f97cbcf7* | The controls of `thin-capital-stays-busy.py` and `eight-short-nodes-starve-a-lane.py` | With no fault, the first no longer had to deliver 99.9%. With one short node, the second could wait 35 s where it had 3. | **Done:** both have their limits again, and hold on a build from before flights. |
 
 This reader wrote the strict forms that are done, and nobody else has read them.
@@ -29,6 +29,8 @@ This reader wrote the strict forms that are done, and nobody else has read them.
 | 8920d654 | `pay-refused-after-takeover-was-paid.py` | The token now works at both instances, so the command never meets a 401 with its payment open. | Reset the token during the payment. |
 | 43e98643* | Own money, beside a top-up that the hub has yet to report | Deleted in a merge, since no peer announces a loss. Its sibling was ported to an overdue flight. | The same port. |
 | 5e104097 | The world's reserves, and repeats of an abandoned payment | `reserved` is held to the node's own `overdue` and `lost`. Only crowds wait for `overdue` to end. A repeat may show anything if `sent` fits, even less `delivered`. | At rest among honest nodes, demand nothing overdue in every script. |
+| 4bbb8476, 5d43e445 | The world's excuses | After a fault, any reserve excuses a refusal for too little balance. With a hostile node anywhere, an invoice may get any amount more than its payer was told. | Excuse only what the reserve, or a hostile hop of that payment, explains. |
+| 6d786e96 | `postings.py` | Two more postings need not fail in a world, since only an earlier release's books reach them. No test spoils them. | Spoil them under the scripts of lost capital. |
 | d9471fe4 | `repeat-is-inflated-to-a-rejected-bundle.py`, `plain-replay-wipes-doubt.py` | They wait 1 s for a frame that should no longer come, where they waited 10 and 20. A slow wrong one is missed. | Run them on 0873548 and 97a668fc under load. |
 
 ## Confirmed
@@ -51,6 +53,8 @@ This reader wrote the strict forms that are done, and nobody else has read them.
 | fc0f4b90, 8920d654, 249bed1a | Settings and tokens by command | The same outcomes, with stale configs kept as the fault. The alert does fire on a failed scrape. | A large file that a crash cuts short stays half applied until it is repeated. `damaged-baseline-stops-start.py` damages a file that nothing reads. |
 | 5f8c8f6f, 55ce8c0e, e642d7b0, d56400f8, d9471fe4, 1adecea0 | Other tests of ceilings, repeats and trials | The same bounds, and several now demand no loss at all. One seed became a scenario that showed its bug on 19 seeds of 20, by its page. | `restarts-add-up-kept-fulfills.py` no longer sends packets of nothing. |
 | 90bde753, cd8749c8, 878b3462, dbcc1046, f4e97d84 | The witness and the audit of flights | Every old tally stays, no replay is excused, and drift must equal lost flights. | The new rules are off for the rest of a run on a lane that was once closed or written off. |
+| 3209049c | The checker's old instance that exits in an upgrade | Once, with the guide's words, and only before the upgrade ends. It broke `--doctor` by reading a time that one doctored event lacks, which is mended. | Once one instance has moved, the other never restarts on the old program. |
+| 2edb2c47, 19bd5092, 56b66395, 3c0053a3 | A sum of deposits, the launcher's wait for a hub, and the world's invoices and rule 5 | As exact as before, or stricter. | Nothing new. |
 | 1fc53cbb, ff9fc0a2 | The broken rules | Two faults of deleted code give way to four. | Nothing new. |
 
 New tests and scripts were not judged.
