@@ -1,6 +1,6 @@
 # Checks that were changed after 0873548
 
-Read up to 3c0053a3 by a second reader, who wrote none of those judged here. From diffs, the resolutions of merges included. Nothing was built. Only the scripts marked **Done**, and a few small simulations, were run.
+Read up to 698d961a by a second reader, who wrote none of those judged here. From diffs, the resolutions of merges included. Nothing was built. Only the scripts marked **Done**, and a few small simulations, were run.
 "Could hide" means that the check would pass such a fault, not that the fault exists. A star marks a change that its commit's message does not point out.
 
 ## Eased
@@ -30,6 +30,7 @@ This reader wrote the strict forms that are done, and nobody else has read them.
 | 43e98643* | Own money, beside a top-up that the hub has yet to report | Deleted in a merge, since no peer announces a loss. Its sibling was ported to an overdue flight. | The same port. |
 | 5e104097 | The world's reserves, and repeats of an abandoned payment | `reserved` is held to the node's own `overdue` and `lost`. Only crowds wait for `overdue` to end. A repeat may show anything if `sent` fits, even less `delivered`. | At rest among honest nodes, demand nothing overdue in every script. |
 | 4bbb8476, 5d43e445 | The world's excuses | After a fault, any reserve excuses a refusal for too little balance. With a hostile node anywhere, an invoice may get any amount more than its payer was told. | Excuse only what the reserve, or a hostile hop of that payment, explains. |
+| 698d961a | The comparison of stored payments | It means to excuse a new T01 on a payment that has not ended, but does not look at the state. | Excuse it only where the stored payment has not ended. |
 | 6d786e96 | `postings.py` | Two more postings need not fail in a world, since only an earlier release's books reach them. No test spoils them. | Spoil them under the scripts of lost capital. |
 | d9471fe4 | `repeat-is-inflated-to-a-rejected-bundle.py`, `plain-replay-wipes-doubt.py` | They wait 1 s for a frame that should no longer come, where they waited 10 and 20. A slow wrong one is missed. | Run them on 0873548 and 97a668fc under load. |
 
