@@ -28,7 +28,8 @@ install_tools() {
 
 build_tests() { cargo test --quiet --locked --workspace --no-run; }
 build_release() { cargo build --quiet --locked --release -p tallow; }
-build_broken_rules() { tests/broken-rules/run.py --build; }
+build_large_models() { nextest 'binary_id(tallow-journal::model) & test(/swap|vouches/)' --run-ignored only; }
+broken_rules() { tests/broken-rules/run.py --build; }
 
 # Some tests upgrade from a release, or run beside one.
 build_old_releases() {

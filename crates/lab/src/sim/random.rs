@@ -77,7 +77,16 @@ impl Draw {
         Self::shaped(seed, &Shape::SHORT)
     }
 
+    /// What the seed drew before there were acts against flights, for seeds that once showed a bug.
+    pub fn with_first_acts(seed: u64) -> Self {
+        Self::among(seed, &Shape::SHORT, &ACTS[..18])
+    }
+
     pub(super) fn shaped(seed: u64, shape: &Shape) -> Self {
+        Self::among(seed, shape, &ACTS)
+    }
+
+    fn among(seed: u64, shape: &Shape, acts: &[&'static str]) -> Self {
         let dice = &mut Dice(ChaCha8Rng::seed_from_u64(seed));
         let (seconds, mirrors) = (dice.one_of(shape.seconds), dice.one_of(&[0, 2, 2, 2, 2, 2, 3]));
         let mut scenario = format!("seed = {seed}\n{}", network(dice, seconds, mirrors));
@@ -91,7 +100,7 @@ impl Draw {
                 storm + dice.one_of(&[0.0, 0.002, 0.02, 0.3])
             };
             let for_s = dice.one_of(shape.outages_s);
-            let event = event(dice, shape.kinds, &mut losses);
+            let event = event(dice, shape.kinds, acts, &mut losses);
             write!(scenario, "\n[[event]]\nat_s = {at_s:.4}\nfor_s = {for_s:?}\n{event}\n")
                 .expect("a string grows");
         }
@@ -237,7 +246,7 @@ fn lulls(storm: f64) -> String {
     surges.map(surge).concat()
 }
 
-fn event(dice: &mut Dice, kinds: &[&'static str], losses: &mut Losses) -> String {
+fn event(dice: &mut Dice, kinds: &[&'static str], acts: &[&'static str], losses: &mut Losses) -> String {
     let (kind, mut count) = (dice.one_of(kinds), dice.one_of(&[1, 1, 2, 8]));
     let extra = match kind {
         "kill" | "hub-kill" | "mirror-kill" => format!("disk = {:?}", losses.disk(dice, kind, &mut count)),
@@ -246,7 +255,7 @@ fn event(dice: &mut Dice, kinds: &[&'static str], losses: &mut Losses) -> String
         "clock-skew" => format!("ms = {}", dice.one_of(&[-3_600_000, -2000, -200, 200, 2000, 3_600_000])),
         "hostile" => {
             count = count.min(2);
-            format!("acts = {:?}", [(); 3].map(|()| dice.one_of(&ACTS)))
+            format!("acts = {:?}", [(); 3].map(|()| dice.one_of(acts)))
         }
         "short" => format!("funding = {:?}", dice.one_of(&[0.0, 0.3])),
         "surge" => "times = 3".into(),

@@ -129,7 +129,7 @@ fn edit(settings: &mut Settings, rng: &mut ChaCha8Rng, step: u32) -> Change {
 #[test]
 fn no_start_changes_a_setting_no_old_file_undoes_one_and_no_revoked_token_works_again() {
     let mut refusals = 0;
-    for seed in 0..200 {
+    for seed in 0..600 {
         let (mut site, mut rng) = (Site::new(), ChaCha8Rng::seed_from_u64(seed));
         let (mut wanted, mut files) = (first_settings(), vec![site.export()]);
         let (mut admin_tokens, mut customer_tokens) = (vec!["first".to_owned()], Vec::<TokenHash>::new());

@@ -11,6 +11,12 @@ use tallow_money::{Amount, Method, Total};
 
 const SECOND: Duration = Duration::from_secs(1);
 
+fn assert_clean(seed: u64) {
+    for draw in [Draw::with_first_acts(seed), Draw::new(seed)] {
+        assert_eq!(draw.run().report.audit.violations, [""; 0], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_link_that_opens_just_before_a_cut_does_not_keep_its_delayed_clock_reading() {
     for moment in 0..10 {
@@ -71,28 +77,28 @@ fn a_snapshot_that_a_crash_caught_waiting_for_its_commit_may_be_taken_again() {
 #[test]
 fn a_replay_after_a_start_is_counted_once_on_every_honest_lane() {
     for seed in [356, 1337, 2006, 6193, 9958, 12_375] {
-        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+        assert_clean(seed);
     }
 }
 
 #[test]
 fn every_node_pays_again_past_makers_with_no_price_and_prices_that_nobody_confirms() {
     for seed in [901, 1393, 1993, 3981, 5637, 6497, 507_053, 511_209, 513_522, 7_310_331] {
-        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+        assert_clean(seed);
     }
 }
 
 #[test]
 fn a_sender_that_trusts_a_forger_is_held_to_its_own_minimum() {
     for seed in [5170, 8236, 11_828, 13_264] {
-        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+        assert_clean(seed);
     }
 }
 
 #[test]
 fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_itself_dry() {
     for seed in [12_145, 15_431, 15_624, 3385, 6117, 12_197] {
-        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+        assert_clean(seed);
     }
 }
 
@@ -100,7 +106,7 @@ fn a_sender_pays_again_past_a_liar_about_fees_and_around_a_node_that_has_pumped_
 #[test]
 fn a_flight_is_judged_by_the_bundle_that_it_was_made_from() {
     for seed in [4220, 515, 605, 814, 1604, 1896, 2080, 2128, 4006, 7144, 8730] {
-        assert_eq!(Draw::new(seed).run().report.audit.violations, [""; 0], "seed {seed}");
+        assert_clean(seed);
     }
     for seed in 1..=40 {
         let scenario = Scenario { seed, ..include_str!("unsent-swap.toml").parse().unwrap() };

@@ -34,7 +34,7 @@ fn only_the_last_key_that_was_appointed_works_whatever_any_start_finds_in_its_co
     for seed in 0..300 {
         let (mut hub, mut rng) = (Rig::opened(), ChaCha8Rng::seed_from_u64(seed));
         let (mut keys, mut in_office) = (vec![OPERATOR], OPERATOR);
-        for step in 0..30 {
+        for step in 0..40 {
             let any = keys[rng.random_range(0..keys.len())];
             match rng.random_range(0..5) {
                 0 => {
