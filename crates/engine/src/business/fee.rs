@@ -38,20 +38,12 @@ pub struct Tariff {
 #[serde(try_from = "String", into = "String")]
 pub struct QuoteId {
     pub(crate) tariff: Tariff,
+    /// Zero if it gives none. Clients read ids, so the form cannot change.
     pub(crate) minimum: Total,
-    pub(crate) kind: QuoteKind,
+    /// The minimum is exactly what is to arrive, and the payment's amount is its own limit.
+    pub(crate) is_exact: bool,
     pub(crate) expires_at: WallTime,
     pub(crate) seal: [u8; 16],
-}
-
-/// What a quote's minimum stands for. Ids and stored orders hold a variant's place, so new ones go last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum QuoteKind {
-    Confirmed,
-    /// Exactly that is to arrive, and the payment's amount is its own limit.
-    Exact,
-    /// It rests on a price that a payment by slippage would refuse, so the payer must state its own.
-    Unconfirmed,
 }
 
 impl FeeSchedule {
@@ -93,18 +85,19 @@ fn millionths(share: Ppm) -> Total {
 }
 
 impl QuoteId {
-    pub fn minimum(&self) -> Total {
-        self.minimum
+    /// `None` if the quote rests on a price that a payment by slippage would refuse, so that the payer must state its own.
+    pub fn minimum(&self) -> Option<Total> {
+        Some(self.minimum).filter(|minimum| *minimum > Total::ZERO)
     }
 
-    pub fn kind(&self) -> QuoteKind {
-        self.kind
+    pub fn is_exact(&self) -> bool {
+        self.is_exact
     }
 }
 
 impl fmt::Display for QuoteId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = encode(&(self.tariff, self.minimum, self.kind, self.expires_at, self.seal));
+        let bytes = encode(&(self.tariff, self.minimum, self.is_exact, self.expires_at, self.seal));
         write!(f, "q_{}", BASE64URL_NOPAD.encode(&bytes))
     }
 }
@@ -113,9 +106,9 @@ impl FromStr for QuoteId {
     type Err = &'static str;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let bytes = text.strip_prefix("q_").and_then(|text| BASE64URL_NOPAD.decode(text.as_bytes()).ok());
-        let (tariff, minimum, kind, expires_at, seal) =
+        let (tariff, minimum, is_exact, expires_at, seal) =
             bytes.and_then(|bytes| decode(&bytes).ok()).ok_or("this is not the id of a quote")?;
-        Ok(Self { tariff, minimum, kind, expires_at, seal })
+        Ok(Self { tariff, minimum, is_exact, expires_at, seal })
     }
 }
 

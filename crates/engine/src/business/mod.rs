@@ -43,7 +43,7 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
-pub use self::fee::{FeeSchedule, QuoteId, QuoteKind, Tariff};
+pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
 pub(crate) use self::id::key_of_line;
 pub(crate) use self::income::Totals;

@@ -10,7 +10,7 @@ use super::fees::{combined, left_after};
 use super::plan::{Plan, Shipment, Stuck};
 use super::seals::Subject;
 use crate::address::Address;
-use crate::business::{QuoteKind, Tariff};
+use crate::business::Tariff;
 use crate::frame::Rejection;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
 use crate::payments::Payments;
@@ -219,11 +219,9 @@ impl Payments {
                 (exact, exact, most + tariff.fee_on_top(most))
             }
         };
-        let kind = match (deliver, &needs_minimum) {
-            (Some(_), _) => QuoteKind::Exact,
-            (None, Some(_)) => QuoteKind::Unconfirmed,
-            (None, None) => QuoteKind::Confirmed,
-        };
+        // With an exact amount the payer states its own limit anyway.
+        let is_unconfirmed = needs_minimum.is_some() && deliver.is_none();
+        let sealed = (if is_unconfirmed { Total::ZERO } else { minimum.max(Total(1)) }, deliver.is_some());
         Some(Quote {
             from,
             amount,
@@ -231,7 +229,7 @@ impl Payments {
             delivered,
             route: route.collect::<Option<_>>()?,
             terms: Box::new(QuoteTerms {
-                id: self.seals.quote_id((account, from, to, amount), tariff, (minimum, kind), expires_at),
+                id: self.seals.quote_id((account, from, to, amount), tariff, sealed, expires_at),
                 expires_at,
                 fee,
                 tariff,

@@ -5,7 +5,7 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{SecretKey, WallTime, hmac, sha256, with_encoded};
 
 use crate::address::Address;
-use crate::business::{Id, QuoteId, QuoteKind, Tariff};
+use crate::business::{Id, QuoteId, Tariff};
 use crate::order::Order;
 use crate::request::Refusal;
 
@@ -28,20 +28,19 @@ impl Seals {
         &self,
         (account, from, to, amount): Subject,
         tariff: Tariff,
-        (minimum, kind): (Total, QuoteKind),
+        (minimum, is_exact): (Total, bool),
         expires_at: WallTime,
     ) -> QuoteId {
-        let subject = (account, from, to, (kind != QuoteKind::Exact).then_some(amount));
-        let label = if kind == QuoteKind::Unconfirmed { "unconfirmed quote" } else { "quote" };
-        let seal = self.seal(&(label, subject, tariff, minimum, expires_at));
-        QuoteId { tariff, minimum, kind, expires_at, seal }
+        let subject = (account, from, to, (!is_exact).then_some(amount));
+        let seal = self.seal(&("quote", subject, tariff, minimum, expires_at));
+        QuoteId { tariff, minimum, is_exact, expires_at, seal }
     }
 
     /// The tariff that `quote` promised for this order.
     pub fn honour(&self, now: WallTime, order: &Order, quote: &QuoteId) -> Result<Tariff, Refusal> {
         let given = order.to.address().map(|to| {
             let subject = (Some(order.account), order.from, *to, order.amount);
-            self.quote_id(subject, quote.tariff, (quote.minimum, quote.kind), quote.expires_at)
+            self.quote_id(subject, quote.tariff, (quote.minimum, quote.is_exact), quote.expires_at)
         });
         // Hashed, so that the time that a comparison takes says nothing of the seal.
         let cause = if given.is_none_or(|given| sha256(&given.seal) != sha256(&quote.seal)) {

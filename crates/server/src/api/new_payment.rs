@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{Id, Payer, QuoteId, QuoteKind};
+use tallow_engine::business::{Id, Payer, QuoteId};
 use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request, StreamDetails};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
@@ -200,14 +200,14 @@ impl NewPayment {
         }
         let (from, to) = (self.from.unwrap_or(sender.home), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
-        let quoted = match self.quote.as_ref().map(|quote| (quote.kind(), quote.minimum())) {
-            Some((QuoteKind::Exact, amount)) => Some(Minimum::Exact(amount)),
-            Some((QuoteKind::Unconfirmed, _)) if self.minimum.is_none() => {
+        let quoted = match self.quote.as_ref().map(|quote| (quote.minimum(), quote.is_exact())) {
+            Some((amount, true)) => amount.map(Minimum::Exact),
+            Some((None, false)) if self.minimum.is_none() => {
                 return Err(ApiError::invalid(
                     "the quote's price is not confirmed, as its needs_minimum says: check the rate, and state a minimum",
                 ));
             }
-            quote => quote.map(|(_, minimum)| Minimum::Amount(minimum)),
+            quote => quote.and_then(|(minimum, _)| minimum).map(Minimum::Amount),
         };
         let minimums = [
             self.minimum.map(Minimum::Amount),

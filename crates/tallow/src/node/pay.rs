@@ -71,8 +71,8 @@ struct Single {
     /// Exactly what is to arrive. The amount that you pay is then the most, and you are charged only what it takes
     #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["min", "slippage"])]
     deliver: Option<String>,
-    /// Pay at the fee and the minimum of a `tallow quote` for the same receiver and amount
-    #[arg(long, value_name = "ID", conflicts_with_all = ["min", "slippage"])]
+    /// Pay at the fee and the minimum of a `tallow quote` for the same receiver and amount. --min replaces its minimum
+    #[arg(long, value_name = "ID", conflicts_with = "slippage")]
     quote: Option<String>,
     /// The receiver's invoice, whose amount --deliver gives. The receiver can refund it
     #[arg(long, value_name = "ID", requires = "deliver")]
@@ -109,9 +109,13 @@ impl Quote {
         node.format.show(&quote, |quote| {
             let route = quote.route.iter().map(|hop| row![hop.node, hop.amount, hop.method]);
             let route = table(["node", "receives", "method"], route);
-            let caveat =
-                quote.needs_minimum.as_ref().map(|cause| format!("\nIt needs --min: {}", printable(cause)));
-            let caveat = caveat.unwrap_or_default();
+            let caveat = match (&quote.needs_minimum, deliver) {
+                (Some(cause), None) => format!("\nIt needs --min: {}", printable(cause)),
+                (Some(_), Some(_)) => {
+                    "\nOther makers do not confirm this price, so check what it costs".into()
+                }
+                (None, _) => String::new(),
+            };
             let (from, to, share) = (quote.from, quote.to.method, as_percent(quote.terms.tariff.share_ppm));
             let terms = columns([
                 row![

@@ -1,6 +1,5 @@
 //! What became of a payment, in words and as an exit code.
 
-use tallow_engine::business::QuoteKind;
 use tallow_engine::{AccountView, Address, LoggedAttempt, Payee, Payment, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
@@ -52,11 +51,8 @@ pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<
         }
     };
     let Payment { order, state, .. } = &payment;
-    let deliver = new.deliver.or(new
-        .quote
-        .as_ref()
-        .filter(|quote| quote.kind() == QuoteKind::Exact)
-        .map(|quote| quote.minimum()));
+    let deliver =
+        new.deliver.or(new.quote.as_ref().filter(|quote| quote.is_exact()).and_then(|quote| quote.minimum()));
     let is_for_same = (order.exact(), order.invoice) == (deliver, new.invoice);
     let is_as_much = deliver.is_some() || order.amount == new.amount;
     if is_for_same && is_as_much && (Some(order.from), &order.to) == (new.from, &to) {

@@ -3,8 +3,7 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::address::Address;
 use crate::business::{
-    Action, FeeSchedule, HubDeposit, Id, Invoice, InvoiceState, Opener, Payer, QuoteId, QuoteKind,
-    ReviewState, Tariff,
+    Action, FeeSchedule, HubDeposit, Id, Invoice, InvoiceState, Opener, Payer, QuoteId, ReviewState, Tariff,
 };
 use crate::store::periods::{Turn, Turns};
 
@@ -28,13 +27,11 @@ layout!(
         share_ppm: Ppm,
     }
 );
-// The first two have the bytes of the flag that versions 2 and 3 stored.
-layout!(enum QuoteKind { 0 => Confirmed, 1 => Exact, 2 => Unconfirmed });
 layout!(
     struct QuoteId {
         tariff: Tariff,
         minimum: Total,
-        kind: QuoteKind,
+        is_exact: bool,
         expires_at: WallTime,
         seal: [u8; 16],
     }
