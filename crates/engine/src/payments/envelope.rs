@@ -17,6 +17,7 @@ const STRIPE_FRAME: u8 = 0x71;
 const PARTICULARS_FRAME: u8 = 0x72;
 const WHOLE_FRAME: u8 = 0x73;
 const AIM_FRAME: u8 = 0x74;
+const UNPAID_FRAME: u8 = 0x75;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +187,15 @@ pub(super) fn aim_frame(aim: Amount) -> Frame {
 
 pub(super) fn aim_of(packet: &Packet) -> Option<Amount> {
     contents(packet, AIM_FRAME)
+}
+
+/// Tells the same receiver, as the payer closes, how much more the payment was to bring.
+pub(super) fn unpaid_frame(unpaid: Total) -> Frame {
+    frame(UNPAID_FRAME, &unpaid)
+}
+
+pub(super) fn unpaid_of(packet: &Packet) -> Option<Total> {
+    contents(packet, UNPAID_FRAME)
 }
 
 pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {

@@ -7,9 +7,10 @@ use tallow_money::{Amount, Ppm, Round, SCALE, Total};
 use tallow_wire::{Time, hmac};
 
 use crate::frame::{Handover, PacketId, Part};
+use crate::history::Payment;
 use crate::order::DEFAULT_SLIPPAGE;
 use crate::payments::Progress;
-use crate::payments::envelope::{Envelope, aim_frame};
+use crate::payments::envelope::{Envelope, aim_frame, unpaid_frame};
 use crate::payments::fees::left_after;
 use crate::payments::plan::Plan;
 use crate::payments::progress::Attempt;
@@ -50,7 +51,9 @@ impl Outside {
             Stage::Checking | Stage::AskingByName => vec![money],
             Stage::Asking | Stage::Unanswerable | Stage::Reimbursing(_) => Vec::new(),
             Stage::Closing | Stage::Closed => {
-                vec![Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() }]
+                let close = Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() };
+                let unpaid = (!self.has_carrier()).then(|| unpaid_frame(progress.undelivered()));
+                unpaid.into_iter().chain([close]).collect()
             }
         };
         let Amount(amount) = match attempt.value {
@@ -102,6 +105,15 @@ impl Progress {
     fn own_address(&self) -> &'static str {
         let was_refused = self.payment.failure.as_ref().is_some_and(|it| it.code.starts_with('F'));
         if was_refused { "private.send-only" } else { "" }
+    }
+
+    /// What an exact amount lacks, or else what the rest would bring at the rate so far.
+    fn undelivered(&self) -> Total {
+        let Payment { order, minimum, sent, delivered, .. } = &self.payment;
+        match order.exact().and(*minimum) {
+            Some(wanted) => wanted.saturating_sub(*delivered),
+            None => delivered.scale(self.remaining(), *sent, Round::Up).unwrap_or(Total::MAX),
+        }
     }
 
     /// What must still arrive for `sent` to reach this. It is counted over the whole payment, so no packet fails

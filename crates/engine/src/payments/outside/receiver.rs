@@ -16,7 +16,7 @@ use crate::business::{Id, Invoice, Unpayable};
 use crate::frame::{Bundle, Part, Rejection};
 use crate::history::Receipt;
 use crate::payments::Payments;
-use crate::payments::envelope::{Envelope, aim_of};
+use crate::payments::envelope::{Envelope, aim_of, unpaid_of};
 use crate::payments::host::Host;
 use crate::switch::{Passage, Reception};
 use crate::upstream::Upstream;
@@ -113,6 +113,10 @@ impl Payments {
         }
         // Deployed senders close with a packet that nothing fulfils.
         receipt.closed = (closes(&request) || violation.is_some()) && receipt.delivered > Total::ZERO;
+        if let Some(unpaid) = unpaid_of(&request) {
+            receipt.short = unpaid > Total::ZERO;
+            receipt.intended = Some((receipt.delivered + unpaid).min(Total::MAX));
+        }
         let missed_with = if ruling == Ruling::DeclineWithLeeway { arrived } else { Amount::ZERO };
         let room = of_invoice(&invoice, Amount::MAX, |it| {
             let wider = if amount < least { it.wider_window(least, dust) } else { Amount::ZERO };
