@@ -32,3 +32,77 @@ The two builds differ in more than this change, so the first row says nothing ab
 The first version held the account's turn across a `yield_now` in the batch's own task. In a debug build, eight batches then still cost 194 ms,
 though 100 cost 41 ms, because past 64 connections the API has more threads. Hyper polls a response's body again within one poll of its task,
 which ends the yield at once. The turn is now given up by a task of its own.
+
+# A short account's split held only by chance
+
+Two checks of Jain's index failed on commits that touched no funding code, since any change of bytes gives the simulator other dice.
+It was no regression: 0873548 misses 0.95 on some seeds of every network below. [Funding](funding.md) has the design that this changes.
+
+| Network | What it is |
+|---|---|
+| Small | The 16 nodes of `crates/lab/tests/simulator/shortage.rs`, with a third of the money |
+| Middle | `short-account.toml` with `sizing = "operator"`, 60 nodes, 4 hubs, 12 methods, 6 countries, 2,000 packets a second and 41 s |
+| Large | `short-account.toml` with `sizing = "operator"`, cut to 41 s |
+
+## Who got too little, and who too much
+
+A trace of each lane's grants against its share put most of the error in loans, and little in the sharing of income.
+
+1. **A lender gave up its open credit and kept its reserve.** So it could relay no large packet until the next draw, though it had the money. On the large
+   network eleven idle lanes of one account thus wanted money and got none, which made most of the fall to 0.936. A release now comes out of the reserve.
+2. **A lender's claim was forgotten** in the first round in which it wanted nothing, and most lend while idle. An absent claim now keeps its deficit.
+3. **A loan was free to the borrower.** It now counts as the lane's share. This was tried before and gave 0.87, but that was without the other changes.
+4. **A light lane borrowed in every batch.** Small packets ate each part of its loan, so it stayed stalled, and it got 2.9 times its share.
+   A lane that is ahead of its share now borrows only if the account's income is under four large packets in 5 s.
+5. **The richest lane lent first,** though it was in use and idle ones had credit. Idle lanes now lend first.
+6. **A lane stopped asking at three quarters of its target,** even when it was behind. It now asks until it has caught up.
+
+## Options
+
+These seeds were used for tuning. Two of the middle network's dominate its mean, so the median is given where it was taken.
+
+| Middle, seeds 1 to 12 | Mean | Median | Under 0.95 | Under 0.97 | A wait over 3 s |
+|---|---|---|---|---|---|
+| 0873548 | 0.908 | | 4 | 5 | 1 |
+| Before | 0.943 | | 4 | 6 | 1 |
+| 1 alone | 0.953 | | 2 | 6 | 1 |
+| 1 to 3 | 0.926 | | 3 | 3 | 1 |
+| All but 4 | 0.943 | | 2 | 2 | 2 |
+| All but 2 | 0.912 | 0.977 | 3 | 3 | 3 |
+| All but 5 | 0.939 | 0.983 | 3 | 3 | 2 |
+| All but 6 | 0.945 | 0.985 | 2 | 2 | 2 |
+| **All** | 0.940 | 0.988 | 2 | 2 | 2 |
+
+| Small: a lane that is ahead of its share may borrow | Seeds | Mean | Worst | Under 0.95 | |
+|---|---|---|---|---|---|
+| Always, on 0873548 | 1 to 40 | 0.984 | 0.751 | 2 | |
+| Always, before | 1 to 40 | 0.980 | 0.753 | 4 | |
+| Always, with 1 to 3 | 19 to 42 | 0.983 | 0.858 | 2 | |
+| Never | 1 to 42 | 0.995 | 0.978 | 0 | A light lane in an account with no income stalls, which a test forbids |
+| What other lanes can spare | 19 to 42 | 0.991 | 0.902 | 1 | |
+| **If the account has next to no income** | 19 to 42 | 0.994 | 0.978 | 0 | The trial counted loans as income. The kept form does not |
+
+## Seeds that were run only afterwards
+
+| Network, seeds | Program | Mean | Worst | Under 0.95 | A wait over 3 s for the largest packet |
+|---|---|---|---|---|---|
+| Small, 201 to 240 | 0873548 | 0.988 | 0.805 | 1 | 9 |
+| | After | 0.991 | 0.846 | 1 | 13 |
+| Middle, 201 to 212 | 0873548 | 0.831 | 0.375 | 7 | 7 |
+| | After | 0.832 | 0.473 | 6 | 6 |
+| Large, 101 to 103 | 0873548 | 0.957 | 0.927 | 1 | 0 |
+| | After | 0.978 | 0.967 | 0 | 1 |
+
+The gain is much smaller here than on the tuned seeds, and only the large network shows it clearly. `shared-capital-looks-unfair` gives 0.99,
+and `lender-loses-its-share` 0.999. Without operators' sizing, the large network's seeds 101 and 102 give 1.000. With eight nodes short the longest wait is 14.4 s.
+
+## What it costs, and what is left
+
+- A light lane that may not borrow waits longer for the largest packet. No seed of the 40 left one 3 s without a mean packet's credit.
+- An idle lane that lent much is repaid ahead of heavier lanes when it comes into use. That was not measured with many waking at once.
+- The small network's one miss is a nearly full lane that got 0.74 USD against a share of 0.24. The index weighs it like any other lane.
+  The likely cause is the timer for small top-ups, which also runs in a short account. Stopping it there was not tried.
+- In four of the middle network's misses, 30 or more lanes of one account had given back all their credit and got none again. Where that was traced, on seed 11,
+  large bundles had borrowed it, and idle lanes were then left out as [designed](../docs/internals/funding.md#when-the-account-is-short).
+- On the large network's seed 103, all three lanes of one account waited 4.7 to 6.3 s, each with its exact share. That was not traced.
+  On seed 102 some lanes in use got little or nothing without lending, perhaps because the node's targets are under the lab's parts of the capital.

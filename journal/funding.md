@@ -231,6 +231,8 @@ and five seeds of 40 are under 0.95 against two.
 Nor can they make money. With eight nodes short at once, each of six seeds missed before, with 9 to 23 s, and every trial with an earlier
 form of loans still missed. Many of those lanes are alone in their account, or beside others as poor. The final form was not run there.
 
+Later changes to loans are in [fair shares](fair-shares.md#a-short-accounts-split-held-only-by-chance).
+
 ## A hub that stays away
 
 A drill of 30 nodes and 4 hubs at 1,000 packets a second, with one hub killed after 5 s. After 600 s the median node had 5.6 MiB of its own,

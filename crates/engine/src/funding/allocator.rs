@@ -44,6 +44,10 @@ pub fn weight(by_operator: u16, size: Total) -> u64 {
     u64::try_from((size.0 >> 10).max(1) * u128::from(by_operator)).unwrap_or(u64::MAX)
 }
 
+fn fixed(amount: Total) -> i128 {
+    amount.min(Total::MAX).0.cast_signed() << FRACTION_BITS
+}
+
 impl<K> Default for Allocator<K> {
     fn default() -> Self {
         Self { leads: BTreeMap::new() }
@@ -54,7 +58,7 @@ impl Lead {
     /// In fixed point. This is what carries over when the weight changes: at one height, a cent's deficit at a
     /// weight of one would be a fortune at a lane's weight.
     fn money(self) -> i128 {
-        let most = Total::MAX.0.cast_signed() << FRACTION_BITS;
+        let most = fixed(Total::MAX);
         self.height.saturating_mul(self.weight).clamp(-most, most)
     }
 }
@@ -66,8 +70,7 @@ impl<K> Claim<K> {
 
     /// How far `amount` raises this claim.
     fn rise(&self, amount: Total) -> i128 {
-        let scaled = amount.min(Total::MAX).0.cast_signed() << FRACTION_BITS;
-        (scaled + self.weight() - 1) / self.weight()
+        (fixed(amount) + self.weight() - 1) / self.weight()
     }
 
     /// What it takes to raise this claim by `rise`, or to fill it.
@@ -85,9 +88,21 @@ impl<K: Copy + Ord> Allocator<K> {
 
     /// Money that a claim gives back no longer counts as its share, so it is the first to be given more.
     pub fn note_returned(&mut self, key: K, weight: u64, amount: Total) {
+        self.add_to_lead(key, weight, -fixed(amount));
+    }
+
+    /// Money that a claim was given out of others' counts as its share, like any grant.
+    pub fn note_borrowed(&mut self, key: K, weight: u64, amount: Total) {
+        self.add_to_lead(key, weight, fixed(amount));
+    }
+
+    fn add_to_lead(&mut self, key: K, weight: u64, money: i128) {
         let (lead, weight) = (self.leads.entry(key).or_default(), weight.max(1).into());
-        let returned = amount.min(Total::MAX).0.cast_signed() << FRACTION_BITS;
-        *lead = Lead { height: (lead.money() - returned) / weight, weight };
+        *lead = Lead { height: (lead.money() + money) / weight, weight };
+    }
+
+    pub fn is_behind(&self, key: K) -> bool {
+        self.leads.get(&key).is_some_and(|lead| lead.height < 0)
     }
 
     /// Grants in order of turn, each a multiple of the hub's unit, as `want` and `least` must be. `coming` is the
@@ -100,12 +115,12 @@ impl<K: Copy + Ord> Allocator<K> {
         claims: &[Claim<K>],
     ) -> Vec<(K, Total)> {
         let claims = claims.iter().filter(|claim| claim.want > Total::ZERO);
-        if claims.clone().map(|claim| claim.want).sum::<Total>() <= money {
-            self.leads.clear();
-            return claims.map(|claim| (claim.key, claim.want)).collect();
-        }
         let mut take_lead = |key| self.leads.remove(&key).unwrap_or_default().money();
         let mut turns: Vec<_> = claims.map(|claim| (take_lead(claim.key) / claim.weight(), claim)).collect();
+        if turns.iter().map(|(_, claim)| claim.want).sum::<Total>() <= money {
+            self.raise_level(i128::MAX);
+            return turns.iter().map(|(_, claim)| (claim.key, claim.want)).collect();
+        }
         // A turn comes when half of it is earned, so a light claim is as often behind its share as ahead.
         turns.sort_by_key(|(lead, claim)| {
             (Reverse(claim.overdue), lead + claim.rise(claim.least.min(claim.want)) / 2, claim.key)
@@ -131,14 +146,23 @@ impl<K: Copy + Ord> Allocator<K> {
         }
 
         let risen = level.max(0);
-        self.leads.retain(|_, lead| {
-            lead.height -= risen;
-            lead.height > 0 // Nor does one that is absent.
-        });
+        self.raise_level(risen);
         for (lead, claim) in turns {
             self.leads.insert(claim.key, Lead { height: lead - risen, weight: claim.weight() });
         }
         grants
+    }
+
+    /// For the claims that are absent. They save up no deficit, but keep what they had: most lend while idle.
+    fn raise_level(&mut self, rise: i128) {
+        self.leads.retain(|_, lead| {
+            lead.height -= rise.min(lead.height.max(0));
+            lead.height != 0
+        });
+    }
+
+    pub fn forget(&mut self, key: K) {
+        self.leads.remove(&key);
     }
 }
 
@@ -224,6 +248,17 @@ mod tests {
         allocator.note_returned(1, 1, Total::whole(10));
         let grants = allocator.allocate(Total::whole(30), Total::MAX, 0, &claims);
         assert_eq!(grants, [(1, Total::whole(20)), (0, Total::whole(10))]);
+    }
+
+    #[test]
+    fn f1_a_claim_is_still_owed_what_it_gave_back_while_it_wanted_nothing() {
+        for want_meanwhile in [5, 99] {
+            let (mut allocator, money) = (Allocator::default(), Total::whole(30));
+            allocator.note_returned(1, 1, Total::whole(10));
+            allocator.allocate(money, Total::MAX, 0, &[claim(0, want_meanwhile, 1, 1)]);
+            let grants = allocator.allocate(money, Total::MAX, 0, &[0, 1].map(|key| claim(key, 99, 1, 1)));
+            assert_eq!(grants, [(1, Total::whole(20)), (0, Total::whole(10))]);
+        }
     }
 
     #[test]

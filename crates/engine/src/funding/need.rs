@@ -98,6 +98,15 @@ impl Need {
         self.cramped_since.map(|since| since + STALLED)
     }
 
+    /// How far ahead of its share a lane may be, and still go first for a large packet.
+    fn leeway(&self, packets: Packets) -> Total {
+        packets.ordinary + Total(self.granted.0 / 4)
+    }
+
+    pub fn can_afford(&self, credit: Total, packets: Packets, lead_after: impl Fn(Total) -> Total) -> bool {
+        lead_after(packets.large.saturating_sub(credit)) <= self.leeway(packets)
+    }
+
     /// The least grant, and for how long it is overdue. `lead_after` says how far ahead of its share a grant
     /// would put the lane.
     pub fn least_grant(
@@ -113,12 +122,12 @@ impl Need {
             // Any grant is of use to it. Small ones keep it to its share, and larger ones spare the hub.
             return (packets.ordinary.min(Total(self.granted.0 / 8)), Duration::ZERO);
         }
-        let leeway = packets.ordinary + Total(self.granted.0 / 4);
-        if lead_after(lack) <= leeway {
+        if self.can_afford(credit, packets, &lead_after) {
             return (lack.max(packets.ordinary), overdue(self.cramped_since, CRAMPED));
         }
         let overdue = overdue(self.dry_since, DRY);
-        if overdue.is_zero() || lead_after(packets.ordinary) > leeway + Total(packets.large.0 * MAX_LEAD) {
+        let most_lead = self.leeway(packets) + Total(packets.large.0 * MAX_LEAD);
+        if overdue.is_zero() || lead_after(packets.ordinary) > most_lead {
             return (lack.max(packets.ordinary), Duration::ZERO);
         }
         (packets.ordinary, overdue)

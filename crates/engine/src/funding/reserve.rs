@@ -65,6 +65,11 @@ impl Reserve {
         }
     }
 
+    /// What the peer gives back comes out of what is kept. A lane that lends is no worse at relaying for it.
+    pub fn note_released(&mut self, amount: Total) {
+        self.kept = self.kept.saturating_sub(amount);
+    }
+
     pub fn next_draw(&self) -> Option<Time> {
         self.cramped_since.filter(|_| self.kept > Total::ZERO).map(|since| since + DRAW_AFTER)
     }

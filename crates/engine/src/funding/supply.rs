@@ -67,6 +67,11 @@ impl Supply {
         self.income.at(now)
     }
 
+    /// Whether lanes can be kept alive out of the income, with no loans.
+    pub fn has_income(&self, now: Time, large: Total) -> bool {
+        self.income(now).0 >= large.0 * AMPLE_PACKETS
+    }
+
     /// Whether a lane of this weight can live on its share.
     pub fn is_ample(&self, now: Time, weight: u64, large: Total) -> bool {
         let needed = (large.0 * AMPLE_PACKETS).saturating_mul(self.weight.max(weight).into());

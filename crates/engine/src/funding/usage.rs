@@ -9,7 +9,7 @@ use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
 use super::allocator::{self, Allocator, Claim};
-use super::need::{Need, PacketSizes};
+use super::need::{Need, PacketSizes, Packets};
 use super::reserve::Reserve;
 use super::targets::{Demand, Turn};
 use crate::books::{Lane, Shortfall};
@@ -157,6 +157,7 @@ impl Usage {
             let rest = |(at, asked): (Time, Total)| (at, asked.saturating_sub(released).min(lane.sendable()));
             self.asked = self.asked.map(rest).filter(|(_, rest)| *rest > released);
             self.need.released();
+            self.reserve.iter_mut().for_each(|reserve| reserve.note_released(released));
         }
         // The peer asked because the lane was idle. It asks again if it still wants its money.
         if self.postponed && received > Total::ZERO {
@@ -262,6 +263,11 @@ impl Usage {
     /// When the lane will have been too long without a large packet's credit, if it lacks that now.
     pub fn stalls_at(&self) -> Option<Time> {
         self.need.stalls_at().filter(|_| !self.refused)
+    }
+
+    /// Whether a large packet's credit would leave the lane near its share.
+    pub fn can_afford(&self, packets: Packets, lead_after: impl Fn(Total) -> Total) -> bool {
+        self.need.can_afford(self.credit, packets, lead_after)
     }
 
     /// Keeps some of the lane's credit from relayed packets, and says when it will next let some out.

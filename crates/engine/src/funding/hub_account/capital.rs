@@ -3,6 +3,7 @@
 use tallow_money::{Round, Total};
 use tallow_wire::{Time, earliest};
 
+use super::money::Claimant;
 use super::{FIRST_RETRY, HubAccount, Row, TOP_UP_AFTER, is_low};
 use crate::books::{Books, Lane};
 use crate::funding::targets::{self, Demand, Tier};
@@ -45,7 +46,9 @@ impl HubAccount {
             usage.target = target.min(demand.through(Tier::Spare));
             let spare_from = usage.spare_from().filter(|from| now < *from && self.capital.is_some());
             self.top_up_all_at = earliest([self.top_up_all_at, spare_from]);
-            let needs_more = usage.is_awaited(now) || is_low(usage, &books[id], self.capital, self.short);
+            let needs_more = self.allocator.is_behind(Claimant::Lane(id))
+                || usage.is_awaited(now)
+                || is_low(usage, &books[id], self.capital, self.short);
             let is_due = all || (!usage.refused && needs_more);
             let most = if is_due { usage.target } else { usage.target.min(demand.through(Tier::Floor)) };
             *demand = Demand { held: books[id].committed(), ..demand.at_most(most) };

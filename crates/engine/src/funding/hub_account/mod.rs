@@ -162,6 +162,7 @@ impl HubAccount {
 
     pub fn forget(&mut self, id: LaneId) {
         self.lanes.remove(&id);
+        self.allocator.forget(Claimant::Lane(id));
     }
 
     pub fn on_balance(&mut self, now: Time, balance: Balance) {

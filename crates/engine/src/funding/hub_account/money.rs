@@ -128,8 +128,12 @@ impl HubAccount {
             let relayed = demand.turns[Tier::Traffic as usize].map(|turn| turn.level);
             let relayed = relayed.filter(|level| *level <= fair[place]).unwrap_or_default();
             let bundle = demand.through(Tier::Customers).max(relayed);
-            let stalls_at = usage.stalls_at().filter(|_| !is_crowded_out(&books[*id], usage));
-            let alive = if stalls_at.is_some_and(|at| at <= now) { large(&books[*id]) } else { Total::ZERO };
+            // A lane that is ahead of its share lives on the income, if there is one, or loans would undo the weights.
+            let packets = self.sizes.within(largest_packet(&books[*id]));
+            let may_borrow = !self.supply.has_income(now, packets.large)
+                || usage.can_afford(packets, |loan| self.allocator.lead_after(Claimant::Lane(*id), loan));
+            let stalls_at = usage.stalls_at().filter(|_| may_borrow && !is_crowded_out(&books[*id], usage));
+            let alive = if stalls_at.is_some_and(|at| at <= now) { packets.large } else { Total::ZERO };
             let most = fair[place].saturating_sub(usage.credit).round_to(decimals, Round::Down);
             let lack = alive.max(bundle).saturating_sub(usage.credit).round_to(decimals, Round::Up);
             needs.push((bundle <= usage.credit, place, lack.min(most).min(rows[place].want)));
@@ -137,8 +141,11 @@ impl HubAccount {
         }
         needs.sort_unstable(); // Bundles first: the last cent that one lacks is of more use than any other.
         for (_, place, lack) in needs {
-            let grant = lack.min(returned);
+            let (id, grant) = (rows[place].id, lack.min(returned));
             rows[place].grant = grant;
+            if grant > Total::ZERO {
+                self.allocator.note_borrowed(Claimant::Lane(id), self.lanes[&id].weight(&books[id]), grant);
+            }
             (returned, money, lacking) = (returned - grant, money - grant, lacking + lack - grant);
         }
         if expected > Total::ZERO {

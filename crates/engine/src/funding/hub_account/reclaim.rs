@@ -38,15 +38,15 @@ impl HubAccount {
         for ((&id, usage), keep) in self.lanes.iter().zip(keeps) {
             lacking = lacking.saturating_sub(usage.coming_back(now));
             if now >= usage.next_ask() {
-                surpluses.push((parts.books[id].exposure().saturating_sub(keep.min(usage.target)), id));
+                let surplus = parts.books[id].exposure().saturating_sub(keep.min(usage.target));
+                surpluses.push((usage.is_idle(now), surplus, id));
             }
         }
-        surpluses.sort_unstable_by(|a, b| b.cmp(a));
-        for (surplus, id) in surpluses {
+        surpluses.sort_unstable_by(|a, b| b.cmp(a)); // Idle lanes lend first, since they miss it least.
+        for (is_idle, surplus, id) in surpluses {
             let (lane, usage) = (&parts.books[id], self.lanes.get_mut(&id).expect("it was just listed"));
             // Money is moved by the least that will do, since each lane in use needs its own. Capital is moved whole.
-            let is_unused =
-                if self.short { is_refusing && usage.is_idle(now) } else { lacking > Total::ZERO };
+            let is_unused = if self.short { is_refusing && is_idle } else { lacking > Total::ZERO };
             let spare = if is_unused { surplus } else { Total::ZERO };
             // Rounded up, or the last cent would be a third of a cent on each of three lanes.
             let needed = if lane.agreed { surplus.min(lacking) } else { beyond_reach.max(over_capital) };

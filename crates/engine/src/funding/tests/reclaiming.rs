@@ -108,3 +108,47 @@ fn a_peer_that_releases_a_cent_at_a_time_still_withholds_the_rest() {
         assert_eq!(world.views()[0].stranded, usd("99.60"));
     }
 }
+
+#[test]
+fn f1_a_lane_that_gives_credit_back_can_still_relay_a_large_packet() {
+    let mut world = World::new(1, "100");
+    assert!(world.relay(0, "50"));
+    world.run(1.0);
+    assert!(world.lane(0).reserved > Total::ZERO);
+    world.credit_customer("20");
+    world.payout("needs a loan", "20", Some(WALLET)).unwrap();
+    world.run_with(1, &[0]);
+    assert_eq!(world.hold(NODE, 0).released, usd("20"));
+    assert!(world.relay(0, "10"));
+}
+
+#[test]
+fn f1_an_idle_lane_lends_before_a_richer_one_that_is_in_use() {
+    let mut world = World::new(3, "300");
+    let (payer, asset) = (key(NODE), method().asset());
+    world.credit_customer("20");
+    world.order(2, tallow_ledger::Order::Release { payer, asset, total: usd("10") }).unwrap();
+    world.payout("leaves the idle lane poorer", "10", Some(WALLET)).unwrap();
+    world.run(1.0);
+    assert!(world.send(1, "1") && world.send(0, "50"));
+    world.payout("needs a loan", "10", Some(WALLET)).unwrap();
+    world.run_with(2, &[1, 2]);
+    assert_eq!([1, 2].map(|peer| world.hold(NODE, peer).released), ["0", "20"].map(usd));
+}
+
+#[test]
+fn f1_a_light_lane_does_not_borrow_its_way_past_its_share_of_an_income() {
+    let mut world = spent(3);
+    world.change(1, |books, id| books[id].weight = 1000);
+    let before = world.hold(NODE, 0).funded;
+    for _ in 0..600 {
+        world.deposit(NODE, usd("2"));
+        world.answer_asks(&[1, 2]);
+        world.run(0.1);
+        world.relay(0, "10");
+        world.relay(1, "2.5");
+        world.relay(2, "0.01");
+    }
+    let got = world.hold(NODE, 0).funded - before;
+    assert!(got <= usd("120"), "it got {got} of 1,200");
+}
