@@ -38,7 +38,8 @@ pub async fn play(stage: Stage) -> Result<()> {
             let (payment, before) = (pay(&stage, *payer, &invoice, (part, wanted)).await?, invoice.received);
             invoice = *reply!(Invoice, stage.must(to, Business::Invoice { account, id: invoice.id }).await?);
             let is_complete = payment.state == PaymentState::Complete;
-            let is_refused = payment.failure.as_ref().is_some_and(|it| it.code == "F07");
+            let is_refused =
+                !is_complete && payment.attempt_log.iter().any(|it| it.code.as_deref() == Some("F07"));
             if is_refused && wanted < Total::unit(3) && payment.order.from != method {
                 stage.meet_open_bug("open bug: large-order-cannot-pay-crumb");
             } else {
