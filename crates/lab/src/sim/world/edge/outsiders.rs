@@ -25,15 +25,20 @@ pub fn secret_of(destination: &str) -> [u8; 32] {
     sha256(destination.as_bytes())
 }
 
+/// A hostile hop may have changed the data.
+fn unreadable() -> Reject {
+    Reject::new(Code::F06_UNEXPECTED_PAYMENT, "", "")
+}
+
 /// A plain packet's data is its preimage.
 pub fn take_plain(prepare: &Prepare) -> Answer {
-    Ok(Fulfill { preimage: prepare.data[..].try_into().unwrap(), data: Vec::new() })
+    Ok(Fulfill { preimage: prepare.data[..].try_into().map_err(|_| unreadable())?, data: Vec::new() })
 }
 
 impl Receiver {
     pub fn take(&mut self, prepare: &Prepare) -> Answer {
         let keys = Keys::new(&secret_of(&prepare.destination));
-        let request = keys.open_packet(Kind::Prepare, &prepare.data).expect("it has the secret");
+        let request = keys.open_packet(Kind::Prepare, &prepare.data).ok_or_else(unreadable)?;
         let preimage = keys.preimage(&prepare.data);
         let is_taken = prepare.amount >= request.amount && sha256(&preimage) == prepare.condition;
         self.total += if is_taken { prepare.amount } else { 0 };
