@@ -11,27 +11,82 @@ The 642 pages of `journal/bugs` at 0873548 that have a "Fix" were sorted by name
 `random.Random(20270108).shuffle`. These are the first twenty whose fix is in the engine, the ledger or the journal, and in no
 mechanism that was about to be deleted (repeats, questions, ceilings, trials, blame, mirrors' write-offs, and the sifting of configs).
 
-| Place | Fix |
-|---|---|
-| 1 | released-debt-counts-as-equity |
-| 3 | busy-lane-fails-exact-payments |
-| 8 | rewind-skips-raise-after-accept |
-| 10 | restored-mirror-lets-fenced-primary-commit |
-| 12 | hung-peer-leaves-status |
-| 13 | closed-name-inherits-unpaid-packets |
-| 14 | standby-trusts-mirror-that-went-back |
-| 15 | unreachable-maker-counts-as-room |
-| 16 | listed-pending-is-forgotten |
-| 18 | chain-of-makers-multiplies-spread |
-| 19 | restart-forgets-stranded |
-| 21 | crumb-of-invoice-cannot-be-paid |
-| 23 | whole-limit-is-rounded-down |
-| 24 | healthy-standby-raises-mirror-alert |
-| 25 | defaulted-request-matches-any-method |
-| 26 | fee-skips-room-check |
-| 27 | written-off-piece-strands-rest-of-refund |
-| 28 | replaced-hung-mirror-stops-start |
-| 29 | longer-prefix-takes-route |
-| 30 | free-rejects-cut-honest-link |
+| Place | Fix | First world | Last world | Caught by, or why not |
+|---|---|---|---|---|
+| 1 | released-debt-counts-as-equity | missed | missed | No hostile act releases what it has earned |
+| 3 | busy-lane-fails-exact-payments | missed | 896 | `crowds` |
+| 8 | rewind-skips-raise-after-accept | missed | missed | The world draws its two rollbacks, but seldom in the order that it needs |
+| 10 | restored-mirror-lets-fenced-primary-commit | missed | missed | The check is there. No storm has met the moment |
+| 12 | hung-peer-leaves-status | 41 | 3 | `status` |
+| 13 | closed-name-inherits-unpaid-packets | 1 | 6 | `trading` |
+| 14 | standby-trusts-mirror-that-went-back | missed | missed | The simulator cannot put a process's memory back |
+| 15 | unreachable-maker-counts-as-room | missed | 21 | `limits` |
+| 16 | listed-pending-is-forgotten | 6 | 7 | `crowds` |
+| 18 | chain-of-makers-multiplies-spread | missed | missed | No hostile act builds such a chain |
+| 19 | restart-forgets-stranded | 3 | 4 | The replay |
+| 21 | crumb-of-invoice-cannot-be-paid | missed | 154 | `bills` |
+| 23 | whole-limit-is-rounded-down | missed | 21 | `limits` |
+| 24 | healthy-standby-raises-mirror-alert | 2 | 2 | `status`, at rest |
+| 25 | defaulted-request-matches-any-method | missed | 3 | `keys` |
+| 26 | fee-skips-room-check | missed | 8 | `limits` |
+| 27 | written-off-piece-strands-rest-of-refund | missed | 48 | `trading` |
+| 28 | replaced-hung-mirror-stops-start | missed | missed | No script replaces a mirror. The new rules for voters have since deleted this fix |
+| 29 | longer-prefix-takes-route | missed | 1 | `edge` |
+| 30 | free-rejects-cut-honest-link | missed | missed | No world has a slow line |
 
 Places 2, 4, 6, 7, 9, 11, 20 and 22 are fixes in the server, the console or a command. Place 5 is a repeat's, and 17 is blame's.
+
+A number is the first seed that fails with the fix taken out, and passes with it in. **The first world caught 5, in seeds 1 to 300. The last caught 13, against a target of 15.**
+In the last world the fixes at places 1 and 8 had seeds 1 to 400, and the one at 10 had those and about 290 more with standbys. Those at 14, 18, 28 and 30 were not run again,
+since nothing that they need was added. For 3, only the calm worlds were searched beyond about seed 220.
+
+Neither score is blind. The list was known while the first world was written. `keys`, `bills`, `limits`, the announced routes, quicker write-offs and
+exact payments at their own quote were added after the first score, for the kinds of request that it showed to be missing. Each checks a stated promise on drawn
+inputs, but a fresh draw of twenty would probably score nearer the first figure. Most old bugs need a rare input more than they need two faults at once.
+
+[`random-world-fixes-out.patch`](random-world-fixes-out.patch) applies to the commit that added it. Build it, and run `TALLOW_TAKE_OUT=NAME tallow sim --seeds 1000`.
+
+## The design
+
+| Choice | Turned down | Why |
+|---|---|---|
+| Scripts beside a scenario's run | A new world on `Rig`, as `edge` and `trading` were | The audit, the hostile peers and the market all work from a scenario's plan. The audit needed one addition: what the other customers paid and got |
+| A script is an `async fn` on a one-thread pool | State machines on an agenda | The businesses' model needs one request to end before the next. As futures the old tests kept their shape, and a new script is about 50 lines |
+| Rollbacks in a second act, after the audit | Excusing the node in the audit | Every rule of the audit is untrue for books that went back. Excuses would have blinded it in the first act too |
+| Mirrors of its own for a process that goes back | Putting back its part of shared mirrors | A mirror keeps all its clients in one log |
+| A jump adds to every clock at once | Idling | An idle second still costs heartbeats and prices. A jump costs one round at each process |
+| Thin traffic, with 3 s of dense traffic around the storm | Dense traffic throughout | A short scenario costs 0.16 s of CPU, and a world of 46 to 130 s about 0.65 s. That makes 20,000 worlds about 7 minutes of 30 cores |
+| The replay is compared by checkpoints | A comparison of each field | A new record is covered without any work |
+
+## Wrong guesses
+
+- **That a replay equals the live state exactly.** 99 of the first 100 seeds failed, most for that. Kept answers, the lowest fees, a hub's last mark, a position's last price
+  and a payment's tries are journalled late or never, on purpose. `Lasting::of` lists them, and all else is equal.
+- **That a calm world can deliver any payment.** Some plans have no way that passes each node once, and some have a maker that never gets a price. Twenty resets a second are not calm either.
+- **That `edge`'s exact amounts hold anywhere.** Its relays all took the same fee. With different fees an exact outside payment brings up to their difference too much, and a reimbursement that much too little.
+- **That a hostile hop only takes.** It can pay for a packet itself, or repeat one at its own cost, so a receiver may have more than its sender says.
+- **That a broken invariant could just restart the node.** It broke again at each start, and such a seed took a hundred times as long. The run now stops waiting.
+
+## What it has found
+
+| Bug | By |
+|---|---|
+| [waiting-maker-keeps-swaps-room](bugs/waiting-maker-keeps-swaps-room.md) | The recount, in the first 100 seeds |
+| [written-off-payment-ends-partial](bugs/written-off-payment-ends-partial.md) | `trading` |
+| [maker-through-another-counts-as-room](bugs/maker-through-another-counts-as-room.md) | `limits` |
+| [large-order-cannot-pay-crumb](bugs/large-order-cannot-pay-crumb.md), which is open | `bills` |
+
+## Seeds that still fail
+
+Seeds 50,001 to 53,000 ran at 3c0053a3, and 15 failed. The 20,000 clean seeds that were aimed for have not been run. Any change to the engine moves what a seed does.
+
+| Seed | Shows | As far as is known |
+|---|---|---|
+| 50155, 50611 and six others | `bills`: the rest of an invoice is not paid in a calm world | Some are the open bug of crumbs, which the script now knows under any last cause. In the two named, a rest of one billionth of a dollar fails with R01 on a route of several hops |
+| 50383 | Rule 4: a payer owes more than its timely Fulfills | It follows a jump of 400 days. Not traced: the node or the witness is wrong |
+| 50724 | An outside receiver has one packet more than a `complete` payment sent | A node on its way was put back and accepted the loss. It seems to have said "did not arrive" of a packet that it had passed on |
+| 50836 | The operator cannot charge a doubt | A node performs `never-fund`, so the reimbursement may have no way. Not traced |
+| 51355 | A sender cannot pay again: the maker has no live price | A liar about prices is in it. Not traced |
+| 52125 | A frozen peer is not named as hung | Not traced |
+| 52149 | A row of unpaid packets has twice a packet's amount | A hostile hop replayed the packet, and copies share a row. The check lags the design |
+| 52716 | The world's own receiver panicked at a hostile hop's data | It now refuses such a packet |
