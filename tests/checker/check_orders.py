@@ -130,6 +130,7 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
             "complete": sent <= amount if exact else sent == amount and "deliver" not in case.body,
             "partial": 0 < sent < amount and "mode" in case.body,
             "failed": sent == 0 == Decimal(result["delivered"]),
+            "abandoned": sent < amount and evidence.was_denied(result),
         }
         explained = (result["state"] == "complete") == (result["failure"] is None)
         if not (sound.get(result["state"]) and explained):

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
 
-from customers import is_final, state_of
+from customers import is_final, state_of, was_denied
 from orders import order_id
 from plan import (
     ACCOUNTS,
@@ -146,10 +146,7 @@ class Evidence:
         return [receipt for (_, amount), receipts in left.items() if amount for receipt in receipts]
 
     def was_denied(self, result: Event) -> bool:
-        """A hostile node said that a bundle of this payment never came. It may have passed it on at its own cost."""
-        hostile = {node.key.node_id for node in self.plan.hostile}
-        log = result.get("attempt_log", [])
-        return any(it["refused_by"] in hostile and it["message"] == "the bundle did not arrive" for it in log)
+        return was_denied(self.plan, result)
 
     def accounts(self) -> list[tuple[str, str]]:
         return [(node, account) for node in self.books for account in ACCOUNTS]
