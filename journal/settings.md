@@ -31,9 +31,9 @@ What no file could say, a command now says. So there is nothing to infer.
 | Refuse if an entry that differs has changed since the file's version | Chosen. Each change writes one row of history, with its version |
 
 - With that rule alone, a second edit of the same entry conflicts with the file's own first. So `apply` writes the new version into the file.
-  A deployment from CI cannot commit that back, so a file with no version counts from the last file that was applied. That takes one more number in the journal.
+  A deployment from CI cannot commit that back, so a file with no version counts from the last such file that was applied. At first [any file counted](bugs/file-from-git-undoes-command.md). That takes one more number in the journal.
 - An upgraded journal was never the same as any file. Its old config may lack peers that commands added, so applying it with no version is refused.
-- A file that lists no account leaves them alone. Otherwise nobody could keep peers in git and open accounts through the API.
+- A file closes the accounts that it leaves out only if it says `all_accounts = true`, as a whole export does. Otherwise nobody could keep peers in git and open accounts through the API. The first rule, that a file with no account leaves them alone, [closed them all once one was added](bugs/one-account-in-file-closes-the-rest.md).
 - The engine compares, and not the command. Commands wait meanwhile, so the version that comes back covers nothing that the file has not seen.
 - A first form checked the whole file before sending it. That refused a node's own export, since a retired hub's capital stays. Only changes are checked.
 

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::task::Waker;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,12 @@ pub enum Order {
 #[error("{0}")]
 pub struct Refused(pub String);
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the process did not answer, and may or may not have acted: run the command again once `tallow status` answers"
+)]
+pub struct Unanswered;
+
 type Answer = Result<Value, Refused>;
 
 #[derive(Serialize, Deserialize)]
@@ -82,7 +88,7 @@ fn exchange<T: DeserializeOwned>(
     let mut lines = BufReader::new(stream).lines();
     let mut read = || match lines.next() {
         Some(Ok(line)) => Ok(line),
-        _ => bail!("the process did not answer, and may or may not have acted"),
+        _ => Err(Unanswered),
     };
     let order = serde_json::to_string(order)?;
     let signature = key.sign(PURPOSE, (read()? + &order).as_bytes());

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use tallow_server::signed::Unanswered;
+
 pub const HELP: &str = "Exit codes:
   0  done
   1  an error: nothing was sent
@@ -81,6 +83,7 @@ impl Exit {
 
     pub fn code(error: &anyhow::Error) -> u8 {
         let failure = error.downcast_ref::<Failure>().map(|failure| failure.0);
+        let failure = failure.or(error.is::<Unanswered>().then_some(Self::Unknown));
         failure.or(error.is::<Unheard>().then_some(Self::Refused)).map_or(1, |exit| exit as u8)
     }
 }

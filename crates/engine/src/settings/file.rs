@@ -25,7 +25,7 @@ impl From<Settings> for Seed {
 pub(crate) struct Versions {
     /// Each of the operator's changes adds one.
     pub current: u64,
-    /// The last that was the same as a file.
+    /// The last that was the same as a file with no version.
     pub applied: u64,
 }
 
@@ -41,6 +41,8 @@ pub struct Proposal {
     pub settings: Settings,
     /// It is refused if it differs in an entry that has changed since. The default is the last that was applied.
     pub version: Option<u64>,
+    /// The accounts that it does not list stay open.
+    pub keeps_other_accounts: bool,
     /// Overwrites such entries too.
     pub force: bool,
     pub dry_run: bool,
@@ -62,7 +64,7 @@ pub struct Difference {
     pub count: usize,
     /// The first of those entries, each before and after.
     pub shown: Vec<(Change, Change)>,
-    /// Those that were left alone, since it listed none.
+    /// Those that it does not list, and that were left alone.
     pub unlisted_accounts: usize,
 }
 

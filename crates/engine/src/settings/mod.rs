@@ -291,7 +291,7 @@ impl Settings {
         self.dust.get(&asset).copied().unwrap_or(Amount(Amount::whole(1).0 / 1_000))
     }
 
-    pub(crate) fn apply(&mut self, change: Change) {
+    pub fn apply(&mut self, change: Change) {
         match change {
             Change::Fee(fee) => self.fee_ppm = fee,
             Change::QuoteBand(band) => self.quote_band_ppm = band,

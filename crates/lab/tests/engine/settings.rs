@@ -207,7 +207,9 @@ fn a_file_with_no_version_follows_itself_and_undoes_no_command() {
         assert_eq!(site.apply(&file).unwrap().count, 1);
     }
     site.ask(Request::Change(Change::Fee(Ppm(0)))).unwrap();
-    assert!(site.apply(&file).unwrap_err().contains("since a file was last applied: fee_ppm"));
+    let other = site.export();
+    site.apply(&other).unwrap();
+    assert!(site.apply(&file).unwrap_err().contains("was last applied: fee_ppm"));
     for (fee, count) in [(0, 0), (400, 1)] {
         file.settings.fee_ppm = Ppm(fee);
         assert_eq!(site.apply(&file).unwrap().count, count);

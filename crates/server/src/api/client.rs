@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 use reqwest::{Body, Method as Verb, RequestBuilder, Response, StatusCode, header};
 use rustls::pki_types::CertificateDer;
@@ -111,6 +112,15 @@ impl Client {
     /// A `path` starts with `/`, and may have a query. `T` is `()` for a route that answers with no content.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         self.call(Verb::GET, path, Ok).await
+    }
+
+    /// Each instance's URL, and why it does not serve. Unlike a request, it waits for no takeover.
+    pub async fn obstacles(&self, patience: Duration) -> Vec<(String, ClientError)> {
+        let ask = async |turn| {
+            let answer = send(self.request(turn, Verb::GET, "/ready").timeout(patience)).await;
+            Some((self.instances.url(turn, ""), answer.err()?))
+        };
+        join_all((0..self.instances.count()).map(ask)).await.into_iter().flatten().collect()
     }
 
     /// The query of the next page, if there is one, and this page's body, which may still be on its way.

@@ -73,6 +73,9 @@ impl Vitals {
             Self::Hub(JournalStatus { waiting_for: Some(what), .. }, _) => {
                 Some(format!("the hub is waiting for {what}"))
             }
+            Self::Hub(JournalStatus { stalled: true, poll_awaits: Some(what), .. }, _) => {
+                Some(format!("the hub cannot commit, and is waiting for {what}"))
+            }
             Self::Hub(journal, _) => journal.stalled.then(|| "the hub cannot commit".into()),
             Self::Mirror(_) => None,
         }

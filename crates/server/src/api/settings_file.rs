@@ -43,7 +43,7 @@ pub struct Difference {
     /// How many entries differ. Only the first 1,000 are listed.
     pub count: usize,
     pub entries: Vec<DifferingEntry>,
-    /// The accounts that were left as they are, because the file lists none.
+    /// The accounts that were left as they are, because the file does not list them.
     pub unlisted_accounts: usize,
 }
 
@@ -95,7 +95,12 @@ async fn export(
         };
         settings.accounts = settings.accounts.iter().filter(|_| parts.has_accounts()).map(hidden).collect();
         settings.webhooks.values_mut().for_each(|webhook| webhook.hide_secret());
-        serde_json::to_vec(&SettingsFile { id, version: Some(version), ..settings.into() })
+        serde_json::to_vec(&SettingsFile {
+            id,
+            version: Some(version),
+            all_accounts: parts.has_accounts(),
+            ..settings.into()
+        })
     });
     Ok(([(header::CONTENT_TYPE, "application/json")], body.await.expect("our own types have string keys")))
 }
@@ -127,8 +132,14 @@ async fn apply(
     check_no_mirror_among(&api, keys.collect()).await?;
     // Its token may have been revoked while the body came.
     operator.renew(&api)?;
-    let proposal =
-        Proposal { version: file.version, settings: file.into(), force, dry_run, by: operator.name };
+    let proposal = Proposal {
+        version: file.version,
+        keeps_other_accounts: !file.all_accounts,
+        settings: file.into(),
+        force,
+        dry_run,
+        by: operator.name,
+    };
     let tallow_engine::Difference { version, count, shown, unlisted_accounts } =
         *ask!(api, Request::Apply(Box::new(proposal)) => Difference);
     let entries = shown.into_iter().map(|(old, new)| DifferingEntry::new(old, new)).collect();

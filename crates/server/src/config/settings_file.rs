@@ -21,8 +21,11 @@ pub struct SettingsFile {
     /// Any other node refuses it.
     pub id: Option<NodeId>,
     /// It is refused if it differs in an entry that has changed since this version. Without one, that is since
-    /// a file was last applied.
+    /// a file with none was last applied.
     pub version: Option<u64>,
+    /// It lists every account, so those that it leaves out are closed. Otherwise they stay as they are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub all_accounts: bool,
     pub node: Settings,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub webhooks: BTreeMap<Name, Webhook>,
@@ -30,7 +33,7 @@ pub struct SettingsFile {
 
 impl From<Settings> for SettingsFile {
     fn from(mut node: Settings) -> Self {
-        Self { id: None, version: None, webhooks: std::mem::take(&mut node.webhooks), node }
+        Self { webhooks: std::mem::take(&mut node.webhooks), node, ..Self::default() }
     }
 }
 

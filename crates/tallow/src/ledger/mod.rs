@@ -20,7 +20,7 @@ use tallow_wire::{Endpoint, PublicKey};
 
 use self::listing::list;
 use self::movements::{MovementArgs, Owner};
-use crate::config_edits::{problems_in, set_operator};
+use crate::config_edits::{journal_of, problems_in, set_operator};
 use crate::exit::Exit;
 use crate::output::{Format, columns, or_dash, remark, row, timestamp};
 use crate::setup::{ConfigFile, OPERATOR_KEY_FILE};
@@ -138,6 +138,12 @@ impl Ledger {
                 remark(format!("{} is not the operator's key that the config names", key_file.display()));
             }
             problems_in(&self.file.config).unwrap_or_default().iter().for_each(remark);
+            if let Ok(journal) = journal_of(&self.file.config)
+                && journal.standby.is_none_or(|it| !it.is_standby || !it.has_primary)
+                && let Some(what) = journal.waiting_for.or(journal.poll_awaits)
+            {
+                remark(format!("The hub waits for {what}"));
+            }
         })
     }
 }
@@ -158,9 +164,10 @@ impl Operator {
         let behind = journal.mirrors.iter().filter(|mirror| !mirror.caught_up);
         let behind = behind.map(|mirror| row![if mirror.connected { "Behind" } else { "Down" }, mirror.key]);
         let stopped = journal.waiting_for.iter().map(|what| row!["Stopped", format!("it waits for {what}")]);
+        let awaited = journal.poll_awaits.iter().map(|what| row!["Waits for", what]);
         let config = problems.iter().map(|problem| row!["Problem", problem]);
         let rows = totals.into_iter().chain(stopped).chain(standby::rows(&journal));
-        let text = columns(rows.chain(behind).chain(config));
+        let text = columns(rows.chain(behind).chain(awaited).chain(config));
         self.format.show(&json!({"name": self.name, "journal": journal, "problems": problems}), |_| text)
     }
 

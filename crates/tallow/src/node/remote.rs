@@ -27,6 +27,8 @@ use crate::sum::Currency;
 
 /// A command may follow the node's start at once.
 const MAX_START_TIME: Duration = Duration::from_secs(5);
+/// For each instance to say why it does not serve.
+const OBSTACLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than the node itself waits for anything but a payment.
 const SLOWEST_ANSWER: Duration = Duration::from_secs(60);
 
@@ -213,7 +215,12 @@ impl Node {
     async fn wait_until_ready(&self) -> anyhow::Result<()> {
         let give_up = Instant::now() + MAX_START_TIME;
         loop {
-            match tokio::time::timeout(MAX_START_TIME, self.client.get("/ready")).await? {
+            let Ok(answer) = tokio::time::timeout(MAX_START_TIME, self.client.get("/ready")).await else {
+                let obstacles = self.client.obstacles(OBSTACLE_TIMEOUT).await;
+                let lines = obstacles.iter().map(|(url, cause)| format!("\n  {url}: {cause}"));
+                return Err(anyhow!("no instance serves{}", lines.collect::<String>()));
+            };
+            match answer {
                 Ok(()) => return Ok(()),
                 Err(ClientError::Refused(_)) if self.has_started().await => return Ok(()),
                 Err(_) if Instant::now() < give_up => tokio::time::sleep(Duration::from_millis(50)).await,

@@ -23,7 +23,7 @@ const HEADING: &str =
 pub enum SettingsAction {
     /// Print the settings in force, as a file to edit and apply. Secrets are hidden
     Export {
-        /// Leave the accounts out, so that the file leaves them alone
+        /// Leave the accounts out, so that the file leaves alone all but those that you add to it
         #[arg(long)]
         no_accounts: bool,
     },
@@ -75,7 +75,7 @@ async fn apply(node: &Node, path: &Path, dry_run: bool, force: bool) -> anyhow::
         lines.extend((*count > entries.len()).then(|| format!("and {} more", count - entries.len())));
         if *unlisted_accounts > 0 {
             lines.push(format!(
-                "The file lists no accounts, so those that are open ({unlisted_accounts}) stay as they are"
+                "The accounts that the file does not list ({unlisted_accounts}) stay as they are"
             ));
         }
         let entries = if *count == 1 { "1 entry".into() } else { format!("{count} entries") };
@@ -111,6 +111,32 @@ fn lines_of(DifferingEntry { entry, old, new }: &DifferingEntry) -> Vec<String> 
     lines.iter().map(|line| printable(line)).collect()
 }
 
+/// The entries in which an old config differs from the export.
+async fn unapplied(
+    node: &Node,
+    config: &NodeConfig,
+    mut export: Settings,
+) -> anyhow::Result<Vec<DifferingEntry>> {
+    let (mut differing, mut has_secrets) = (Vec::new(), false);
+    for new in config.settings_beside(&export).changes_since(&export) {
+        let entry = DifferingEntry::new(export.counterpart(&new), new.clone());
+        if entry.old == entry.new {
+            export.apply(new);
+            has_secrets = true;
+        } else {
+            differing.push(entry);
+        }
+    }
+    // The export hides secrets, so only the node can tell whether these are the ones in force.
+    if has_secrets {
+        let route = format!("{SETTINGS_FILE_PATH}?dry_run=true&force=true");
+        let secrets: Difference =
+            node.client.put(&route, &SettingsFile::from(export)).await.map_err(explain)?;
+        differing.extend(secrets.entries);
+    }
+    Ok(differing)
+}
+
 /// Takes `[node]` and `[webhooks]` out of a config of an earlier release. It changes nothing in the journal.
 pub fn upgrade_config(remote: Remote) -> anyhow::Result<()> {
     let path = remote.config().to_owned();
@@ -128,6 +154,8 @@ pub fn upgrade_config(remote: Remote) -> anyhow::Result<()> {
             "{} already exists: move it away, and run this again",
             exported.display()
         );
+        let differing = unapplied(node, &config, in_force).await?;
+        let lines = Vec::from_iter(differing.iter().flat_map(lines_of));
         let kept = (0..).map(|number| if number == 0 { kept.clone() } else { kept.with_added_extension(number.to_string()) }).find(|it| !it.exists());
         let kept = kept.expect("the numbers do not end");
         write_private(&kept, fs::read(&path)?)?;
@@ -140,10 +168,6 @@ pub fn upgrade_config(remote: Remote) -> anyhow::Result<()> {
             }
         })?;
 
-        let differing = config.settings_beside(&in_force).changes_since(&in_force);
-        let differing = differing.into_iter().map(|new| DifferingEntry::new(in_force.counterpart(&new), new));
-        // The export hides secrets, so two that are the same look different from it.
-        let lines = Vec::from_iter(differing.filter(|it| it.old != it.new).flat_map(|it| lines_of(&it)));
         let [path, exported, kept] = [&path, &exported, &kept].map(|file| file.display());
         let mut done = format!("Moved the settings out of {path}, and kept the old file as {kept}.\n{exported} has the settings in force.");
         if !lines.is_empty() {

@@ -140,6 +140,9 @@ impl Node {
         let found_before = it.difference.count;
         for _ in 0..COMPARED_AT_ONCE {
             match it.uncompared.next() {
+                Some(Some(Change::Account(_, None))) if it.proposal.keeps_other_accounts => {
+                    it.difference.unlisted_accounts += 1
+                }
                 Some(Some(change)) => self.try_one(cx, it, change)?,
                 Some(None) => {}
                 None if it.conflicts.is_empty() => return Ok(true),
@@ -231,7 +234,8 @@ impl Node {
             }
             self.make(cx, change);
         }
-        if it.tried.is_empty() {
+        // A file with a version is another file, and its changes are news to one with none.
+        if it.tried.is_empty() && it.proposal.version.is_none() {
             self.set_versions(cx, Versions { applied: self.versions.current, ..self.versions });
         }
         Ok(it.tried.is_empty())
@@ -241,7 +245,7 @@ impl Node {
 fn conflict(Application { proposal, conflicts, .. }: &Application) -> Refusal {
     let since = match proposal.version {
         Some(_) => "since the file was exported",
-        None => "since a file was last applied",
+        None => "since a file with no version was last applied",
     };
     Refusal::Invalid(format!(
         "the file would undo what has changed {since}: {}. Export the settings again and repeat your edit, or \

@@ -35,6 +35,10 @@ impl Instances {
         self.urls.len() > 1
     }
 
+    pub fn count(&self) -> usize {
+        self.urls.len()
+    }
+
     pub fn turn(&self) -> usize {
         self.turn.load(Relaxed)
     }
