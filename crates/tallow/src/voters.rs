@@ -10,13 +10,12 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tallow_engine::Activity;
 use tallow_journal::{JournalStatus, MirrorChange, MirrorLists, read_tail};
-use tallow_server::config::{
-    Config, HubConfig, NodeConfig, ProcessConfig, read_key, read_text, write_private,
-};
+use tallow_server::config::{Config, HubConfig, NodeConfig, ProcessConfig, read_key};
 use tallow_server::signed::{self, Order, Refused};
 use tallow_wire::{Endpoint, PublicKey};
-use toml_edit::{Array, DocumentMut, InlineTable, Value, value};
+use toml_edit::{Array, InlineTable, Value, value};
 
+use crate::config_edits::edit_toml;
 use crate::exit::Exit;
 use crate::output::{columns, print, remark, row};
 use crate::setup::{ConfigFile, describes_hub};
@@ -108,13 +107,13 @@ fn key_in(lists: &MirrorLists, name: &str) -> anyhow::Result<PublicKey> {
 }
 
 fn write_lists(path: &Path, lists: &MirrorLists) -> anyhow::Result<()> {
-    let mut config: DocumentMut = read_text(path)?.parse()?;
-    for (name, list) in [("mirrors", &lists.mirrors), ("spares", &lists.spares)] {
-        if !list.is_empty() || config["process"].get(name).is_some() {
-            config["process"][name] = value(toml_list(list));
+    edit_toml(path, |config| {
+        for (name, list) in [("mirrors", &lists.mirrors), ("spares", &lists.spares)] {
+            if !list.is_empty() || config["process"].get(name).is_some() {
+                config["process"][name] = value(toml_list(list));
+            }
         }
-    }
-    write_private(path, config.to_string())
+    })
 }
 
 pub fn toml_entry(Endpoint { key, address }: &Endpoint) -> Value {

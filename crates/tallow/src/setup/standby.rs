@@ -18,6 +18,7 @@ use super::{
     CONFIG_FILE, ConfigFile, DATA_FOLDER, KEY_FILE, MIRROR_PORT, OPERATOR_KEY_FILE, STANDBY_FOLDER,
     check_is_free, describes_hub, invite_in, listen_address, start_command, write_mirror,
 };
+use crate::config_edits::edit_toml;
 use crate::output::{columns, print, remark, row};
 use crate::voters::toml_list;
 
@@ -131,7 +132,7 @@ impl InitStandby {
             write_key(&self.dir.join(OPERATOR_KEY_FILE), &operator)?;
         }
         write_private(&standby_path, standby.to_string())?;
-        write_private(path, primary.to_string())?;
+        edit_toml(path, |config| *config = primary)?;
         if addresses.len() > 1 {
             remark(format!(
                 "In each other standby's config, set `public_address = \"{listed},{new}\"`{}, and restart it.",
