@@ -28,8 +28,7 @@ install_tools() {
 
 build_tests() { cargo test --quiet --locked --workspace --no-run; }
 build_release() { cargo build --quiet --locked --release -p tallow; }
-build_large_models() { nextest 'binary_id(tallow-journal::model) & test(/swap|vouches/)' --run-ignored only; }
-broken_rules() { tests/broken-rules/run.py --build; }
+build_broken_rules() { tests/broken-rules/run.py --build; }
 
 # Some tests upgrade from a release, or run beside one.
 build_old_releases() {
@@ -75,6 +74,7 @@ logic() {
   each "nextest 'not (binary_id(/^tallow::(lab|promises|operators|interop|browser)$/) | package(tallow-net))'" \
     "cargo test --quiet --locked --workspace --doc"
 }
+large_models() { nextest 'binary_id(tallow-journal::model) & test(/swap|vouches/)' --run-ignored only; }
 broken_rules() { alone tests/broken-rules/run.py && tests/broken-rules/postings.py; }
 
 # Runs a linter on the tracked files that match a pattern.
