@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 
 from customers import is_final, state_of, was_denied
+from hostile import SPEND_TWICE
 from orders import order_id
 from plan import (
     ACCOUNTS,
@@ -91,6 +92,8 @@ class Evidence:
         # Until then an older release may have answered.
         self.upgraded_at = max((event["t"] for event in self.of("upgraded")), default=0)
         self.cases = self._cases()
+        self._by_order = {(result.get("at"), case.body["key"]): case for case, result in self.payments()}
+        self._old_books = list(self._times_on_old_books())
         self.unclaimed = self._share_out_shop_receipts()
 
     def of(self, kind: str) -> list[Event]:
@@ -146,7 +149,17 @@ class Evidence:
         return [receipt for (_, amount), receipts in left.items() if amount for receipt in receipts]
 
     def was_denied(self, result: Event) -> bool:
-        return was_denied(self.plan, result)
+        """By its log, which a restart may thin, or because a hostile node ran on old books while it was on its way."""
+        case = self._by_order.get((result.get("at"), result.get("order", {}).get("key")))
+        return was_denied(self.plan, result) or (
+            case is not None
+            and any(since < case.ended_at and case.order["t"] < until for since, until in self._old_books)
+        )
+
+    def _times_on_old_books(self) -> Iterator[tuple[float, float]]:
+        for fault in (event for event in self.of("fault") if event["fault"] == SPEND_TWICE):
+            ends = [end["t"] for end in self.of("fault over") if end["target"] == fault["target"]]
+            yield fault["t"], min((end for end in ends if end > fault["t"]), default=math.inf)
 
     def accounts(self) -> list[tuple[str, str]]:
         return [(node, account) for node in self.books for account in ACCOUNTS]
