@@ -29,7 +29,8 @@ pub(crate) enum Cause<'a> {
     /// A pending payment pays for what arrived without a Fulfill. Its row comes at its end.
     Charge,
     /// The operator charges for packets that were fulfilled too late. They show in the sum of the account's packets.
-    Packets,
+    /// It is for as much as the account's lost packets have just gone down.
+    Packets(Total),
     /// Money enters or leaves screening, and this is its review now.
     Review(&'a Review),
     /// The same when the account gets it, with the row that its statement shows.
@@ -96,7 +97,8 @@ impl Cause<'_> {
                 };
                 has_its_sides && amount == (payout.method, payout.amount)
             }
-            Self::Charge | Self::Packets => matches!((from, to), (Customer(_), Equity)),
+            Self::Charge => matches!((from, to), (Customer(_), Equity)),
+            Self::Packets(freed) => matches!((from, to), (Customer(_), Equity)) && amount.1 == freed,
             Self::Review(review) => match review.state {
                 ReviewState::Held => to == Held(review.account),
                 ReviewState::Returning => [Payouts, Customer(own_account())].contains(&to),
@@ -222,7 +224,7 @@ impl Accounts {
                 booking.iter_mut().filter(|_| from == to).for_each(|booking| booking.balance += *sent);
                 (Activity::Fee(row.clone()), entry_key("fee", order.account, &order.key))
             }
-            Cause::Packets => {
+            Cause::Packets(_) => {
                 return self.note_packet(cx.now.time, from.account().expect("a customer is charged"), method);
             }
             Cause::Charge => {

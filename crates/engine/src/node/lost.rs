@@ -32,7 +32,8 @@ impl Node {
         }
         self.switch.claims.set_lost(cx, &mut self.accounts, (account, method), lost - amount);
         if charges {
-            self.accounts.post(cx, Side::Customer(account), Side::Equity, (method, amount), Cause::Packets);
+            let cause = Cause::Packets(lost - self.switch.claims.lost((account, method)));
+            self.accounts.post(cx, Side::Customer(account), Side::Equity, (method, amount), cause);
             self.books.recover(cx, method, amount);
         }
         memo.write(cx, &terms);
