@@ -90,3 +90,15 @@ A short node's split of its money is as fair as it was: over 60 seeds, Jain's in
 - A late Fulfill to an outside receiver was first charged at once, at the packet's minimum. The receiver had 99.99 and the payment said 99.79. It now asks for the receiver's total first.
 - An `Open` from books that may be old would erase answers that the latest books need. Such a node now withholds its last page until a hub has answered.
 - A write-off of a loss that an overdue flight explained would have been counted again by the late Fulfill. A write-off now ends those flights.
+
+## The cost on real processes
+
+375 nodes at 200,000 packets a second for 20 s, in `dist` builds on 32 cores, alternately. Every run delivered everything, with a clean audit.
+
+| Run | 0873548: p50, p99 in ms; µs a payment | c171b973 | Seconds that the host withheld from the second |
+|---|---|---|---|
+| 1 | 20.7, 42.0; 1,552 | 27.4, 79.9; 1,592 | 5.0 |
+| 2 | 21.2, 44.5; 1,554 | 20.2, 46.1; 1,506 | 0.3 |
+| 3 | 20.0, 41.5; 1,536 | 25.9, 53.8; 1,563 | 6.2 |
+
+The medians are a quarter more wait for the same CPU, as the trial had foretold. But the two slow runs are also those from which the host took most, against 1.0 to 2.4 s for the release, so three runs cannot say how much of it is the extra commit.
