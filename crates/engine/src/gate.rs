@@ -59,6 +59,13 @@ impl Gate {
         self.outputs.push(output);
     }
 
+    /// Drops what waits for a link's connection that has ended. While nothing commits, a peer could dial again and again.
+    pub fn end_connection(&mut self, conn: Conn) {
+        self.held.retain(
+            |held| !matches!(held, Held::Answer(_, on, ..) | Held::Question(_, on, _) if *on == conn),
+        );
+    }
+
     /// The next item that may leave.
     pub fn release(&mut self, cx: &Context<'_>) -> Option<Held> {
         assert!(cx.journal.committed() >= self.opened_at, "what is durable stays durable");

@@ -23,6 +23,10 @@ impl<T> Gate<T> {
         self.0.pop_front_if(|(until, _)| *until <= committed).map(|(_, item)| item)
     }
 
+    pub fn retain(&mut self, is_wanted: impl Fn(&T) -> bool) {
+        self.0.retain(|(_, item)| is_wanted(item));
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

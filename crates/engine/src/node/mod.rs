@@ -234,6 +234,7 @@ impl Node {
     fn on_down(&mut self, conn: Conn) {
         if let Some(link) = self.links.disconnect(conn) {
             let (peer, node) = (self.links[link].key, self.links[link].node);
+            self.gate.end_connection(conn);
             self.hear_lanes(link, Vec::new());
             self.routes.link_down(node);
             self.prices.link_down(node);
