@@ -85,7 +85,7 @@ impl Payments {
         sending: &mut Sending,
     ) -> bool {
         let progress = &mut sending.progress;
-        let value = sending.unsettled.lost.min(progress.principal().saturating_sub(progress.payment.sent));
+        let value = sending.unsettled.arrived.min(progress.principal().saturating_sub(progress.payment.sent));
         if value == Total::ZERO || (progress.awaits_total() && sending.late_reply.is_none()) {
             return false;
         }

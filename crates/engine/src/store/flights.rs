@@ -36,10 +36,12 @@ pub(crate) struct Departure {
 /// What is left of one payment's bundles that had no answer in time, in the method that it pays from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Claim {
-    /// What the account has paid for its overdue flights already, on the receiver's word or the operator's.
+    /// What the account has paid for its overdue and unanswered flights, on the receiver's word or the operator's.
     pub covered: Total,
     /// What was fulfilled too late, and the account has not paid for.
     pub lost: Total,
+    /// What the next hop never answered, and the hub showed it to have taken. It may not have arrived.
+    pub unanswered: Total,
 }
 
 /// Flights go by their outgoing ids. One that is counted ends in its [`Record::Fulfilled`].

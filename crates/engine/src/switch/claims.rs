@@ -43,6 +43,8 @@ struct Entry {
 pub(crate) struct Unsettled {
     pub overdue: Total,
     pub lost: Total,
+    /// The part of `lost` that a Fulfill has shown to have arrived.
+    pub arrived: Total,
 }
 
 impl Unsettled {
@@ -53,7 +55,12 @@ impl Unsettled {
 
 impl Entry {
     fn unsettled(&self) -> Unsettled {
-        Unsettled { overdue: self.overdue.saturating_sub(self.claim.covered), lost: self.claim.lost }
+        let Claim { covered, lost, unanswered } = self.claim;
+        Unsettled {
+            overdue: self.overdue.saturating_sub(covered),
+            lost: lost + unanswered.saturating_sub(covered.saturating_sub(self.overdue)),
+            arrived: lost,
+        }
     }
 }
 
@@ -91,7 +98,7 @@ impl Claims {
         self.amend(cx, accounts, key, |entry| entry.overdue += taken);
     }
 
-    /// An overdue flight has ended, and this much of what it had taken is lost.
+    /// An overdue flight has ended, and this much of what it had taken is lost. Only a Fulfill has `data`.
     pub(super) fn end(
         &mut self,
         cx: &mut Context<'_>,
@@ -105,7 +112,7 @@ impl Claims {
             self.news.push_back((key, data.map(|data| LateFulfill { number, data: data.into() })));
             return self.amend(cx, accounts, key, |entry| {
                 entry.overdue -= taken;
-                entry.claim.lost += lost;
+                *(if data.is_some() { &mut entry.claim.lost } else { &mut entry.claim.unanswered }) += lost;
             });
         }
         accounts.under_way_mut(account, method).overdue -= taken;
@@ -119,9 +126,10 @@ impl Claims {
 
     /// The payment has ended, and can no longer pay for what it has lost.
     pub fn hand_over(&mut self, cx: &mut Context<'_>, accounts: &mut Accounts, payment: EntryKey) {
-        if let Some(&Entry { balance, claim, .. }) = self.payments.get(&payment) {
-            self.amend(cx, accounts, payment, |entry| entry.claim.lost = Total::ZERO);
-            self.set_lost(cx, accounts, balance, self.lost(balance) + claim.lost);
+        if let Some(&entry @ Entry { balance, overdue, claim }) = self.payments.get(&payment) {
+            let rest = Claim { covered: claim.covered.min(overdue), ..Claim::default() };
+            self.amend(cx, accounts, payment, |entry| entry.claim = rest);
+            self.set_lost(cx, accounts, balance, self.lost(balance) + entry.unsettled().lost);
         }
     }
 
@@ -155,9 +163,10 @@ impl Claims {
         let Some(entry) = self.payments.get_mut(&key) else { return };
         let (before, (account, method)) = (*entry, entry.balance);
         change(entry);
-        let Claim { covered, lost } = entry.claim;
-        let covered = if entry.overdue == Total::ZERO { covered.min(lost) } else { covered };
-        entry.claim = Claim { covered: covered.saturating_sub(lost), lost: lost.saturating_sub(covered) };
+        let Claim { covered, lost, unanswered } = entry.claim;
+        let covered = if entry.overdue == Total::ZERO { covered.min(lost + unanswered) } else { covered };
+        entry.claim =
+            Claim { covered: covered.saturating_sub(lost), lost: lost.saturating_sub(covered), unanswered };
         let (under_way, old, new) =
             (accounts.under_way_mut(account, method), before.unsettled(), entry.unsettled());
         under_way.overdue = under_way.overdue + new.overdue - old.overdue;
@@ -165,7 +174,7 @@ impl Claims {
         if entry.claim != before.claim {
             FlightRecord::Claim(key, account, method, entry.claim).append(cx);
         }
-        if entry.overdue + entry.claim.lost == Total::ZERO {
+        if entry.overdue == Total::ZERO && entry.claim == Claim::default() {
             self.payments.remove(&key);
         }
     }
@@ -188,9 +197,11 @@ impl Claims {
 
     /// What is overdue is added with its flights.
     pub(super) fn start(&self, accounts: &mut Accounts) {
-        let of_payments = self.payments.values().map(|entry| (&entry.balance, &entry.claim.lost));
-        for (&(account, method), lost) in self.lost.iter().chain(of_payments) {
-            accounts.under_way_mut(account, method).lost += *lost;
+        let of_payments = self.payments.values().map(|entry| (entry.balance, entry.unsettled().lost));
+        for ((account, method), lost) in
+            self.lost.iter().map(|(balance, lost)| (*balance, *lost)).chain(of_payments)
+        {
+            accounts.under_way_mut(account, method).lost += lost;
         }
     }
 
@@ -202,7 +213,8 @@ impl Claims {
         self.lost.iter().for_each(|(balance, lost)| sums.accounts.entry(*balance).or_default().lost += *lost);
         for entry in self.payments.values() {
             let sum = sums.accounts.entry(entry.balance).or_default();
-            (sum.overdue, sum.lost) = (sum.overdue + entry.unsettled().overdue, sum.lost + entry.claim.lost);
+            let Unsettled { overdue, lost, .. } = entry.unsettled();
+            (sum.overdue, sum.lost) = (sum.overdue + overdue, sum.lost + lost);
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ layout!(
     struct Claim {
         covered: Total,
         lost: Total,
+        unanswered: Total,
     }
 );
 layout!(enum FlightRecord {
