@@ -10,6 +10,7 @@ use tallow_wire::Time;
 use super::answer::expired;
 use super::flights::State;
 use super::looks::Looks;
+use super::previous::shorten;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
 use crate::books::{Books, LaneId, Load};
 use crate::frame::{BundleId, Rejection};
@@ -110,8 +111,9 @@ impl Switch {
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         id: BundleId,
-        flight: Flight,
+        mut flight: Flight,
     ) {
+        flight.question.iter_mut().for_each(|question| shorten(&mut question.prepare));
         let (passage, lane) =
             (flight.passage, flight.next_lane().expect("only a flight on a lane is overdue"));
         parts.books[lane].overdue.add(Load::of(passage.given, 1));

@@ -50,6 +50,13 @@ impl Flight {
     }
 }
 
+/// An overdue flight counts as one packet, and must take no more room. Only the id of its repeat is looked at.
+pub(super) fn shorten(prepare: &mut Vec<u8>) {
+    let bundle = bundle_in(prepare);
+    let short = Bundle { route: Vec::new(), destination: "", parts: bundle.parts[..1].to_vec(), ..bundle };
+    *prepare = encode(&Frame::Prepare(short));
+}
+
 pub(super) fn wait_of(deadline: Time, now: Time) -> Wait {
     match deadline {
         STILL_WAITS => Wait::Until(now + LONGEST_EXPIRY),

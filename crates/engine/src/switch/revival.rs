@@ -8,7 +8,7 @@ use tallow_wire::Conn;
 use super::conditions::Fingerprint;
 use super::flights::State;
 use super::overdue::PATIENCE;
-use super::previous::Question;
+use super::previous::{Question, shorten};
 use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
 use crate::books::{Books, LaneId};
 use crate::frame::BundleId;
@@ -76,7 +76,11 @@ impl Switch {
             FlightRecord::Left(id, departure) => {
                 _ = self.replayed.insert(id, Replayed { departure, is_overdue: false })
             }
-            FlightRecord::Overdue(id) => self.replayed.get_mut(&id).expect("it has left").is_overdue = true,
+            FlightRecord::Overdue(id) => {
+                let flight = self.replayed.get_mut(&id).expect("it has left");
+                flight.is_overdue = true;
+                flight.departure.question.iter_mut().for_each(shorten);
+            }
             FlightRecord::Ended(id) => _ = self.replayed.remove(&id),
             FlightRecord::Blamed(pair, taken) => books.replay_blame(pair, taken),
             FlightRecord::Lost(account, method, taken) => self.claims.replay_lost((account, method), taken),
