@@ -20,6 +20,7 @@ ROUTES = {"payment": "payments?wait_s=2", "payout": "payouts"}
 # What an account that is closed or frozen is told. Its customer asks until it may pay again.
 SHUT = ("unauthorized", "not_found", "account_frozen")
 UNKNOWN = {"error": {"code": "unavailable"}}
+DENIAL = "the bundle did not arrive"
 
 
 def error_code(answer: Event) -> str | None:
@@ -63,7 +64,7 @@ def was_denied(plan: Plan, result: Event) -> bool:
     """A hostile node said that a bundle of this payment never came. It may have passed it on at its own cost."""
     hostile = {node.key.node_id for node in plan.hostile}
     log = result.get("attempt_log", [])
-    return any(it["refused_by"] in hostile and it["message"] == "the bundle did not arrive" for it in log)
+    return any(it["refused_by"] in hostile and it["message"] == DENIAL for it in log)
 
 
 def _request(order: Event) -> str:
