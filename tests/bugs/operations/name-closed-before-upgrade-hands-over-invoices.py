@@ -21,6 +21,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.stop(signal.SIGTERM)
     net.binary = new
     a.start()
+    b.restart()
     if control:
         a.must("account", "remove", "shop")
     need("the link", lambda: carries(b, a))
