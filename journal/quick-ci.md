@@ -20,6 +20,8 @@ With a process for each test, two tests could pick the same free ports, which on
 
 The first full run shared the machine with eight other builds, at a load of over 100. 657 of the 658 cases that must hold did so, in 247 s on 14 cores. So the scripts need less quiet than we had feared.
 
+On a quiet machine, from a fresh clone and with the old releases' programs kept, the builds took 148 s and the whole run 596 s. The last stages to end were the journal's large models and the linters.
+
 ## Imports
 
 39 of the engine's files imported each other in a circle, and the manual's order of the parts was wrong: `store` has the layouts of `prices` and `routes`, so it lies above them.

@@ -50,6 +50,8 @@ export async function open(test, browser, url, options = {}) {
     (message) => /Content.Security.Policy|Trusted/i.test(message.text()) && errors.push(message.text()),
   );
   test.after(async () => {
+    // A handler that is still reading an answer would fail the file once the context has closed.
+    await Promise.all([context, ...context.pages()].map((it) => it.unrouteAll({ behavior: "ignoreErrors" })));
     await context.close();
     assert.deepEqual(errors, []);
   });
