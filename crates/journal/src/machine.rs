@@ -90,6 +90,10 @@ pub trait Journal {
         false
     }
 
+    /// Whether the books come from a restore that the operator has yet to finish. They may then lack what has been done,
+    /// so nothing may begin whose repeat would move money twice.
+    fn is_restoring(&self) -> bool;
+
     /// Records, urgently, that these books are known to lack what was once confirmed. From then on they replace no
     /// earlier copy that has anything which they lack.
     fn mark_as_old(&mut self) {}

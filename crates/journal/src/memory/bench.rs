@@ -15,6 +15,7 @@ pub struct MemoryJournal {
     /// What [`Journal::round_trip`] answers.
     pub round_trip: Duration,
     pub has_accepted_loss: bool,
+    pub is_restoring: bool,
     pub has_restarted_copies: bool,
     pub is_on_one_machine: bool,
     appended: Position,
@@ -72,6 +73,10 @@ impl Journal for MemoryJournal {
 
     fn has_accepted_loss(&self) -> bool {
         self.has_accepted_loss
+    }
+
+    fn is_restoring(&self) -> bool {
+        self.is_restoring
     }
 
     fn is_witnessed(&self) -> bool {

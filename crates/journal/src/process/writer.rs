@@ -248,6 +248,10 @@ impl Journal for Writer {
         self.has_accepted_loss
     }
 
+    fn is_restoring(&self) -> bool {
+        self.has_accepted_loss
+    }
+
     fn mark_as_old(&mut self) {
         self.marks_as_old = true;
         self.demand_commit();

@@ -236,6 +236,10 @@ impl Journal for Tee<'_> {
         self.journal.has_accepted_loss()
     }
 
+    fn is_restoring(&self) -> bool {
+        self.journal.is_restoring()
+    }
+
     fn mark_as_old(&mut self) {
         self.journal.mark_as_old();
     }
