@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_wire::{Now, Time};
 
-use crate::routes::Profile;
+use crate::routes::{MARKS, Profile};
 
 /// Changes closer together than this share an announcement.
 const SPACING: Duration = Duration::from_millis(250);
@@ -15,8 +15,8 @@ const SPREADING: Duration = Duration::from_secs(3);
 pub(crate) struct Announcer {
     /// The last profile that was journalled, and its sequence.
     pub last: Option<(u64, Profile)>,
-    /// A release made it that kept no record of its clients' packets. The same profile now gives other bytes.
-    pub predates_records: bool,
+    /// The marks that it had. With others, the same profile gives other bytes.
+    pub marks: u8,
     has_announced: bool,
     due: Option<Time>,
     earliest: Time,
@@ -27,7 +27,7 @@ impl Default for Announcer {
     fn default() -> Self {
         Self {
             last: None,
-            predates_records: false,
+            marks: MARKS,
             has_announced: false,
             due: Some(Time(0)),
             earliest: Time(0),
@@ -64,7 +64,8 @@ impl Announcer {
     ) -> Option<(u64, Profile)> {
         self.due.take_if(|due| *due <= now.time)?;
         let (profile, is_first) = (profile(), !std::mem::replace(&mut self.has_announced, true));
-        let is_outdated = std::mem::take(&mut self.predates_records) || (is_first && has_accepted_loss);
+        let is_outdated =
+            std::mem::replace(&mut self.marks, MARKS) != MARKS || (is_first && has_accepted_loss);
         if !is_outdated && self.last.as_ref().is_some_and(|(_, last)| *last == profile) {
             return self.last.clone().filter(|_| is_first);
         }

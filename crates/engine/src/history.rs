@@ -13,6 +13,7 @@ use crate::business::{Action, Id, Invoice, Review};
 pub(crate) use crate::failure::Failure;
 use crate::failure::LoggedAttempt;
 use crate::order::Order;
+use crate::origin::Origin;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -81,6 +82,17 @@ pub struct Payment {
     /// Its owner has asked to stop it. The state says whether that was in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancelled: bool,
+    #[serde(skip)]
+    pub news: News,
+}
+
+/// Why a payment's row was last written, and so which event that is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum News {
+    #[default]
+    Ended,
+    /// Money has come back to its account.
+    Returned,
 }
 
 impl Payment {
@@ -151,6 +163,8 @@ pub struct Receipt {
     /// What an outside sender is told that its connection has brought. Only that sender's close restarts it.
     #[serde(skip)]
     pub(crate) stream_total: Total,
+    #[serde(skip)]
+    pub(crate) origin: Option<Box<Origin>>,
 }
 
 impl Receipt {

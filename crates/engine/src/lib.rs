@@ -21,6 +21,8 @@ mod lazy_set;
 mod link;
 mod node;
 mod order;
+#[allow(dead_code, reason = "returns and statuses are about to use it")]
+mod origin;
 mod payee;
 mod payments;
 pub mod prices;
@@ -41,7 +43,7 @@ mod view;
 pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use event::Event;
 pub use failure::{Failure, LoggedAttempt, RouteHop};
-pub use history::{Activity, Credit, Payment, PaymentState, Payout, PayoutState, Receipt, own_account};
+pub use history::{Activity, Credit, News, Payment, PaymentState, Payout, PayoutState, Receipt, own_account};
 pub use node::{Engine, Node};
 pub use payee::{Bill, Payee};
 pub use payments::{Invitations, PreparedOrder, Preparer, StreamDetails};

@@ -104,8 +104,8 @@ impl Node {
             .announcer
             .poll(cx.now, cx.journal.has_accepted_loss(), || profile(&self.books, &self.settings))
         {
-            let durable_at =
-                Record::Announced(sequence, Cow::Borrowed(&profile), true).append(cx, Urgency::Now);
+            let durable_at = Record::Announced(sequence, Cow::Borrowed(&profile), self.announcer.marks)
+                .append(cx, Urgency::Now);
             self.gate.hold(durable_at, Held::Announcement(Box::new((sequence, profile))));
         }
         self.routes.poll(cx.now, &mut |peer, bytes| self.links.send_to(cx, peer, &Frame::Gossip(bytes)));

@@ -70,8 +70,8 @@ impl Node {
             Record::ApiTokens(tokens) => self.tokens.api = Some(tokens),
             Record::Filed(change) => self.unstarted.replay_filed(change.into_owned()),
             Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
-            Record::Announced(sequence, profile, keeps_records) => {
-                self.announcer.predates_records = !keeps_records;
+            Record::Announced(sequence, profile, marks) => {
+                self.announcer.marks = marks;
                 self.announcer.last = Some((sequence, profile.into_owned()))
             }
             Record::Prices(record) => self.prices.replay(record),
@@ -99,7 +99,7 @@ impl Node {
             link.replies.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
         }
         if let Some((sequence, profile)) = &self.announcer.last {
-            write(Record::Announced(*sequence, Cow::Borrowed(profile), !self.announcer.predates_records));
+            write(Record::Announced(*sequence, Cow::Borrowed(profile), self.announcer.marks));
         }
         self.payments
             .checkpoint()

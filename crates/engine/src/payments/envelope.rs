@@ -10,6 +10,7 @@ use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, Payer, Unpayable};
 use crate::order::Order;
+use crate::origin::Origin;
 
 /// STREAM frame types that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
@@ -18,6 +19,8 @@ const PARTICULARS_FRAME: u8 = 0x72;
 const WHOLE_FRAME: u8 = 0x73;
 const AIM_FRAME: u8 = 0x74;
 const UNPAID_FRAME: u8 = 0x75;
+const NOTE_FRAME: u8 = 0x76;
+const ORIGIN_FRAME: u8 = 0x77;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +46,9 @@ pub(super) struct Terms {
     /// The whole payment's amount, if more is to follow and no other frame says how much. It has its own too.
     #[serde(skip)]
     pub whole: Option<Total>,
+    /// Only a remittance has this frame.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +142,7 @@ impl Envelope {
             .chain(terms.and_then(|terms| terms.stripe).map(|stripe| frame(STRIPE_FRAME, &stripe)))
             .chain(terms.and_then(|terms| terms.particulars.as_ref()).map(|it| frame(PARTICULARS_FRAME, it)))
             .chain(terms.and_then(|terms| terms.whole).map(|whole| frame(WHOLE_FRAME, &whole)))
+            .chain(terms.and_then(|terms| terms.origin).map(|origin| frame(ORIGIN_FRAME, &origin)))
             .collect();
         self.seal(&[], &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
@@ -167,6 +174,26 @@ impl Envelope {
             &[],
             &Packet { kind, sequence, amount: arrived.0, frames: vec![frame(TALLOW_FRAME, tally)] },
         )
+    }
+
+    pub fn seal_note(&self, note: &impl Serialize) -> SealedPart {
+        self.with_condition(self.seal_alone(Kind::Prepare, note))
+    }
+
+    pub fn open_note<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
+        contents(&self.open(Kind::Prepare, 0, sealed)?, NOTE_FRAME)
+    }
+
+    pub fn seal_answer(&self, answer: &impl Serialize) -> Vec<u8> {
+        self.seal_alone(Kind::Reject, answer)
+    }
+
+    pub fn open_answer<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
+        contents(&self.open(Kind::Reject, 0, sealed)?, NOTE_FRAME)
+    }
+
+    fn seal_alone(&self, kind: Kind, words: &impl Serialize) -> Vec<u8> {
+        self.seal(&[], &Packet { kind, sequence: 0, amount: 0, frames: vec![frame(NOTE_FRAME, words)] })
     }
 
     /// With what this bundle brought the receiver.
@@ -203,6 +230,7 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
         stripe: contents(packet, STRIPE_FRAME),
         particulars: contents(packet, PARTICULARS_FRAME),
         whole: contents(packet, WHOLE_FRAME),
+        origin: contents(packet, ORIGIN_FRAME),
         ..contents(packet, TALLOW_FRAME)?
     })
 }

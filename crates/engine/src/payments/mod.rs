@@ -21,7 +21,11 @@ mod lag;
 mod line;
 mod lowest_fees;
 mod node_window;
+#[allow(dead_code, reason = "returns and statuses are about to use it")]
+mod notes;
 mod orders;
+#[allow(dead_code, reason = "returns and statuses are about to use it")]
+mod origin;
 mod outcome;
 mod outside;
 mod plan;
@@ -54,6 +58,7 @@ use self::lag::Lag;
 use self::line::Line;
 use self::lowest_fees::LowestFees;
 use self::node_window::NodeWindow;
+use self::notes::Asked;
 use self::outside::{Connections, Misses};
 pub use self::outside::{Invitations, StreamDetails};
 use self::prepared::Sealing;
@@ -116,6 +121,7 @@ pub(crate) struct Payments {
     journal_lag: Lag,
     window: NodeWindow,
     probes: HashMap<EntryKey, Probe>,
+    notes: HashMap<EntryKey, Asked>,
     invitations: Invitations,
     connections: Connections,
     /// The receipts of the pending payments that are to their own accounts, each with its payment's key.
@@ -153,6 +159,7 @@ impl Payments {
             journal_lag: Lag::default(),
             window: NodeWindow::default(),
             probes: HashMap::new(),
+            notes: HashMap::new(),
             invitations: Invitations::new(key),
             connections: Connections::default(),
             own_swaps: HashMap::new(),

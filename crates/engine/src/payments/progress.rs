@@ -10,8 +10,9 @@ use super::envelope::{Envelope, Particulars, SealedPart, StripeTerms, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
 use crate::frame::{Hop, MAX_PARTS};
-use crate::history::{Payment, PaymentState};
+use crate::history::{News, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
+use crate::origin::Origin;
 use crate::payee::Payee;
 pub(crate) use crate::store::{Attempt, Progress};
 use crate::store::{Outside, Stripe};
@@ -56,6 +57,7 @@ impl Progress {
             fee: Total::ZERO,
             attempt_log: Vec::new(),
             cancelled: false,
+            news: News::Ended,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);
         let (receiver, attempts, charge, volley_end, worst_rate, is_stopped, is_disputed) =
@@ -73,6 +75,7 @@ impl Progress {
             worst_rate,
             is_stopped,
             is_disputed,
+            is_remittance: false,
         }
     }
 
@@ -213,7 +216,7 @@ impl Progress {
     /// `ahead` are some of its parts from the second on, if they are sealed already.
     pub(super) fn seal(
         &self,
-        home: NodeId,
+        (home, origin): (NodeId, Option<Origin>),
         envelope: &Envelope,
         attempt: &Attempt,
         ahead: Vec<SealedPart>,
@@ -245,6 +248,7 @@ impl Progress {
             memo: order.memo.clone(),
             particulars: Particulars::of(home, order),
             whole: is_unsaid.then(|| self.principal()),
+            origin,
         };
         let (parts, mut ahead) = (u64::from(attempt.parts), ahead.into_iter());
         // Hops round a bundle's sum, and then share it out, which can move a step from one packet to the next.

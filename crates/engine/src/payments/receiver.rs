@@ -51,6 +51,9 @@ impl Payments {
         }
         let envelope = self.envelope_for(cx, host, passage.upstream, bundle)?;
         let Some(opened) = open(&envelope, bundle) else {
+            if let Some(note) = bundle.parts.first().and_then(|part| envelope.open_note(part.data)) {
+                return self.receive_note(cx, host, delivery, (&envelope, note));
+            }
             let preimage = open_probe(&envelope, bundle).ok_or_else(unexpected)?;
             host.parts.charge_errand(cx.now.time, passage.upstream)?;
             host.parts
@@ -114,6 +117,9 @@ impl Payments {
             }
             self.afford_receipt(cx, host, passage, to)?;
             self.secrets.note_payment(destination);
+            if would_begin {
+                receipt.origin = opened.terms.origin.map(Box::new);
+            }
             if let Some(particulars) = particulars {
                 receipt.invoice = particulars.invoice;
                 receipt.payer.clone_from(&particulars.payer);

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{SecretKey, WallTime, hmac, sha256, with_encoded};
+use tallow_wire::{ExchangeKey, SecretKey, WallTime, hmac, sha256, with_encoded};
 
 use crate::address::Address;
 use crate::business::{Id, QuoteId, Tariff};
@@ -51,6 +51,12 @@ impl Seals {
             return Ok(quote.tariff);
         };
         Err(Refusal::Invalid(cause.into()))
+    }
+
+    /// Makes a payment's key into the ticket for its receiver, and the ticket back into the key.
+    pub fn pad(&self, id: Id, receiver: &ExchangeKey, bytes: [u8; 16]) -> [u8; 16] {
+        let pad = self.seal(&("ticket", id.bytes, receiver));
+        std::array::from_fn(|index| bytes[index] ^ pad[index])
     }
 
     fn seal(&self, value: &impl Serialize) -> [u8; 16] {

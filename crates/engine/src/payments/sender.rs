@@ -78,6 +78,7 @@ impl Payments {
             // A payment that is written off may leave a bundle of nothing behind.
             let Some(mut sending) = self.sending.remove(&key) else {
                 self.absorb_probe(cx, host, &key, &outcome);
+                self.absorb_note(cx, host, &key, &outcome);
                 continue;
             };
             self.absorb(cx, host, &mut sending, number, outcome);

@@ -40,6 +40,7 @@ impl Payments {
         sending: &mut Sending,
     ) -> Result<(), Stuck> {
         let now = cx.now.time;
+        host.learn_receiver(&mut sending.progress);
         let lowest_fee = sending.lowest_fee(now, &self.fees);
         let planned = if sending.progress.is_offering() {
             self.plan_offer(cx, host, sending)
@@ -265,7 +266,8 @@ impl Payments {
             progress.payment.id =
                 progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
         }
-        let sealed = progress.seal(host.parts.id, envelope, attempt, sealed_ahead);
+        let sealed =
+            progress.seal((host.parts.id, self.origin_of(progress, key)), envelope, attempt, sealed_ahead);
         let mut parts = Vec::from_iter(sealed.iter().map(|(amount, part)| Part {
             amount: *amount,
             condition: part.condition,

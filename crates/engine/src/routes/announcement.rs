@@ -15,8 +15,11 @@ use super::{NodeInfo, Profile};
 
 const VERSION: u8 = 2;
 const PURPOSE: &str = "announcement";
-/// A bit of the extension's first byte.
+/// Bits of the extension's first byte.
 const KEEPS_RECORDS: u8 = 1;
+const KNOWS_REMITTANCES: u8 = 2;
+/// Those that this release sets.
+pub(crate) const MARKS: u8 = KEEPS_RECORDS | KNOWS_REMITTANCES;
 const SIGNATURE_BYTES: usize = 64;
 /// Above the size of an announcement with the most lanes and methods.
 pub(super) const MAX_ANNOUNCEMENT_BYTES: usize = 62 * 1024;
@@ -32,7 +35,7 @@ struct Body<'a> {
     sequence: u64,
     #[serde(borrow)]
     terms: Terms<'a>,
-    /// Signed and relayed with the rest. This version reads only one bit of it.
+    /// Signed and relayed with the rest. This version reads only its first byte.
     #[serde(with = "serde_bytes")]
     extension: &'a [u8],
 }
@@ -49,7 +52,7 @@ pub(super) struct Announcement {
 
 impl Announcement {
     pub fn sign(key: &SecretKey, sequence: u64, profile: &Profile) -> Self {
-        Self::sign_extended(key, sequence, profile, &[KEEPS_RECORDS])
+        Self::sign_extended(key, sequence, profile, &[MARKS])
     }
 
     pub fn sign_extended(key: &SecretKey, sequence: u64, profile: &Profile, extension: &[u8]) -> Self {
@@ -109,8 +112,16 @@ impl Announcement {
 
     pub fn info(&self) -> Option<NodeInfo> {
         let Body { key, exchange_key, sequence, terms, extension } = self.body();
-        let keeps_records = extension.first().is_some_and(|bits| bits & KEEPS_RECORDS != 0);
-        self.is_genuine().then_some(NodeInfo { key, exchange_key, fee: terms.fee, sequence, keeps_records })
+        let [keeps_records, knows_remittances] = [KEEPS_RECORDS, KNOWS_REMITTANCES]
+            .map(|mark| extension.first().is_some_and(|bits| bits & mark != 0));
+        self.is_genuine().then_some(NodeInfo {
+            key,
+            exchange_key,
+            fee: terms.fee,
+            sequence,
+            keeps_records,
+            knows_remittances,
+        })
     }
 
     fn body(&self) -> Body<'_> {

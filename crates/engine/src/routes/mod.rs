@@ -43,6 +43,7 @@ use tallow_money::Amount;
 use tallow_wire::{Malformed, NodeId, Now, SecretKey, Time};
 
 use announcement::Announcement;
+pub(crate) use announcement::MARKS;
 use finder::Finder;
 use gossip::Gossip;
 pub use message::MAX_GOSSIP_BYTES;

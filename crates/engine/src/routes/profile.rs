@@ -53,4 +53,6 @@ pub struct NodeInfo {
     pub sequence: u64,
     /// It pays a client only against its record of the packet, and can open a sealed reimbursement.
     pub keeps_records: bool,
+    /// It answers notes, gathers the pieces of an atomic payment, and takes a payee.
+    pub knows_remittances: bool,
 }

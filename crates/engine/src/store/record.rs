@@ -72,8 +72,8 @@ pub(crate) enum Record<'a> {
     /// Only up to version 3, which kept a copy of the settings file: a change to that.
     Filed(Cow<'a, Change>),
     Frozen(PublicKey, bool),
-    /// With whether the announcement said that the node keeps a record of its clients' packets.
-    Announced(u64, Cow<'a, Profile>, bool),
+    /// With the marks that the announcement had.
+    Announced(u64, Cow<'a, Profile>, u8),
     Prices(prices::Record),
     Funding(FundingRecord),
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
@@ -202,6 +202,8 @@ pub(crate) struct Progress {
     pub is_stopped: bool,
     /// An outside receiver accepted a packet's minimum and then reported less, so the payment cannot be complete.
     pub is_disputed: bool,
+    /// Its order asks for what only a remittance has, and its receiver has announced that it knows them.
+    pub is_remittance: bool,
 }
 
 #[derive(Clone, Debug)]

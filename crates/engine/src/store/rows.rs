@@ -96,6 +96,7 @@ impl Receipt {
                 memo,
                 volley: (0, 0),
                 stream_total: Total::ZERO,
+                origin: None,
             },
         )
     }

@@ -4,6 +4,7 @@ use super::*;
 use crate::address::Address;
 use crate::business::{Action, Id, Invoice, Payer};
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
+use crate::origin::Origin;
 use crate::statement::Booking;
 use crate::store::ClosedAccounts;
 use crate::store::HistoryRow;
@@ -71,6 +72,15 @@ layout!(
         intended: Option<Total>,
         #[since(4, false)]
         short: bool,
+        #[since(4, None)]
+        origin: Option<Box<Origin>>,
+    }
+);
+layout!(
+    struct Origin {
+        node: NodeId,
+        method: Method,
+        ticket: [u8; 16],
     }
 );
 layout!(

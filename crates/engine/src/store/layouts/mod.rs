@@ -59,7 +59,8 @@ layout!(enum<'a> Record<'a> {
     75 => Versions(versions: Versions),
     76 => ApiTokens(tokens: ApiTokens),
     9 => Frozen(peer: PublicKey, frozen: bool),
-    10 => Announced(sequence: u64, profile: Cow<'a, Profile>, #[since(3, false)] keeps_records: bool),
+    // Version 3 had a flag here, which has the byte of the first mark.
+    10 => Announced(sequence: u64, profile: Cow<'a, Profile>, #[since(3, 0)] marks: u8),
     11 => Prices(record: crate::prices::Record),
     12 => Funding(record: FundingRecord),
     13 => ClosedUntil(until: WallTime),

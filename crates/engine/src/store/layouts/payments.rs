@@ -4,7 +4,7 @@ use crate::business::{Id, Payer, QuoteId, Tariff};
 use crate::failure::{LoggedAttempt, RouteHop};
 use crate::frame::Hop;
 use crate::frame::PacketId;
-use crate::history::{Failure, Payment, PaymentState};
+use crate::history::{Failure, News, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Bill, Payee, StreamDetails};
 use crate::store::{Attempt, Outside, Stage, Stripe};
@@ -71,6 +71,8 @@ layout!(
         is_for_due: bool,
         #[since(4, None)]
         reported: Option<Total>,
+        #[since(4, News::Ended)]
+        news: News,
     }
 );
 layout!(
@@ -90,6 +92,7 @@ layout!(
         method: Method,
     }
 );
+layout!(enum News { 0 => Ended, 1 => Returned });
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned });
 layout!(
     struct Failure {
@@ -118,6 +121,8 @@ layout!(
         is_stopped: bool,
         #[since(3, false)]
         is_disputed: bool,
+        #[since(4, false)]
+        is_remittance: bool,
     }
 );
 layout!(

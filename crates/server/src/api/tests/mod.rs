@@ -194,6 +194,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         fee: Default::default(),
         attempt_log: Vec::new(),
         cancelled: false,
+        news: Default::default(),
     };
     caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();
 }

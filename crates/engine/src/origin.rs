@@ -1,0 +1,23 @@
+//! The way from a remittance's receiver back to its sender.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::Method;
+use tallow_wire::NodeId;
+
+use crate::business::Id;
+
+/// Where a remittance came from, by its sender's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub node: NodeId,
+    pub method: Method,
+    /// It means something only to that node.
+    pub ticket: [u8; 16],
+}
+
+/// Names a payment to its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Recall {
+    pub id: Id,
+    pub ticket: [u8; 16],
+}

@@ -1,0 +1,182 @@
+//! Notes: a question that one node seals for another, and its sealed answer.
+//!
+//! A note is a packet of nothing, and its answer comes in a Reject, so no node on the way writes anything. Any of them
+//! can drop or repeat it. So whoever asks must ask again, and a note that is heard twice must act once.
+
+use serde::{Deserialize, Serialize};
+use tallow_ilp::{Code, Reject};
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Amount, Method, Ppm, Total};
+use tallow_wire::{ExchangeKey, Time};
+
+use super::Payments;
+use super::envelope::{Envelope, sender_of};
+use super::host::Host;
+use super::plan::Shipment;
+use super::progress::expiry;
+use crate::address::Address;
+use crate::frame::{Bundle, Hop, Part, Rejection};
+use crate::history::own_account;
+use crate::origin::Recall;
+use crate::routes::{self, Path, Want};
+use crate::switch::{Delivery, Outcome, Reception, lesson};
+use crate::upstream::Upstream;
+
+/// A variant's place is its number on the wire, here and in [`Answer`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Note {
+    /// To a payment's sender: what must the rest of its return bring?
+    Minimum(Recall),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Answer {
+    /// The note names nothing that this node can answer for now.
+    Unknown,
+    Minimum(Total),
+}
+
+/// What waits for an answer.
+#[derive(Debug)]
+pub(super) enum Asker {
+    Return(EntryKey),
+}
+
+/// A note in flight.
+#[derive(Debug)]
+pub(super) struct Asked {
+    asker: Asker,
+    envelope: Envelope,
+    path: Path,
+    since: Time,
+}
+
+impl Payments {
+    /// The answer leaves once all that this round has journalled is durable.
+    fn answer_note(
+        &mut self,
+        _cx: &mut Context<'_>,
+        _host: &mut Host<'_>,
+        _delivery: &Delivery<'_>,
+        _from: ExchangeKey,
+        note: Note,
+    ) -> Answer {
+        match note {
+            Note::Minimum(_) => Answer::Unknown,
+        }
+    }
+
+    /// `None` if the note or its answer was lost on the way.
+    fn on_answer(
+        &mut self,
+        _cx: &mut Context<'_>,
+        _host: &mut Host<'_>,
+        asker: Asker,
+        _answer: Option<Answer>,
+    ) {
+        match asker {
+            Asker::Return(_) => {}
+        }
+    }
+
+    /// Returns whether it has left. If so, [`Payments::on_answer`] follows once, unless the node restarts.
+    pub(super) fn send_note(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        from: Method,
+        to: &Address,
+        note: Note,
+        asker: Asker,
+    ) -> bool {
+        let mut send = |asker| {
+            let want = Want { from, to: to.node, to_method: to.method, avoid: &[] };
+            let path = host.plan(cx, &Shipment::of_nothing(want)).ok()?.path;
+            let (since, id) = (cx.now.time, host.switch.fresh_id());
+            let key = u128::from(id.0).to_le_bytes();
+            let announced = || Some(host.parts.routes.node(to.node)?.exchange_key);
+            let receiver = self.secrets.receiver(to.node, announced)?;
+            let destination = &self.secrets.preparer.destination(to, &key);
+            let envelope = self.secrets.envelope(&receiver, destination)?;
+            let sealed = envelope.seal_note(&note);
+            let hops = path.steps.iter().map(|step| Hop {
+                node: step.node,
+                method: step.method,
+                least: Amount::ZERO,
+            });
+            let bundle = Bundle {
+                id,
+                deadline: since + expiry(hops.len()),
+                resent: false,
+                handover: Default::default(),
+                method: from,
+                route: hops.collect(),
+                destination,
+                parts: vec![Part { amount: Amount::ZERO, condition: sealed.condition, data: &sealed.data }],
+            };
+            let upstream = Upstream::Payment { account: own_account(), method: from, key, number: 0 };
+            match host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()? {
+                Some(delivery) => _ = self.deliver(cx, host, &delivery).ok()?,
+                None => host.switch.let_leave(cx, &mut host.parts, id),
+            }
+            self.notes.insert(key, Asked { asker, envelope, path, since });
+            Some(())
+        };
+        send(asker).is_some()
+    }
+
+    pub(super) fn receive_note(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        delivery: &Delivery<'_>,
+        (envelope, note): (&Envelope, Note),
+    ) -> Result<Reception, Rejection> {
+        host.parts.charge_errand(cx.now.time, delivery.passage.upstream)?;
+        let from = sender_of(delivery.bundle.destination).expect("the envelope was made from it");
+        let data = envelope.seal_answer(&self.answer_note(cx, host, delivery, from, note));
+        Ok(Reception::Declined(Reject { data, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") }))
+    }
+
+    /// Ignores an outcome that is not a note's.
+    pub(super) fn absorb_note(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: &EntryKey,
+        outcome: &Outcome,
+    ) {
+        let Some(Asked { asker, envelope, path, since }) = self.notes.remove(key) else { return };
+        let answer = outcome.rejection().and_then(|rejection| envelope.open_answer(&rejection.reject.data));
+        let taught = match outcome.rejection().filter(|_| answer.is_none()) {
+            Some(rejection) => lesson(rejection),
+            None => routes::Outcome::Delivered { shortfall: Ppm(0), took: cx.now.time.since(since) },
+        };
+        host.parts.routes.report(cx.now, &path, taught);
+        self.on_answer(cx, host, asker, answer);
+    }
+}
+
+impl<'a> Shipment<'a> {
+    pub(super) fn of_nothing(want: Want<'a>) -> Self {
+        Self {
+            want,
+            proven: None,
+            account: None,
+            value: Total::ZERO,
+            divisible: false,
+            unbegun: None,
+            unbegun_cost: None,
+            exact: None,
+            packet: Amount::MAX,
+            taken_lanes: &[],
+            flights: &[],
+            minimum: Some((Total::ZERO, Total(1))),
+            max_fee: Ppm::WHOLE,
+            slippage: None,
+            sets_minimum: false,
+            is_wide: false,
+            own_account: None,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! How the receiver of a remittance reaches its sender, and how the sender knows which payment is meant.
+//!
+//! The ticket is the payment's key, hidden under a pad that depends on the payment's id and on its receiver's key. So
+//! the sender stores nothing for it, and it is of no use to a relay, which sees the id.
+
+use tallow_journal::{Context, EntryKey};
+use tallow_wire::{ExchangeKey, NodeId};
+
+use super::host::Host;
+use super::{Payments, Progress};
+use crate::address::Address;
+use crate::history::{Activity, Payment, Receipt, own_account};
+use crate::order::Order;
+use crate::origin::{Origin, Recall};
+
+impl Origin {
+    /// Where notes and returns go.
+    pub fn address(&self) -> Address {
+        Address { node: self.node, method: self.method, account: own_account() }
+    }
+}
+
+impl Receipt {
+    pub(crate) fn recall(&self) -> Option<Recall> {
+        Some(Recall { id: self.id?, ticket: self.origin.as_ref()?.ticket })
+    }
+}
+
+impl Order {
+    /// Whether it asks for more than a receiver of 0873548 can do.
+    pub(crate) fn is_remittance(&self) -> bool {
+        false
+    }
+}
+
+impl Host<'_> {
+    /// `None` until the node's announcement has come.
+    pub(super) fn knows_remittances(&mut self, node: NodeId) -> Option<bool> {
+        Some(node == self.parts.id || self.parts.routes.node(node)?.knows_remittances)
+    }
+
+    /// Before each plan. What the first bundle was sealed with holds for all.
+    pub(super) fn learn_receiver(&mut self, progress: &mut Progress) {
+        if progress.payment.attempts == 0 && progress.payment.order.is_remittance() {
+            progress.is_remittance = self.knows_remittances(progress.exit().0) == Some(true);
+        }
+    }
+}
+
+impl Payments {
+    /// `None` unless the payment is a remittance that has its keys.
+    pub(super) fn origin_of(&self, progress: &Progress, key: EntryKey) -> Option<Origin> {
+        let (id, receiver) = progress.payment.id.zip(progress.receiver).filter(|_| progress.is_remittance)?;
+        let ticket = self.seals.pad(id, &receiver, key);
+        Some(Origin { node: self.secrets.home, method: progress.payment.order.from, ticket })
+    }
+
+    /// The payment, pending or ended, if `from` is its receiver.
+    pub(super) fn recalled(
+        &self,
+        cx: &mut Context<'_>,
+        from: &ExchangeKey,
+        recall: &Recall,
+    ) -> Option<(EntryKey, Box<Payment>)> {
+        let key = self.seals.pad(recall.id, from, recall.ticket);
+        let payment = match self.sending.get(&key) {
+            Some(sending) => sending.progress.payment.clone().into(),
+            // A stranger chose the ticket, so it may name a row that is no activity.
+            None => match Activity::read(&cx.journal.find(&key)?) {
+                Ok(Activity::Sent(payment)) => payment,
+                _ => return None,
+            },
+        };
+        (payment.id == Some(recall.id)).then_some((key, payment))
+    }
+}
