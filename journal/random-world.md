@@ -74,7 +74,7 @@ inputs, but a fresh draw of twenty would probably score nearer the first figure.
 | [waiting-maker-keeps-swaps-room](bugs/waiting-maker-keeps-swaps-room.md) | The recount, in the first 100 seeds |
 | [written-off-payment-ends-partial](bugs/written-off-payment-ends-partial.md) | `trading` |
 | [maker-through-another-counts-as-room](bugs/maker-through-another-counts-as-room.md) | `limits` |
-| [large-order-cannot-pay-crumb](bugs/large-order-cannot-pay-crumb.md), which is open | `bills` |
+| [large-order-cannot-pay-crumb](bugs/large-order-cannot-pay-crumb.md) | `bills` |
 
 ## Seeds that still fail
 
@@ -82,7 +82,6 @@ Seeds 50,001 to 53,000 ran at 3c0053a3, and 15 failed. The 20,000 clean seeds th
 
 | Seed | Shows | As far as is known |
 |---|---|---|
-| 50155, 50611 and six others | `bills`: the rest of an invoice is not paid in a calm world | Some are the open bug of crumbs, which the script now knows under any last cause. In the two named, a rest of one billionth of a dollar fails with R01 on a route of several hops |
 | 50383 | Rule 4: a payer owes more than its timely Fulfills | It follows a jump of 400 days. Not traced: the node or the witness is wrong |
 | 50724 | An outside receiver has one packet more than a `complete` payment sent | A node on its way was put back and accepted the loss. It seems to have said "did not arrive" of a packet that it had passed on |
 | 50836 | The operator cannot charge a doubt | A node performs `never-fund`, so the reimbursement may have no way. Not traced |

@@ -5,4 +5,4 @@
 - **Cause:** The sender scaled its probe down to a billionth of a dollar, which rounding on the way turns into nothing.
 - **Fix:** The last packet for a Tallow invoice in another asset has the floor of one that fills a receiver's room: 0.00001 in both assets, or a millionth of the order's amount if that is less.
 - **Test:** `connectors/crumb-of-invoice-cannot-be-paid`.
-- **Cost:** The payer of such a crumb pays up to a millionth of its amount.
+- **Since:** [The route sizes that packet](large-order-cannot-pay-crumb.md), and the floor is gone.

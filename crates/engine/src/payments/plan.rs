@@ -621,7 +621,7 @@ impl Plan {
             .map(|((step, amount), gives)| (step.node, (step.method, gives), amount))
     }
 
-    fn is_dust(&self) -> bool {
+    pub fn is_dust(&self) -> bool {
         self.value > Amount::ZERO && self.stages().any(|amount| amount < SMALLEST_SAMPLE)
     }
 

@@ -163,7 +163,7 @@ impl Payments {
         &self,
         cx: &Context<'_>,
         host: &mut Host<'_>,
-        sending: &Sending,
+        sending: &mut Sending,
         lowest_fee: Option<Ppm>,
     ) -> Result<Plan, Stuck> {
         let taken_lanes = self.taken_lanes(sending);
@@ -178,10 +178,15 @@ impl Payments {
                 sending.window.total(),
             );
         }
-        let plan = host.plan(cx, &shipment)?;
+        let planned = host.plan(cx, &shipment);
         if sending.progress.outside.is_some() {
-            return Ok(host.in_whole_units(cx, &sending.progress, &shipment, plan));
+            let Some(plan) = host.plan_crumb(cx, sending, &shipment, &planned) else {
+                return Ok(host.in_whole_units(cx, &sending.progress, &shipment, planned?));
+            };
+            sending.carry_crumb(&plan);
+            return Ok(plan);
         }
+        let plan = planned?;
         let rest = unsent.saturating_sub(plan.value.total());
         let crumb = Amount(sending.largest_piece.max(plan.value).0 / CRUMB).total();
         if Total::ZERO < rest && rest < crumb && plan.value > Amount::ZERO {

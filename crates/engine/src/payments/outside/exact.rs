@@ -95,7 +95,7 @@ impl Progress {
     }
 
     /// Whether it goes to a Tallow node's own receiver, and nobody outside the mesh carries it.
-    fn ends_in_mesh(&self) -> bool {
+    pub(super) fn ends_in_mesh(&self) -> bool {
         self.outside.as_ref().is_some_and(|outside| {
             let node = Address::split(&outside.details.destination).map(|(address, _)| address.node);
             self.is_quoted() && !outside.has_carrier() && node == Some(outside.exit.0)
@@ -139,15 +139,10 @@ impl Progress {
         let most = self.payment.minimum.filter(|minimum| *minimum > wanted);
         let most = most.map_or(Total::MAX, |minimum| principal.share(wanted, minimum, Round::Up));
         let converts = self.payment.outside_asset != Some(self.payment.order.from.asset());
-        // A crumb would convert to nothing, so a Tallow node's invoice takes it in a larger packet.
-        let takes_more = converts && outside.details.due() == Some(wanted) && !outside.has_carrier();
-        let carrier = Some(outside.least_packet(self.payment.order.amount, attempt, reply))
-            .filter(|carrier| takes_more && Total::ZERO < rest && rest < *carrier);
-        let cost = |rest: Total| self.payment.sent + rest.min(Total::MAX);
-        outside.cost = Some(carrier.map_or(cost(rest).min(most), cost));
+        outside.cost = Some((self.payment.sent + rest.min(Total::MAX)).min(most));
         // A smaller packet takes less of a maker's ladder, so it gets a better rate and would bring too much.
         let is_smaller = Total::ZERO < rest && rest.0 < value.0 - value.0 / SAME_SIZE;
-        outside.needs_probe = converts && is_smaller && carrier.is_none();
+        outside.needs_probe = converts && is_smaller;
     }
 
     /// Ends the payment if its least unit would bring more than is lacking, and more than the receiver has `room` for.

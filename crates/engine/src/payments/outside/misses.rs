@@ -91,8 +91,9 @@ impl Invoice {
         let (Offer { arrived, least, aim, dust, overpay }, room) = (offer, self.room());
         // Its sender counts on its minimum.
         let trimmed = |to: Amount| arrived.min(to.max(least));
-        // A Tallow payer can fit any rest but a crumb.
-        let carrier = self.largest_carrier(dust).unwrap_or(room).total();
+        // A Tallow payer can fit any rest but a crumb. One unit of its asset may be worth more than this node's dust.
+        let coarse = dust.max(self.tolerance(None));
+        let carrier = self.largest_carrier(coarse).unwrap_or(room).total();
         let most = (room.total() + self.tolerance(overpay)).min(aim.map_or(Total::MAX, |_| carrier));
         let credit = match aim {
             None if self.is_exact_share(arrived, least, delivered)
@@ -106,7 +107,7 @@ impl Invoice {
             Some(aim) if aim > Amount::ZERO && aim.total() <= carrier + self.crumb() + self.crumb() => {
                 let credit = trimmed(aim.min(room));
                 let is_near = arrived.saturating_sub(credit).total()
-                    <= Total(credit.total().0 / MAX_SURPLUS_PART).max(dust.total());
+                    <= Total(credit.total().0 / MAX_SURPLUS_PART).max(coarse.total());
                 is_near.then_some(credit)?
             }
             // It has yet to hear what is due, and can then do better.

@@ -4,6 +4,7 @@
 //! if its Fulfill comes back, or if the receiver's total shows that it arrived.
 
 mod change;
+mod crumb;
 mod doubt;
 mod exact;
 mod fair;

@@ -161,7 +161,7 @@ impl Sending {
     }
 
     /// The rest of the payment's goal or of the receiver's room, whichever is less. Zero if neither is known.
-    fn aim(&self) -> Amount {
+    pub(super) fn aim(&self) -> Amount {
         let due = self.progress.goal().map(|goal| goal.saturating_sub(self.progress.payment.delivered));
         due.map(Total::saturating_amount).into_iter().chain(self.sample.room).min().unwrap_or_default()
     }

@@ -157,7 +157,7 @@ impl Host<'_> {
 
 impl Outside {
     /// For a payment of `amount`, at the rate that the reply shows.
-    pub(super) fn least_packet(&self, amount: Total, attempt: &Attempt, reply: &Packet) -> Total {
+    fn least_packet(&self, amount: Total, attempt: &Attempt, reply: &Packet) -> Total {
         let passes =
             attempt.value.total().scale(SMALLEST_PACKET, self.in_billionths(reply.amount), Round::Up);
         passes.unwrap_or_default().max(SMALLEST_PACKET).min(Total(amount.0 / DUST))

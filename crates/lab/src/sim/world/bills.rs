@@ -38,16 +38,7 @@ pub async fn play(stage: Stage) -> Result<()> {
             let (payment, before) = (pay(&stage, *payer, &invoice, (part, wanted)).await?, invoice.received);
             invoice = *reply!(Invoice, stage.must(to, Business::Invoice { account, id: invoice.id }).await?);
             let is_complete = payment.state == PaymentState::Complete;
-            let is_refused =
-                !is_complete && payment.attempt_log.iter().any(|it| it.code.as_deref() == Some("F07"));
-            if is_refused && wanted < Total::unit(3) && payment.order.from != method {
-                stage.meet_open_bug("open bug: large-order-cannot-pay-crumb");
-            } else {
-                ensure!(
-                    is_complete || !stage.must_pass(payer.0, to),
-                    "nothing was in the way of {payment:?}"
-                );
-            }
+            ensure!(is_complete || !stage.must_pass(payer.0, to), "nothing was in the way of {payment:?}");
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
             // A hostile hop can pay for a packet itself.
             let told = before + payment.delivered;

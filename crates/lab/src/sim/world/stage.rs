@@ -318,12 +318,6 @@ impl Stage {
         *self.shared.state.borrow_mut().findings.counts.entry(what).or_default() += 1;
     }
 
-    /// Counts a bug that is still open, by the name of its page in `journal/bugs`. The script goes on.
-    pub fn meet_open_bug(&self, page: &'static str) {
-        self.tell(format_args!("it has met the open bug {page}"));
-        self.count(page);
-    }
-
     /// For the audit: what a customer paid its node, and what one got from it, in the node's home method.
     pub fn book(&self, node: usize, paid: Total, got: Total) {
         let mut state = self.shared.state.borrow_mut();

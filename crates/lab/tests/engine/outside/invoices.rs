@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tallow_engine::business::{self, Incoming, Invoice, InvoiceState, Opener};
 use tallow_engine::{Account, Change, Interledger, Payment, Refusal, Reply};
 use tallow_ilp::{Reject, condition_of};
+use tallow_lab::sim::Layout;
 use tallow_money::Total;
 use tallow_wire::WallTime;
 
@@ -389,6 +390,21 @@ fn an_invoice_that_lacks_a_crumb_stays_open_and_anyone_can_pay_the_rest() {
         let most = if is_node { "50" } else { "50.0005" }.parse().unwrap();
         assert_eq!(invoice.state, InvoiceState::Paid);
         assert!((Total::whole(50)..=most).contains(&invoice.received), "{invoice:?}");
+    }
+}
+
+#[test]
+fn a_crumb_is_paid_at_its_least_cost_past_many_relays() {
+    let (mut rig, first) = (Layout::new(&[(0, 1), (1, 3), (3, 4), (4, 5), (5, PAYEE)]).start(1), 1);
+    for (nonce, lacks) in (1..).zip([1, 2, 3, 7, 900]) {
+        let (_, name) = opened(Some(50), nonce);
+        let most = Amount(units(50).0 - lacks).to_string();
+        (0..3).for_each(|_| _ = offer(&mut rig, &name, first, &most).unwrap());
+        let ticket = begin(&mut rig, &name, first + nonce, 15, Minimum::Exact(Total(lacks.into())));
+        let (payment, invoice) = (rig.payment(ticket), read(&mut rig, &name).unwrap());
+        // Each relay's fee is rounded up to a billionth.
+        assert_eq!((payment.failure, payment.sent), (None, Amount(lacks + 4).total()));
+        assert_eq!((invoice.state, invoice.received), (InvoiceState::Paid, Total::whole(50)));
     }
 }
 
