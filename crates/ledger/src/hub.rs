@@ -1,5 +1,6 @@
 //! The hub as a state machine: frames in, records and frames out.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use tallow_journal::{Checkpoint, Context, JournalStatus, Lookup, Machine};
@@ -26,6 +27,8 @@ pub struct Hub {
     pub(crate) settings: Settings,
     /// Another instance's config may name another operator.
     pub(crate) has_standbys: bool,
+    /// Whom a start would find in office, by the log that was last checked.
+    pub(crate) operator_in_log: Cell<Option<PublicKey>>,
     /// What its methods carry after the `@`.
     pub(crate) name: Option<Name>,
     pub(crate) ledger: Ledger,
@@ -46,6 +49,7 @@ impl Hub {
         let (name, ledger, sessions, budgets, to_import, journal) = Default::default();
         Ok(Self {
             has_standbys: false,
+            operator_in_log: Cell::default(),
             settings,
             name,
             ledger,
@@ -311,8 +315,12 @@ impl Hub {
 
 impl Machine for Hub {
     fn check(&self, stored: &[&[u8]], _: &mut Lookup<'_>) -> Result<(), Malformed> {
-        let mut trial = Self::new(self.settings.clone()).expect("they passed before").named(self.name);
+        let mut trial = Self::new(self.settings.clone())
+            .expect("they passed before")
+            .named(self.name)
+            .with_standbys(self.has_standbys);
         stored.iter().try_for_each(|record| trial.replay(record))?;
+        self.operator_in_log.set(trial.operator());
         trial.check_replayed()
     }
 

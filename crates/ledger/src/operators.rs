@@ -18,9 +18,16 @@ impl Hub {
         self
     }
 
-    /// The key in office, once the hub has started.
-    pub fn operator(&self) -> PublicKey {
-        self.settings.operator
+    /// The key in office, also at a standby. None while a start would take the config's: the ledger is new, not yet read,
+    /// or of format version 2 or before.
+    pub fn operator(&self) -> Option<PublicKey> {
+        self.recorded_operator().or(self.operator_in_log.get())
+    }
+
+    fn recorded_operator(&self) -> Option<PublicKey> {
+        // A standby's config may have missed a change of key.
+        let may_be_stale = self.has_standbys && self.ledger.operators().contains(&self.settings.operator);
+        self.ledger.succession().last().copied().or(self.ledger.newest_operator().filter(|_| may_be_stale))
     }
 
     /// Puts the key in office. The old one is refused from its next request.
@@ -43,16 +50,11 @@ impl Hub {
         Ok(())
     }
 
-    /// The config counts only for a ledger that has nobody in office: a new one, or one of format version 2 or before.
     fn find_operator(&mut self, cx: &mut Context<'_>) {
-        if let Some(in_office) = self.ledger.succession().last() {
-            self.settings.operator = *in_office;
-            return;
+        self.settings.operator = self.recorded_operator().unwrap_or(self.settings.operator);
+        if self.ledger.succession().is_empty() {
+            self.put_in_office(cx, self.settings.operator);
         }
-        // A standby's config may have missed a change of key.
-        let (named, known) = (self.settings.operator, self.ledger.operators());
-        let may_be_stale = self.has_standbys && known.contains(&named);
-        self.put_in_office(cx, self.ledger.newest_operator().filter(|_| may_be_stale).unwrap_or(named));
     }
 
     fn put_in_office(&mut self, cx: &mut Context<'_>, key: PublicKey) {

@@ -19,7 +19,7 @@ use tokio::time::MissedTickBehavior;
 use utoipa::ToSchema;
 
 use crate::NodeHandle;
-use crate::config::FeedConfig;
+use crate::config::{FeedConfig, decode_text};
 use crate::fetch::{client_builder, read_up_to};
 
 const MAX_FEED_BYTES: usize = 256 * 1024;
@@ -120,8 +120,8 @@ fn read_file(path: &str) -> anyhow::Result<(Reading, Skipped)> {
 /// `modified` dates a document that has no `read_at`. A price of `null` is as good as none.
 pub fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<(Reading, Skipped)> {
     ensure!(bytes.len() <= MAX_FEED_BYTES, "the feed is over {MAX_FEED_BYTES} bytes");
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
-    let document: Document<'_> = serde_json::from_slice(text).context("the feed is not the JSON expected")?;
+    let text = decode_text(bytes)?;
+    let document: Document<'_> = serde_json::from_str(&text).context("the feed is not the JSON expected")?;
     let read_at = document.read_at.map(|ms| WallTime(ms as u64)).or(modified);
     let read_at = read_at.context("the feed needs read_at, in milliseconds since 1970")?;
     let (mut prices, mut skipped) = (BTreeMap::new(), BTreeMap::new());

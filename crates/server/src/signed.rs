@@ -1,4 +1,4 @@
-//! Orders that are signed with a node's or a hub's own key. They need no token and no journal, so they reach a process
+//! Orders that are signed with a process's own key. They need no token and no journal, so they reach a process
 //! that waits, and an operator who is locked out.
 //!
 //! They go over an abstract Unix socket, so a backup of the data folder meets no special file. The process sends a
@@ -43,6 +43,10 @@ pub enum Order {
     Vouch,
     /// Answers the [`tallow_journal::MirrorLists`] that the command is to write to the config.
     Mirrors(Option<tallow_journal::MirrorChange>),
+    /// Answers the journal's [`tallow_journal::MirrorLists`], and has a standby read the log again.
+    MirrorLists,
+    /// As SIGHUP. It answers once that is done, with what could not be put in force.
+    Reload,
     /// Answers, in sentences, what the config asks for that is not in force.
     ConfigProblems,
     /// For a node. A role that is not listed keeps its token.
@@ -72,10 +76,13 @@ struct Envelope {
 
 /// Gives the order to the process that runs from this config, on this machine.
 pub fn send<T: DeserializeOwned>(process: &ProcessConfig, order: &Order) -> anyhow::Result<T> {
-    let key = read_key(&process.key_file)?;
-    let stream = address(&key, &process.data).and_then(|address| UnixStream::connect_addr(&address));
-    let stream =
-        stream.with_context(|| format!("no process of this machine runs on {}", process.data.display()))?;
+    send_to(&process.key_file, &process.data, order)
+}
+
+pub fn send_to<T: DeserializeOwned>(key_file: &Path, data: &Path, order: &Order) -> anyhow::Result<T> {
+    let key = read_key(key_file)?;
+    let stream = address(&key, data).and_then(|address| UnixStream::connect_addr(&address));
+    let stream = stream.with_context(|| format!("no process of this machine runs on {}", data.display()))?;
     exchange(&stream, &key, order)
 }
 

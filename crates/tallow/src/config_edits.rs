@@ -1,25 +1,25 @@
 //! What goes with an edit of a config: a reload that says whether it is in force, and the commands for the two things
 //! of which a config has only a copy, which are a node's tokens and a hub's operator.
 
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::{Args, ValueEnum};
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tallow_engine::business::Role;
 use tallow_journal::JournalStatus;
 use tallow_server::config::{
     Config, HubConfig, MirrorConfig, NodeConfig, ProcessConfig, Token, read_text, write_private,
 };
-use tallow_server::signed::{self, Order, Refused};
+use tallow_server::signed::{self, Order};
 use tallow_wire::PublicKey;
 use toml_edit::{DocumentMut, value};
 
 use crate::exit::Exit;
 use crate::output::{Format, columns, print, remark, row};
-use crate::setup::{describes_hub, has_table};
+use crate::setup::has_table;
+use crate::voters::{process_in, read_log, send};
 
 #[derive(Args)]
 pub struct ResetToken {
@@ -46,19 +46,6 @@ pub fn edit_toml(path: &Path, edit: impl FnOnce(&mut DocumentMut)) -> anyhow::Re
     Ok(fs::set_permissions(&path, mode)?)
 }
 
-fn order(process: &ProcessConfig, order: &Order) -> anyhow::Result<()> {
-    signed::send(process, order)
-        .map_err(|error| if error.is::<Refused>() { Exit::Refused.because(error) } else { error })
-}
-
-fn process_in(config: &Path) -> anyhow::Result<ProcessConfig> {
-    Ok(if describes_hub(config) {
-        HubConfig::read(config)?.process
-    } else {
-        NodeConfig::read(config)?.process
-    })
-}
-
 /// What the config asks for that is not in force, as its process on this machine says.
 pub fn problems_in(config: &Path) -> anyhow::Result<Vec<String>> {
     signed::send(&process_in(config)?, &Order::ConfigProblems)
@@ -69,22 +56,20 @@ pub fn journal_of(config: &Path) -> anyhow::Result<JournalStatus> {
 }
 
 pub fn reload(config: &Path) -> anyhow::Result<()> {
-    if !has_table(config, "process") {
-        return hang_up(&MirrorConfig::read(config)?.data).and_then(|()| print("Reloaded"));
-    }
-    hang_up(&process_in(config)?.data)?;
-    let mut problems = problems_in(config)?;
-    problems.extend(journal_of(config)?.config_problem().map(String::from));
+    let problems: Vec<String> = if has_table(config, "process") {
+        // The first may be what lets a standby reach the log. The second compares the config with all of that.
+        let process = process_in(config)?;
+        let mut problems: Vec<String> = signed::send(&process, &Order::Reload)?;
+        if journal_of(config)?.waiting_for.is_some() {
+            read_log(&process).context("the config is reloaded, but cannot be compared with the journal")?;
+            problems = signed::send(&process, &Order::Reload)?;
+        }
+        [problems, problems_in(config)?].concat()
+    } else {
+        let MirrorConfig { key_file, data, .. } = MirrorConfig::read(config)?;
+        signed::send_to(&key_file, &data, &Order::Reload)?
+    };
     if problems.is_empty() { print("Reloaded") } else { Err(Exit::Refused.because(problems.join("\nand "))) }
-}
-
-fn hang_up(data: &Path) -> anyhow::Result<()> {
-    let lock = data.join("lock");
-    let is_held =
-        File::open(&lock).is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)));
-    ensure!(is_held, "no process of this machine runs on {}", data.display());
-    let id = fs::read_to_string(&lock)?.parse().ok().and_then(Pid::from_raw);
-    Ok(kill_process(id.with_context(|| format!("{} names no process", lock.display()))?, Signal::HUP)?)
 }
 
 impl ResetToken {
@@ -92,13 +77,13 @@ impl ResetToken {
         let NodeConfig { process, api, .. } = NodeConfig::read(path)?;
         if self.from_config {
             let tokens = vec![(Role::Admin, Some(api.admin_token)), (Role::Read, api.read_token)];
-            order(&process, &Order::ResetTokens(tokens))?;
+            send::<()>(&process, &Order::ResetTokens(tokens))?;
             let done = "The config's tokens are in force, and those that they replace are revoked";
             return format.show(&json!({"done": done}), |_| done);
         }
         let (role, token) =
             (if matches!(self.role, Which::Admin) { Role::Admin } else { Role::Read }, Token::random());
-        order(&process, &Order::ResetTokens(vec![(role, Some(token.clone()))]))?;
+        send::<()>(&process, &Order::ResetTokens(vec![(role, Some(token.clone()))]))?;
         copy_to(path, &process, ["api", &format!("{role}_token")], token.as_str());
         format.show(&json!({"token": token}), |_| columns([row!["Token", token.as_str()]]))
     }
@@ -106,7 +91,7 @@ impl ResetToken {
 
 pub fn set_operator(path: &Path, key: PublicKey, is_reinstated: bool, format: &Format) -> anyhow::Result<()> {
     let process = HubConfig::read(path)?.process;
-    order(&process, &Order::SetOperator { key, is_reinstated })?;
+    send::<()>(&process, &Order::SetOperator { key, is_reinstated })?;
     copy_to(path, &process, ["hub", "operator"], &key.to_string());
     let done = format!("{key} is the operator, and no other key is");
     format.show(&json!({"done": done}), |_| &done)

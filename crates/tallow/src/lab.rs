@@ -278,7 +278,8 @@ impl Machines {
 
 /// The text of a file that holds a valid scenario.
 pub fn read_scenario(path: &Path) -> anyhow::Result<String> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        tallow_server::config::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
     text.parse::<Scenario>().with_context(|| format!("in {}", path.display()))?;
     Ok(text)
 }

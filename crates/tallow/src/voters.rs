@@ -50,8 +50,15 @@ enum Action {
         /// Its key or its address
         mirror: String,
     },
-    /// Make the journal's mirrors and spares those that the config lists
-    Apply,
+    /// Make the journal's mirrors and spares those that the config lists, and show the difference
+    Apply {
+        /// Only show it
+        #[arg(long)]
+        dry_run: bool,
+        /// Even if that leaves fewer mirrors
+        #[arg(long)]
+        force: bool,
+    },
     /// Write the journal's mirrors and spares to the config, as at a standby after a change
     Save,
 }
@@ -75,12 +82,20 @@ impl Mirrors {
                 Some(MirrorChange::Add { mirror, is_spare: spare, instead_of: old.transpose()? })
             }
             Action::Remove { mirror } => Some(MirrorChange::Remove(key_in(&listed, &mirror)?)),
-            Action::Apply => Some(MirrorChange::Set(listed.clone())),
-            Action::Save => {
-                send::<MirrorLists>(&process, &Order::Mirrors(None))?;
-                await_commit(&process)?;
-                None
+            Action::Apply { dry_run, force } => {
+                let in_force: MirrorLists = send(&process, &Order::MirrorLists)?;
+                print(difference(&in_force, &listed))?;
+                if listed.mirrors.len() < in_force.mirrors.len() && !force {
+                    return Err(Exit::Refused.because(
+                        "that would leave fewer mirrors. If the config is old, run `tallow mirrors save`. If not, add --force",
+                    ));
+                }
+                if dry_run {
+                    return print("This was a dry run");
+                }
+                Some(MirrorChange::Set(listed.clone()))
             }
+            Action::Save => read_log(&process).map(|_| None)?,
         };
         let is_change = change.is_some();
         let lists: MirrorLists = send(&process, &Order::Mirrors(change))?;
@@ -98,6 +113,25 @@ impl Mirrors {
         }
         Ok(())
     }
+}
+
+/// Waits until the process has read all of the log, which a standby does only now and then.
+pub fn read_log(process: &ProcessConfig) -> anyhow::Result<MirrorLists> {
+    send::<MirrorLists>(process, &Order::MirrorLists)?;
+    await_commit(process)?;
+    send(process, &Order::MirrorLists)
+}
+
+fn difference(old: &MirrorLists, new: &MirrorLists) -> String {
+    let only_in = |sign: char, one: &MirrorLists, other: &MirrorLists| {
+        let lists = [("Mirror", &one.mirrors, &other.mirrors), ("Spare", &one.spares, &other.spares)];
+        Vec::from_iter(lists.into_iter().flat_map(|(kind, one, other)| {
+            one.iter().filter(|it| !other.contains(it)).map(move |it| row![sign, kind, it.key, it.address])
+        }))
+    };
+    let mut rows = only_in('-', old, new);
+    rows.extend(only_in('+', new, old));
+    if rows.is_empty() { "No difference".into() } else { columns(rows) }
 }
 
 fn key_in(lists: &MirrorLists, name: &str) -> anyhow::Result<PublicKey> {
@@ -173,7 +207,7 @@ pub fn vouch(config: &Path) -> anyhow::Result<()> {
     print("The wait is over: the process goes on with the books that it can reach.")
 }
 
-fn process_in(config: &Path) -> anyhow::Result<ProcessConfig> {
+pub fn process_in(config: &Path) -> anyhow::Result<ProcessConfig> {
     Ok(if describes_hub(config) {
         HubConfig::read(config)?.process
     } else {
@@ -181,7 +215,7 @@ fn process_in(config: &Path) -> anyhow::Result<ProcessConfig> {
     })
 }
 
-fn send<T: DeserializeOwned>(process: &ProcessConfig, order: &Order) -> anyhow::Result<T> {
+pub fn send<T: DeserializeOwned>(process: &ProcessConfig, order: &Order) -> anyhow::Result<T> {
     signed::send(process, order)
         .map_err(|error| if error.is::<Refused>() { Exit::Refused.because(error) } else { error })
 }

@@ -105,8 +105,16 @@ impl<M: Machine> Process<M> {
         mirrors.look_at(io.net, config).map_err(|failure| failure.to_string())
     }
 
+    /// Those in the journal. A standby gives what it knew, and then reads the log again.
+    pub fn mirror_lists(&mut self) -> Result<MirrorLists, String> {
+        let Live { copies: Copies { mirrors, .. }, stage } = self.live.as_mut().ok_or(STOPPED)?;
+        if let Stage::StandingBy(_, standby) = stage {
+            standby.catches_up_to = Some(mirrors.ask_again());
+        }
+        Ok(mirrors.wanted.clone())
+    }
+
     /// The operator's command. Mirrors are then swapped one at a time. Returns what the config is to say.
-    /// Without a change, a standby first gives what it knew, and then reads the log again.
     pub fn change_mirrors(
         &mut self,
         io: &mut Io<'_>,
@@ -114,7 +122,6 @@ impl<M: Machine> Process<M> {
     ) -> Result<MirrorLists, String> {
         let Live { copies: Copies { mirrors, .. }, stage } = self.live.as_mut().ok_or(STOPPED)?;
         match (change, stage) {
-            (None, Stage::StandingBy(_, standby)) => standby.catches_up_to = Some(mirrors.ask_again()),
             (None, _) => {}
             (Some(_), _) if !mirrors.exist() => return Err(GAINING_MIRRORS.into()),
             (Some(change), Stage::Ready(running)) => {

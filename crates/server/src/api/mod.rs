@@ -96,6 +96,7 @@ const UNBUFFERED: (HeaderName, &str) = (HeaderName::from_static("x-accel-bufferi
 /// What the API has of the process around the node.
 pub(crate) struct Local {
     pub config: PathBuf,
+    pub fixed: crate::config::Fixed,
     /// One for each time that the config should be in force.
     pub checks: UnboundedReceiver<()>,
     pub orders: UnboundedReceiver<(Order, Caller)>,
@@ -224,7 +225,7 @@ pub(crate) async fn serve(
     settings: watch::Receiver<ApiSettings>,
     key: SecretKey,
     access: NodeAccess,
-    Local { config, checks, orders, webhooks }: Local,
+    Local { config, fixed, checks, orders, webhooks }: Local,
 ) -> anyhow::Result<()> {
     let NodeAccess { node, journal, status, handover, signs, events, history, rounds, inline } = access;
     let listener = listener::Listener::new(listener, settings.clone())?.with_inline(inline);
@@ -234,7 +235,7 @@ pub(crate) async fn serve(
     let resolver = Resolver::new(settings.borrow().config.private_pointers);
     let api = Arc::new(Api {
         settings,
-        own_config: own_config::OwnConfig::new(config),
+        own_config: own_config::OwnConfig::new(config, fixed),
         webhooks,
         id,
         node,

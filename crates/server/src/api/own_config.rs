@@ -11,7 +11,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
 
 use super::{Api, ApiError};
-use crate::config::{ApiConfig, Config, NodeConfig, Token, modified, random_bytes};
+use crate::config::{ApiConfig, Config, Fixed, NodeConfig, Token, modified, random_bytes};
 use crate::signed::{Caller, Order};
 
 pub(super) const MEND_TOKENS: &str = "an edit there revokes nothing. Run `tallow token reset --from-config` at the \
@@ -22,6 +22,7 @@ const MEND_SETTINGS: &str = "settings no longer come from there. Run `tallow upg
 
 pub(crate) struct OwnConfig {
     path: PathBuf,
+    fixed: Fixed,
     last: Mutex<Option<Reading>>,
 }
 
@@ -33,8 +34,8 @@ struct Reading {
 }
 
 impl OwnConfig {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, last: Mutex::default() }
+    pub fn new(path: PathBuf, fixed: Fixed) -> Self {
+        Self { path, fixed, last: Mutex::default() }
     }
 
     /// The file is read as it is now, reloaded or not. `in_force` is not known at an instance that does not serve.
@@ -53,6 +54,7 @@ impl OwnConfig {
             Err(problem) => return vec![problem.clone()],
         };
         let tokens = tokens.and_then(|tokens| token_problem(&config.api, tokens));
+        let fixed = self.fixed.problem_in(&config.fixed());
         let settings = match in_force {
             _ if !config.has_settings() => None,
             None => Some(format!("the config has [node] or [webhooks], and {MEND_SETTINGS}")),
@@ -68,7 +70,7 @@ impl OwnConfig {
                 })
             }
         };
-        tokens.into_iter().chain(settings).collect()
+        tokens.into_iter().chain(settings).chain(fixed).collect()
     }
 }
 
@@ -90,7 +92,7 @@ impl Api {
     pub(super) async fn config_problems(&self, serves: bool) -> Vec<String> {
         let tokens = self.tokens.borrow().api;
         let problems = self.own_config.problems(tokens, None).await;
-        if problems.is_empty() || !serves {
+        if !serves || !problems.iter().any(|it| it.ends_with(MEND_SETTINGS)) {
             problems
         } else {
             self.own_config.problems(tokens, self.export().await.ok()).await

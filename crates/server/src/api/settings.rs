@@ -22,14 +22,12 @@ impl ApiSettings {
     }
 
     /// A port speaks TLS, or does not, for as long as it is open.
-    pub fn reload(&mut self, config: ApiConfig) {
-        if let Some((old, files)) = self.tls.as_mut().zip(config.tls.as_ref()) {
-            match acceptor(files) {
-                Ok(new) => *old = new,
-                Err(error) => tracing::error!("the API's certificate stays as it was: {error:#}"),
-            }
-        }
+    pub fn reload(&mut self, config: ApiConfig) -> anyhow::Result<()> {
         self.config = config;
+        if let Some((old, files)) = self.tls.as_mut().zip(self.config.tls.as_ref()) {
+            *old = acceptor(files).context("the API's certificate stays as it was")?;
+        }
+        Ok(())
     }
 }
 

@@ -11,8 +11,10 @@ impl Fixed {
         self
     }
 
-    /// The keys whose values differ in a later version of the same config.
-    pub fn edited_in(&self, later: &Self) -> Vec<&'static str> {
-        self.0.iter().filter(|entry| !later.0.contains(entry)).map(|(key, _)| *key).collect()
+    /// Names the keys whose values differ in a later version of the same config.
+    pub fn problem_in(&self, later: &Self) -> Option<String> {
+        let edited =
+            Vec::from_iter(self.0.iter().filter(|entry| !later.0.contains(entry)).map(|(key, _)| *key));
+        (!edited.is_empty()).then(|| format!("these edits need a restart: {}", edited.join(", ")))
     }
 }

@@ -20,7 +20,7 @@ pub fn random_bytes<const N: usize>() -> [u8; N] {
 
 pub fn read_key(path: &Path) -> anyhow::Result<SecretKey> {
     let shown = path.display();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read the key file {shown}"))?;
+    let text = super::read_text(path).with_context(|| format!("cannot read the key file {shown}"))?;
     let mode = fs::metadata(path)?.permissions().mode();
     ensure!(mode & 0o077 == 0, "other users may read the key file {shown}: run `chmod 600 {shown}`");
     let seed = text

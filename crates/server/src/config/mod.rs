@@ -30,7 +30,7 @@ pub use fixed::Fixed;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
 pub use settings_file::SettingsFile;
 pub(crate) use settings_file::{webhook_fault, webhook_key, webhook_start};
-pub use text::read_text;
+pub use text::{decode_text, read_text};
 pub use token::Token;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! A hub's operator: the order that replaces it, and a config that names another.
+//! A hub's operator: the order that replaces it, and a config that is not in force.
 
 use std::path::{Path, PathBuf};
 
@@ -12,17 +12,19 @@ use crate::signed::Caller;
 
 pub struct HubOperator {
     config: PathBuf,
-    /// When the config was written, and whom it names.
-    named: Option<(Option<(i64, i64)>, Named)>,
+    /// The config as the start or the takeover read it.
+    pub in_force: HubConfig,
+    /// When the file was written, and what it says.
+    last: Option<(Option<(i64, i64)>, Reading)>,
     /// Each is answered once the journal has committed that far.
     waiting: Vec<(Position, Caller)>,
 }
 
-type Named = Result<PublicKey, String>;
+type Reading = Result<HubConfig, String>;
 
 impl HubOperator {
-    pub fn new(config: &Path) -> Self {
-        Self { config: config.into(), named: None, waiting: Vec::new() }
+    pub fn new(config: &Path, in_force: HubConfig) -> Self {
+        Self { config: config.into(), in_force, last: None, waiting: Vec::new() }
     }
 
     pub fn set(
@@ -52,26 +54,32 @@ impl HubOperator {
         }
     }
 
-    /// Of the file as it is now, reloaded or not. Only an instance that serves knows who is in office.
-    pub fn config_problem(&mut self, process: &Process<Hub>) -> Option<String> {
+    /// Of the file as it is now, reloaded or not.
+    pub fn config_problems(&mut self, process: &Process<Hub>) -> Vec<String> {
         let now = modified(&self.config);
-        self.named.take_if(|(then, _)| *then != now);
-        let read =
-            || HubConfig::read(&self.config).map(|it| it.hub.operator).map_err(|error| format!("{error:#}"));
-        let in_office = process.machine().operator();
-        match &self.named.get_or_insert_with(|| (now, read())).1 {
-            Err(cause) => Some(format!("the config would stop a start: {cause}")),
-            Ok(named) => (process.is_ready() && *named != in_office).then(|| {
-                format!(
-                    "the config differs from what is in force in hub.operator: an edit there revokes nothing. \
-                     Run `tallow ledger operator {named}` to put that key in office, or name {in_office} there"
-                )
-            }),
+        self.last.take_if(|(then, _)| *then != now);
+        let read = || HubConfig::read(&self.config).map_err(|error| format!("{error:#}"));
+        let mut config = match &self.last.get_or_insert_with(|| (now, read())).1 {
+            Err(cause) => return vec![format!("the config would stop a start: {cause}")],
+            Ok(config) => config.clone(),
+        };
+        // A takeover reads the assets again.
+        if !process.is_ready() {
+            config.hub.assets.clone_from(&self.in_force.hub.assets);
         }
+        let named = config.hub.operator;
+        let operator = process.machine().operator().filter(|key| *key != named).map(|in_office| {
+            format!(
+                "the config differs from what is in force in hub.operator: an edit there revokes nothing. \
+                 Run `tallow ledger operator {named}` at the primary to put that key in office, or name {in_office} there"
+            )
+        });
+        operator.into_iter().chain(self.in_force.fixed().problem_in(&config.fixed())).collect()
     }
 
-    pub fn log_config_problem(&mut self, process: &Process<Hub>) {
-        self.config_problem(process)
-            .inspect(|problem| tracing::error!("the config is not all in force: {problem}"));
+    pub fn log_config_problems(&mut self, process: &Process<Hub>) {
+        for problem in self.config_problems(process) {
+            tracing::error!("the config is not all in force: {problem}");
+        }
     }
 }

@@ -79,15 +79,15 @@ fn serve_hub(
     harness: &dyn Harness,
     progress: &mut Progress,
 ) -> anyhow::Result<Ending> {
-    let (fixed, HubConfig { process: config, hub, monitor: listener }) = (config.fixed(), config);
-    let mut operator = HubOperator::new(path);
+    let mut operator = HubOperator::new(path, config.clone());
+    let HubConfig { process: config, hub, monitor: listener } = config;
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(listener);
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let work = async || tokio::try_join!(serving, hearing).map(drop);
-    let side = Side::<HubConfig>::spawn(path, fixed, driver.waker(), work)?;
+    let side = Side::<HubConfig>::spawn(path, driver.waker(), work)?;
     let hub = Hub::new(hub)?.named(config.name).sealing(&key).with_standbys(config.instance.is_some());
     let mut process = journalled(hub, key, &config, data.history()?, harness);
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
@@ -97,9 +97,9 @@ fn serve_hub(
         driver.receive(&mut process, None)?;
         match side.signal()? {
             Some(Signal::Stop) => return Ok(Ending::Stopped),
-            Some(Signal::Reload(config)) => {
-                look_for_mirrors(&mut process, &mut driver, config.process);
-                operator.log_config_problem(&process);
+            Some(Signal::Reload(config, reloading)) => {
+                reloading.end(look_for_mirrors(&mut process, &mut driver, config.process));
+                operator.log_config_problems(&process);
             }
             None => {}
         }
@@ -108,7 +108,9 @@ fn serve_hub(
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
-                Order::ConfigProblems => caller.answer(Ok(Vec::from_iter(operator.config_problem(&process)))),
+                Order::MirrorLists => caller.answer(process.mirror_lists()),
+                Order::Reload => side.reload(caller),
+                Order::ConfigProblems => caller.answer(Ok(operator.config_problems(&process))),
                 Order::SetOperator { key, is_reinstated } => {
                     operator.set(&mut process, &mut driver, (key, is_reinstated), caller)
                 }
@@ -128,12 +130,14 @@ fn serve_hub(
         may_take_over &= !process.is_ready();
         operator.answer_committed(&mut process, &mut driver);
         if process.is_ready() && !std::mem::replace(&mut has_served, true) {
-            operator.log_config_problem(&process);
+            operator.log_config_problems(&process);
         }
         if let Some(config) = edited.take_if(|_| process.is_ready()) {
-            look_for_mirrors(&mut process, &mut driver, config.process);
-            if let Err(cause) = process.machine_mut().set_assets(config.hub.assets) {
-                tracing::error!(cause, "the assets stay as they were");
+            look_for_mirrors(&mut process, &mut driver, config.process)
+                .inspect(|problem| tracing::error!("{problem}"));
+            match process.machine_mut().set_assets(config.hub.assets.clone()) {
+                Ok(()) => operator.in_force.hub.assets = config.hub.assets,
+                Err(cause) => tracing::error!(cause, "the assets stay as they were"),
             }
         }
         permit.spend_if(process.is_ready());
@@ -141,7 +145,7 @@ fn serve_hub(
         let has_handed_over = process.machine().is_handing_over() && status.lag.is_zero();
         process.machine_mut().note_journal(status);
         monitor.answer(|| {
-            Vitals::Hub(process.machine().journal().clone(), operator.config_problem(&process).iter().count())
+            Vitals::Hub(process.machine().journal().clone(), operator.config_problems(&process).len())
         });
         if has_handed_over {
             return Ok(Ending::HandedOver);
@@ -158,8 +162,10 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(config.monitor.clone());
-    let side = Side::<MirrorConfig>::spawn(path, config.fixed(), driver.waker(), || serving)?;
-    let gateway = config.gateway();
+    let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
+    let work = async || tokio::try_join!(serving, hearing).map(drop);
+    let side = Side::<MirrorConfig>::spawn(path, driver.waker(), work)?;
+    let (fixed, gateway) = (config.fixed(), config.gateway());
     let mut mirror = Mirror::new(config.clients, Sizes::REAL)
         .with_memory(memory::available())
         .with_gateway(gateway)
@@ -169,11 +175,18 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
         driver.receive(&mut mirror, None)?;
         match side.signal()? {
             Some(Signal::Stop) => return Ok(()),
-            Some(Signal::Reload(config)) => {
+            Some(Signal::Reload(config, reloading)) => {
+                reloading.end(fixed.problem_in(&config.fixed()));
                 mirror.set_gateway(&mut driver.io(), &config.gateway());
                 mirror.set_clients(&mut driver.io(), config.clients);
             }
             None => {}
+        }
+        for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
+            match order {
+                Order::Reload => side.reload(caller),
+                _ => caller.answer::<()>(Err("that is no order for a mirror".into())),
+            }
         }
         driver.finish(&mut mirror)?;
         monitor.answer(|| Vitals::Mirror(mirror.load(&mut driver.io())));
@@ -207,12 +220,15 @@ fn journalled<M: Machine>(
     Process::new(settings, machine, Box::new(history))
 }
 
-fn look_for_mirrors<M: Machine>(process: &mut Process<M>, driver: &mut Driver<'_>, config: ProcessConfig) {
-    if let Err(cause) = process
-        .look_for_mirrors(&mut driver.io(), MirrorLists { mirrors: config.mirrors, spares: config.spares })
-    {
-        tracing::error!(cause, "the mirrors stay as they were");
-    } else if let Some(problem) = process.status(driver.now().time).config_problem() {
-        tracing::error!("{problem}");
+/// Returns what the config asks for that is not in force.
+fn look_for_mirrors<M: Machine>(
+    process: &mut Process<M>,
+    driver: &mut Driver<'_>,
+    config: ProcessConfig,
+) -> Option<String> {
+    let lists = MirrorLists { mirrors: config.mirrors, spares: config.spares };
+    match process.look_for_mirrors(&mut driver.io(), lists) {
+        Ok(()) => process.status(driver.now().time).config_problem().map(String::from),
+        Err(cause) => Some(format!("the mirrors stay as they were: {cause}")),
     }
 }

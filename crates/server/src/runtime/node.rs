@@ -78,7 +78,7 @@ fn serve_node<E: Engine>(
     let first_answer = dispatcher.started();
     drop(dispatcher.ask_for_loop(Request::SeekHubs(hub_addresses)));
     let ((to_api, for_api), (to_check, checks)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-    let local = Local { config: path.into(), checks, orders: for_api, webhooks: webhooks.clone() };
+    let local = Local { config: path.into(), fixed, checks, orders: for_api, webhooks: webhooks.clone() };
     let mut reloader = Reloader {
         api: watch::Sender::new(ApiSettings::load(api)?),
         feed: watch::Sender::new(feed),
@@ -87,7 +87,7 @@ fn serve_node<E: Engine>(
     let (signs, mut saw_log_at) = (access.signs.clone(), None);
     let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
-    let side = Side::<NodeConfig>::spawn(path, fixed, driver.waker(), move || async move {
+    let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
         let feed = poll_feeds(feed, access.node.clone());
         let first_answer = hear_hubs(first_answer, access.journal.clone(), access.status.clone());
         let open = open_after(first_answer, access.node.clone(), webhooks, to_check);
@@ -122,9 +122,9 @@ fn serve_node<E: Engine>(
                 driver.waker().wake();
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
             }
-            Some(Signal::Reload(config)) => {
-                look_for_mirrors(&mut process, &mut driver, config.process.clone());
-                reloader.reload(&mut dispatcher, config);
+            Some(Signal::Reload(config, reloading)) => {
+                let mirrors = look_for_mirrors(&mut process, &mut driver, config.process.clone());
+                reloading.end(mirrors.into_iter().chain(reloader.reload(&mut dispatcher, config)));
             }
             None => {}
         }
@@ -133,6 +133,8 @@ fn serve_node<E: Engine>(
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
+                Order::MirrorLists => caller.answer(process.mirror_lists()),
+                Order::Reload => side.reload(caller),
                 order => drop(to_api.send((order, caller))),
             }
         }

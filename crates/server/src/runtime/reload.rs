@@ -20,11 +20,13 @@ pub struct Reloader {
 }
 
 impl Reloader {
-    pub fn reload(&mut self, dispatcher: &mut Dispatcher, config: NodeConfig) {
+    /// Returns what failed.
+    pub fn reload(&mut self, dispatcher: &mut Dispatcher, config: NodeConfig) -> Option<String> {
         drop(dispatcher.ask_for_loop(Request::SeekHubs(config.hub_addresses())));
         let NodeConfig { api, feed, .. } = config;
         let api_changed = json!(self.api.borrow().config) != json!(api);
-        self.api.send_modify(|settings| settings.reload(api));
+        let mut failure = None;
+        self.api.send_modify(|settings| failure = settings.reload(api).err());
         let feed_changed = self.feed.send_if_modified(|old| std::mem::replace(old, feed) != *old);
         let body = json!({"api_changed": api_changed, "feed_changed": feed_changed});
         let (id, request, body) = (random_bytes(), "SIGHUP".into(), body.to_string());
@@ -32,8 +34,11 @@ impl Reloader {
             dispatcher
                 .ask_for_loop(business::Request::Record { id, by: None, request, body, error: None }.into()),
         );
-        tracing::info!("the API's certificate and the feed are in force");
+        if failure.is_none() {
+            tracing::info!("the API's certificate and the feed are in force");
+        }
         self.checks.send(()).ok();
+        failure.map(|error| format!("{error:#}"))
     }
 }
 

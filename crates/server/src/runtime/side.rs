@@ -12,9 +12,11 @@ use nix::sys::signal::{SIGHUP, SigSet};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::spawn_blocking;
 
-use crate::config::{Config, Fixed};
+use crate::config::Config;
+use crate::signed::Caller;
 
 /// The handler itself keeps these, since the side thread and the logic may have ended.
 static IS_TOLD_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
@@ -33,16 +35,29 @@ pub fn defer_reloads() -> anyhow::Result<()> {
 
 pub enum Signal<C> {
     Stop,
-    Reload(C),
+    Reload(C, Reloading),
 }
 
-pub struct Side<C>(mpsc::Receiver<anyhow::Result<Signal<C>>>);
+/// Those who wait to hear how a reload went.
+pub struct Reloading(Vec<Caller>);
+
+impl Reloading {
+    pub fn end(self, failures: impl IntoIterator<Item = String>) {
+        let failures = Vec::from_iter(failures);
+        failures.iter().for_each(|failure| tracing::error!("{failure}"));
+        self.0.into_iter().for_each(|caller| caller.answer(Ok(&failures)));
+    }
+}
+
+pub struct Side<C> {
+    signals: mpsc::Receiver<anyhow::Result<Signal<C>>>,
+    reloads: UnboundedSender<Caller>,
+}
 
 impl<C: Config + Send + 'static> Side<C> {
     /// If `work` ends, the process must too.
     pub fn spawn<F: Future<Output = anyhow::Result<()>>>(
         path: &Path,
-        fixed: Fixed,
         waker: Waker,
         work: impl FnOnce() -> F + Send + 'static,
     ) -> anyhow::Result<Self> {
@@ -57,27 +72,31 @@ impl<C: Config + Send + 'static> Side<C> {
         let hang_up = listen(SignalKind::hangup())?;
         SigSet::from(SIGHUP).thread_unblock()?;
         let (path, (sender, receiver)) = (path.to_owned(), mpsc::channel());
+        let (reloads, callers) = unbounded_channel();
         let tell = move |signal| sender.send(signal).map(|()| waker.wake_by_ref()).is_ok();
 
         let run = move || {
             runtime.block_on(async {
                 let mut work = std::pin::pin!(work());
                 // A large config takes seconds to parse, and this thread serves the API.
-                let rereads =
-                    stream::unfold((hang_up, Arc::new((path, fixed))), async |(mut hang_up, file)| {
-                        hang_up.recv().await?;
-                        let shared = file.clone();
-                        let config = spawn_blocking(move || reread(&shared.0, &shared.1)).await.ok()?;
-                        Some((config, (hang_up, file)))
-                    });
+                let rereads = stream::unfold((hang_up, callers, path), async |(mut hang_up, mut callers, path)| {
+                    let caller = tokio::select! { _ = hang_up.recv() => None, caller = callers.recv() => Some(caller?) };
+                    tracing::info!("reading the config again");
+                    let file = path.clone();
+                    let config = spawn_blocking(move || C::read(&file)).await.ok()?;
+                    Some(((config, Reloading(Vec::from_iter(caller))), (hang_up, callers, path)))
+                });
                 let mut rereads = std::pin::pin!(rereads);
                 loop {
                     let signal = tokio::select! {
                         _ = terminate.recv() => Signal::Stop,
                         _ = interrupt.recv() => Signal::Stop,
-                        Some(config) = rereads.next() => match config {
-                            Some(config) => Signal::Reload(config),
-                            None => continue,
+                        Some((config, reloading)) = rereads.next() => match config {
+                            Ok(config) => Signal::Reload(config, reloading),
+                            Err(error) => {
+                                reloading.end([format!("the config stays as it was: {error:#}")]);
+                                continue;
+                            }
                         },
                         ended = &mut work => return tell(ended.map(|()| Signal::Stop)),
                     };
@@ -86,28 +105,26 @@ impl<C: Config + Send + 'static> Side<C> {
             })
         };
         thread::Builder::new().name("side".into()).spawn(run).context("cannot start a thread")?;
-        Ok(Self(receiver))
+        Ok(Self { signals: receiver, reloads })
+    }
+
+    /// As SIGHUP.
+    pub fn reload(&self, caller: Caller) {
+        self.reloads.send(caller).ok();
     }
 
     /// Of signals that came together the last counts, unless one says to stop.
     pub fn signal(&self) -> anyhow::Result<Option<Signal<C>>> {
         let mut last = None;
         while !matches!(last, Some(Signal::Stop))
-            && let Ok(signal) = self.0.try_recv()
+            && let Ok(signal) = self.signals.try_recv()
         {
-            last = Some(signal?);
+            let mut signal = signal?;
+            if let (Signal::Reload(_, reloading), Some(Signal::Reload(_, earlier))) = (&mut signal, last) {
+                reloading.0.extend(earlier.0);
+            }
+            last = Some(signal);
         }
         Ok(last)
     }
-}
-
-fn reread<C: Config>(path: &Path, fixed: &Fixed) -> Option<C> {
-    tracing::info!("reading the config again");
-    let config =
-        C::read(path).inspect_err(|error| tracing::error!("the config stays as it was: {error:#}")).ok()?;
-    let edited = fixed.edited_in(&config.fixed());
-    if !edited.is_empty() {
-        tracing::warn!("these edits need a restart: {}", edited.join(", "));
-    }
-    Some(config)
 }

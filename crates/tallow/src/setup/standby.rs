@@ -1,6 +1,5 @@
 //! Gives a node or a hub a standby.
 
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -8,7 +7,7 @@ use anyhow::ensure;
 use clap::Args;
 use tallow_journal::{host_of, mirrors_needed};
 use tallow_server::config::{
-    Config, HubConfig, NodeConfig, ProcessConfig, read_key, write_key, write_private,
+    Config, HubConfig, NodeConfig, ProcessConfig, read_key, read_text, write_key, write_private,
 };
 use tallow_wire::MAX_INSTANCES;
 use toml_edit::{Array, DocumentMut, value};
@@ -99,7 +98,7 @@ impl InitStandby {
              restore it first"
         );
 
-        let mut primary: DocumentMut = fs::read_to_string(path)?.parse()?;
+        let mut primary: DocumentMut = read_text(path)?.parse()?;
         primary["process"]["public_address"] = value(format!("{listed},{new}"));
         primary["process"]["instance"] = value(1);
         let (key, mut mirror) = (read_key(&process.key_file)?, None);

@@ -123,7 +123,7 @@ async fn with_a_certificate_the_api_speaks_only_tls() {
     let renewed = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     std::fs::write(folder.path().join("cert.pem"), renewed.cert.pem()).unwrap();
     std::fs::write(folder.path().join("key.pem"), renewed.signing_key.serialize_pem()).unwrap();
-    rig.settings.send_modify(|settings| settings.reload(settings.config.clone()));
+    rig.settings.send_modify(|settings| settings.reload(settings.config.clone()).unwrap());
     let trusting = Client::trusting(&url, "", renewed.cert.pem().as_bytes()).unwrap();
     trusting.get::<()>("/health").await.unwrap();
 }

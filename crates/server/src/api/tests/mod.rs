@@ -102,6 +102,7 @@ impl Rig {
         let settings = watch::Sender::new(ApiSettings::load(config).unwrap());
         let local = super::Local {
             config: folder.path().join("tallow.toml"),
+            fixed: Default::default(),
             checks: mpsc::unbounded_channel().1,
             orders: mpsc::unbounded_channel().1,
             webhooks: crate::events::Webhooks::open(
