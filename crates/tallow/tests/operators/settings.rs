@@ -164,15 +164,17 @@ fn a_token_that_is_replaced_in_the_config_is_reported_until_a_command_revokes_it
         assert!(world.fail("alice", line, 3).contains(mend), "{line}");
     }
     assert!(world.run("alice", &format!("tallow status --token {admin}")).contains(mend));
-    assert!(world.run("alice", &metrics).contains("tallow_config_problems 1"));
-    eventually("the log says so too", || world.log("alice").contains(mend));
-    assert!(world.log("alice").contains("need a restart: process.longest_round_ms\n"));
+    assert!(world.run("alice", &metrics).contains("tallow_config_problems 2"));
+    let restart = "need a restart: process.longest_round_ms\n";
+    eventually("the log says so too", || [mend, restart].iter().all(|it| world.log("alice").contains(it)));
 
     world.run("alice", mend);
     for token in [admin, read] {
         world.fail("alice", &format!("tallow peers --token {token}"), 3);
         world.run("alice", &format!("tallow peers --token new-{token}"));
     }
+    assert!(world.fail("alice", "tallow reload", 3).contains(restart.trim_end()));
+    world.edit("alice/tallow.toml", |config| config.replace("\nlongest_round_ms = 3", ""));
     assert_eq!(world.json("alice", "tallow status")["problems"], serde_json::json!([]));
 
     world.edit("alice/tallow.toml", |config| config.replace(&format!("new-{admin}"), admin));
