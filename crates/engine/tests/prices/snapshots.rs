@@ -62,6 +62,19 @@ fn a_lower_sequence_is_rejected_and_the_earlier_twin_stays() {
 }
 
 #[test]
+fn a_maker_that_signs_the_last_number_shuts_out_only_itself() {
+    let mut mesh = subscribed();
+    mesh.nodes[READER].prices.subscribe([id(MAKER), id(LIAR)]);
+    let mut last = mesh.snapshot(LIAR, 0);
+    last.head.sequence = u64::MAX;
+    assert_eq!(mesh.push(LIAR, READER, &last.seal(&key(LIAR))), Ok(()));
+    mesh.run(60_000);
+    let next = mesh.snapshot(LIAR, 1).seal(&key(LIAR));
+    assert_eq!(mesh.push(LIAR, READER, &next), Err(Rejection::Superseded));
+    assert_eq!(issue(&mut mesh, 1), Ok(()));
+}
+
+#[test]
 fn only_a_good_snapshot_raises_the_sequence() {
     let mut mesh = subscribed();
     let year = Duration::from_secs(365 * 86_400);

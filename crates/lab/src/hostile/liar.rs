@@ -78,7 +78,8 @@ impl Liar {
     fn lie(&mut self, bytes: &[u8]) -> Option<&[u8]> {
         let sealed = Sealed::split(bytes).filter(|sealed| sealed.head.maker == self.key.public())?;
         if self.told.as_ref().is_none_or(|(sequence, ..)| *sequence != sealed.head.sequence) {
-            let mut snapshot = sealed.open()?;
+            // To sign a forgery would use up the maker's numbers for good, and every act must end.
+            let mut snapshot = sealed.open().filter(|_| sealed.is_genuine())?;
             let truth = snapshot.board.clone();
             falsify(&mut snapshot.board);
             self.told = Some((sealed.head.sequence, truth, snapshot.seal(&self.key)));
