@@ -9,6 +9,7 @@ use tallow_ledger::{Movement, Order};
 use tallow_money::{Name, Round, Total};
 
 use super::stage::Stage;
+use crate::scenario::Act;
 
 /// A node, and an account there in its home method.
 pub type Who = (usize, Name);
@@ -90,6 +91,14 @@ impl Stage {
     /// Whether nothing would excuse a payment between these nodes for failing.
     pub fn must_pass(&self, from: usize, to: usize) -> bool {
         self.is_calm() && self.has_way(&[from], self.plan().nodes[from].home, to)
+    }
+
+    /// Whether every way needs a lane whose payer has only pretended to fund it, and goes on believing that it did.
+    pub fn is_cut_off(&self, from: usize, to: usize) -> bool {
+        let plan = self.plan();
+        let pretends = |node: &usize| *node != to && plan.schedule.ever_performs(*node, Act::NeverFund);
+        let passed = Vec::from_iter((0..plan.nodes.len()).filter(pretends).chain([from]));
+        !self.has_way(&passed, plan.nodes[from].home, to)
     }
 
     /// Whether lanes lead on from the last of the nodes `passed`, where the money is in `method`. No way passes a node twice.

@@ -83,7 +83,8 @@ impl Edge<'_> {
         }
         let ended =
             stage.until("it ended", async || Ok(Some(self.payment(bought).await?).filter(|it| !is_open(it))));
-        let mut payment = ended.await.map_err(|error| error.context(format!("{payment:?}")))?;
+        let ended = ended.await.map_err(|error| error.context(format!("{payment:?}")));
+        let mut payment = self.or_write_off(bought, ended).await?;
         if payment.in_doubt > Total::ZERO {
             payment = self.settle_doubt(bought).await?;
         }
@@ -120,12 +121,28 @@ impl Edge<'_> {
     }
 
     async fn settle_doubt(&self, bought: &Bought) -> Result<Payment> {
-        let (stage, (entry, account)) = (self.stage, self.payer);
+        let stage = self.stage;
         // Its packet may still be on its way.
         stage.sleep(LONGEST_EXPIRY + SECOND).await;
         let has_arrived = self.received(bought).await? > self.payment(bought).await?.delivered;
         stage.count(if has_arrived { "doubts charged" } else { "doubts written off" });
         let doubt = if has_arrived { Doubt::Charge } else { Doubt::WriteOff };
+        self.or_write_off(bought, self.abandon(bought, doubt).await).await
+    }
+
+    /// A reimbursement that has no way is offered for ever, and only a write-off ends that.
+    async fn or_write_off(&self, bought: &Bought, ended: Result<Payment>) -> Result<Payment> {
+        if ended.is_err()
+            && self.stage.is_cut_off(self.payer.0, self.exit)
+            && self.payment(bought).await?.state == PaymentState::Abandoned
+        {
+            return self.abandon(bought, Doubt::WriteOff).await;
+        }
+        ended
+    }
+
+    async fn abandon(&self, bought: &Bought, doubt: Doubt) -> Result<Payment> {
+        let (stage, (entry, account)) = (self.stage, self.payer);
         let settle = async || {
             _ = stage.ask(entry, Request::Abandon { account, key: bought.order.key.clone(), doubt }).await;
             Ok(Some(self.payment(bought).await?).filter(|it| it.in_doubt == Total::ZERO))
