@@ -87,5 +87,5 @@ Seeds 50,001 to 53,000 ran at 3c0053a3, and 15 failed. The 20,000 clean seeds th
 | 50836 | The operator cannot charge a doubt | The last node's only peer had performed `never-fund`, so the reimbursement had no way. Only a write-off ends its offers, and the script now makes one |
 | 51355 | A sender cannot pay again: the maker has no live price | The lab's liar signed a spoilt forgery of its own node, with the last sequence number. Readers rightly refused that maker for good, and the sender followed only it. The liar now signs no forgery |
 | 52125 | A frozen peer is not named as hung | Not traced |
-| 52149 | A row of unpaid packets has twice a packet's amount | A hostile hop replayed the packet, and copies share a row. The check lags the design |
+| 52149 | A row of unpaid packets has twice a packet's amount | A hostile hop replayed the packet, and copies share a row. The node had died with two of them out, and the connector took both. The check now takes a sum of copies |
 | 52716 | The world's own receiver panicked at a hostile hop's data | It now refuses such a packet |

@@ -205,8 +205,11 @@ impl Edge<'_> {
 
     async fn check_connectors(&self) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
-        let (mut carried, mut repeated) = (BTreeMap::<_, Total>::new(), BTreeSet::new());
+        let (mut carried, mut copies) = (BTreeMap::<_, Total>::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut repeated = BTreeSet::new();
         for packet in self.given.take() {
+            let row = (HEXLOWER.encode(&packet.prepare.condition), packet.account);
+            copies.entry(row).or_default().push((Amount(packet.prepare.amount), packet.is_taken));
             if packet.is_taken {
                 *carried.entry(packet.account).or_default() += Amount(packet.prepare.amount);
             }
@@ -223,14 +226,15 @@ impl Edge<'_> {
         }
 
         let mut borne = Total::ZERO;
-        for listed in self.unpaid().await? {
+        let copies_of = |listed: &UnpaidPacket| {
+            let copies = copies.get(&(listed.condition.clone(), listed.account));
+            copies.filter(|_| repeated.contains(&listed.condition) && stage.has_hostile_nodes())
+        };
+        let (shared, single): (Vec<_>, _) =
+            self.unpaid().await?.into_iter().partition(|listed| copies_of(listed).is_some());
+        for listed in single {
             // A node may have died between a packet's record and its giving.
-            let mut taken = given.get(&listed.condition).filter(|it| it.is_taken);
-            // Of a packet that a hostile hop has repeated, the listed copy may be one that was not taken.
-            if repeated.contains(&listed.condition) && self.stage.has_hostile_nodes() {
-                let paid = stage.balance((self.exit, listed.account)).await?.balance;
-                taken = taken.filter(|_| carried.get(&listed.account).is_some_and(|all| paid < *all));
-            }
+            let taken = given.get(&listed.condition).filter(|it| it.is_taken);
             if let Some(Given { account, prepare, .. }) = taken {
                 let is_right = if prepare.destination == plain {
                     listed.amount.0 == prepare.amount
@@ -243,6 +247,27 @@ impl Edge<'_> {
             stage.count(if taken.is_some() { "packets paid by the operator" } else { "packets dismissed" });
             stage.must(self.exit, Request::SettlePacket { id: listed.id, pays: taken.is_some() }).await?;
         }
+        // The copies of a packet that a hostile hop has repeated share a row, and only some may have been taken.
+        for listed in shared {
+            let UnpaidPacket { id, account, method, amount, .. } = listed;
+            let (copies, paid) = (
+                copies_of(&listed).into_iter().flatten(),
+                stage.balance((self.exit, account)).await?.balance,
+            );
+            let due =
+                carried.get(&account).map_or(Total::ZERO, |all| all.saturating_sub(paid)).min(amount.total());
+            let is_right = is_sum_of_some(amount.total(), copies.clone().map(|it| it.0))
+                && is_sum_of_some(due, copies.filter(|it| it.1).map(|it| it.0));
+            ensure!(is_right, "{listed:?} is listed, and {due} is due, for {:?}", copies_of(&listed));
+            let pays = due == amount.total();
+            stage.must(self.exit, Request::SettlePacket { id, pays }).await?;
+            if !pays && due > Total::ZERO {
+                stage
+                    .must(self.exit, Request::Credit { account, key: id.to_string(), method, amount: due })
+                    .await?;
+            }
+            borne += due;
+        }
         ensure!(self.unpaid().await?.is_empty(), "settled packets are still listed");
         stage.book(self.exit, borne, Total::ZERO);
         for connector in self.connectors {
@@ -253,4 +278,12 @@ impl Edge<'_> {
         }
         Ok(())
     }
+}
+
+fn is_sum_of_some(sum: Total, amounts: impl Iterator<Item = Amount>) -> bool {
+    let mut sums = BTreeSet::from([Total::ZERO]);
+    for amount in amounts {
+        sums.extend(Vec::from_iter(sums.iter().map(|it| *it + amount).filter(|it| *it <= sum)));
+    }
+    sums.contains(&sum)
 }
