@@ -63,6 +63,7 @@ pub struct HubAccountView {
     pub hub_up: bool,
     pub available: Total,
     /// Payouts that wait for money, or for the hub.
+    #[serde(deserialize_with = "tallow_money::read_sum")]
     pub owed_in_payouts: Total,
     /// It cannot give every lane its top-up.
     pub short: bool,

@@ -166,7 +166,7 @@ impl<T: Into<Total>> Sum<T> for Total {
     }
 }
 
-fn parse(text: &str, limit: Total) -> Result<Total, AmountError> {
+pub(crate) fn parse(text: &str, limit: Total) -> Result<Total, AmountError> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, "0"));
     if [whole, fraction].iter().any(|part| part.is_empty() || !part.bytes().all(|b| b.is_ascii_digit())) {
         return Err(AmountError::Malformed(text.into()));

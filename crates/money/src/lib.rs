@@ -8,6 +8,7 @@ mod name;
 mod ppm;
 mod rate;
 mod signed;
+mod sum;
 mod text;
 
 pub use amount::{Amount, AmountError, SCALE, Total};
@@ -15,4 +16,5 @@ pub use name::{Method, Name, NameError};
 pub use ppm::Ppm;
 pub use rate::{Rate, Round};
 pub use signed::Signed;
+pub use sum::{read_optional_sum, read_sum};
 pub use text::MAX_LENGTH;

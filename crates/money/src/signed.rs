@@ -6,7 +6,11 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::amount::parse;
 use crate::{AmountError, Total};
+
+/// No request states a signed amount, but an answer may add up millions of the largest totals.
+const LARGEST: Total = Total(Total::MAX.0 << 24);
 
 /// Billionths of a whole unit. In JSON it is a string, such as `"-12.50"`.
 #[derive(
@@ -63,8 +67,8 @@ impl FromStr for Signed {
     type Err = AmountError;
     fn from_str(text: &str) -> Result<Self, AmountError> {
         match text.strip_prefix('-') {
-            Some(digits) => digits.parse().map(Total::neg),
-            None => text.parse::<Total>().map(Self::from),
+            Some(digits) => parse(digits, LARGEST).map(Total::neg),
+            None => parse(text, LARGEST).map(Self::from),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Method, Total};
+use tallow_money::{Method, Total, read_optional_sum, read_sum};
 use tallow_wire::Time;
 use utoipa::ToSchema;
 
@@ -17,23 +17,31 @@ const AUDIT_EVERY: Duration = Duration::from_secs(1);
 pub struct BalanceSheet {
     pub method: Method,
     /// The sum of the balances above zero, closed accounts included.
+    #[serde(deserialize_with = "read_sum")]
     pub owed_to_customers: Total,
     /// Payouts, withdrawals and refunds of deposits that the hub has not made yet.
+    #[serde(deserialize_with = "read_sum")]
     pub owed_in_payouts: Total,
     /// What peers have earned and then released. The node funds it again.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "read_sum")]
     pub owed_to_peers: Total,
     /// In no hold. Unknown while the hub is down, and so are `equity` and `unbacked`.
+    #[serde(default, deserialize_with = "read_optional_sum")]
     pub at_hub: Option<Total>,
     /// Prepaid to peers, and neither spent nor stranded.
+    #[serde(deserialize_with = "read_sum")]
     pub in_holds: Total,
     /// Earned from peers, and still in their holds.
+    #[serde(deserialize_with = "read_sum")]
     pub uncaptured: Total,
     /// What peers have taken beyond their due, or do not release, and parts of a cent on closed lanes. It backs nothing.
+    #[serde(deserialize_with = "read_sum")]
     pub stranded: Total,
     /// What is left when all that is owed has been paid.
+    #[serde(default, deserialize_with = "read_optional_sum")]
     pub equity: Option<Total>,
     /// What is owed beyond all that backs it.
+    #[serde(default, deserialize_with = "read_optional_sum")]
     pub unbacked: Option<Total>,
     /// The hub has answered every payout that was sent, and the node has read all of its deposits.
     pub reconciled: bool,
