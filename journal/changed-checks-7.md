@@ -8,7 +8,7 @@ Read up to 698d961a by a second reader, who wrote none of those judged here. Fro
 
 | Commit | Check | Reason | Strict form |
 |---|---|---|---|
-| fdf046bc* | The edge's and the businesses' random tests | The first had 3,000 seeds, and each of seven events had to happen 150 times. Now 140 worlds, of which a quarter leave it out, need three of each, and no doubt need be written off. The second had 250 steps and knew each outcome. It now has at most 120, and after a grave fault any payment may fail. With a hostile node anywhere, cost is not checked. Could hide: a rare race at a connector, or a wrong refusal after a fault. | Open: run both old tests beside the world. |
+| fdf046bc* | The edge's and the businesses' random tests | The first had 3,000 seeds, and each of seven events had to happen 150 times. Now 140 worlds, of which a quarter leave it out, need three of each, and no doubt need be written off. The second had 250 steps and knew each outcome. It now has at most 120, and after a grave fault any payment may fail. With a hostile node anywhere, cost is not checked. Could hide: a rare race at a connector, or a wrong refusal after a fault. | **Done:** both run beside the world again, unchanged. |
 | acef0d7f* | The pinned seeds of `simulator/found.rs` | The list of acts grew from 18 to 22, so a seed's hostile nodes draw other acts. Of four seeds that were run before and after, 356 and 2006 have lost their `replay`, and 5170 and 8236 their forger. The tests pass without their subjects. | **Done** in 6c82d0b8: each listed seed runs with the first 18 acts too. The single seeds 3107 and 1082, whose subjects are not hostile nodes, do not. |
 | 560750e4 | The checker's lost packets and denied bundles | It writes off whatever an account shows as `lost`, and compares that with nothing. After one hostile "did not arrive", a receiver may have any amount more than its payer was told. Could hide: a customer's money frozen for no lost flight, or a second delivery. | Open: hold `lost` to the lanes' lost flights, and the surplus to the denied bundles. |
 | 4d309db8 | The checker's excuse for a takeover that waits | Any pause of a mirror counts as lost time, but that takes 2 s, and most pauses are shorter. Could hide: a standby that waits needlessly after a short pause. | **Done:** only pauses of 2 s or more count. One run held, in which no takeover waited. |
@@ -69,10 +69,10 @@ From 698d961a to 1198a63e, and two earlier commits of the world, by a reader who
 | 35b08277 | The checker's denied packets | **Eased** | A payment counts as denied if it overlaps any time in which a hostile node spends twice, whatever its route. That was a third of one run's payments. If its customer never heard its end, any later such time will do. Could hide: an honest node that delivers twice to a wallet, a shop or an invoice, by any amount, and a payment that the node writes off unasked. One such payer excuses a whole invoice. It was changed to pass a run whose cause is not proven. | Record what the hostile node passed on, and excuse only that amount. |
 | 35b08277* | `--doctor` | **Broken**, by its code | `_times_on_old_books` reads `event["fault"]`, which the faults of three doctors lack (`doctor.py`, lines 657, 680 and 709). Each raises `KeyError`, and so counts as missed. `a_packet_that_a_wallet_took_twice` is also missed if its packet falls in an excused time. | `event.get("fault")`, and a doctored packet outside those times. |
 | d489a356 | The checker's doubts | **Eased** | Every doubt had to clear. Now one is written off at first sight if the payment's log has a hostile denial, and `abandoned` then needs only `sent` under the amount. The checker does not look whether the receiver's total really fails to add up, and holds `written_off` to no packet. Could hide: a doubt that the node could have settled, or too large a write-off. | Write off only where the receiver has a surplus, and hold the sum to the unanswered packets. |
-| 9145bd3e* | The world's outside receivers | **Eased** | Data that they could not read ended the run. Now they reject it, also in a world with no hostile node, and the edge demands of no single payment that it completes. Could hide: an honest node that now and then spoils a packet's data, or gives it the wrong destination. | Fail unless `has_hostile_nodes()`. |
+| 9145bd3e* | The world's outside receivers | **Eased** | Data that they could not read ended the run. Now they reject it, also in a world with no hostile node, and the edge demands of no single payment that it completes. Could hide: an honest node that now and then spoils a packet's data, or gives it the wrong destination. | **Done:** it fails unless the world has a hostile node. |
 | 5d43e445*, de2d73ee | The world's crumbs of invoices | **Eased**, narrowly | A payment of under 0.001 from another method may fail in calm. At first its last cause had to be F07, and now any F07 in its log will do. Its money is still checked. Could hide: any other failure of such a crumb, even of them all. | End the open bug. Until then, excuse only an order whose limit is large enough to cause it. |
 | 5d43e445* | The world's invoices and listed packets | **Eased** | With a hostile node anywhere, even off the route, an invoice may get any amount more than its payer was told. A repeated packet that is listed counts as not taken once its connector is paid in full. Could hide: an honest second delivery. The exact payments that are held to their quotes are stricter. | Excuse only what a hostile hop of that payment paid. |
-| 4bbb8476* | The world's refusals for too little balance | **Eased** | Outside calm, a reserve of any size excuses such a refusal of any amount. Could hide: a wrong refusal of a payment, a refund or a return that the free balance covers. | Excuse it only if the balance less the reserve falls short. |
+| 4bbb8476* | The world's refusals for too little balance | **Eased** | Outside calm, a reserve of any size excuses such a refusal of any amount. Could hide: a wrong refusal of a payment, a refund or a return that the free balance covers. | **Done:** it is excused only if the balance less the reserve falls short. |
 | 4bbb8476* | The world's payments that must pass | Confirmed | A calm payment may fail only if the plan's lanes and makers give it no way. The engine has no say in that, and a way works in both directions. | |
 | 6c82d0b8, 5c08e492 | Pinned seeds, random settings and the model | Confirmed | The first 18 acts are the old list in its order, and the sizes are the old ones. 6c82d0b8 broke two of CI's stages, which 5c08e492 mends. | |
 | c171b973 | The scripts' client of a mirror | Confirmed | It names today's features, since a client with none is refused. The floods and limits are the same, and the mirror takes writes the same way. | Neither script checks that its flood was taken, now or before. |

@@ -28,7 +28,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     added = a.run("account", "add", "shop", "USD").code
     paid = b.run("pay", address, "6", "USD", "--deliver", "5", "--invoice", invoice, "--timeout", "5").code
     return (
-        paid != 0,
+        added != 0 and paid != 0,
         f"expected the name to be refused; `account add` gave {added}, and paying the former owner's invoice {paid}",
     )
 

@@ -43,3 +43,4 @@ mod stripes;
 mod support;
 mod swaps;
 mod thin_money;
+mod trading;

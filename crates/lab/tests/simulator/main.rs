@@ -2,6 +2,7 @@
 
 mod audit;
 mod bad_hour;
+mod edge;
 mod found;
 mod overload;
 mod prices;

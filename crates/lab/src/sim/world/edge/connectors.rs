@@ -8,7 +8,7 @@ use tallow_engine::{Change, Gateway, Output, Request};
 use tallow_ilp::{Answer, Code, Prepare, Reject};
 use tallow_money::Name;
 
-use super::outsiders::take_plain;
+use super::outsiders::{UNREADABLE, take_plain};
 use super::{Edge, Given};
 use crate::plan::Process;
 use crate::scenario::{Disk, Fault};
@@ -92,6 +92,9 @@ impl Edge<'_> {
             Some(receiver) => receiver.take(prepare),
             None => take_plain(prepare),
         };
+        if answer.as_ref().is_err_and(|it| it.code == UNREADABLE) && !self.stage.has_hostile_nodes() {
+            self.stage.fail(format_args!("honest nodes spoilt the data for {}", prepare.destination));
+        }
         self.stage.tell(format_args!(
             "{} for {} is taken: {}",
             prepare.amount,

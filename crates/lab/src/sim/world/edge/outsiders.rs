@@ -26,8 +26,10 @@ pub fn secret_of(destination: &str) -> [u8; 32] {
 }
 
 /// A hostile hop may have changed the data.
+pub const UNREADABLE: Code = Code::F06_UNEXPECTED_PAYMENT;
+
 fn unreadable() -> Reject {
-    Reject::new(Code::F06_UNEXPECTED_PAYMENT, "", "")
+    Reject::new(UNREADABLE, "", "")
 }
 
 /// A plain packet's data is its preimage.

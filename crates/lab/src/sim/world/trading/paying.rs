@@ -161,9 +161,12 @@ impl Day<'_> {
         expected: Outcome,
     ) -> Result<Option<Payment>> {
         // An earlier payment's overdue flight may still hold some of the balance.
-        let is_held = !self.stage.is_calm() && self.stage.balance(from).await?.reserved > Total::ZERO;
+        let before = if self.stage.is_calm() { None } else { Some(self.stage.balance(from).await?) };
         let answer = self.ask(from.0, request.clone()).await?;
-        if is_held && matches!(answer, Err(Refusal::Insufficient { .. })) {
+        if let (Some(before), Err(Refusal::Insufficient { needed, .. })) = (before, &answer)
+            && before.reserved > Total::ZERO
+            && before.balance.saturating_sub(before.reserved) < *needed
+        {
             return Ok(None);
         }
         ensure!(
