@@ -320,7 +320,7 @@ PATCHES = [
         """pub(crate) fn reject_flights(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: crate::link::LinkId) {
             for id in self.flights.ids(|_| true) {
                 let rejection = Rejection::new(Code::T01_PEER_UNREACHABLE, "the link broke");
-                self.on_answer(cx, parts, link, id, Err(rejection));
+                self.on_answer(cx, parts, link, (id, Err(rejection)), super::Memory::Whole);
             }
         }
         $0""",

@@ -193,12 +193,8 @@ impl Node {
                 let memory = self.memory(cx);
                 self.with_switch(|switch, parts| switch.on_open(cx, parts, (link, conn), open, memory))?
             }
-            Frame::Fulfill(id, _, proofs) => {
-                self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Ok(proofs)))
-            }
-            Frame::Reject(id, rejection) => {
-                self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, id, Err(rejection)))
-            }
+            Frame::Fulfill(id, _, proofs) => self.on_answer(cx, link, id, Ok(proofs)),
+            Frame::Reject(id, rejection) => self.on_answer(cx, link, id, Err(rejection)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].replies.forget(id)),
             Frame::Release(method, total) => self.links[link]
                 .lane(method)

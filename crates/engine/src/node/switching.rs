@@ -7,7 +7,7 @@ use tallow_wire::{Conn, Malformed};
 
 use super::Node;
 use crate::books::LaneId;
-use crate::frame::{Bundle, Rejection};
+use crate::frame::{Bundle, BundleId, Proof, Rejection};
 use crate::link::LinkId;
 use crate::payments::{Host, Payments};
 use crate::request::{Refusal, Ticket};
@@ -42,6 +42,17 @@ impl Node {
             self.deliver(cx, &delivery);
         }
         Ok(())
+    }
+
+    pub(super) fn on_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        link: LinkId,
+        id: BundleId,
+        answer: Result<Vec<Proof<'_>>, Rejection>,
+    ) {
+        let memory = self.memory(cx);
+        self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, (id, answer), memory));
     }
 
     pub(super) fn memory(&self, cx: &Context<'_>) -> Memory {

@@ -49,7 +49,7 @@ pub(crate) struct Outside {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
     Paying,
-    /// A connector has rejected a packet. The receiver is asked once whether it has it all the same.
+    /// A hop has rejected a packet. The receiver is asked whether it has it all the same.
     Checking,
     /// A packet's answer is lost. The question names no stream, so a receiver that gives a total remembers ours.
     Asking,

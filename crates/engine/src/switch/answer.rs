@@ -8,7 +8,7 @@ use tallow_money::Ppm;
 use tallow_wire::{encode, with_encoded};
 
 use super::flights::State;
-use super::{Delivery, Downstream, Flight, Outcome, Parts, Passage, Reception, Switch};
+use super::{Delivery, Downstream, Flight, Memory, Outcome, Parts, Passage, Reception, Switch};
 use crate::address::PREFIX;
 use crate::frame::{BYTES_PER_PACKET, BundleId, Frame, Proof, Rejection, Worth};
 use crate::gate::Held;
@@ -27,8 +27,8 @@ impl Switch {
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         link: LinkId,
-        id: BundleId,
-        answer: Answer<'_>,
+        (id, mut answer): (BundleId, Answer<'_>),
+        memory: Memory,
     ) {
         let is_due = |it: &Flight| it.awaits(link) && !matches!(it.state, State::Proved(_));
         let Some(mut flight) = self.flights.remove_if(id, is_due) else {
@@ -40,6 +40,13 @@ impl Switch {
             return;
         };
         flight.prolong(cx.now.time, &self.looks, parts.books);
+        // Lost books may have counted its Fulfill and let the next hop forget it, which then says that it did not arrive.
+        if let Err(rejection) = &mut answer
+            && memory != Memory::Whole
+            && flight.is_of_last_run()
+        {
+            rejection.leave_open();
+        }
         match self.check_answer(parts, &flight, answer) {
             Ok(proofs) if matches!(flight.state, State::Revived) => {
                 flight.prove(id, proofs);
@@ -80,11 +87,8 @@ impl Switch {
                 {
                     parts.books.starve(lane);
                 }
-                // Any other code would say that it had not arrived, which only the receiver can then know.
-                let was_asked = flight.question.as_ref().is_some_and(|question| question.was_asked);
-                if was_asked && rejection.reject.code != Code::F99_APPLICATION_ERROR {
-                    (rejection.reject.code, rejection.reject.data) =
-                        (Code::R00_TRANSFER_TIMED_OUT, Vec::new());
+                if flight.question.as_ref().is_some_and(|question| question.was_asked) {
+                    rejection.leave_open();
                 }
                 Rejection { distance: rejection.distance.saturating_add(1), ..rejection }
             }
@@ -433,6 +437,15 @@ impl Flight {
             proofs.iter_mut().for_each(|proof| proof.data = &[]);
         }
         self.state = State::Proved(encode(&Frame::Fulfill(id, self.passage.given, proofs)));
+    }
+}
+
+impl Rejection {
+    /// It no longer says that the bundle did not arrive, unless it is the receiver's own.
+    fn leave_open(&mut self) {
+        if self.reject.code != Code::F99_APPLICATION_ERROR {
+            (self.reject.code, self.reject.data) = (Code::R00_TRANSFER_TIMED_OUT, Vec::new());
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Finds out whether a packet whose answer was lost has reached an outside receiver.
+//! Finds out whether a packet has reached an outside receiver, if its answer was lost or is only a hop's word.
 //!
 //! Such a receiver takes a packet as often as it is sent, so no more money leaves until this is known. The
 //! receiver's total for the stream tells, if it keeps one and only this payment moves it. Otherwise the payment is
@@ -80,20 +80,21 @@ impl Outside {
         (self.is_shared, self.total) = (true, None);
     }
 
-    /// What must be known before more is sent, after a Reject that is not the receiver's own.
+    /// What must be known before more is sent or the payment ends, after a Reject that is not the receiver's own.
     pub(super) fn stage_after(&self, attempt: &Attempt, rejection: &Rejection) -> Stage {
         let is_from_outside = usize::from(rejection.distance) > attempt.route.len();
-        match rejection.reject.code {
-            Code::R00_TRANSFER_TIMED_OUT => Stage::Asking,
-            // A node of the mesh says this only of a packet that went no further. But the distance is hearsay, so
-            // a receiver that can be asked is.
-            Code::T00_INTERNAL_ERROR if is_from_outside || self.total.is_some() => Stage::Asking,
-            Code::F08_AMOUNT_TOO_LARGE => Stage::Paying,
-            code if self.total.is_some() && (is_from_outside || code == Code::F05_WRONG_CONDITION) => {
-                Stage::Checking
-            }
+        match (rejection.reject.code, self.total) {
+            (Code::R00_TRANSFER_TIMED_OUT, _) | (Code::F05_WRONG_CONDITION, None) => Stage::Asking,
+            // A node of the mesh says this only of a packet that went no further.
+            (Code::T00_INTERNAL_ERROR, total) if is_from_outside || total.is_some() => Stage::Asking,
+            // Only this node's own refusal is more than hearsay.
+            (_, Some(_)) if rejection.distance > 0 || rejection.may_have_arrived() => Stage::Checking,
             _ => Stage::Paying,
         }
+    }
+
+    fn is_asking(&self) -> bool {
+        matches!(self.stage, Stage::Checking | Stage::Asking | Stage::AskingByName)
     }
 }
 
@@ -152,6 +153,7 @@ impl Sending {
             && outside.in_billionths(total.saturating_sub(known)) > most
         {
             outside.share();
+            return Finding::Unanswerable;
         }
         match (outside.total, packets::total(reply), outside.stage) {
             (Some(known), Some(total), _)
@@ -189,9 +191,7 @@ impl Payments {
         let Some(outside) = &mut new.outside else { return Ok(()) };
         let Some(first) = self.connections.first_on(outside.connection()) else { return Ok(()) };
         let first = self.sending.get_mut(&first).expect("a payment that ends leaves its connection");
-        if matches!(first.outside().stage, Stage::Asking | Stage::AskingByName)
-            && !first.progress.is_abandoned()
-        {
+        if first.outside().is_asking() && !first.progress.is_abandoned() {
             return Err(Refusal::Busy("another payment is finding out what this receiver has taken"));
         }
         outside.share();
@@ -228,9 +228,6 @@ impl Payments {
                 sending.outside().stage = Stage::Closed;
                 sending.give_up(now);
             }
-            Stage::Checking if is_unanswerable || sending.is_closing(now) => {
-                self.dismiss_doubt(cx, host, sending)
-            }
             // It may round to nothing on every route. The last node goes on listing it.
             Stage::Reimbursing(arrived)
                 if is_stuck && (1..dust.total().0).contains(&sending.progress.doubt().0) =>
@@ -239,8 +236,8 @@ impl Payments {
                 return self.review_outside(cx, host, key, sending);
             }
             Stage::Reimbursing(_) if is_stuck => self.report_doubt(cx, host, key, sending, CARRIER_UNPAID),
-            Stage::Checking | Stage::Reimbursing(_) => {}
-            Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
+            Stage::Reimbursing(_) => {}
+            Stage::Checking | Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 if is_unanswerable || is_overdue {
                     self.report_doubt(cx, host, key, sending, RECEIVER_SILENT);
                 }
@@ -388,9 +385,7 @@ impl Payments {
 impl Progress {
     /// Whether an outside receiver is being asked what the last packet brought, and may say.
     pub(in crate::payments) fn awaits_total(&self) -> bool {
-        self.outside
-            .as_ref()
-            .is_some_and(|it| matches!(it.stage, Stage::Asking | Stage::AskingByName) && it.total.is_some())
+        self.outside.as_ref().is_some_and(|it| it.is_asking() && it.total.is_some())
     }
 
     /// Whether it has money out on a lane for an outside receiver, who may be the customer itself.

@@ -25,6 +25,7 @@ use crate::upstream::Upstream;
 const MAX_PACKETS: u64 = 1 << 31;
 /// A stream costs this receiver nothing, so a sender may open as many as it likes.
 const MAX_STREAM: u64 = u32::MAX as u64;
+const NO_ACCOUNT: &str = "there is no such account";
 
 /// Makes the addresses and secrets that outside senders pay to. The node's key is all the state there is.
 pub struct Invitations([u8; 32]);
@@ -66,11 +67,20 @@ impl Payments {
             || Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the packet is not for this receiver");
         let [Part { amount, condition, data }] = bundle.parts[..] else { return Err(unexpected()) };
         let request = envelope.open_part(data).ok_or_else(unexpected)?;
-        let no_account = || Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account");
-        let overpay =
-            host.parts.settings.accounts.get(&to.account).ok_or_else(no_account)?.interledger.overpay;
-
         let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
+        let seal = |kind, amount: Amount, frames| {
+            envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames })
+        };
+        let Some(overpay) = host.parts.settings.accounts.get(&to.account).map(|it| it.interledger.overpay)
+        else {
+            // Under seal and with the total, or its payer would stay in doubt.
+            let close =
+                Frame::ConnectionClose { code: ErrorCode::APPLICATION_ERROR, message: NO_ACCOUNT.into() };
+            let frames = reply_frames(&request, &receipt, Amount::ZERO).chain([close]).collect();
+            let data = seal(Kind::Reject, amount, frames);
+            return Err(Reject { data, ..Reject::new(Code::F07_CANNOT_RECEIVE, "", NO_ACCOUNT) }.into());
+        };
+
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
         let mut invoice = self.invoice_of(cx, &to, bundle.destination);
         let (least, dust) = (Amount(request.amount), host.parts.settings.dust_of(to.method.asset()));
@@ -126,8 +136,7 @@ impl Payments {
         let ending = violation.or_else(|| end_of_invoice(invoice?, &receipt, is_in_vain));
         let frames = reply_frames(&request, &receipt, room).chain(ending).collect();
         let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };
-        let reply =
-            envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames });
+        let reply = seal(kind, amount, frames);
         if receipt.closed {
             receipt.stream_total = Total::ZERO;
         }

@@ -117,7 +117,10 @@ impl Payments {
                     _ if !has_money => {}
                     _ if sending.progress.needs_rate() => self.dismiss_doubt(cx, host, sending),
                     Stage::Paying => self.dismiss_doubt(cx, host, sending),
-                    stage => sending.outside().stage = stage,
+                    stage => {
+                        sending.outside().stage = stage;
+                        sending.record(cx);
+                    }
                 }
             }
             _ if stage == Stage::Paying => sending.greeted(now, reply.as_ref()),

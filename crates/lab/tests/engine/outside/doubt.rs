@@ -2,6 +2,7 @@
 
 mod cents;
 mod clocks;
+mod denials;
 mod offers;
 mod questions;
 
