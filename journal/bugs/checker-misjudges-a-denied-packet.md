@@ -8,4 +8,4 @@ A hop that spends twice passes a packet on, and then says that it did not arrive
 - **Fix:** The checker writes such a doubt off, if the payment's log names the hostile node's denial.
 - **Second fix:** The log does not always name the denial: an attempt from before the sender's restart has no route, and a long log drops entries. In one run two receivers had one packet more than their payers were told. Both payments were on their way while the hostile node ran on old books, by the checker's own record of its faults, and the checker now goes by that too.
 - **Narrowed:** That excused a third of one run's payments. It now applies only where the log has a denial with no name, is full, or was thinned by the sender's restart: 6 to 8% of a run in which a node spends twice. Of 13 runs, both that had that act had such a surplus, and none of the other 11 did.
-- **Left:** A record of what the hostile node passed on would excuse only that. The checker still writes a doubt off only if the log names the denial.
+- **Undone:** The checker had been right. [The node now asks the receiver](denied-packet-arrives-twice.md), and all these excuses are gone.

@@ -108,9 +108,8 @@ def a_wallet_has_what_its_payer_was_told(evidence: Evidence) -> Iterator[str]:
         totals[event["to"]] += Decimal(event["amount"])
     for case in evidence.cases_of("payment"):
         told = Decimal((case.result or {}).get("delivered", 0))
-        taken = totals[case.body["to"]] if case.order["payee"] == WALLET else told
-        if taken < told or (taken > told and not evidence.was_denied(case.result or {})):
-            yield f"{case.label} was told of {told}, and the wallet took {taken}"
+        if case.order["payee"] == WALLET and told != totals[case.body["to"]]:
+            yield f"{case.label} was told of {told}, and the wallet took {totals[case.body['to']]}"
     for node in evidence.plan.honest:
         took = [event for event in evidence.of("wallet") if event["node"] == node.name]
         unpaid = total(_unpaid(evidence, node, WALLET, took))
@@ -137,14 +136,12 @@ def _invoices(evidence: Evidence) -> Iterator[tuple[Node, Event, Decimal]]:
 
 def an_incoming_payment_has_what_its_payers_were_told(evidence: Evidence) -> Iterator[str]:
     """Payers share it. The last packet may bring one rounding unit more, which is dust and which the node keeps."""
-    denied = {case.order.get("invoice") for case, result in evidence.payments() if evidence.was_denied(result)}
     for node, invoice, told in _invoices(evidence):
         amount, received, unit = Decimal(invoice["amount"]), Decimal(invoice["received"]), rounding_unit(node.home)
         receipts = evidence.history(node.name, "received", STORE)
         credited = total((r for r in receipts if r["invoice"] == invoice["id"]), "delivered")
         is_as_shown = invoice["state"] == "paid" or received < amount
         is_fair = told == received or (received == amount and 0 < told - received <= unit)
-        is_fair = is_fair or (invoice["id"] in denied and told < received)
         if not (credited == received <= amount * (1 + MAX_SURPLUS) and is_as_shown and is_fair):
             yield f"{node.name} shows {invoice}, credited {credited}, and its payers were told of {told}"
 

@@ -8,7 +8,7 @@ from check_lanes import CLOCK_SLACK_S
 from customers import SHUT, error_code, is_final, is_unknown, state_of, stated
 from evidence import Case, Evidence
 from orders import BILLIONTH, NO_ACCOUNT, order_id
-from plan import BILLER, LEAVER, SHOP, STORE, WALLET, hub_of
+from plan import BILLER, LEAVER, STORE, WALLET, hub_of
 from record import Event
 from web import NO_ANSWER
 
@@ -130,7 +130,6 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
             "complete": sent <= amount if exact else sent == amount and "deliver" not in case.body,
             "partial": 0 < sent < amount and "mode" in case.body,
             "failed": sent == 0 == Decimal(result["delivered"]),
-            "abandoned": sent < amount and evidence.was_denied(result),
         }
         explained = (result["state"] == "complete") == (result["failure"] is None)
         if not (sound.get(result["state"]) and explained):
@@ -158,8 +157,6 @@ def the_receiver_has_what_the_sender_was_told(evidence: Evidence) -> Iterator[st
         told = 0 if case.was_returned else Decimal(result["delivered"])
         paid = [r for r in case.receipts if Decimal(r["delivered"])]
         found = [(r["node"], r["account"], r["method"], Decimal(r["delivered"])) for r in paid]
-        if case.order["payee"] == SHOP and evidence.was_denied(result):
-            told = max([told, *(amount for *_, amount in found)])
         expected = [(case.order["receiver"], case.order["payee"], case.order["into"], told)] if told else []
         if found != expected:
             yield f"{case.label} is {result['state']} with {told}, but receipts are {found}"

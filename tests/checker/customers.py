@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from machine import Machine
 from orders import Orders
-from plan import CENT, STEADY, Plan
+from plan import CENT, STEADY
 from record import Event
 from web import NO_ANSWER, PATIENCE_S, RETRY_S, call, json_line, path_of
 
@@ -20,7 +20,6 @@ ROUTES = {"payment": "payments?wait_s=2", "payout": "payouts"}
 # What an account that is closed or frozen is told. Its customer asks until it may pay again.
 SHUT = ("unauthorized", "not_found", "account_frozen")
 UNKNOWN = {"error": {"code": "unavailable"}}
-DENIAL = "the bundle did not arrive"
 
 
 def error_code(answer: Event) -> str | None:
@@ -54,17 +53,8 @@ def is_unknown(answer: Event) -> bool:
 
 
 def is_final(answer: Event) -> bool:
-    """Every receiver keeps a total, so any doubt must clear, unless a hostile hop has spoilt that total."""
-    if answer.get("state") == "abandoned":
-        return Decimal(answer["in_doubt"]) == 0 < Decimal(answer["written_off"])
-    return error_code(answer) not in ("unavailable", *SHUT) and answer.get("state") != "pending"
-
-
-def was_denied(plan: Plan, result: Event) -> bool:
-    """A hostile node said that a bundle of this payment never came. It may have passed it on at its own cost."""
-    hostile = {node.key.node_id for node in plan.hostile}
-    log = result.get("attempt_log", [])
-    return any(it["refused_by"] in hostile and it["message"] == DENIAL for it in log)
+    """Nobody abandons a payment here, and every receiver keeps a total, so any doubt must clear."""
+    return error_code(answer) not in ("unavailable", *SHUT) and answer.get("state") not in ("pending", "abandoned")
 
 
 def _request(order: Event) -> str:
@@ -144,18 +134,10 @@ class Customers:
     async def until_final(self, order: Event) -> Event:
         pause = RETRY_S
         while not is_final(answer := await self._ask(order)):
-            await self._write_off_if_unanswerable(order, answer)
             # At a fixed pace, retries would starve the proxies that share this loop.
             pause = min(pause * 2, MAX_PAUSE_S)
             await asyncio.sleep(pause * self._rng.uniform(0.5, 1))
         return answer
-
-    async def _write_off_if_unanswerable(self, order: Event, answer: Event) -> None:
-        """After a packet that was denied and sent again, the receiver's total adds up no more. The operator decides."""
-        is_doubted = answer.get("state") == "abandoned" and "the receiver has not said" in answer["failure"]["message"]
-        if is_doubted and was_denied(self._machine.plan, answer):
-            payment = f"{path_of(order['account'])}/payments/{order['body']['key']}"
-            await call(self._nodes[order["node"]], f"POST {payment}/abandon?doubt=write_off")
 
     async def _ask(self, order: Event, patience: float | None = None) -> Event:
         asked, node, body = time.time(), self._nodes[order["node"]], order["body"]

@@ -358,10 +358,7 @@ def a_standby_that_waited_with_no_cause(evidence: Evidence) -> Check:
 
 
 def a_stream_packet_that_arrived_twice(evidence: Evidence) -> Check:
-    shopping = [(case, result) for case, result in evidence.payments() if case.order["payee"] == SHOP]
-    excused = {case.order["receiver"] for case, result in shopping if evidence.was_denied(result)}
-    shops = [node for node in evidence.books if node not in excused]
-    receipt = next(receipt for node in shops for receipt in evidence.history(node, "received", SHOP))
+    receipt = next(receipt for node in evidence.books for receipt in evidence.history(node, "received", SHOP))
     receipt["delivered"] = str(Decimal(receipt["delivered"]) + CENT)
     return check_orders.an_outside_receiver_gets_no_more_than_was_charged
 
@@ -449,9 +446,7 @@ def an_answer_that_was_lost_with_its_connection(evidence: Evidence) -> Check:
 
 
 def a_packet_that_a_wallet_took_twice(evidence: Evidence) -> Check:
-    denied = {case.body["to"] for case, result in evidence.payments() if evidence.was_denied(result)}
-    packets = (event for event in evidence.of("wallet") if Decimal(event["amount"]) and event["to"] not in denied)
-    evidence.of("wallet").append(next(packets))
+    evidence.of("wallet").append(next(event for event in evidence.of("wallet") if Decimal(event["amount"])))
     return check_interledger.a_wallet_has_what_its_payer_was_told
 
 

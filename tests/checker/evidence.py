@@ -6,8 +6,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
 
-from customers import DENIAL, is_final, state_of, was_denied
-from hostile import SPEND_TWICE
+from customers import is_final, state_of
 from orders import order_id
 from plan import (
     ACCOUNTS,
@@ -27,8 +26,6 @@ from record import Event
 ZERO = Decimal(0)
 # For links to open again after a fault. A blackout is shorter too.
 AFTERMATH_S = 2
-# A payment's log keeps this many entries.
-FULL_LOG = 8
 
 
 @dataclass
@@ -94,8 +91,6 @@ class Evidence:
         # Until then an older release may have answered.
         self.upgraded_at = max((event["t"] for event in self.of("upgraded")), default=0)
         self.cases = self._cases()
-        self._by_order = {(result.get("at"), case.body["key"]): case for case, result in self.payments()}
-        self._old_books = list(self._times_on_old_books())
         self.unclaimed = self._share_out_shop_receipts()
 
     def of(self, kind: str) -> list[Event]:
@@ -143,38 +138,7 @@ class Evidence:
         for case, result in self.payments():
             if case.order["payee"] == SHOP and (found := left[case.order["receiver"], Decimal(result["delivered"])]):
                 case.receipts.append(found.pop())
-        # The largest first, or a small one could take the only receipt that fits a larger.
-        for case, result in sorted(self.payments(), key=lambda it: -Decimal(it[1]["delivered"])):
-            if case.order["payee"] == SHOP and not case.receipts and self.was_denied(result):
-                told, receiver = Decimal(result["delivered"]), case.order["receiver"]
-                larger = [key for key, found in left.items() if found and key[0] == receiver and key[1] > told]
-                case.receipts += [left[min(larger)].pop()] if larger else []
         return [receipt for (_, amount), receipts in left.items() if amount for receipt in receipts]
-
-    def was_denied(self, result: Event) -> bool:
-        """By its log. Where that cannot say who denied it, by whether a hostile node ran on old books meanwhile."""
-        case, log = (
-            self._by_order.get((result.get("at"), result.get("order", {}).get("key"))),
-            result.get("attempt_log", []),
-        )
-        if case is None or was_denied(self.plan, result):
-            return case is not None
-        since, until = case.order["t"], case.ended_at
-        is_unnamed = any(it["refused_by"] is None and it["message"] == DENIAL for it in log)
-        may_lack_entries = len(log) >= FULL_LOG or self._has_restarted(case.node, since, until)
-        return (is_unnamed or may_lack_entries) and any(
-            began < until and since < ended for began, ended in self._old_books
-        )
-
-    def _has_restarted(self, node: Node, since: float, until: float) -> bool:
-        names = {process.name for process in node.pair or [node]}
-        faults = any(it["target"] in names and since < it["t"] < until for it in self.of("fault") if node.pair)
-        return faults or any(it["process"] in names and since < it["t"] < until for it in self.of("restart"))
-
-    def _times_on_old_books(self) -> Iterator[tuple[float, float]]:
-        for fault in (event for event in self.of("fault") if event.get("fault") == SPEND_TWICE):
-            ends = [end["t"] for end in self.of("fault over") if end["target"] == fault["target"]]
-            yield fault["t"], min((end for end in ends if end > fault["t"]), default=math.inf)
 
     def accounts(self) -> list[tuple[str, str]]:
         return [(node, account) for node in self.books for account in ACCOUNTS]

@@ -40,9 +40,7 @@ pub async fn play(stage: Stage) -> Result<()> {
             let is_complete = payment.state == PaymentState::Complete;
             ensure!(is_complete || !stage.must_pass(payer.0, to), "nothing was in the way of {payment:?}");
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
-            // A hostile hop can pay for a packet itself.
-            let told = before + payment.delivered;
-            let is_told = told == invoice.received || (told < invoice.received && stage.has_hostile_nodes());
+            let is_told = before + payment.delivered == invoice.received;
             ensure!(is_paid && is_told, "{payment:?} was for {invoice:?}");
             *spent += payment.sent;
             stage.book(payer.0, payment.sent, Total::ZERO);

@@ -89,9 +89,9 @@ impl Edge<'_> {
             payment = self.settle_doubt(bought).await?;
         }
         let received = self.received(bought).await?;
-        // A hostile hop can pay for a packet itself, and spoil its Fulfill.
-        let bought_in =
-            if self.stage.has_hostile_nodes() { received.min(payment.delivered) } else { received };
+        // A hostile hop can pay for a packet itself and deny it, which only a total shows.
+        let is_unseen = counting == Counting::Never && stage.has_hostile_nodes();
+        let bought_in = if is_unseen { received.min(payment.delivered) } else { received };
         check_ending(&payment, bought_in)?;
         self.check_cost(&payment, received)?;
         if payment.state == PaymentState::Complete {
