@@ -89,8 +89,8 @@ impl Bundles {
         let source = waiting.map(|it| it.source);
         source.into_iter().for_each(|source| Arrivals::tie(source, key, record));
         let (conditions, life) = (Conditions::of(bundle), expiry.earliest.since(now));
-        let flight =
-            Flight { lane, value, conditions, source, expiry, life, stage: Stage::Flying, is_heard: false };
+        let (stage, is_heard, is_forgotten) = (Stage::Flying, false, false);
+        let flight = Flight { lane, value, conditions, source, expiry, life, stage, is_heard, is_forgotten };
         let (flights, books) = &mut self.split();
         flights.send(now, key, flight, books);
     }
@@ -290,6 +290,18 @@ mod tests {
         let (from, to) = (relay.tally(0), relay.tally(1));
         assert_eq!([from.answered, to.heard, to.acknowledged], [Total(100); 3]);
         assert_eq!([from.unanswered, to.honestly_unended], [Total::ZERO; 2]);
+    }
+
+    #[test]
+    fn a_reject_that_never_committed_may_give_way_to_a_fulfill_however_much_later() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        relay.forward(1, 1, 100, 100);
+        relay.0.hear_reject(key(1, !1));
+        relay.0.end_round(at(500));
+        relay.crash(600);
+        relay.0.connect(1);
+        relay.0.hear_fulfill(at(600), key(1, !1), &PROOFS);
+        assert_eq!(relay.tally(1).heard, Total(100));
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub struct Flight {
     pub stage: Stage,
     /// A timely Fulfill is in the lane's tally.
     pub is_heard: bool,
+    /// The node has shown that its end is durable. Until then a crash can bring it back, however old it is.
+    pub is_forgotten: bool,
 }
 
 /// The bundle that a flight forwards.
@@ -276,9 +278,10 @@ impl Flights {
     /// The flight's end is on the node's disk. A Fulfill that was too close to call may yet be passed on.
     pub fn forget(&mut self, key: Key, books: &mut Books<'_>) {
         let Some(flight) = books.record.flight(&key) else { return };
+        let flight = Flight { is_forgotten: true, ..flight };
         match flight.stage {
             Stage::Fulfilled { surely_counts: true } => books.acknowledge(key),
-            Stage::Fulfilled { surely_counts: false } => {}
+            Stage::Fulfilled { surely_counts: false } => books.put(key, Some(flight)),
             Stage::Rejected | Stage::Unsure => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
                 let tally = books.record.tally_mut(flight.lane);
@@ -308,10 +311,10 @@ impl Flights {
         if books.record.flight(&key).is_none() {
             let (expiry, life, stage) =
                 (Expiry { earliest: now, latest: NEVER }, Duration::ZERO, Stage::Unsure);
-            books.put(
-                key,
-                Some(Flight { lane, value, conditions, source: None, expiry, life, stage, is_heard: false }),
-            );
+            let (source, is_heard, is_forgotten) = Default::default();
+            let flight =
+                Flight { lane, value, conditions, source, expiry, life, stage, is_heard, is_forgotten };
+            books.put(key, Some(flight));
         }
     }
 
@@ -371,9 +374,9 @@ impl Flights {
         self.expire(now.time + GRACE, books);
     }
 
-    /// Stops following those that have had an answer, and have been due since `before`. Their stakes stay.
+    /// Stops following those that the node has forgotten, and that have been due since `before`. Their stakes stay.
     pub fn sweep(&mut self, before: Time, books: &mut Books<'_>) {
-        let is_over = |flight: &Flight| !flight.is_unanswered() && flight.expiry.earliest < before;
+        let is_over = |flight: &Flight| flight.is_forgotten && flight.expiry.earliest < before;
         for (key, _) in Vec::from_iter(books.record.flights().filter(|(_, it)| is_over(it))) {
             books.record.set_flight(key, None);
             self.revived.remove(&key);
