@@ -82,10 +82,10 @@ Seeds 50,001 to 53,000 ran at 3c0053a3, and 15 failed. The 20,000 clean seeds th
 
 | Seed | Shows | As far as is known |
 |---|---|---|
-| 50383 | Rule 4: a payer owes more than its timely Fulfills | It follows a jump of 400 days. Not traced: the node or the witness is wrong |
+| 50383 | Rule 4: a payer owes more than its timely Fulfills | The witness was wrong. Both mirrors were paused, so a Reject never committed, and the witness dropped that flight for its age. A crash brought it back, and its Fulfill rightly counted. A flight is now followed until its `Forget` |
 | 50724 | An outside receiver has one packet more than a `complete` payment sent | [Fixed](bugs/denied-packet-arrives-twice.md). A node on its way was put back and accepted the loss |
 | 50836 | The operator cannot charge a doubt | The last node's only peer had performed `never-fund`, so the reimbursement had no way. Only a write-off ends its offers, and the script now makes one |
 | 51355 | A sender cannot pay again: the maker has no live price | The lab's liar signed a spoilt forgery of its own node, with the last sequence number. Readers rightly refused that maker for good, and the sender followed only it. The liar now signs no forgery |
-| 52125 | A frozen peer is not named as hung | Not traced |
+| 52125 | A frozen peer is not named as hung | The check was wrong. `edge` had reset that connection, and the peer rightly showed as down. The check now asks the network which connections were reset |
 | 52149 | A row of unpaid packets has twice a packet's amount | A hostile hop replayed the packet, and copies share a row. The node had died with two of them out, and the connector took both. The check now takes a sum of copies |
 | 52716 | The world's own receiver panicked at a hostile hop's data | It now refuses such a packet |

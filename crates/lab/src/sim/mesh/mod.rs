@@ -273,6 +273,10 @@ impl Mesh {
         self.net.reset_one(self.ids[&process]);
     }
 
+    pub fn since_reset(&self, process: Process, other: Process) -> Option<Duration> {
+        self.net.since_reset(self.ids[&process], self.ids[&other])
+    }
+
     pub fn rounds(&self) -> u64 {
         self.rounds
     }

@@ -75,6 +75,7 @@ struct Host {
     line_kbit: Option<NonZeroU32>,
     open: BTreeMap<HostId, usize>,
     dials: BTreeMap<HostId, Dial>,
+    reset_at: BTreeMap<HostId, Time>,
     inbox: VecDeque<Arrival>,
     /// Its ends with frames from the present round.
     written: Vec<usize>,
@@ -119,6 +120,7 @@ impl Net {
             line_kbit: None,
             open: BTreeMap::new(),
             dials: BTreeMap::new(),
+            reset_at: BTreeMap::new(),
             inbox: VecDeque::new(),
             written: Vec::new(),
             held_up: Vec::new(),
@@ -247,8 +249,14 @@ impl Net {
         let Some(&end) = open.values().nth(self.rng.random_range(0..open.len().max(1))) else { return };
         for end in [end, end ^ 1] {
             self.ends[end].travelling.clear();
+            self.hosts[self.ends[end].host].reset_at.insert(self.ends[end ^ 1].host, self.now);
             self.launch(end, Vec::new());
         }
+    }
+
+    /// How long ago [`Net::reset_one`] last broke a connection between these two.
+    pub fn since_reset(&self, host: HostId, other: HostId) -> Option<Duration> {
+        self.hosts[host].reset_at.get(&other).map(|at| self.now.since(*at))
     }
 
     fn delay(&mut self, from: usize) -> Duration {

@@ -140,11 +140,6 @@ impl Stage {
         (0..self.plan().nodes.len()).any(|node| self.plan().schedule.is_hostile(node))
     }
 
-    /// Whether connections break by themselves.
-    pub fn has_resets(&self) -> bool {
-        self.shared.has_resets
-    }
-
     /// How many faults have struck a process, its standbys or its mirrors, from well before `since` until now.
     pub fn faults_since(&self, process: Process, since: Duration) -> usize {
         let (now, mirrors) = (self.now(), self.mesh().mirrors_of(process));

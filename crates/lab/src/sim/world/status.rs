@@ -28,8 +28,10 @@ pub async fn play(stage: Stage) -> Result<()> {
             let is_alone =
                 stage.faults_since(Process::Node(node), since) == 0 && stage.faults_since(peer, since) == 1;
             if was_up && is_alone && stage.now() < since + lasts && stage.now() > since + 4 * SECOND {
-                // A connection that broke by itself shows only as down.
-                let is_down = stage.has_resets() && down_peers.contains(&peer.name());
+                // A peer whose connection was reset shows only as down. The node hears of that within a second.
+                let reset = stage.mesh().since_reset(Process::Node(node), peer);
+                let is_down = reset.is_some_and(|ago| since + ago < stage.now() + SECOND)
+                    && down_peers.contains(&peer.name());
                 ensure!(
                     is_down || hung_peers.contains(&peer.name()),
                     "node{node} does not say that {peer} hangs"

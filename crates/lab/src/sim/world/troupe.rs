@@ -42,7 +42,6 @@ pub(super) struct Shared {
     pub plan: Plan,
     pub origin: Time,
     pub is_mild: bool,
-    pub has_resets: bool,
     pub put_back: Vec<Process>,
     /// The run's mesh while a script runs, and an empty one otherwise.
     pub mesh: RefCell<Mesh>,
@@ -119,7 +118,7 @@ impl Shared {
 impl Troupe {
     /// A network that never `is_prepared`, such as one whose maker has no price, is never calm.
     pub fn new(world: &World, origin: Time, is_prepared: bool) -> Self {
-        let (World { plan, is_mild, draw, put_back }, troubled_from) =
+        let (World { plan, is_mild, put_back, .. }, troubled_from) =
             (world, if is_prepared { world.troubled_from() } else { Duration::ZERO });
         let (mesh, state) =
             (Mesh::empty(plan.treasury_key()).into(), State { troubled_from, ..State::default() }.into());
@@ -127,7 +126,6 @@ impl Troupe {
             plan: plan.clone(),
             origin,
             is_mild: *is_mild,
-            has_resets: draw.options.resets_per_s > 0.0,
             put_back: put_back.clone(),
             mesh,
             state,
