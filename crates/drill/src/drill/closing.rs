@@ -42,7 +42,7 @@ pub async fn keep_paying_out(mesh: Arc<Mesh>, node: usize) {
 
 /// Says whether there was anything to pay out.
 async fn pay_out(mesh: &Mesh, node: usize, keep: Total) -> anyhow::Result<bool> {
-    let balance = mesh.balance(node).await?.unwrap_or_default();
+    let balance = mesh.balance(node).await?.map_or(Total::ZERO, |it| it.balance.saturating_sub(it.reserved));
     let Some(amount) = surplus(&mesh.plan, node, balance, keep) else { return Ok(false) };
     let asked_at = mesh.clock.now();
     let payout = NewPayout {
@@ -133,7 +133,12 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
     .await;
     for (node, (books, balance)) in statements {
         evidence.add_books(&mesh.plan, node, &books);
-        evidence.customer(node).balance = Some(balance.unwrap_or_default());
+        // What a hostile peer never answers for stays reserved, and is still the customer's.
+        let is_held_up = mesh.plan.nodes[node].peers.iter().any(|peer| mesh.plan.schedule.is_hostile(*peer));
+        let left = balance.map(|it| {
+            it.balance.saturating_sub(if is_held_up { it.reserved - it.overdue } else { it.reserved })
+        });
+        evidence.customer(node).balance = Some(left.unwrap_or_default());
     }
     evidence.payouts = std::mem::take(&mut mesh.payouts.lock().expect("no holder panics"));
     failed.extend(silent);

@@ -21,7 +21,7 @@ pub use folder::{Folder, ProcessFolder};
 pub use layout::{Layout, Site};
 use rayon::prelude::*;
 pub use roll::{LastWords, Roll, Stage};
-use tallow_engine::AccountView;
+use tallow_engine::{AccountView, BalanceView};
 use tallow_lab::audit::Payouts;
 use tallow_lab::market::Market;
 use tallow_lab::plan::{Instance, Plan, Process, customer};
@@ -167,12 +167,11 @@ impl Mesh {
         Ok(timeout(SLOWEST_ANSWER, request(&self.apis[&node])).await??)
     }
 
-    /// What a node's customer can spend in its home method, if it has ever had any.
-    pub async fn balance(&self, node: usize) -> anyhow::Result<Option<Total>> {
+    /// What a node's customer has in its home method, if it has ever had any.
+    pub async fn balance(&self, node: usize) -> anyhow::Result<Option<BalanceView>> {
         let path = format!("/v1/accounts/{}", customer());
         let account: AccountView = self.ask(node, |api| api.get(&path)).await?;
-        let home = account.balances.iter().find(|balance| balance.method == self.plan.home(node).name);
-        Ok(home.map(|home| home.balance.saturating_sub(home.reserved)))
+        Ok(account.balances.into_iter().find(|balance| balance.method == self.plan.home(node).name))
     }
 
     /// Posts the market to a maker. A reading that it misses is simply missed, as from any feed.
