@@ -108,10 +108,10 @@ impl Payment {
         self.ends().iter().all(|&end| plan.schedule.condition(end, self.due).is_sound())
     }
 
-    /// Whether it is judged as good or bad whatever state its ends are in: both are honest, and have standbys.
+    /// Whether it is judged as good or bad whatever state its ends are in: both are honest, and one has a standby.
     pub fn is_insured(&self, plan: &Plan) -> bool {
         let is_honest = |end| plan.schedule.condition(end, self.due).acts.is_empty();
-        self.ends().into_iter().all(|end| plan.has_standby(end) && is_honest(end))
+        self.ends().into_iter().all(is_honest) && self.ends().into_iter().any(|end| plan.has_standby(end))
     }
 
     /// When its client sends it again, if it is refused as busy at that time. Each wait is as long as all before it.

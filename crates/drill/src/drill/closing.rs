@@ -98,7 +98,7 @@ async fn is_paid_out(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn books(mesh: &Mesh, node: usize) -> anyhow::Result<Vec<PeerView>> {
+pub async fn books(mesh: &Mesh, node: usize) -> anyhow::Result<Vec<PeerView>> {
     mesh.ask(node, |api| api.get("/v1/peers")).await
 }
 

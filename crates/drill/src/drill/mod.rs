@@ -10,6 +10,7 @@ mod cues;
 mod demo;
 mod distance;
 mod faults;
+mod gauges;
 mod load;
 mod losses;
 mod meter;
@@ -29,7 +30,7 @@ pub use record::{Record, merge};
 use tallow_engine::Account;
 use tallow_engine::business::Role;
 use tallow_lab::plan::{HEALING, Process, WARM_UP, customer};
-use tallow_lab::report::Report;
+use tallow_lab::report::{Gauges, Report};
 use tallow_server::api::ClientError;
 use tallow_server::config::{Config, NodeConfig};
 use tallow_server::signed;
@@ -236,16 +237,26 @@ impl Drill {
         let mesh = &self.mesh;
         mesh.clock.sleep_until(WARM_UP).await;
         let before = mesh.children().cpu_time().filter(|_| !rejoined);
-        mesh.clock.sleep_until(mesh.plan.end()).await;
-        let children = mesh.children();
-        if let Some((after, before)) = children.cpu_time().zip(before) {
+        let second = async {
+            mesh.clock.sleep_until(Gauges::first_at(mesh.plan.scenario.traffic.seconds)).await;
+            self.record.gauges[0] = gauges::read(mesh).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = second => {}
+            () = mesh.clock.sleep_until(mesh.plan.end()) => {}
+        }
+        if let Some((after, before)) = mesh.children().cpu_time().zip(before) {
             self.record.cpu_time = Some(after.all.saturating_sub(before.all));
             self.record.load_time = Some(after.launcher.saturating_sub(before.launcher));
         }
-        for (all, own) in mesh.own_nodes().filter_map(|node| children.resident_kib(Process::Node(node))) {
+        for (all, own) in
+            mesh.own_nodes().filter_map(|node| mesh.children().resident_kib(Process::Node(node)))
+        {
             self.record.node_rss_kib.add(all as i64, 1);
             self.record.node_own_kib.add(own as i64, 1);
         }
+        self.record.gauges[1] = gauges::read(mesh).await;
     }
 
     /// The ledgers are still once every machine's nodes have stopped. Mirrors stay until all are read.

@@ -11,12 +11,12 @@ use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
 use tallow_lab::audit::{Evidence, conclude};
 use tallow_lab::plan::{Instance, Plan, Process};
-use tallow_lab::report::{Cpu, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers};
+use tallow_lab::report::{Cpu, Gauges, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers};
 use tallow_wire::{WallTime, decode, encode};
 
 use crate::mesh::LastWords;
 
-const HEADER: &[u8] = b"tallow drill record 5\n";
+const HEADER: &[u8] = b"tallow drill record 6\n";
 const COMPRESSION: u8 = 6;
 const LARGEST: usize = 1 << 30;
 
@@ -41,6 +41,7 @@ pub struct Record {
     pub witness_time: Option<Duration>,
     pub node_rss_kib: Histogram,
     pub node_own_kib: Histogram,
+    pub gauges: [Gauges; 2],
 }
 
 /// The same in every record of one run.
@@ -117,6 +118,7 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         all.run.start = record.run.start;
         all.node_rss_kib.merge(&record.node_rss_kib);
         all.node_own_kib.merge(&record.node_own_kib);
+        all.gauges.iter_mut().zip(record.gauges).for_each(|(all, one)| all.merge(one));
     }
 
     let hops = Some(all.tally.hops()).filter(|&hops| hops > 0);
@@ -145,6 +147,7 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     conclude(plan, &all.evidence, &mut report);
     report.audit.violations.extend(all.violations);
     report.judge(&plan.scenario.expect);
+    report.compare_tenths(plan.scenario.traffic.seconds, &all.tally, all.gauges);
     if !absent.is_empty() {
         report.missed.push(format!(
             "machines {absent:?} left no record, so their senders and hubs are not in this report"

@@ -4,6 +4,7 @@ mod bad;
 mod histogram;
 mod takeovers;
 mod tally;
+mod tenths;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 pub use takeovers::{Failover, LostMachine, Start, judge_takeovers};
 pub use tally::{Answer, Tally};
+pub use tenths::{Gauges, Tenth, Tenths};
 
 use crate::scenario::{Act, Bounds};
 
@@ -52,6 +54,8 @@ pub struct Report {
     pub node_rss_mib: Memory,
     /// Without the program's code, which all processes share.
     pub node_own_mib: Memory,
+    #[serde(default)]
+    pub tenths: Tenths,
     pub timeline: Vec<Second>,
     pub audit: Audit,
     pub hostile: Vec<Hostile>,
@@ -262,6 +266,7 @@ impl fmt::Display for Report {
         let [p50, p99] =
             [self.fulfilled_latency_ms.p50, self.fulfilled_latency_ms.p99].map(|ms| figure(ms, 1));
         writeln!(f, "          of fulfilled packets: p50 {p50} ms, p99 {p99} ms")?;
+        writeln!(f, "{}", self.tenths)?;
         let Capital { locked_usd, locked_s, longest_payout_wait_ms, .. } = self.capital;
         let (usd, seconds) = (figure(locked_usd, 0), figure(locked_s, 1));
         let wait = figure(longest_payout_wait_ms.map(|ms| ms / 1e3), 1);

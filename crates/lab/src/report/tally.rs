@@ -1,6 +1,7 @@
 //! What the senders saw, added up. Each machine keeps one tally, and they merge exactly.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -199,6 +200,13 @@ impl Tally {
             timeline: (0..seconds.ceil() as u32).map(|s| self.second(s)).collect(),
             ..Report::default()
         }
+    }
+
+    /// Of the packets that were due in these seconds.
+    pub(super) fn p99_ms_of(&self, seconds: Range<u32>) -> Option<f64> {
+        let mut all = Packets::default();
+        self.seconds.range(seconds).for_each(|(_, second)| all.merge(second));
+        all.p99_ms()
     }
 
     fn second(&self, s: u32) -> Second {

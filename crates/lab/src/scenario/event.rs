@@ -161,6 +161,7 @@ enum Kind {
     MachineLoss,
     MachinePause,
     MachineLimp,
+    Limp,
     MirrorDiskSlow,
     RollingRestart,
     Shift,
@@ -235,7 +236,7 @@ impl Table {
                 Fault::Cut { one_way: self.one_way.take().unwrap_or_default() }
             }
             Kind::RollingRestart => Fault::Kill(Disk::Kept),
-            Kind::MachineLimp => Fault::Limp(Limp {
+            Kind::Limp | Kind::MachineLimp => Fault::Limp(Limp {
                 share: needed(&mut self.share, "share")?,
                 period_ms: self.ms.take().unwrap_or(100.0) as u32,
             }),

@@ -67,6 +67,11 @@ fn a_quick_bad_hour_excludes_nothing_and_passes_the_audit() {
     assert_eq!((report.excluded, report.bad.ordered), (0, report.payments.offered));
     assert!(report.bad.count >= report.payments.offered - report.payments.complete);
     assert_eq!(report.timeline.iter().map(|it| it.payments.bad).sum::<u64>(), report.bad.count);
+    for (tenth, seconds) in [(&report.tenths.second, 3..6), (&report.tenths.last, 27..30)] {
+        let p99s = || report.timeline[seconds.clone()].iter().map(|it| it.p99_ms);
+        assert!(p99s().any(|it| it <= tenth.p99_ms) && p99s().any(|it| it >= tenth.p99_ms), "{tenth:?}");
+        assert!(tenth.used_bound.is_some());
+    }
 }
 
 #[test]
@@ -77,4 +82,17 @@ fn machines_that_limp_make_payments_slower() {
     };
     let limping = p50("event = [{ kind = 'machine-limp', at_s = 0, count = 16, share = 0.8, ms = 200 }]");
     assert!(limping > p50("event = []") + 40.0, "{limping}");
+}
+
+#[test]
+fn a_client_that_repeats_what_was_refused_as_busy_gets_more_through() {
+    let [once, repeated] = [0, 30].map(|retry_s| {
+        let traffic = format!("traffic = {{ seconds = 8, packets_per_s = 1000, retry_s = {retry_s} }}");
+        let surge = "event = [{ kind = 'surge', at_s = 0, for_s = 3, times = 20 }]";
+        report(&plan(&[&traffic, surge, "limits.hold_s = 2", "network.standbys = 'none'"]))
+    });
+    let busy = |report: &Report| report.rejected.get("T03").copied().unwrap_or(0);
+    assert_eq!(once.offered, repeated.offered, "a payment counts once, however often it is sent");
+    assert!(busy(&repeated) < busy(&once) / 2, "{:?}, {:?}", once.rejected, repeated.rejected);
+    assert!(repeated.fulfilled > once.fulfilled);
 }

@@ -5,6 +5,7 @@ use tallow_engine::Engine;
 use super::{Chore, GLANCE, Run};
 use crate::audit::{Evidence, Ledger, Moment, audit};
 use crate::plan::Process;
+use crate::report::Gauges;
 
 impl Run<'_> {
     /// What the wires and the books show at this instant.
@@ -23,6 +24,16 @@ impl Run<'_> {
             }
         }
         evidence
+    }
+
+    pub(super) fn read_gauges(&self) -> Gauges {
+        let mut gauges = Gauges::default();
+        for node in (0..self.plan.nodes.len()).filter(|node| self.mesh.is_ready(Process::Node(*node))) {
+            let books = self.mesh.node(node).node().books();
+            let open = books.iter().filter_map(|(id, lane)| Some((id, lane.limits?)));
+            open.for_each(|(id, limits)| gauges.add_lane(books.cost(id), limits.bound()));
+        }
+        gauges
     }
 
     pub(super) fn evidence(&self) -> Evidence {

@@ -23,7 +23,7 @@ use super::world::{Counts, Troupe, World};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
 use crate::plan::{HEALING, Lane, Plan, Process, WARM_UP};
-use crate::report::{Report, judge_takeovers};
+use crate::report::{Gauges, Report, judge_takeovers};
 use crate::scenario::Act;
 use crate::traffic::{Payment, Traffic};
 use crate::treasury::Treasury;
@@ -79,6 +79,7 @@ struct Run<'a> {
     prepared: Vec<bool>,
     violations: Vec<String>,
     in_flight_at_kills_usd: f64,
+    gauges: [Gauges; 2],
     troupe: Option<Troupe>,
     /// A node has broken an invariant. It would do so at each start, so the run waits for nothing more.
     is_broken: bool,
@@ -120,6 +121,7 @@ impl<'a> Run<'a> {
             prepared: vec![false; plan.nodes.len()],
             violations: Vec::new(),
             in_flight_at_kills_usd: 0.0,
+            gauges: Default::default(),
             troupe: None,
             is_broken: false,
             put_back: Vec::new(),
@@ -131,7 +133,11 @@ impl<'a> Run<'a> {
         self.schedule_chores(origin);
         self.advance(origin + WARM_UP);
         let warm = self.mesh.cpu_time();
-        self.advance(origin + self.plan.end());
+        let second = Gauges::first_at(self.plan.scenario.traffic.seconds);
+        self.gauges = [second, self.plan.end()].map(|at| {
+            self.advance(origin + at);
+            self.read_gauges()
+        });
         let cores_busy = (self.mesh.cpu_time() - warm).as_secs_f64() / self.plan.scenario.traffic.seconds;
         self.calm_down(origin);
         cores_busy
@@ -272,6 +278,7 @@ impl<'a> Run<'a> {
         (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
         report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
         report.judge(&plan.scenario.expect);
+        report.compare_tenths(plan.scenario.traffic.seconds, &self.clients.tally, self.gauges);
         let (fingerprint, rounds) = (self.mesh.fingerprint(), self.mesh.rounds());
         Outcome {
             report,
