@@ -33,7 +33,10 @@ pub struct LoggedAttempt {
     pub at: WallTime,
     pub last_at: WallTime,
     pub count: u32,
-    /// Empty if nothing left this node.
+    /// How long the slowest of them waited for its answer. Absent if nothing left, or the node restarted meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub took_ms: Option<u32>,
+    /// Empty if nothing left this node, or if it restarted before the answer came.
     pub route: Vec<RouteHop>,
     /// The node that refused, by the word of those before it. It is absent if that was this node, or none did.
     pub refused_by: Option<NodeId>,

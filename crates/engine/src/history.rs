@@ -42,6 +42,9 @@ pub enum Activity {
 pub struct Payment {
     pub order: Order,
     pub at: WallTime,
+    /// Absent until it has ended, and if an earlier release ended it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_at: Option<WallTime>,
     pub state: PaymentState,
     /// Unknown until the first quote, if the order gave a slippage.
     pub minimum: Option<Total>,
@@ -76,7 +79,7 @@ pub struct Payment {
     pub id: Option<Id>,
     /// What this node's operator took. Until the payment ends, the most that it may take.
     pub fee: Total,
-    /// Its attempts from the first that failed: at most the first four and the last four that differ.
+    /// Its attempts: at most the first four and the last four that differ.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attempt_log: Vec<LoggedAttempt>,
     /// Its owner has asked to stop it. The state says whether that was in time.
@@ -96,6 +99,10 @@ pub enum News {
 }
 
 impl Payment {
+    pub fn met_refusal(&self) -> bool {
+        self.attempt_log.iter().any(|attempt| attempt.code.is_some())
+    }
+
     /// The method or asset of `minimum` and `delivered`, for people. Empty until an outside receiver has said.
     pub fn delivered_in(&self) -> String {
         match self.order.to.address() {

@@ -24,6 +24,7 @@ use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, PricesView, Reading};
 pub use crate::refusal::{LONGEST_KEY, LONGEST_MEMO, Refusal};
 pub(crate) use crate::refusal::{check_key, check_new_key};
+use crate::routes::NodePage;
 use crate::settings::{Account, Change, Difference, Gateway, OpenAccounts, Proposal, Settings, Webhook};
 use crate::view::{AccountView, CreditView, PayoutView, PeerView, Status};
 
@@ -194,6 +195,10 @@ pub enum Request {
     /// The status. It also pings the peers and hubs that are quiet, so that the next one names any that hang.
     Probe,
     Peers,
+    /// A page of the nodes in the route table, by id. Answers [`Reply::Nodes`].
+    Nodes {
+        after: Option<NodeId>,
+    },
     Prices,
     /// The same. It also asks the nearest makers for their snapshots, which the next one shows.
     FetchPrices,
@@ -230,6 +235,7 @@ pub enum Reply {
     UnpaidPackets(Vec<UnpaidPacket>),
     Status(Box<Status>),
     Peers(Vec<PeerView>),
+    Nodes(NodePage),
     Prices(Box<PricesView>),
     Account(AccountView),
     Accounts(Vec<AccountView>),

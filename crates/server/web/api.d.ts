@@ -157,6 +157,7 @@ declare namespace Api {
     minimum: Amount | null;
     outside_asset: string | null;
     attempt_log?: Attempt[];
+    ended_at?: number;
     sent: Amount;
     delivered: Amount;
     in_doubt: Amount;
@@ -166,6 +167,7 @@ declare namespace Api {
   type Attempt = {
     at: number;
     count: number;
+    took_ms?: number;
     route: { node: string }[];
     refused_by: string | null;
     code: string | null;

@@ -1,7 +1,17 @@
 // What each kind of entry in a history shows: in its row, and in full.
 
 import { el } from "./dom.js";
-import { assetOf, fromUnits, inFull, methodOf, REJECTS, sixDigits, toUnits, when } from "./format.js";
+import {
+  assetOf,
+  duration,
+  fromUnits,
+  inFull,
+  methodOf,
+  REJECTS,
+  sixDigits,
+  toUnits,
+  when,
+} from "./format.js";
 import { nameOf, payee } from "./names.js";
 
 /** @typedef {import("./dom.js").Child} Child */
@@ -24,10 +34,11 @@ import { nameOf, payee } from "./names.js";
 const code = (text) => text && el("code", text);
 
 /** @param {Api.Attempt} attempt */
-function attemptItem({ at, count, route, refused_by: by, code, message }) {
+function attemptItem({ at, count, took_ms: took, route, refused_by: by, code, message }) {
   const hops = route.flatMap(({ node }, index) => [index ? " → " : ", by ", nameOf(node)]);
   const end = code ? [`${code} from `, by ? nameOf(by) : "this node", ": ", el("bdi", message)] : "Delivered";
-  return el("li", el("div.note", when(at), count > 1 && `, ${count} times`, hops), end);
+  const time = took !== undefined && `, ${count > 1 ? "at most " : ""}${duration(took)}`;
+  return el("li", el("div.note", when(at), count > 1 && `, ${count} times`, time, hops), end);
 }
 
 /** What to do about one that fell short. The node's words are for programs, which have keys and modes. @param {Api.Payment} payment */
@@ -87,6 +98,7 @@ function sent(payment) {
       ["In doubt", Number(in_doubt) > 0 && inFull(in_doubt, method)],
       ["Why it stopped", failure && `${failure.message} (${failure.code} ${REJECTS[failure.code] ?? ""})`],
       ["What to do", state !== "pending" && adviceFor(payment)],
+      ["Ended", payment.ended_at && `${when(payment.ended_at)}, after ${duration(payment.ended_at - at)}`],
       ["Attempts", attempts.length > 0 && el("ol", attempts.map(attemptItem))],
       ["Key", code(order.key)],
       ["Id", code(id)],

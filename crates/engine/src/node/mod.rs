@@ -369,6 +369,9 @@ impl Engine for Node {
             Request::Status => Ok(Some(Reply::Status(Box::new(self.status(cx))))),
             Request::Probe => Ok(Some(Reply::Status(Box::new(self.probe(cx))))),
             Request::Peers => Ok(Some(Reply::Peers(self.peer_views()))),
+            Request::Nodes { after } => {
+                Ok(Some(Reply::Nodes(self.routes.list(after, &self.settings.relays))))
+            }
             Request::Account(name) => self.account_view(cx, name).map(|view| Some(Reply::Account(view))),
             Request::Accounts { after } => Ok(Some(Reply::Accounts(self.account_views(cx, after)))),
             Request::Prices => Ok(Some(Reply::Prices(Box::new(self.prices.view(cx.now))))),

@@ -187,6 +187,10 @@ impl Node {
                 self.funding.set_capital(*method, *capital);
                 None
             }
+            Change::Relays(relays) => {
+                self.routes.set_relays(relays.clone());
+                None
+            }
             Change::Subscribe(makers) => {
                 self.prices.subscribe(makers.iter().copied());
                 None

@@ -1,4 +1,4 @@
-//! The log of a payment's attempts. It begins at the first that fails, so other payments pay nothing for it.
+//! The log of a payment's attempts.
 
 use tallow_wire::Time;
 
@@ -15,9 +15,11 @@ impl Sending {
     /// Without a rejection, the receiver took the bundle.
     pub fn log_attempt(&mut self, now: Time, path: Option<&Path>, rejection: Option<&Rejection>) {
         let log = &mut self.progress.payment.attempt_log;
-        if rejection.is_none() && log.is_empty() {
-            return;
-        }
+        let took_ms = self
+            .answered_in
+            .take()
+            .filter(|_| path.is_some())
+            .map(|took| took.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX));
         let steps = path.map_or(&[][..], |path| &path.steps);
         let route = steps.iter().map(|step| RouteHop { node: step.node, method: step.method });
         let refused_by = rejection.and_then(|rejection| match usize::from(rejection.distance) {
@@ -33,6 +35,7 @@ impl Sending {
         };
         if let Some(alike) = log.iter_mut().find(is_alike) {
             (alike.last_at, alike.count) = (at, alike.count.saturating_add(1));
+            alike.took_ms = alike.took_ms.max(took_ms);
             return;
         }
         if log.len() == MAX_LOGGED {
@@ -40,6 +43,6 @@ impl Sending {
         }
         let (route, code, message) = (route.collect(), code.map(|code| code.to_string()), message.into());
         log.reserve_exact(1);
-        log.push(LoggedAttempt { at, last_at: at, count: 1, route, refused_by, code, message });
+        log.push(LoggedAttempt { at, last_at: at, count: 1, took_ms, route, refused_by, code, message });
     }
 }

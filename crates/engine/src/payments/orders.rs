@@ -311,6 +311,7 @@ impl Payments {
         self.let_go(host, key, &mut sending);
         host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
+        payment.ended_at = Some(cx.now.wall.max(payment.at));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
 
         (payment.state, payment.in_doubt) = (state, Total::ZERO);

@@ -61,6 +61,9 @@ impl Payments {
             sending.progress.payment.failure.take_if(|failure| failure.code.starts_with('F'));
         }
         if sending.progress.outside.is_some() {
+            if outcome.rejection().is_none() && attempt.value > Amount::ZERO {
+                sending.log_attempt(cx.now.time, plan.as_ref().map(|plan| &plan.path), None);
+            }
             return self.absorb_outside(cx, host, sending, (since, &keys.1, plan), &attempt, &outcome);
         }
         let (now, sent, setbacks) = (cx.now.time, sending.progress.payment.sent, sending.setbacks);

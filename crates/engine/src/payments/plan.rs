@@ -193,7 +193,8 @@ impl Host<'_> {
 
     fn plan_route(&mut self, cx: &Context<'_>, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
         let (mut surveyor, routes) = self.surveyor(cx);
-        if let Some(Ok(plan)) = shipment.proven.map(|path| surveyor.fit(path, shipment)) {
+        let proven = shipment.proven.filter(|path| surveyor.settings.relays.allows_path(path));
+        if let Some(Ok(plan)) = proven.map(|path| surveyor.fit(path, shipment)) {
             return surveyor.shop(routes, shipment, plan);
         }
         let (version, boards) = surveyor.prices.recent_boards(cx.now);
@@ -249,8 +250,14 @@ impl Host<'_> {
     fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {
         if self.switch.is_final(cx, &self.parts, why) {
             Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))
-        } else {
+        } else if self.parts.settings.relays.allows_all() {
             Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, why.to_string()))
+        } else {
+            // Not T01, which would blame the receiver.
+            Stuck::ForNow(Rejection::new(
+                Code::F02_UNREACHABLE,
+                format!("{why}, among the relays that are allowed"),
+            ))
         }
     }
 

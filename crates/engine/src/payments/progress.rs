@@ -41,6 +41,7 @@ impl Progress {
             is_for_due: due.is_some() && due == order.exact(),
             order,
             at,
+            ended_at: None,
             state: PaymentState::Pending,
             minimum,
             sent: Total::ZERO,

@@ -81,7 +81,10 @@ impl Payments {
                 self.absorb_note(cx, host, &key, &outcome);
                 continue;
             };
+            let flight = sending.flights().iter().find(|flight| flight.number == number);
+            sending.answered_in = flight.map(|flight| cx.now.time.since(flight.since));
             self.absorb(cx, host, &mut sending, number, outcome);
+            sending.answered_in = None;
             if !sending.progress.attempts.is_empty() {
                 self.keep_flying(cx, host, key, sending);
             } else if sending.progress.exit().0 == host.parts.id && sending.final_state(cx.now.time).is_none()

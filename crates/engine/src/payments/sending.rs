@@ -56,6 +56,8 @@ pub(super) struct Sending {
     pub taken_on: WallTime,
     pub tried_at: Time,
     pub tried_value: Amount,
+    /// How long the bundle took whose outcome is being absorbed.
+    pub answered_in: Option<Duration>,
     pub largest_piece: Amount,
     /// The links that the last try had to cross.
     pub hops: u8,
@@ -154,6 +156,7 @@ impl Sending {
             taken_on: WallTime(0),
             tried_at: Time(0),
             tried_value: Amount::ZERO,
+            answered_in: None,
             largest_piece: Amount::ZERO,
             hops: 0,
             began_at: None,

@@ -106,6 +106,10 @@ impl Finder {
         self.view.set_link(peer, up);
     }
 
+    pub fn set_relays(&mut self, relays: super::Relays) {
+        self.view.relays = relays;
+    }
+
     pub fn grow_wary(&mut self, now: Time) {
         self.view.reputation.grow_wary(now);
     }

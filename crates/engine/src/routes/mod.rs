@@ -12,6 +12,7 @@ mod finder;
 mod forest;
 mod gossip;
 mod graph;
+mod listing;
 mod makers;
 mod market;
 mod message;
@@ -22,6 +23,7 @@ mod planner;
 mod profile;
 mod pull;
 mod reach;
+mod relays;
 mod reputation;
 mod room;
 mod search;
@@ -46,12 +48,14 @@ use announcement::Announcement;
 pub(crate) use announcement::MARKS;
 use finder::Finder;
 use gossip::Gossip;
+pub use listing::{KnownNode, NodePage};
 pub use message::MAX_GOSSIP_BYTES;
 use misquotes::Misquotes;
 pub use path::{MAX_PATH_STEPS, NoRoute, Outcome, Path, Refusal, Step, Want};
 pub use planner::{Choices, Planner};
 pub use profile::{Conversions, NodeInfo, Offer, Profile};
 pub use reach::Reach;
+pub use relays::Relays;
 pub use room::Demand;
 pub use table::TABLE_BYTES;
 use table::Table;
@@ -107,6 +111,10 @@ impl Routes {
     pub fn adopt(&mut self, now: Now, other: &Self) {
         other.table.announcements().for_each(|held| _ = self.table.admit(Announcement::clone(held)));
         self.gossip.wake(now.time);
+    }
+
+    pub fn set_relays(&mut self, relays: Relays) {
+        self.finder.set_relays(relays);
     }
 
     /// Paths begin only on links that are up.

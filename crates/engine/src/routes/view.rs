@@ -9,6 +9,7 @@ use tallow_wire::{NodeId, Time};
 use super::announcement::Announcement;
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
 use super::market::Market;
+use super::relays::Relays;
 use super::reputation::Reputation;
 use super::room::{self, Demand, InFlight};
 use super::survey::Survey;
@@ -26,6 +27,7 @@ pub(super) struct View {
     pub reputation: Reputation,
     pub market: Market,
     pub in_flight: InFlight,
+    pub relays: Relays,
     /// While this is set, links that are down count as up.
     pub is_hopeful: bool,
     announcements: Vec<Arc<Announcement>>,
@@ -43,6 +45,7 @@ impl View {
             market: Market::new(&graph),
             in_flight: self.in_flight.carry_over(&self.graph, &graph),
             graph: graph.into(),
+            relays: self.relays,
             is_hopeful: false,
             announcements: survey.sources,
         }
@@ -99,8 +102,10 @@ impl View {
     }
 
     pub fn is_closed(&self, home: NodeIndex, hop: Hop) -> bool {
-        let to = self.graph.owner(hop.to) as usize;
-        self.forged[to] || (self.graph.owner(hop.from) == home && !self.linked[to] && !self.is_hopeful)
+        let (from, to) = (self.graph.owner(hop.from), self.graph.owner(hop.to) as usize);
+        let is_barred =
+            !self.relays.allows_all() && from != home && !self.relays.allows(self.graph.node(from).id);
+        self.forged[to] || is_barred || (from == home && !self.linked[to] && !self.is_hopeful)
     }
 
     pub fn has_link_down(&self, home: NodeIndex) -> bool {

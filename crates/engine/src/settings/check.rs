@@ -10,7 +10,7 @@ use super::{Change, Gateway, Interledger, Limits, Peer, Settings};
 use crate::history::own_account;
 use crate::prices::MAX_SUBSCRIPTIONS;
 
-/// Trusted makers, and assets with their own dust.
+/// Trusted makers, relays, and assets with their own dust.
 const MAX_LISTED: usize = 1_024;
 const MAX_PEERS: usize = 1024;
 const MAX_LANES_PER_PEER: usize = 64;
@@ -72,6 +72,9 @@ impl Settings {
             Change::Maker(Some(maker)) => maker.check(),
             Change::TrustedMakers(makers) if makers.len() > MAX_LISTED => {
                 Err(format!("trust at most {MAX_LISTED} makers"))
+            }
+            Change::Relays(relays) if relays.listed() > MAX_LISTED => {
+                Err(format!("list at most {MAX_LISTED} relays"))
             }
             Change::Dust(assets) if assets.len() > MAX_LISTED => {
                 Err(format!("set the dust of at most {MAX_LISTED} assets"))

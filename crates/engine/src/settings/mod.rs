@@ -21,6 +21,7 @@ pub(crate) use self::file::Versions;
 pub use self::file::{Difference, Proposal, Seed, name_entries};
 pub(crate) use self::twins::{twins, twins_in};
 use crate::prices::MakerSettings;
+use crate::routes::Relays;
 
 /// Stands for a secret in whatever shows the settings. Given back, it keeps that secret.
 pub const HIDDEN: &str = "(hidden)";
@@ -48,6 +49,9 @@ pub struct Settings {
     /// The most that is prepaid in a method over all its lanes, and so the most that all peers together can take.
     /// A method without one funds every lane to its hold limit.
     pub capital: BTreeMap<Method, Total>,
+    /// Who may carry this node's own payments.
+    #[serde(skip_serializing_if = "Relays::allows_all")]
+    pub relays: Relays,
     /// A file has them beside `[node]`, and the read token does not see them.
     #[serde(skip)]
     pub webhooks: BTreeMap<Name, Webhook>,
@@ -169,6 +173,7 @@ pub enum Change {
     Dust(BTreeMap<Name, Amount>),
     Capital(Method, Option<Total>),
     Webhook(Name, Option<Webhook>),
+    Relays(Relays),
 }
 
 impl Change {
@@ -186,6 +191,7 @@ impl Change {
             Self::Subscribe(_) => vec!["subscribe"],
             Self::TrustedMakers(_) => vec!["trusted_makers"],
             Self::Dust(_) => vec!["dust"],
+            Self::Relays(_) => vec!["relays"],
             Self::Capital(method, _) => vec!["capital", method.as_str()],
             Self::Webhook(name, _) => vec!["webhooks", name.as_str()],
         }
@@ -209,6 +215,7 @@ impl Default for Settings {
             subscribe: BTreeSet::new(),
             trusted_makers: BTreeSet::new(),
             dust: BTreeMap::new(),
+            relays: Relays::default(),
             capital: BTreeMap::new(),
             webhooks: BTreeMap::new(),
         }
@@ -315,6 +322,7 @@ impl Settings {
             Change::Subscribe(makers) => self.subscribe = makers,
             Change::TrustedMakers(makers) => self.trusted_makers = makers,
             Change::Dust(dust) => self.dust = dust,
+            Change::Relays(relays) => self.relays = relays,
             Change::Capital(method, capital) => set(&mut self.capital, method, capital),
             Change::Webhook(name, webhook) => set(&mut self.webhooks, name, webhook),
         }

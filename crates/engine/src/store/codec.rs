@@ -58,16 +58,17 @@ pub(super) fn read_whole<'a, T: Stored<'a>>(bytes: &'a [u8]) -> Result<T, Malfor
 ///
 /// It names every field with its type, so a change to the type does not compile until its layout says how old
 /// data is read. `#[since(2, default)]` marks a field that earlier versions lack. The default may use earlier fields.
+/// So may the value after a field's `=>`, which writes and reads that field, and can leave out what they say already.
 macro_rules! layout {
-    (struct $type:ty { $($(#[since $since:tt])? $field:ident: $kind:ty),* $(,)? }) => {
+    (struct $type:ty { $($(#[since $since:tt])? $field:ident: $kind:ty $(=> $base:expr)?),* $(,)? }) => {
         impl<'a> Stored<'a> for $type {
             fn write(&self, out: &mut Vec<u8>) {
                 let Self { $($field),* } = self;
-                $(<$kind as Stored<'_>>::write($field, out);)*
+                $(layout!(@write out $field: $kind $(=> $base)?);)*
             }
 
             fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
-                $(let $field: $kind = layout!(@read from $($since)?);)*
+                $(let $field: $kind = layout!(@read from $($since)? $(=> $base)?);)*
                 Ok(Self { $($field),* })
             }
         }
@@ -101,6 +102,9 @@ macro_rules! layout {
         }
     };
     (enum $type:ty { $($variants:tt)* }) => { layout!(enum<'a> $type { $($variants)* }); };
+    (@write $out:ident $field:ident: $kind:ty) => { <$kind as Stored<'_>>::write($field, $out) };
+    (@write $out:ident $field:ident: $kind:ty => $base:expr) => { $base.write($field, $out) };
+    (@read $from:ident => $base:expr) => { $base.read($from)? };
     (@read $from:ident) => { Stored::read($from)? };
     (@read $from:ident ($version:literal, $default:expr)) => {
         if $from.version >= $version { Stored::read($from)? } else { $default }

@@ -44,3 +44,4 @@ mod support;
 mod swaps;
 mod thin_money;
 mod trading;
+mod ways;

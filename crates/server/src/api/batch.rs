@@ -146,7 +146,11 @@ impl Batch {
             && let Poll::Ready(Some((line, reply))) = self.open.poll_next_unpin(cx)
         {
             match reply {
-                Ok(Ok(Reply::Payment(payment))) => {
+                Ok(Ok(Reply::Payment(mut payment))) => {
+                    // The route would be a third of the line. The payment shows it when it is looked up.
+                    if !payment.met_refusal() {
+                        payment.attempt_log.clear();
+                    }
                     write_line(&mut self.output, &Outcome { line, payment: Some(*payment), error: None });
                 }
                 Ok(Ok(other)) => unreachable!("expected Reply::Payment, got {other:?}"),

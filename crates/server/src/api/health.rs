@@ -250,6 +250,7 @@ fn only_reads(request: &Request) -> bool {
             Request::Probe
                 | Request::Export
                 | Request::FetchPrices
+                | Request::Nodes { .. }
                 | Payment { .. }
                 | Pending { .. }
                 | Quote { .. }

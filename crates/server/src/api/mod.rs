@@ -19,6 +19,7 @@ mod lines;
 mod listener;
 mod metrics;
 mod monitor;
+mod network;
 mod new_payment;
 mod open_payments;
 mod openapi;
@@ -198,6 +199,7 @@ fn recorded_routes() -> Routes {
         .merge(operator::routes())
         .merge(settings_file::routes())
         .merge(staff::routes())
+        .merge(network::routes())
         .merge(reviews::routes())
         .merge(unpaid::routes())
         .merge(payments::routes())

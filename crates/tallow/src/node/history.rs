@@ -111,7 +111,7 @@ impl OnePayment {
                 answer => answer,
             }
         };
-        sent::report(node, &payment.map_err(explain)?)
+        sent::report_in_full(node, &payment.map_err(explain)?)
     }
 }
 

@@ -12,6 +12,7 @@ mod history;
 mod income;
 mod invoices;
 mod maker;
+mod network;
 mod pay;
 mod payer;
 mod peers;
@@ -102,6 +103,10 @@ pub enum NodeCommand {
     Prices(Remote),
     /// Let a maker that has reached a limit go on
     Maker(Do<maker::MakerAction>),
+    /// List the nodes of the mesh
+    Nodes(Remote),
+    /// Show or choose the nodes that may carry your payments. A list replaces the one in force
+    Relays(At<network::ChooseRelays>),
     /// List the networks that the node reaches
     Routes(Remote),
     /// Add or remove a route to another Interledger network
@@ -200,6 +205,8 @@ impl NodeCommand {
             Self::Peers(remote) => remote.run(views::peers),
             Self::Exposure(remote) => remote.run(views::exposure),
             Self::Prices(remote) => remote.run(views::prices),
+            Self::Nodes(remote) => remote.run(network::list),
+            Self::Relays(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Routes(remote) => remote.run(routes::list),
             Self::Holds(remote) => remote.run(views::holds),
         }

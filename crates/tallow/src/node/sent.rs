@@ -63,8 +63,17 @@ pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<
     Err(ClientError::Refused(Problem { code: Cause::KeyReused, message }))
 }
 
-/// Shows a payment, and fails unless it is complete.
+/// Shows a payment, with its attempts if any failed, and fails unless it is complete.
 pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
+    show(node, payment, if payment.met_refusal() { way(payment) } else { String::new() })
+}
+
+/// The same, with its attempts in any case.
+pub fn report_in_full(node: &Node, payment: &Payment) -> anyhow::Result<()> {
+    show(node, payment, way(payment))
+}
+
+fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
     node.format.show(payment, |payment| {
         let Payment { order, sent, delivered, state, .. } = payment;
         let (key, to) = (printable(&order.key), payment.delivered_in());
@@ -76,9 +85,8 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
             if payment.fee > Total::ZERO { format!(" with a fee of {}", payment.fee) } else { String::new() };
         let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default();
         format!(
-            "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}{}",
-            order.from,
-            attempts(payment)
+            "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}{way}",
+            order.from
         )
     })?;
     match exit_for(payment.state) {
@@ -90,20 +98,33 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     }
 }
 
-fn attempts(payment: &Payment) -> String {
+fn way(payment: &Payment) -> String {
+    let ended = payment
+        .ended_at
+        .map(|at| format!("\nEnded {}, after {} ms", timestamp(at), at.since(payment.at).as_millis()))
+        .unwrap_or_default();
     if payment.attempt_log.is_empty() {
-        return String::new();
+        return ended;
     }
     let cells = |attempt: &LoggedAttempt| {
         let route: Vec<_> = attempt.route.iter().map(|hop| hop.node.to_string()).collect();
-        let route = if route.is_empty() { "not sent".into() } else { route.join(" > ") };
+        let stayed = if attempt.code.is_some() { "not sent" } else { "-" };
+        let route = if route.is_empty() { stayed.into() } else { route.join(" > ") };
         let by =
             attempt.code.as_ref().map(|_| attempt.refused_by.map_or("this node".into(), |it| it.to_string()));
         let cause = if attempt.code.is_some() { &attempt.message } else { "delivered" };
-        row![timestamp(attempt.at), attempt.count, route, or_dash(by), or_dash(attempt.code.as_ref()), cause]
+        row![
+            timestamp(attempt.at),
+            attempt.count,
+            or_dash(attempt.took_ms),
+            route,
+            or_dash(by),
+            or_dash(attempt.code.as_ref()),
+            cause
+        ]
     };
-    let header = ["time", "tries", "route", "refused by", "code", "cause"];
-    format!("\n\n{}", table(header, payment.attempt_log.iter().map(cells)))
+    let header = ["time", "tries", "ms", "route", "refused by", "code", "cause"];
+    format!("{ended}\n\n{}", table(header, payment.attempt_log.iter().map(cells)))
 }
 
 pub fn exit_for(state: PaymentState) -> Option<Exit> {

@@ -4,6 +4,7 @@
 //! new number, and anything else is converted by a `Stored` of its own that asks the reader for its version. The first
 //! such change after a release raises `VERSION`.
 
+mod attempts;
 mod books;
 mod business;
 mod flights;

@@ -1,7 +1,8 @@
+use super::attempts::{After, Log};
 use super::*;
 use crate::address::Address;
 use crate::business::{Id, Payer, QuoteId, Tariff};
-use crate::failure::{LoggedAttempt, RouteHop};
+use crate::failure::LoggedAttempt;
 use crate::frame::Hop;
 use crate::frame::PacketId;
 use crate::history::{Failure, News, Payment, PaymentState};
@@ -63,8 +64,7 @@ layout!(
         id: Option<Id>,
         #[since(2, Total::ZERO)]
         fee: Total,
-        #[since(2, Vec::new())]
-        attempt_log: Vec<LoggedAttempt>,
+        attempt_log: Vec<LoggedAttempt> => Log { from: order.from, to: order.to.address(), began: at.0 },
         #[since(2, false)]
         cancelled: bool,
         #[since(3, order.exact().is_some() && order.to.address().is_none())]
@@ -73,27 +73,12 @@ layout!(
         reported: Option<Total>,
         #[since(4, News::Ended)]
         news: News,
-    }
-);
-layout!(
-    struct LoggedAttempt {
-        at: WallTime,
-        last_at: WallTime,
-        count: u32,
-        route: Vec<RouteHop>,
-        refused_by: Option<NodeId>,
-        code: Option<String>,
-        message: String,
-    }
-);
-layout!(
-    struct RouteHop {
-        node: NodeId,
-        method: Method,
+        ended_at: Option<WallTime> => After(at.0),
     }
 );
 layout!(enum News { 0 => Ended, 1 => Returned });
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned });
+
 layout!(
     struct Failure {
         code: String,

@@ -5,6 +5,7 @@ use tallow_wire::Endpoint;
 
 use super::*;
 use crate::prices::MakerSettings;
+use crate::routes::Relays;
 use crate::settings::{Account, Gateway, Interledger, Limits, Peer, Webhook};
 
 layout!(enum Change {
@@ -21,7 +22,15 @@ layout!(enum Change {
     10 => Dust(dust: BTreeMap<Name, Amount>),
     11 => Capital(method: Method, capital: Option<Total>),
     20 => Webhook(name: Name, webhook: Option<Webhook>),
+    30 => Relays(relays: Relays),
 });
+
+layout!(
+    struct Relays {
+        only: Option<BTreeSet<NodeId>>,
+        never: BTreeSet<NodeId>,
+    }
+);
 layout!(
     struct Webhook {
         url: String,

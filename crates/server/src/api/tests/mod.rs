@@ -194,6 +194,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         id: None,
         fee: Default::default(),
         attempt_log: Vec::new(),
+        ended_at: None,
         cancelled: false,
         news: Default::default(),
     };

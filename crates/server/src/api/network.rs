@@ -1,0 +1,46 @@
+//! The network's nodes, and which of them may carry this node's payments.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use tallow_engine::routes::{NodePage, Relays};
+use tallow_engine::{Change, Request};
+use tallow_wire::NodeId;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::auth::Operator;
+use super::extract::{Json, Query};
+use super::{ApiError, Routes, Shared, ask};
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(nodes)).routes(routes!(set_relays))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct After {
+    /// The `next` of the page before.
+    after: Option<NodeId>,
+}
+
+/// A page of the nodes that this one knows of, itself included
+#[utoipa::path(get, path = "/v1/nodes", params(After), responses((status = OK, body = NodePage)))]
+async fn nodes(
+    _: Operator,
+    State(api): Shared,
+    Query(After { after }): Query<After>,
+) -> Result<Json<NodePage>, ApiError> {
+    Ok(Json(ask!(api, Request::Nodes { after } => Nodes)))
+}
+
+/// Keep this node's payments to some relays, or off some. It holds for every bundle that has yet to be sent
+#[utoipa::path(put, path = "/v1/relays", request_body = Relays, responses((status = NO_CONTENT)))]
+async fn set_relays(
+    _: Operator,
+    State(api): Shared,
+    Json(relays): Json<Relays>,
+) -> Result<StatusCode, ApiError> {
+    api.order(Request::Change(Change::Relays(relays))).await
+}
