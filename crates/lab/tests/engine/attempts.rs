@@ -33,7 +33,7 @@ fn a_maker_at_a_limit_is_named_with_that_limit() {
         pay(rig, 0, order)
     };
     let first = try_to_pay(&mut rig);
-    assert_eq!((first.state, first.attempt_log.len()), (PaymentState::Complete, 0));
+    assert_eq!((first.state, first.met_refusal()), (PaymentState::Complete, false));
     rig.run(SECOND * 5);
 
     let second = try_to_pay(&mut rig);
@@ -92,7 +92,7 @@ fn a_payment_that_goes_round_a_refusal_shows_both_routes_after_a_crash() {
         let payment = rig.pay(0, 3, units(5));
         rig.ask(relay, freeze(false)).unwrap();
         rig.run(SECOND * 30);
-        (!payment.attempt_log.is_empty()).then_some((relay, payment))
+        payment.met_refusal().then_some((relay, payment))
     });
     let (relay, payment) = shown.expect("one relay is tried first");
     let [refused, delivered] = &payment.attempt_log[..] else { panic!("{payment:?}") };
