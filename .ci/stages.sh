@@ -97,6 +97,7 @@ lint() {
     mypy --cache-dir target/mypy $program
   done
   tests/models/capital.py
+  tests/models/returns.py
   on '*.*js' npx --yes oxlint@1 --deny-warnings
   npm run --prefix tests/browser check
   cargo clippy --quiet --locked --workspace --all-targets -- -D warnings

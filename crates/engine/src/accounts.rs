@@ -4,6 +4,7 @@
 //! under way is kept apart, and an account that is closed with nothing in it moves to the disk.
 
 mod bookings;
+mod budgets;
 mod free_rows;
 mod policies;
 mod posting;
@@ -19,6 +20,7 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::{Amount, Method, Name, Signed, Total};
 
 use self::bookings::Packets;
+use self::budgets::Budgets;
 pub(crate) use self::free_rows::Free;
 use self::free_rows::FreeRows;
 use self::policies::Policies;
@@ -51,6 +53,8 @@ pub(crate) struct UnderWay {
     pub reserved: Total,
     /// What they have taken from the balance, which no row of the history shows yet.
     pub unbooked: Total,
+    /// The room under its ceiling that is set aside for atomic payments of which pieces have come.
+    pub awaited: Total,
     /// Packets from and to the account's own ILP client.
     pub flying_in: Load,
     pub flying_out: Load,
@@ -73,6 +77,7 @@ pub(crate) struct Accounts {
     pub policies: Policies,
     pub reviews: Reviews,
     pub free_rows: FreeRows,
+    pub budgets: Budgets,
     balances: OrdMap<Key, Balance>,
     /// How often one of those has changed in this run, its replay included.
     moves: u64,
@@ -113,6 +118,10 @@ impl UnderWay {
     /// All that the account may not spend.
     fn set_aside(&self) -> Total {
         self.reserved + self.flying_in.value + self.unsettled()
+    }
+
+    fn arriving(&self) -> Total {
+        self.flying_out.value + self.awaited
     }
 
     fn is_idle(&self) -> bool {
@@ -161,7 +170,7 @@ impl Accounts {
     pub fn room(&self, name: Name, account: &Account, method: Method) -> Total {
         let ceiling = account.ceiling.filter(|_| method == account.method).unwrap_or(Total::MAX);
         let (balance, under_way) = (self.balance(name, method), self.under_way(name, method));
-        (ceiling + balance.debited).saturating_sub(balance.credited + under_way.flying_out.value)
+        (ceiling + balance.debited).saturating_sub(balance.credited + under_way.arriving())
     }
 
     /// For a bundle that would bring `amount`.

@@ -16,6 +16,10 @@ impl Payment {
             PaymentState::Pending => Some("Do not pay again: it may still arrive."),
             PaymentState::Abandoned => Some("Do not pay again until the receiver has said how much arrived."),
             PaymentState::Partial => Some("Part has arrived, so pay only the rest, under a new key."),
+            PaymentState::Returning => Some(
+                "The receiver gets nothing, and what was sent is on its way back. To pay again, use a new key.",
+            ),
+            PaymentState::Returned => Some("The receiver got nothing. To pay again, use a new key."),
             PaymentState::Failed => self.failure.as_ref().map(Failure::advice),
         }
     }

@@ -6,6 +6,7 @@ use tallow_wire::{NodeId, WallTime};
 use utoipa::ToSchema;
 use utoipa::openapi::{RefOr, Schema};
 
+pub(crate) const PAST_COVER: &str = "the market has moved past the firm quote's cover";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +65,7 @@ impl Failure {
             "F00" if says(CANCELLED) => "To pay after all, use a new key.",
             "F00" if says("frozen") || says("closed") => "Ask the node's operator about the account.",
             "F02" => "Check the address. If it is right, ask the node's operator for a peer that reaches it.",
+            "F04" if says(PAST_COVER) => "Get a new quote, and pay it under a new key.",
             "F04" => "Get a new quote, and pay under a new key with a lower minimum or a larger amount.",
             "F07" if says("invoice") => {
                 "Ask the receiver whether the invoice is still due, and for how much."

@@ -26,6 +26,8 @@ pub enum Activity {
     Reversal(Credit),
     /// In the operator's account: what one payment of a customer brought.
     Fee(Credit),
+    /// What the account got back of its payment with this key.
+    Return(Credit),
     Invoice(Box<Invoice>),
     /// Money that screening keeps apart. Its receipt or credit is listed only once it is released.
     Review(Box<Review>),
@@ -87,6 +89,25 @@ pub struct Payment {
     pub cancelled: bool,
     #[serde(skip)]
     pub news: News,
+    /// If it comes back within a day, the operator bears the cost of the round trip.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub covered: bool,
+    /// Present once an atomic payment has fallen short, or money has come back.
+    #[serde(rename = "return", default, skip_serializing_if = "Option::is_none")]
+    pub returned: Option<Box<Returned>>,
+}
+
+/// How far a payment has come back. All but `reached` are in the method that it was paid from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Returned {
+    /// What the receiver's node took, and has to send back, in the receiver's method.
+    pub reached: Total,
+    /// The account is restored once this much has come back.
+    pub minimum: Total,
+    pub came_back: Total,
+    /// What the account has been given of `sent`. Absent until then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<Total>,
 }
 
 /// Why a payment's row was last written, and so which event that is.
@@ -123,6 +144,17 @@ pub enum PaymentState {
     Failed,
     /// Stopped by the operator. More than `delivered` may have arrived: see `in_doubt` and `written_off`.
     Abandoned,
+    /// An atomic payment fell short. The receiver's account gets nothing, and its node has yet to send the pieces back.
+    Returning,
+    /// They have come back: see `return`.
+    Returned,
+}
+
+impl PaymentState {
+    /// It has ended, and its receiver has nothing of it.
+    pub fn is_void(self) -> bool {
+        matches!(self, Self::Failed | Self::Returned)
+    }
 }
 
 /// A payment that is still arriving after this long can be decided on or refunded, so that no payer can put that off.
@@ -172,6 +204,9 @@ pub struct Receipt {
     pub(crate) stream_total: Total,
     #[serde(skip)]
     pub(crate) origin: Option<Box<Origin>>,
+    /// The part of `delivered` that went to the node's own account: an atomic payment's pieces, or a return.
+    #[serde(skip)]
+    pub(crate) apart: Total,
 }
 
 impl Receipt {

@@ -21,7 +21,6 @@ mod lazy_set;
 mod link;
 mod node;
 mod order;
-#[allow(dead_code, reason = "returns and statuses are about to use it")]
 mod origin;
 mod payee;
 mod payments;
@@ -43,7 +42,9 @@ mod view;
 pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use event::Event;
 pub use failure::{Failure, LoggedAttempt, RouteHop};
-pub use history::{Activity, Credit, News, Payment, PaymentState, Payout, PayoutState, Receipt, own_account};
+pub use history::{
+    Activity, Credit, News, Payment, PaymentState, Payout, PayoutState, Receipt, Returned, own_account,
+};
 pub use node::{Engine, Node};
 pub use payee::{Bill, Payee};
 pub use payments::{Invitations, PreparedOrder, Preparer, StreamDetails};

@@ -18,6 +18,7 @@ pub(crate) struct Recount {
     /// The same: what it has sent on to other lanes, open and overdue.
     pub relayed: BTreeMap<u32, [Total; 2]>,
     pub accounts: BTreeMap<(Name, Method), Claims>,
+    pub covers: BTreeMap<(Name, Method), Total>,
     /// What each swap in flight takes and gives.
     pub swaps: Vec<((Method, Method), (Total, Total))>,
 }
@@ -27,6 +28,7 @@ pub(crate) struct Recount {
 pub(crate) struct Claims {
     pub reserved: Total,
     pub unbooked: Total,
+    pub awaited: Total,
     pub overdue: Total,
     pub lost: Total,
     /// From the account's own ILP client, and to it.

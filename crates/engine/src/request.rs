@@ -221,6 +221,10 @@ pub enum Reply {
     Payment(Box<Payment>),
     /// With the cursor of the next page, if there is one.
     Pending(Vec<Payment>, Option<PendingCursor>),
+    FirmQuote(Box<business::FirmQuote>),
+    Budgets(Vec<business::Budget>),
+    /// With the cursor of the next page, if there may be one.
+    Awaited(Vec<Payment>, Option<business::Id>),
     Credit(CreditView),
     Books(Vec<BalanceSheet>),
     Income(business::IncomeStatement),
@@ -274,6 +278,9 @@ pub struct QuoteTerms {
     pub minimum: Total,
     /// The `amount` to give the payment. For an exact amount it leaves room for the price to move.
     pub maximum: Total,
+    /// Only in the mode atomic: whether the operator would now bear the cost of a return. Otherwise the account does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covered: Option<bool>,
 }
 
 /// What reaches one node on the route.
@@ -364,8 +371,8 @@ impl Order {
             "the amount to deliver must be above zero".into()
         } else if self.exact().is_some() && self.mode == Mode::Streamed && self.to.address().is_some() {
             "a streamed payment cannot deliver an exact amount: use the mode auto".into()
-        } else if self.invoice.is_some() && self.mode != Mode::Whole && self.to.address().is_some() {
-            "an invoice is paid whole".into()
+        } else if self.invoice.is_some() && !self.mode.is_all_or_nothing() && self.to.address().is_some() {
+            "an invoice is paid whole, or in the mode atomic".into()
         } else if self.invoice.is_some() && self.to.address().is_none() {
             "an invoice outside Tallow is paid by its URL, and not by an id".into()
         } else if self.invoice.is_some() && self.exact().is_none() {
@@ -374,7 +381,7 @@ impl Order {
             "a receiver outside Tallow takes no details of the payer".into()
         } else if self.to.address().is_none() && self.refundable {
             "a receiver outside Tallow takes no return address".into()
-        } else if self.to.address().is_none() && self.mode == Mode::Whole {
+        } else if self.to.address().is_none() && self.mode.is_all_or_nothing() {
             "a receiver outside Tallow cannot take a payment whole: use the mode auto".into()
         } else if !self.memo.is_empty() && matches!(&self.to, Payee::Outside(name) if address::is_valid(name))
         {

@@ -26,6 +26,7 @@ pub enum Kind {
     Credit,
     Reversal,
     Fee,
+    Return,
     Payout,
     Invoice,
     Review,
@@ -64,6 +65,7 @@ impl Activity {
             Self::Credit(_) => Kind::Credit,
             Self::Reversal(_) => Kind::Reversal,
             Self::Fee(_) => Kind::Fee,
+            Self::Return(_) => Kind::Return,
             Self::Payout(_) => Kind::Payout,
             Self::Invoice(_) => Kind::Invoice,
             Self::Review(_) => Kind::Review,
@@ -75,7 +77,8 @@ impl Activity {
     pub fn state(&self) -> State {
         match self {
             Self::Sent(payment) => match payment.state {
-                PaymentState::Pending => State::Pending,
+                PaymentState::Pending | PaymentState::Returning => State::Pending,
+                PaymentState::Returned => State::Returned,
                 PaymentState::Complete => State::Complete,
                 PaymentState::Partial => State::Partial,
                 PaymentState::Failed => State::Failed,
@@ -112,7 +115,7 @@ impl Activity {
         Some(match self {
             Self::Sent(payment) => payment.at,
             Self::Received(receipt) => receipt.at,
-            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => it.at,
+            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) | Self::Return(it) => it.at,
             Self::Payout(payout) => payout.at,
             Self::Invoice(invoice) => invoice.at,
             Self::Review(review) => review.at,
@@ -126,7 +129,9 @@ impl Activity {
         Some(match self {
             Self::Sent(payment) => (payment.order.account, payment.order.from),
             Self::Received(receipt) => (receipt.account, receipt.method),
-            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => (it.account, it.method),
+            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) | Self::Return(it) => {
+                (it.account, it.method)
+            }
             Self::Payout(payout) => (payout.account, payout.method),
             Self::Packets(account, method) => (*account, *method),
             Self::Invoice(_) | Self::Review(_) | Self::Action(_) => return None,
@@ -138,7 +143,7 @@ impl Activity {
         match self {
             Self::Sent(payment) => payment.order.key.clone(),
             Self::Received(receipt) => receipt.id.map(String::from).unwrap_or_default(),
-            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) => it.key.clone(),
+            Self::Credit(it) | Self::Reversal(it) | Self::Fee(it) | Self::Return(it) => it.key.clone(),
             Self::Payout(payout) => payout.key.clone(),
             Self::Invoice(invoice) => invoice.id.to_string(),
             Self::Review(review) => review.id.to_string(),
@@ -184,7 +189,7 @@ impl Activity {
             _ if self.balance().is_none_or(|(account, _)| account == own_account()) => Signed::ZERO,
             Self::Sent(payment) => -payment.sent,
             Self::Received(receipt) => receipt.delivered.into(),
-            Self::Credit(credit) | Self::Fee(credit) => credit.amount.into(),
+            Self::Credit(credit) | Self::Fee(credit) | Self::Return(credit) => credit.amount.into(),
             Self::Reversal(credit) => -credit.amount,
             Self::Payout(payout) if self.state() != State::Returned => -payout.amount,
             _ => Total::ZERO.into(),

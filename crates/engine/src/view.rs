@@ -37,6 +37,11 @@ pub struct Status {
     /// Customers' balances with lost packets, which the operator must charge or write off.
     #[serde(default)]
     pub lost_balances: usize,
+    /// Payments whose money a receiver has yet to send back.
+    #[serde(default)]
+    pub awaited_returns: usize,
+    #[serde(default)]
+    pub budgets: Vec<crate::business::Budget>,
     pub commit_lag_us: u64,
     pub traffic: Traffic,
     pub hub_accounts: Vec<HubAccountView>,

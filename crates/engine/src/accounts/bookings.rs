@@ -12,7 +12,7 @@ use tallow_wire::Time;
 
 use super::{Accounts, Cause, Key};
 use crate::business::Review;
-use crate::history::{Activity, Receipt};
+use crate::history::{Activity, Receipt, own_account};
 use crate::statement::Booking;
 use crate::store::{Side, entry_key};
 
@@ -48,25 +48,51 @@ impl Accounts {
     pub fn book_receipt(
         &mut self,
         cx: &mut Context<'_>,
-        (key, receipt): (EntryKey, Receipt),
+        (key, mut receipt): (EntryKey, Receipt),
         credit: Amount,
         review: Option<&Review>,
     ) {
         let Receipt { account, method, .. } = receipt;
         assert_eq!(self.check_receipts(), Ok(()));
         self.receipted = (credit > Amount::ZERO).then_some((account, method, credit));
+        let gathered = std::mem::take(&mut receipt.apart);
+        if gathered > Total::ZERO {
+            self.post(
+                cx,
+                Side::Customer(own_account()),
+                Side::Customer(account),
+                (method, gathered),
+                Cause::Gathered(&receipt, credit),
+            );
+        }
         let booking = match review {
             Some(review) => {
-                let (from, to) = (Side::Customer(account), Side::Held(account));
-                self.post(cx, from, to, (method, credit.total()), Cause::Review(review));
+                self.hold_for_review(cx, review, gathered + credit);
                 None
             }
             None => {
-                let booking = self.booking(account, method, credit.total());
-                Some(Booking { balance: booking.balance + booking.change, ..booking })
+                let booking = self.booking(account, method, gathered + credit);
+                Some(Booking { balance: booking.balance + credit.total(), ..booking })
             }
         };
         Activity::Received(receipt).book(cx, key, booking);
+    }
+
+    /// The same, but that bundle goes to the node's own account, and no history shows it.
+    pub fn book_apart(&mut self, cx: &mut Context<'_>, (key, receipt): (EntryKey, Receipt), credit: Amount) {
+        assert_eq!(self.check_receipts(), Ok(()));
+        self.receipted = (credit > Amount::ZERO).then_some((own_account(), receipt.method, credit));
+        Activity::Received(Receipt { apart: receipt.apart + credit, ..receipt }).archive(cx, key);
+    }
+
+    /// The account that the receipt which was just written gives its bundle to.
+    pub fn receipted_for(&self) -> Option<Name> {
+        self.receipted.map(|(account, ..)| account)
+    }
+
+    pub fn hold_for_review(&mut self, cx: &mut Context<'_>, review: &Review, amount: Total) {
+        let (from, to) = (Side::Customer(review.account), Side::Held(review.account));
+        self.post(cx, from, to, (review.method, amount), Cause::Review(review));
     }
 
     pub(super) fn note_packet(&mut self, now: Time, account: Name, method: Method) {

@@ -3,14 +3,14 @@
 //! A posting changes a customer's balance itself, and nothing else can. The lanes, the outbox and the hub's statement
 //! have their own counts, and whoever changes one posts the same in that round. `funding/counts.rs` halts a node that has not.
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::{Amount, Method, Name, Signed, Total};
 use tallow_wire::Time;
 
 use super::{Accounts, Free};
 use crate::books::Books;
 use crate::business::{Review, ReviewState};
-use crate::history::{Activity, Credit, Payment, Payout, PayoutState, own_account};
+use crate::history::{Activity, Credit, Payment, Payout, PayoutState, Receipt, own_account};
 use crate::refusal::Refusal;
 use crate::settings::Account;
 use crate::store::{Party, Record, Side, Sums, Transfer, entry_key};
@@ -31,6 +31,14 @@ pub(crate) enum Cause<'a> {
     /// The operator charges for packets that were fulfilled too late. They show in the sum of the account's packets.
     /// It is for as much as the account's lost packets have just gone down.
     Packets(Total),
+    /// The earlier pieces of an atomic payment join its last, which brings this much. The receipt's row follows.
+    Gathered(&'a Receipt, Amount),
+    /// A payment has come back, and its row has this key.
+    Return(&'a Credit, EntryKey),
+    /// Its fee comes from the account that collected it.
+    FeeRefund(&'a Credit),
+    /// The operator gains this, or loses it, by a firm quote or a return. The payment's rows show the account's side.
+    Underwriting(Signed),
     /// Money enters or leaves screening, and this is its review now.
     Review(&'a Review),
     /// The same when the account gets it, with the row that its statement shows.
@@ -97,6 +105,17 @@ impl Cause<'_> {
                 };
                 has_its_sides && amount == (payout.method, payout.amount)
             }
+            Self::Gathered(receipt, last) => {
+                (from, to) == (Customer(own_account()), Customer(receipt.account))
+                    && (amount.0, amount.1 + last) == (receipt.method, receipt.delivered)
+            }
+            Self::Return(row, _) => is_of(row, (Customer(own_account()), Customer(row.account))),
+            Self::FeeRefund(row) => is_of(row, (Customer(row.account), Customer(own_account()))),
+            Self::Underwriting(gain) => match (from, to) {
+                (Customer(_), Equity) => gain == amount.1.into(),
+                (Equity, Customer(_)) => gain == -amount.1,
+                _ => false,
+            },
             Self::Charge => matches!((from, to), (Customer(_), Equity)),
             Self::Packets(freed) => matches!((from, to), (Customer(_), Equity)) && amount.1 == freed,
             Self::Review(review) => match review.state {
@@ -217,6 +236,9 @@ impl Accounts {
         let (row, key) = match cause {
             Cause::Credit(row, _) => (Activity::Credit(row.clone()), key_of("credit", row)),
             Cause::Reversal(row) => (Activity::Reversal(row.clone()), key_of("reversal", row)),
+            Cause::Return(row, key) => (Activity::Return(row.clone()), key),
+            Cause::FeeRefund(row) => (Activity::Reversal(row.clone()), key_of("fee refund", row)),
+            Cause::Gathered(..) | Cause::Underwriting(_) => return,
             Cause::Deposit(row) => (Activity::Credit(row.clone()), key_of("deposit", row)),
             Cause::Payout(payout) => (Activity::Payout(payout.clone()), payout.entry_key()),
             Cause::Release(review, row, _) => (row.clone(), review.id.bytes),

@@ -15,6 +15,7 @@ impl Accounts {
             let kept = Claims {
                 reserved: it.reserved,
                 unbooked: it.unbooked,
+                awaited: it.awaited,
                 overdue: it.overdue,
                 lost: it.lost,
                 flying,
@@ -44,6 +45,6 @@ impl Accounts {
                 owed.sum(),
             )?;
         }
-        Ok(())
+        self.budgets.check(sums)
     }
 }

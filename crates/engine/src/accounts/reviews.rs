@@ -145,7 +145,7 @@ impl Accounts {
         amount: Total,
     ) -> bool {
         let ceiling = account.ceiling.filter(|_| method == account.method).unwrap_or(Total::MAX);
-        let (balance, arriving) = (self.balance(name, method), self.under_way(name, method).flying_out.value);
+        let (balance, arriving) = (self.balance(name, method), self.under_way(name, method).arriving());
         balance.credited + arriving + amount <= ceiling + balance.debited + self.reviews.held(name, method)
     }
 

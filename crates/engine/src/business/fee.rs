@@ -33,7 +33,7 @@ pub struct Tariff {
     pub share_ppm: Ppm,
 }
 
-/// The terms of a quote, with the node's seal on them. The node keeps nothing of it.
+/// The terms of a quote, with the node's seal on them. The node keeps nothing of it, unless it is firm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct QuoteId {
@@ -44,6 +44,8 @@ pub struct QuoteId {
     pub(crate) is_exact: bool,
     pub(crate) expires_at: WallTime,
     pub(crate) seal: [u8; 16],
+    /// The seal is then the key under which the node keeps it.
+    pub(crate) is_firm: bool,
 }
 
 impl FeeSchedule {
@@ -90,6 +92,10 @@ impl QuoteId {
         Some(self.minimum).filter(|minimum| *minimum > Total::ZERO)
     }
 
+    pub fn is_firm(&self) -> bool {
+        self.is_firm
+    }
+
     pub fn is_exact(&self) -> bool {
         self.is_exact
     }
@@ -98,17 +104,20 @@ impl QuoteId {
 impl fmt::Display for QuoteId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let bytes = encode(&(self.tariff, self.minimum, self.is_exact, self.expires_at, self.seal));
-        write!(f, "q_{}", BASE64URL_NOPAD.encode(&bytes))
+        write!(f, "{}_{}", if self.is_firm { "f" } else { "q" }, BASE64URL_NOPAD.encode(&bytes))
     }
 }
 
 impl FromStr for QuoteId {
     type Err = &'static str;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let bytes = text.strip_prefix("q_").and_then(|text| BASE64URL_NOPAD.decode(text.as_bytes()).ok());
+        let is_firm = text.starts_with("f_");
+        let bytes = text
+            .strip_prefix(if is_firm { "f_" } else { "q_" })
+            .and_then(|text| BASE64URL_NOPAD.decode(text.as_bytes()).ok());
         let (tariff, minimum, is_exact, expires_at, seal) =
             bytes.and_then(|bytes| decode(&bytes).ok()).ok_or("this is not the id of a quote")?;
-        Ok(Self { tariff, minimum, is_exact, expires_at, seal })
+        Ok(Self { tariff, minimum, is_exact, expires_at, seal, is_firm })
     }
 }
 

@@ -20,6 +20,9 @@ pub struct Earnings {
     pub spread: Signed,
     /// What accounts paid for bundles whose Fulfill was lost. A peer that claims those makes a loss of the same size.
     pub recovered: Signed,
+    /// What firm quotes brought beyond their cost, less what the operator added to them and to returns.
+    #[serde(default)]
+    pub underwriting: Signed,
     /// What peers have taken beyond their due, whether or not it is written off.
     pub losses: Signed,
     /// What a maker took in conversions, and what it owed for them at its mid price.
@@ -42,13 +45,14 @@ pub struct Income {
     pub method: Method,
     #[serde(flatten)]
     pub earnings: Earnings,
-    /// `customer_fees + forwarding_fees + spread + recovered - losses`
+    /// `customer_fees + forwarding_fees + spread + recovered + underwriting - losses`
     pub net_income: Signed,
 }
 
 impl Earnings {
     pub(crate) fn net(&self) -> Signed {
-        self.customer_fees + self.forwarding_fees + self.spread + self.recovered - self.losses
+        self.customer_fees + self.forwarding_fees + self.spread + self.recovered + self.underwriting
+            - self.losses
     }
 
     fn combine(self, other: Self, with: fn(Signed, Signed) -> Signed) -> Self {
@@ -57,6 +61,7 @@ impl Earnings {
             forwarding_fees: with(self.forwarding_fees, other.forwarding_fees),
             spread: with(self.spread, other.spread),
             recovered: with(self.recovered, other.recovered),
+            underwriting: with(self.underwriting, other.underwriting),
             losses: with(self.losses, other.losses),
             bought: with(self.bought, other.bought),
             sold: with(self.sold, other.sold),

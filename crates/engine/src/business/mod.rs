@@ -35,6 +35,7 @@ mod policy;
 mod review;
 mod sheet;
 mod staff;
+mod underwriting;
 
 use std::time::Duration;
 
@@ -56,6 +57,7 @@ pub use self::review::{HubDeposit, Review, ReviewCursor, ReviewState};
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
 pub use self::staff::{Action, ApiTokens, NamedToken, Role, Tokens};
+pub use self::underwriting::{Budget, BudgetTerms, FirmOrder, FirmQuote, Fixed, USUAL_COVER, USUAL_MARGIN};
 use crate::address::Address;
 use crate::order::{Minimum, Mode};
 
@@ -153,6 +155,31 @@ pub enum Request {
         to: Address,
         deliver: Total,
         mode: Mode,
+    },
+    /// Answers [`crate::Reply::FirmQuote`]. While the quote is open, its key gives it again.
+    QuoteFirm(Box<FirmOrder>),
+    FirmQuote {
+        account: Name,
+        key: String,
+    },
+    WithdrawQuote {
+        account: Name,
+        key: String,
+    },
+    /// This and the next two answer [`crate::Reply::Budgets`].
+    Budgets,
+    SetBudget(Method, BudgetTerms),
+    RenewBudget(Method),
+    /// A page of the payments whose money has yet to come back. Answers [`crate::Reply::Awaited`].
+    Awaited {
+        after: Option<Id>,
+        limit: usize,
+    },
+    /// Lowers what a payment's return must bring. Answers [`crate::Reply::Payment`].
+    Accept {
+        account: Name,
+        key: String,
+        minimum: Total,
     },
     /// For the account's later payments.
     SetFee {
@@ -252,6 +279,9 @@ impl Request {
         match *self {
             Self::Quote { account, .. }
             | Self::QuoteExact { account, .. }
+            | Self::FirmQuote { account, .. }
+            | Self::WithdrawQuote { account, .. }
+            | Self::Accept { account, .. }
             | Self::BookedBalance { account, .. }
             | Self::OpenInvoice { account, .. }
             | Self::Invoice { account, .. }
@@ -261,6 +291,7 @@ impl Request {
             | Self::Fingerprint { account, .. }
             | Self::Cancel { account, .. }
             | Self::Refund { account, .. } => Some(account),
+            Self::QuoteFirm(ref order) => Some(order.account),
             _ => None,
         }
     }
@@ -276,6 +307,9 @@ impl Request {
                 | Self::Incoming(Incoming::Read { .. })
                 | Self::Quote { .. }
                 | Self::QuoteExact { .. }
+                | Self::FirmQuote { .. }
+                | Self::Budgets
+                | Self::Awaited { .. }
                 | Self::Invoice { .. }
                 | Self::Receipt { .. }
                 | Self::Fingerprint { offered: None, .. }

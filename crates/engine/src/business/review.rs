@@ -31,6 +31,9 @@ pub struct Review {
     pub invoice: Option<Id>,
     /// If it came through the hub, and not as a payment.
     pub deposit: Option<HubDeposit>,
+    /// The node is sending it back by itself, to the node that it came from.
+    #[serde(skip)]
+    pub(crate) goes_to_origin: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -83,11 +86,13 @@ impl Review {
             return_address,
             invoice,
             deposit,
+            goes_to_origin: false,
         }
     }
 
-    pub fn is_on_its_way_through_hub(&self) -> bool {
-        self.deposit.is_some() && self.state == ReviewState::Returning
+    /// Its return needs no further request.
+    pub fn is_on_its_way(&self) -> bool {
+        (self.deposit.is_some() || self.goes_to_origin) && self.state == ReviewState::Returning
     }
 
     pub fn cursor(&self) -> ReviewCursor {

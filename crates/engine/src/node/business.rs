@@ -164,6 +164,30 @@ impl Node {
                 })?;
                 return Ok(None);
             }
+            Request::QuoteFirm(order) => {
+                self.with_payments(|payments, host| payments.quote_firm(cx, host, ticket, order))?;
+                return Ok(None);
+            }
+            Request::FirmQuote { account, key } => {
+                self.payments.firm_quote(account, &key).map(Reply::FirmQuote)
+            }
+            Request::WithdrawQuote { account, key } => self
+                .with_payments(|payments, host| payments.withdraw_quote(cx, host, account, &key))
+                .map(|()| Reply::Done),
+            Request::Budgets => Ok(Reply::Budgets(self.accounts.budgets.all())),
+            Request::SetBudget(method, terms) => {
+                self.set_budget(cx, method, Some(terms)).map(|it| Reply::Budgets(vec![it]))
+            }
+            Request::RenewBudget(method) => {
+                self.set_budget(cx, method, None).map(|it| Reply::Budgets(vec![it]))
+            }
+            Request::Awaited { after, limit } => {
+                let (payments, next) = self.payments.awaited(cx, after, limit);
+                Ok(Reply::Awaited(payments, next))
+            }
+            Request::Accept { account, key, minimum } => self
+                .with_payments(|payments, host| payments.accept(cx, host, (account, &key), minimum))
+                .map(Reply::Payment),
             Request::Cancel { account, key, wait } => {
                 self.with_payments(|payments, host| {
                     payments.cancel(cx, host, ticket, (account, &key), wait)
@@ -227,7 +251,7 @@ impl Node {
         Ok(Reply::Payout(Box::new(PayoutView { waits_for: self.funding.wait_of(&payout), payout })))
     }
 
-    fn check_equity(&self, method: Method, needed: Total) -> Result<(), Refusal> {
+    pub(super) fn check_equity(&self, method: Method, needed: Total) -> Result<(), Refusal> {
         if !self.funding.has_read_deposits(method) {
             return Err(Refusal::Busy("the node's equity is unknown until it has caught up with the hub"));
         }

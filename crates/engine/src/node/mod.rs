@@ -14,6 +14,7 @@ mod recovery;
 mod repeats;
 mod screening;
 mod switching;
+mod underwriting;
 mod unpaid;
 mod views;
 

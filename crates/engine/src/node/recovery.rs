@@ -61,6 +61,11 @@ impl Node {
             Record::Handed(id, handed) => self.switch.handed.replay(id, handed.map(Cow::into_owned)),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
+            Record::Gathering(id, it) => self.payments.remittances.gatherings.replay(id, it),
+            Record::Return(id, it) => self.payments.remittances.returns.replay(id, it),
+            Record::Recourse(key, it) => self.payments.remittances.recourses.replay(key, it),
+            Record::FirmQuote(key, it) => self.payments.remittances.quotes.replay(key, it),
+            Record::Budget(method, terms, lost) => self.accounts.budgets.replay(method, terms, lost),
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
             Record::LowFee(fee) => self.payments.fees.replay(fee),
             Record::Change(change) => {
@@ -105,6 +110,7 @@ impl Node {
             .checkpoint()
             .map(|progress| Record::Payment(Cow::Borrowed(progress)))
             .for_each(&mut write);
+        self.payments.remittances.checkpoint().chain(self.accounts.budgets.checkpoint()).for_each(&mut write);
         self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
         self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);

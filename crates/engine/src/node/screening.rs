@@ -29,6 +29,11 @@ impl Node {
             self.funding.end_own_doubt(cx, &mut self.accounts, (&mut review, doubt), ReviewState::Released);
             return Ok(review);
         }
+        if account == own_account() && review.deposit.is_none() {
+            return Err(Refusal::Invalid(
+                "it belongs to its payer: return it again, or to an address that you name".into(),
+            ));
+        }
         let Review { method, amount, at, .. } = review;
         if review.deposit.is_some_and(|deposit| self.funding.may_have_returned(method, deposit)) {
             return Err(Refusal::Busy("the lost books may have returned it: its hub has yet to show that"));
@@ -38,6 +43,7 @@ impl Node {
                 Some(payout @ Activity::Payout(_)) => payout,
                 _ => Activity::Credit(Credit { account, key: deposit.key(method.hub()), method, amount, at }),
             },
+            None if let Some(back @ Activity::Return(_)) = Activity::find(cx, &id.bytes) => back,
             None => Activity::Received(Receipt { withheld: Total::ZERO, ..closed_receipt(cx, id) }),
         };
         review.state = ReviewState::Released;
@@ -106,15 +112,27 @@ impl Node {
             }
             return Ok(Some(Reply::Review(review.into())));
         }
+        if matches!(Activity::find(cx, &id.bytes), Some(Activity::Return(_))) {
+            return invalid(
+                "this is the account's own payment, which came back: reopen the account or make room, and release it",
+            );
+        }
+        if review.goes_to_origin && way.to.is_some() {
+            return invalid("it is going back to the node that it came from, and takes no address");
+        }
+        let may_go = state == ReviewState::Held && way.to.is_none();
+        if review.goes_to_origin
+            || may_go && self.with_payments(|payments, host| payments.return_to_origin(cx, host, &review))
+        {
+            return Ok(Some(Reply::Review(Review::find(cx, account, id)?.into())));
+        }
         let order = self.with_payments(|payments, host| payments.return_of(cx, host, &review, way))?;
         let address = order.to.address().copied().map(Box::new);
         if state == ReviewState::Held {
             close(cx, &mut review)?;
             Activity::Received(closed_receipt(cx, id)).archive(cx, id.bytes);
             (review.state, review.return_address) = (ReviewState::Returning, address);
-            let (from, to) = (Side::Held(account), Side::Customer(own_account()));
-            self.accounts.post(cx, from, to, (method, amount), Cause::Review(&review));
-            Invoice::end_review(cx, &review);
+            self.with_payments(|_, host| host.begin_return(cx, &review));
         } else if state == ReviewState::Returning && review.return_address != address {
             self.accounts.reviews.amend(cx, &Review { return_address: address, ..review });
         }

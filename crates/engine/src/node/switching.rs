@@ -21,7 +21,7 @@ impl Node {
         let (id, is_draining) = (self.id, self.draining.is_some());
         let parts =
             Parts { id, is_draining, settings, announcer, books, accounts, links, prices, routes, gate };
-        act(payments, &mut Host { switch, parts })
+        act(payments, &mut Host { switch, parts, funding: &self.funding })
     }
 
     pub(super) fn with_switch<T>(&mut self, act: impl FnOnce(&mut Switch, &mut Parts<'_>) -> T) -> T {

@@ -45,6 +45,14 @@ impl Node {
             bundles_in_flight: self.switch.in_flight(),
             bundles_overdue: self.switch.overdue(),
             lost_balances: self.switch.claims.to_settle(),
+            awaited_returns: self
+                .payments
+                .remittances
+                .recourses
+                .after(None)
+                .filter(|(_, it)| it.is_awaited)
+                .count(),
+            budgets: self.accounts.budgets.all(),
             commit_lag_us: cx.journal.lag(cx.now.time).as_micros() as u64,
             traffic: Traffic {
                 payments_complete: self.payments.complete,

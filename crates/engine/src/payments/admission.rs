@@ -149,7 +149,7 @@ impl Payments {
             let is_shut =
                 matches!(bottleneck, Bottleneck::Silence(id) if self.corridors[&id].is_shut_by_load(now));
             if is_refused(now, line, &sending) || (is_shut && line.is_some() && is_new(now, &sending)) {
-                return self.turn_away(host, key, *sending);
+                return self.turn_away(cx, host, key, *sending);
             }
             sending.was_crowded_out = match bottleneck {
                 Bottleneck::Silence(_) => false,
@@ -262,10 +262,10 @@ impl Payments {
             if matches!(bottleneck, Bottleneck::Window(_))
                 && line.is_stale(now, place)
                 && self.sending[&key].is_untouched()
-                && self.sending[&key].progress.payment.order.mode != Mode::Whole
+                && self.sending[&key].progress.mode() != Mode::Whole
             {
                 let sending = self.sending.remove(&key).expect("just found");
-                self.turn_away(host, key, *sending);
+                self.turn_away(cx, host, key, *sending);
                 continue;
             }
             if let Err(wake_at) = self.take_turn(cx, host, bottleneck, key) {

@@ -14,7 +14,8 @@ use super::host::Host;
 use super::sending::Phase;
 use crate::failure::Failure;
 use crate::frame::Rejection;
-use crate::request::{PendingCursor, Refusal, Reply, Ticket};
+use crate::history::PaymentState;
+use crate::request::{Mode, PendingCursor, Refusal, Reply, Ticket};
 use crate::timers::DUE_PER_ROUND;
 
 impl Payments {
@@ -29,7 +30,8 @@ impl Payments {
         wait: Duration,
     ) -> Result<(), Refusal> {
         let Reply::Payment(payment) = self.find(cx, account, key)? else { unreachable!("it finds payments") };
-        if payment.sent > Total::ZERO && !payment.cancelled {
+        let is_in_pieces = payment.order.mode == Mode::Atomic && payment.state != PaymentState::Complete;
+        if payment.sent > Total::ZERO && !payment.cancelled && !is_in_pieces {
             return Err(Refusal::Invalid(
                 "money has already arrived, so it is too late to cancel: ask the receiver for a refund"
                     .into(),

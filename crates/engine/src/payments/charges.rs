@@ -6,7 +6,7 @@ use tallow_money::{Name, Total};
 use super::host::Host;
 use super::{Payments, Progress};
 use crate::accounts::Cause;
-use crate::business::{Earnings, Tariff};
+use crate::business::{Earnings, QuoteId, Tariff};
 use crate::history::{Credit, Payment};
 use crate::request::Refusal;
 use crate::store::Side;
@@ -27,12 +27,17 @@ impl Payments {
         is_remainder: bool,
     ) -> Result<(), Refusal> {
         let order = &progress.payment.order;
-        let quoted =
-            order.quote.as_ref().map(|quote| self.seals.honour(cx.now.wall, order, quote)).transpose()?;
+        let firm = self.honour_firm(cx.now.wall, order)?;
+        let honour = |quote: &QuoteId| {
+            firm.map_or_else(|| self.seals.honour(cx.now.wall, order, quote), |_| Ok(quote.tariff))
+        };
+        let quoted = order.quote.as_deref().map(honour).transpose()?;
         let Some(schedule) = host.parts.accounts.policies.fee(order.account) else { return Ok(()) };
         let tariff = quoted.unwrap_or_else(|| schedule.tariff(order.from));
         let tariff = if is_remainder { Tariff { fixed: Total::ZERO, ..tariff } } else { tariff };
-        let fee = tariff.fee_within(order.amount).map_err(Refusal::Invalid)?;
+        let fee = firm
+            .map_or_else(|| tariff.fee_within(order.amount), |it| Ok(it.fee))
+            .map_err(Refusal::Invalid)?;
         if fee > Total::ZERO && order.is_circle(host.parts.id) {
             return Err(Refusal::Invalid("it would come back to the same balance, less the fee".into()));
         }

@@ -10,7 +10,7 @@ use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, Payer, Unpayable};
 use crate::order::Order;
-use crate::origin::Origin;
+use crate::origin::{Origin, Recall};
 
 /// STREAM frame types that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
@@ -21,6 +21,8 @@ const AIM_FRAME: u8 = 0x74;
 const UNPAID_FRAME: u8 = 0x75;
 const NOTE_FRAME: u8 = 0x76;
 const ORIGIN_FRAME: u8 = 0x77;
+const PIECES_FRAME: u8 = 0x78;
+const RETURN_FRAME: u8 = 0x79;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,20 @@ pub(super) struct Terms {
     /// Only a remittance has this frame.
     #[serde(skip)]
     pub origin: Option<Origin>,
+    #[serde(skip)]
+    pub pieces: Option<Pieces>,
+    /// The payment that this one returns.
+    #[serde(skip)]
+    pub recall: Option<Recall>,
+}
+
+/// Makes a bundle a piece of an atomic payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Pieces {
+    /// The least that they bring together.
+    pub total: Total,
+    /// For how long they may keep coming. It is no date, so the two ends' clocks need not agree.
+    pub timeout_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +159,8 @@ impl Envelope {
             .chain(terms.and_then(|terms| terms.particulars.as_ref()).map(|it| frame(PARTICULARS_FRAME, it)))
             .chain(terms.and_then(|terms| terms.whole).map(|whole| frame(WHOLE_FRAME, &whole)))
             .chain(terms.and_then(|terms| terms.origin).map(|origin| frame(ORIGIN_FRAME, &origin)))
+            .chain(terms.and_then(|terms| terms.pieces).map(|pieces| frame(PIECES_FRAME, &pieces)))
+            .chain(terms.and_then(|terms| terms.recall).map(|recall| frame(RETURN_FRAME, &recall)))
             .collect();
         self.seal(&[], &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
@@ -231,6 +249,8 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
         particulars: contents(packet, PARTICULARS_FRAME),
         whole: contents(packet, WHOLE_FRAME),
         origin: contents(packet, ORIGIN_FRAME),
+        pieces: contents(packet, PIECES_FRAME),
+        recall: contents(packet, RETURN_FRAME),
         ..contents(packet, TALLOW_FRAME)?
     })
 }

@@ -12,19 +12,20 @@ mod attempt_log;
 mod cancel;
 mod charges;
 mod corridor;
+mod cover;
 mod dust;
 mod envelope;
 mod exact;
 mod fees;
+mod firm;
+mod gathering;
 mod host;
 mod lag;
 mod line;
 mod lowest_fees;
 mod node_window;
-#[allow(dead_code, reason = "returns and statuses are about to use it")]
 mod notes;
 mod orders;
-#[allow(dead_code, reason = "returns and statuses are about to use it")]
 mod origin;
 mod outcome;
 mod outside;
@@ -39,10 +40,14 @@ mod receipts;
 mod receiver;
 mod recount;
 mod refunds;
+mod remittances;
+mod restoring;
+mod returns;
 mod seals;
 mod secrets;
 mod sender;
 mod sending;
+mod table;
 mod totals;
 mod unsettled;
 mod volley;
@@ -65,6 +70,7 @@ use self::prepared::Sealing;
 pub use self::prepared::{PreparedOrder, Preparer};
 pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
+use self::remittances::Remittances;
 use self::seals::Seals;
 use self::secrets::Secrets;
 use self::sending::{Bottleneck, Probe, Sending};
@@ -90,6 +96,7 @@ pub(crate) struct Payments {
     pub failures: CodeCounts,
     pub dust: Dust,
     pub seals: Seals,
+    pub remittances: Remittances,
     /// The books may be old, and the latest may have ended what these have pending.
     pub is_held: bool,
     sending: HashMap<EntryKey, Box<Sending>>,
@@ -138,6 +145,7 @@ impl Payments {
             pending_by_account: HashMap::new(),
             dust: Dust::new(),
             seals: Seals::new(key),
+            remittances: Remittances::default(),
             is_held: false,
             sending: HashMap::new(),
             listed: LazySet::default(),
@@ -182,7 +190,7 @@ impl Payments {
     pub fn deadline(&self) -> Option<Time> {
         let lines = self.lines.values().filter_map(|line| line.wake_at).min();
         let at_once = (!self.fetched.is_empty() || !self.stopping.is_empty()).then_some(Time(0));
-        earliest([at_once, self.retries.next(), self.waits.next(), lines])
+        earliest([at_once, self.retries.next(), self.waits.next(), lines, self.remittances.deadline()])
     }
 
     pub fn replay(&mut self, progress: Progress) {

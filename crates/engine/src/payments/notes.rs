@@ -14,6 +14,7 @@ use super::envelope::{Envelope, sender_of};
 use super::host::Host;
 use super::plan::Shipment;
 use super::progress::expiry;
+use super::quotes::Enquiry;
 use crate::address::Address;
 use crate::frame::{Bundle, Hop, Part, Rejection};
 use crate::history::own_account;
@@ -27,6 +28,8 @@ use crate::upstream::Upstream;
 pub(super) enum Note {
     /// To a payment's sender: what must the rest of its return bring?
     Minimum(Recall),
+    /// To how many decimals does the hub keep the address's asset?
+    Decimals,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,12 +37,14 @@ pub(super) enum Answer {
     /// The note names nothing that this node can answer for now.
     Unknown,
     Minimum(Total),
+    Decimals(u8),
 }
 
 /// What waits for an answer.
 #[derive(Debug)]
 pub(super) enum Asker {
     Return(EntryKey),
+    Quote(Box<Enquiry>),
 }
 
 /// A note in flight.
@@ -55,27 +60,30 @@ impl Payments {
     /// The answer leaves once all that this round has journalled is durable.
     fn answer_note(
         &mut self,
-        _cx: &mut Context<'_>,
-        _host: &mut Host<'_>,
-        _delivery: &Delivery<'_>,
-        _from: ExchangeKey,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        delivery: &Delivery<'_>,
+        from: ExchangeKey,
         note: Note,
     ) -> Answer {
         match note {
-            Note::Minimum(_) => Answer::Unknown,
+            Note::Minimum(recall) => self
+                .returnable(cx, (&from, &delivery.to), &recall)
+                .map_or(Answer::Unknown, |(key, payment)| Answer::Minimum(self.lacking(cx, &key, payment))),
+            Note::Decimals => host
+                .funding
+                .decimals_of(delivery.to.method)
+                .ok()
+                .flatten()
+                .map_or(Answer::Unknown, Answer::Decimals),
         }
     }
 
     /// `None` if the note or its answer was lost on the way.
-    fn on_answer(
-        &mut self,
-        _cx: &mut Context<'_>,
-        _host: &mut Host<'_>,
-        asker: Asker,
-        _answer: Option<Answer>,
-    ) {
+    fn on_answer(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, asker: Asker, answer: Option<Answer>) {
         match asker {
-            Asker::Return(_) => {}
+            Asker::Return(id) => self.try_return(cx, host, id, answer),
+            Asker::Quote(enquiry) => self.hear_decimals(cx, host, *enquiry, answer),
         }
     }
 
@@ -175,6 +183,7 @@ impl<'a> Shipment<'a> {
             max_fee: Ppm::WHOLE,
             slippage: None,
             sets_minimum: false,
+            is_underwritten: false,
             is_wide: false,
             own_account: None,
         }

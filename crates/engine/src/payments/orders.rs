@@ -51,14 +51,15 @@ impl Payments {
         }
         if let Some(Activity::Sent(payment)) = Activity::find(cx, &key) {
             order.check_repeats(&payment.order)?;
-            host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(payment)));
+            host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(self.with_return(&key, payment))));
             return Ok(());
         }
 
-        self.check_new(host, &order)?;
+        self.check_new(cx, host, &order)?;
         let outside = self.outside_of(host, &order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
+        self.set_cover(host, &mut sending.progress)?;
         if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
             // It follows from a decision that has been written, so nothing may turn it away.
             sending.record(cx);
@@ -86,17 +87,19 @@ impl Payments {
         if self.method_of(cx, &order).is_some() {
             return Ok(());
         }
-        self.check_new(host, &order)?;
+        self.check_new(cx, host, &order)?;
         self.set_fee(cx, host, &mut Progress::new(order, None, cx.now.wall), false)
     }
 
-    fn check_new(&self, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
+    fn check_new(&self, cx: &Context<'_>, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
         check_new_key(&order.key)?;
         if order.account.as_str() != OWN_ACCOUNT {
             host.parts.account(order.account)?;
         }
         host.parts.accounts.policies.check_not_frozen(order.account)?;
-        host.parts.accounts.check_available(order.account, order.from, order.amount)?;
+        if self.honour_firm(cx.now.wall, order)?.is_none_or(|quote| quote.unfunded) {
+            host.parts.accounts.check_available(order.account, order.from, order.amount)?;
+        }
         self.check_capacity(host, order.account)
     }
 
@@ -111,12 +114,18 @@ impl Payments {
     }
 
     /// Sets aside what the payment may still spend, and starts its clock.
-    fn take_on(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
+    pub(super) fn take_on(
+        &mut self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        sending: &mut Sending,
+    ) {
         sending.key = key;
         sending.hold(host);
+        self.remittances.take_on(host.parts.accounts, &sending.progress);
         let Payment { order, at, .. } = &sending.progress.payment;
-        host.parts.accounts.under_way_mut(order.account, order.from).unbooked +=
-            sending.progress.payment.sent;
+        host.parts.accounts.under_way_mut(order.account, order.from).unbooked += sending.progress.charged();
         *self.pending_by_account.entry(order.account).or_default() += 1;
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
@@ -134,6 +143,7 @@ impl Payments {
 
     /// Carries on with the payments that the journal left unfinished.
     pub(crate) fn resume(&mut self, cx: &Context<'_>, host: &mut Host<'_>) {
+        self.remittances.start(cx.now, host.parts.accounts);
         let keys: Vec<_> = self.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
         let flights = BTreeMap::from_iter(host.switch.payments_flights());
         for key in keys {
@@ -153,7 +163,7 @@ impl Payments {
             return Ok(Reply::Payment(sending.report(cx).into()));
         }
         match Activity::find(cx, &entry) {
-            Some(Activity::Sent(payment)) => Ok(Reply::Payment(payment)),
+            Some(Activity::Sent(payment)) => Ok(Reply::Payment(self.with_return(&entry, payment))),
             _ => Err(Refusal::NotFound(format!("account {account} has no payment with the key {key:?}"))),
         }
     }
@@ -245,7 +255,7 @@ impl Payments {
             cx,
             host,
             key,
-            (sending.progress.payment.clone().into(), false),
+            (sending.progress.shown().into(), false),
             std::mem::take(&mut sending.waiters),
         );
     }
@@ -262,7 +272,7 @@ impl Payments {
     }
 
     /// Undoes [`Payments::take_on`].
-    fn let_go(&mut self, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
+    fn let_go(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
         self.retries.reset(&mut sending.retry_at, None, key);
         self.leave_line(sending);
         for plan in sending.flights().iter().filter_map(|flight| flight.plan.as_ref()) {
@@ -270,6 +280,7 @@ impl Payments {
         }
         self.give_up_place(sending);
         self.connections.remove(&sending.progress, key);
+        self.remittances.let_go(cx.now, host.parts.accounts, &sending.progress);
         let Payment { order, at, .. } = &sending.progress.payment;
         if let Some(receipt) = self.receipt_of_swap(order, &key) {
             self.own_swaps.remove(&receipt);
@@ -277,7 +288,7 @@ impl Payments {
         self.listed.remove(sending.spot, &PendingCursor(order.account, *at, key));
         let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
         under_way.reserved -= sending.held;
-        under_way.unbooked -= sending.progress.payment.sent;
+        under_way.unbooked -= sending.progress.charged();
         let pending = self.pending_by_account.get_mut(&order.account).expect("it was taken on");
         *pending -= 1;
         if *pending == 0 {
@@ -286,9 +297,15 @@ impl Payments {
     }
 
     /// Refuses a payment that was taken on, as if it never had been.
-    pub(super) fn turn_away(&mut self, host: &mut Host<'_>, key: EntryKey, mut sending: Sending) {
+    pub(super) fn turn_away(
+        &mut self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        mut sending: Sending,
+    ) {
         assert!(sending.is_untouched(), "a payment in the journal keeps its key");
-        self.let_go(host, key, &mut sending);
+        self.let_go(cx, host, key, &mut sending);
         for (timer, ticket) in sending.waiters {
             self.waits.cancel(timer, (key, ticket));
             host.parts
@@ -308,8 +325,13 @@ impl Payments {
         let state = if sending.progress.is_charged() { PaymentState::Abandoned } else { state };
         let is_to_home = sending.progress.outside.is_none() && sending.progress.exit().0 == host.parts.id;
         let was_doubted = sending.progress.outside.as_ref().is_some_and(|it| it.has_reported_doubt);
-        self.let_go(host, key, &mut sending);
+        self.let_go(cx, host, key, &mut sending);
+        if let Some(recall) = &sending.progress.recall {
+            let spent = sending.progress.payment.sent + host.switch.claims.of(&key).total();
+            self.end_try_of_return(cx, host, recall.id, (state, spent));
+        }
         host.switch.claims.hand_over(cx, host.parts.accounts, key);
+        let cover = sending.progress.settle_price(cx, host, state);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         payment.ended_at = Some(cx.now.wall.max(payment.at));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
@@ -321,7 +343,7 @@ impl Payments {
         } else {
             self.incomplete += 1;
             // A doubt that has cleared since is not why it ended.
-            if state == PaymentState::Failed && payment.cancelled {
+            if matches!(state, PaymentState::Failed | PaymentState::Returning) && payment.cancelled {
                 payment.failure = Some(Failure::cancelled());
             } else if state != PaymentState::Abandoned {
                 if was_doubted {
@@ -333,6 +355,9 @@ impl Payments {
                 });
             }
             payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));
+        }
+        if payment.order.is_remittance() {
+            self.keep_recourse(cx, host, (key, &mut payment), cover);
         }
         host.note_return(cx, &payment);
         host.count_row(cx.now.time, &payment);
@@ -417,9 +442,11 @@ impl Order {
         entry_key(KIND, self.account, &self.key)
     }
 
-    /// The timeout may differ: it does not change what is paid.
+    /// The timeout may differ: it does not change what is paid. Nor does the mode of an invoice, which
+    /// the command of 0873548 gave as `whole`.
     fn check_repeats(&self, first: &Self) -> Result<(), Refusal> {
-        let same = *self == Self { timeout_s: self.timeout_s, ..first.clone() };
+        let mode = if self.invoice.is_some() { self.mode } else { first.mode };
+        let same = *self == Self { timeout_s: self.timeout_s, mode, ..first.clone() };
         if same { Ok(()) } else { Err(Refusal::KeyReused(self.key.clone())) }
     }
 }

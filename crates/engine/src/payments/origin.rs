@@ -3,14 +3,18 @@
 //! The ticket is the payment's key, hidden under a pad that depends on the payment's id and on its receiver's key. So
 //! the sender stores nothing for it, and it is of no use to a relay, which sees the id.
 
+use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{ExchangeKey, NodeId};
 
 use super::host::Host;
+use super::plan::Stuck;
 use super::{Payments, Progress};
 use crate::address::Address;
+use crate::failure::PAST_COVER;
+use crate::frame::Rejection;
 use crate::history::{Activity, Payment, Receipt, own_account};
-use crate::order::Order;
+use crate::order::{Mode, Order};
 use crate::origin::{Origin, Recall};
 
 impl Origin {
@@ -21,6 +25,7 @@ impl Origin {
 }
 
 impl Receipt {
+    #[allow(dead_code, reason = "statuses are about to use it")]
     pub(crate) fn recall(&self) -> Option<Recall> {
         Some(Recall { id: self.id?, ticket: self.origin.as_ref()?.ticket })
     }
@@ -29,7 +34,34 @@ impl Receipt {
 impl Order {
     /// Whether it asks for more than a receiver of 0873548 can do.
     pub(crate) fn is_remittance(&self) -> bool {
-        false
+        self.mode == Mode::Atomic
+    }
+}
+
+impl Progress {
+    /// It is never `atomic`.
+    pub(super) fn mode(&self) -> Mode {
+        self.payment.order.mode.on_the_way(|| self.is_remittance)
+    }
+
+    /// Whether its receiver keeps its pieces apart.
+    pub(super) fn is_gathered(&self) -> bool {
+        self.payment.order.mode == Mode::Atomic && self.is_remittance
+    }
+
+    /// A planner's advice is for a payment whose sender chose its limit and may let it stop partway.
+    pub(super) fn explain(&self, mut stuck: Stuck) -> Stuck {
+        if let Stuck::ForGood(Rejection { reject, .. }) = &mut stuck {
+            let order = &self.payment.order;
+            if reject.code == Code::F08_AMOUNT_TOO_LARGE && order.mode == Mode::Atomic && !self.is_remittance
+            {
+                reject.message = "the payment is too large for one bundle, and its receiver's release takes no atomic pieces".into();
+            } else if reject.code == Code::F04_INSUFFICIENT_DESTINATION_AMOUNT && order.firm_quote().is_some()
+            {
+                reject.message = PAST_COVER.into();
+            }
+        }
+        stuck
     }
 }
 

@@ -14,6 +14,7 @@ use super::plan::{Flight, Plan};
 use super::progress::{Attempt, Progress};
 use super::sending::{PROMPT_RETRIES, Sending};
 use crate::frame::Rejection;
+use crate::order::Order;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::routes::{self, Path, Refusal};
@@ -72,7 +73,7 @@ impl Payments {
             Outcome::Fulfilled(data) => {
                 // The switch has charged the account, in the record that counted the Fulfill.
                 sending.progress.count_fulfilled(&attempt);
-                self.spend(host, sending, sent + attempt.value);
+                self.spend(cx, host, sending, sent + attempt.value);
                 open(Kind::Fulfill, data)
             }
             Outcome::Rejected(rejection) => open(Kind::Reject, &rejection.reject.data),
@@ -163,7 +164,21 @@ impl Payments {
     }
 
     /// Moves the payment's `sent` up to `until`, out of what it had reserved, and returns the step.
-    pub(super) fn spend(&mut self, host: &mut Host<'_>, sending: &mut Sending, until: Total) -> Total {
+    pub(super) fn spend(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+        until: Total,
+    ) -> Total {
+        // The account has paid for the bundle. What a firm quote costs beyond its amount is the operator's to pay.
+        if sending.progress.cover.is_some() {
+            let Order { account, from, .. } = sending.progress.payment.order;
+            let beyond =
+                until.saturating_sub(sending.progress.payment.sent.max(sending.progress.net_amount()));
+            host.underwrite(cx, (account, from), -beyond);
+            host.parts.accounts.under_way_mut(account, from).unbooked -= beyond;
+        }
         let payment = &mut sending.progress.payment;
         let step = until.saturating_sub(payment.sent);
         payment.sent = payment.sent.max(until);

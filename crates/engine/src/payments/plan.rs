@@ -73,6 +73,8 @@ pub(super) struct Shipment<'a> {
     pub slippage: Option<Ppm>,
     /// The plan's quote will become the payment's minimum, and nobody will look at it first.
     pub sets_minimum: bool,
+    /// The operator pays for a worse price, so others must confirm it although a minimum is stated.
+    pub is_underwritten: bool,
     /// The payment has few tries left, so it goes as far from the paths that failed as it can.
     pub is_wide: bool,
     /// The paying account, if the receiving one has the same name. At this node, that is its own swap.
@@ -262,7 +264,9 @@ impl Host<'_> {
     }
 
     fn surveyor<'a, 'b>(&'a mut self, cx: &'a Context<'b>) -> (Surveyor<'a, 'b>, &'a mut Routes) {
-        let Self { switch, parts: Parts { id, prices, links, books, routes, settings, accounts, .. } } = self;
+        let Self {
+            switch, parts: Parts { id, prices, links, books, routes, settings, accounts, .. }, ..
+        } = self;
         (
             Surveyor {
                 cx,
@@ -382,6 +386,8 @@ impl Surveyor<'_, '_> {
 
     /// The least that delivers an exact amount on this path, or else an amount that shows why none can.
     fn cost(&mut self, path: &Path, shipment: &Shipment<'_>, exact: Exact) -> Result<Amount, Stuck> {
+        // Only the amount that is found needs its price confirmed.
+        let shipment = &Shipment { is_underwritten: false, ..*shipment };
         let (Exact { wanted, most }, largest) = (exact, exact.most.saturating_amount());
         if let Ok((_, delivered, _)) = self.price(path, shipment, largest)
             && delivered.total() < wanted
@@ -471,7 +477,7 @@ impl Surveyor<'_, '_> {
                         return Err(Unfit::NoRoom);
                     }
                 }
-                if shipment.minimum.is_none() || self.is_screened_swap(shipment) {
+                if shipment.minimum.is_none() || shipment.is_underwritten || self.is_screened_swap(shipment) {
                     conversions.push(Conversion { index, maker, from, to, taken, given: amount });
                 }
             }
@@ -516,8 +522,8 @@ impl Surveyor<'_, '_> {
         let (mut credible, mut going) = (delivered, Amount::ZERO);
         let Settings { quote_band_ppm, trusted_makers: trusted, .. } = self.settings;
         let is_screened = self.is_screened_swap(shipment);
-        let needs_backing = shipment.sets_minimum || is_screened;
-        let may_be_dear = is_screened && !shipment.sets_minimum;
+        let needs_backing = shipment.sets_minimum || shipment.is_underwritten || is_screened;
+        let may_be_dear = is_screened && !shipment.sets_minimum && !shipment.is_underwritten;
         for run in (1..=all.len()).flat_map(|length| all.windows(length)) {
             let others = run.iter().filter(|it| it.maker != self.home);
             let Some(doubted) = others.max_by_key(|it| !trusted.contains(&it.maker)) else { continue };

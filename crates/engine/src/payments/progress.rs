@@ -6,7 +6,7 @@ use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use super::corridor::CorridorId;
-use super::envelope::{Envelope, Particulars, SealedPart, StripeTerms, Terms};
+use super::envelope::{Envelope, Particulars, Pieces, SealedPart, StripeTerms, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
 use crate::frame::{Hop, MAX_PARTS};
@@ -59,6 +59,8 @@ impl Progress {
             attempt_log: Vec::new(),
             cancelled: false,
             news: News::Ended,
+            covered: false,
+            returned: None,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);
         let (receiver, attempts, charge, volley_end, worst_rate, is_stopped, is_disputed) =
@@ -77,6 +79,8 @@ impl Progress {
             is_stopped,
             is_disputed,
             is_remittance: false,
+            cover: None,
+            recall: None,
         }
     }
 
@@ -99,8 +103,13 @@ impl Progress {
         self.outside.as_ref().is_none_or(|outside| self.payment.outside_asset == Some(outside.exit.1.asset()))
     }
 
-    /// The most that may leave the node: the amount, less the operator's fee.
+    /// The most that may leave the node.
     pub(super) fn principal(&self) -> Total {
+        self.net_amount() + self.subsidy()
+    }
+
+    /// The amount, less the operator's fee.
+    pub(super) fn net_amount(&self) -> Total {
         self.payment.order.amount - self.payment.fee
     }
 
@@ -119,8 +128,8 @@ impl Progress {
 
     /// What the payment may still cost its account.
     pub(super) fn reserved(&self) -> Total {
-        let unspent = self.principal().saturating_sub(self.payment.sent);
-        self.payment.fee + if self.is_abandoned() { self.doubt() } else { unspent }
+        let unspent = self.net_amount().saturating_sub(self.payment.sent);
+        self.payment.fee + if self.is_abandoned() { self.doubt().min(unspent) } else { unspent }
     }
 
     /// The share of the minimum that falls to this much of the amount.
@@ -140,8 +149,8 @@ impl Progress {
     /// The least that the next bundles must deliver, and for how much. An `auto` payment may use what earlier ones
     /// delivered beyond their share.
     pub(super) fn rate_floor(&self) -> Option<(Total, Total)> {
-        let Payment { order, minimum, sent, delivered, .. } = &self.payment;
-        if order.mode == Mode::Auto && self.outside.is_none() && self.told == *sent {
+        let Payment { minimum, sent, delivered, .. } = &self.payment;
+        if self.mode() == Mode::Auto && self.outside.is_none() && self.told == *sent {
             return Some((minimum.as_ref()?.saturating_sub(*delivered), self.remaining()));
         }
         Some(((*minimum)?, self.limit()))
@@ -173,7 +182,7 @@ impl Progress {
             let quote = plan.scaled(plan.credible, self.principal())?;
             let quote =
                 quote.scale(left_after(lowest_fee.unwrap_or(fee).min(fee)), left_after(fee), Round::Down)?;
-            let is_whole = self.payment.order.mode == Mode::Whole;
+            let is_whole = self.mode() == Mode::Whole;
             let rounded = quote.saturating_sub(if is_whole {
                 Total::ZERO
             } else {
@@ -250,6 +259,11 @@ impl Progress {
             particulars: Particulars::of(home, order),
             whole: is_unsaid.then(|| self.principal()),
             origin,
+            pieces: self.is_gathered().then(|| Pieces {
+                total: self.payment.minimum.unwrap_or_default(),
+                timeout_s: order.timeout_s,
+            }),
+            recall: self.recall.as_deref().copied(),
         };
         let (parts, mut ahead) = (u64::from(attempt.parts), ahead.into_iter());
         // Hops round a bundle's sum, and then share it out, which can move a step from one packet to the next.

@@ -7,10 +7,11 @@ use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::NodeId;
 
 use super::fees::{combined, left_after};
+use super::notes::{Answer, Asker, Note};
 use super::plan::{Plan, Shipment, Stuck};
 use super::seals::Subject;
 use crate::address::Address;
-use crate::business::Tariff;
+use crate::business::{FirmOrder, Fixed, Tariff};
 use crate::frame::Rejection;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
 use crate::payments::Payments;
@@ -22,6 +23,9 @@ use crate::routes::{Path, Want};
 const MAX_WAITING: usize = 4_096;
 /// Each route that is offered may need its maker's price, and then a panel of its own.
 const MAX_FETCHES: u8 = 16;
+/// A firm quote asks its receiver so often for the decimals of its hub.
+const MAX_NOTES: u8 = 3;
+const MAX_KNOWN_DECIMALS: usize = 65_536;
 /// How long a payment may name a quote. It reserves nothing, and prices move.
 const LIFETIME: Duration = Duration::from_secs(300);
 
@@ -44,8 +48,10 @@ pub(super) struct Enquiry {
     awaited: Option<(NodeId, Path)>,
     avoid: Vec<Path>,
     fetches: u8,
+    notes: u8,
     /// It has waited before, and keeps its place.
     has_place: bool,
+    firm: Option<Box<FirmOrder>>,
 }
 
 impl Enquiry {
@@ -75,8 +81,21 @@ impl Enquiry {
             awaited,
             avoid,
             fetches,
+            notes: 0,
             has_place,
+            firm: None,
         })
+    }
+
+    /// Its amount is what the account pays.
+    fn less_fee(self) -> Result<Self, Refusal> {
+        let fee = self.tariff.fee_within(self.amount).map_err(Refusal::Invalid)?;
+        Ok(Self { fee, amount: self.amount - fee, ..self })
+    }
+
+    /// Its amount is what is to arrive.
+    fn exact(self) -> Self {
+        Self { deliver: Some(self.amount), amount: Total::ZERO, ..self }
     }
 }
 
@@ -89,9 +108,7 @@ impl Payments {
         subject: Subject,
         mode: Mode,
     ) -> Result<(), Refusal> {
-        let mut enquiry = Enquiry::new(host, ticket, subject, mode)?;
-        enquiry.fee = enquiry.tariff.fee_within(enquiry.amount).map_err(Refusal::Invalid)?;
-        enquiry.amount -= enquiry.fee;
+        let enquiry = Enquiry::new(host, ticket, subject, mode)?.less_fee()?;
         self.enquire(cx, host, enquiry);
         Ok(())
     }
@@ -106,8 +123,64 @@ impl Payments {
         mode: Mode,
     ) -> Result<(), Refusal> {
         let enquiry = Enquiry::new(host, ticket, subject, mode)?;
-        self.enquire(cx, host, Enquiry { deliver: Some(enquiry.amount), amount: Total::ZERO, ..enquiry });
+        self.enquire(cx, host, enquiry.exact());
         Ok(())
+    }
+
+    pub(crate) fn quote_firm(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        ticket: Ticket,
+        order: Box<FirmOrder>,
+    ) -> Result<(), Refusal> {
+        if let Some(first) = self.check_firm(host, &order)? {
+            host.parts.gate.reply(cx, ticket, Ok(Reply::FirmQuote(first)));
+            return Ok(());
+        }
+        let (Fixed::Paid(amount) | Fixed::Delivered(amount)) = order.fixed;
+        let enquiry =
+            Enquiry::new(host, ticket, (Some(order.account), order.from, order.to, amount), Mode::Atomic)?;
+        let enquiry = if let Fixed::Paid(_) = order.fixed { enquiry.less_fee()? } else { enquiry.exact() };
+        self.enquire(cx, host, Enquiry { firm: Some(order), ..enquiry });
+        Ok(())
+    }
+
+    /// The enquiry has a confirmed price. It may yet have to ask what its receiver's hub can pay out.
+    fn make_firm(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, plan: &Plan, mut enquiry: Enquiry) {
+        let Enquiry { ticket, from, to, tariff, amount, .. } = enquiry;
+        let own = host.funding.decimals_of(to.method).ok().flatten();
+        let unreachable = |cause: &str| Err(Refusal::Unreachable(cause.into()));
+        let quote = if host.knows_remittances(to.node) != Some(true) {
+            unreachable("the receiver runs an earlier release, which takes no firm quotes")
+        } else if let Some(decimals) = own.or(self.remittances.decimals.get(&(to.node, to.method)).copied()) {
+            self.issue(cx, host, (*enquiry.firm.expect("it is firm"), tariff), (plan, amount), decimals)
+        } else {
+            enquiry.notes += 1;
+            if enquiry.notes <= MAX_NOTES
+                && self.send_note(cx, host, from, &to, Note::Decimals, Asker::Quote(enquiry.into()))
+            {
+                return;
+            }
+            unreachable("the receiver has not said to how many decimals its hub keeps the asset")
+        };
+        host.parts.gate.reply(cx, ticket, quote.map(Reply::FirmQuote));
+    }
+
+    pub(super) fn hear_decimals(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        enquiry: Enquiry,
+        answer: Option<Answer>,
+    ) {
+        if let Some(Answer::Decimals(decimals)) = answer {
+            if self.remittances.decimals.len() >= MAX_KNOWN_DECIMALS {
+                self.remittances.decimals.clear();
+            }
+            self.remittances.decimals.insert((enquiry.to.node, enquiry.to.method), decimals);
+        }
+        self.enquire(cx, host, enquiry);
     }
 
     pub(super) fn resume_quotes(
@@ -128,7 +201,8 @@ impl Payments {
     fn enquire(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, mut enquiry: Enquiry) {
         let Enquiry { ticket, from, to, amount, .. } = enquiry;
         let want = Want { from, to: to.node, to_method: to.method, avoid: &enquiry.avoid };
-        let (divisible, sets_minimum) = (enquiry.mode != Mode::Whole, enquiry.needs_minimum.is_none());
+        let mode = enquiry.mode.on_the_way(|| host.knows_remittances(to.node) == Some(true));
+        let (divisible, sets_minimum) = (mode != Mode::Whole, enquiry.needs_minimum.is_none());
         let lowest_fee = self.fees.lowest(cx.now.time, &want, if divisible { Total::ZERO } else { amount });
         let shipment = Shipment {
             want,
@@ -148,6 +222,7 @@ impl Payments {
                 .map_or(Ppm::WHOLE, |fee| combined([fee, DEFAULT_SLIPPAGE])),
             slippage: sets_minimum.then_some(DEFAULT_SLIPPAGE),
             sets_minimum,
+            is_underwritten: false,
             is_wide: false,
             own_account: enquiry.account.filter(|account| *account == to.account),
         };
@@ -171,7 +246,10 @@ impl Payments {
                     self.fees.note(cx.now.time, &want, &plan);
                     self.fees.record(cx, &want);
                 }
-                if let Some(quote) = self.quote_of(cx, &plan, enquiry) {
+                if enquiry.firm.is_some() {
+                    return self.make_firm(cx, host, &plan, enquiry);
+                }
+                if let Some(quote) = self.quote_of(cx, host, &plan, enquiry) {
                     // Its payment is held to its fees, after a restart too.
                     return host.parts.gate.output(cx, Output::Reply(ticket, Ok(Reply::Quote(quote))));
                 }
@@ -184,6 +262,10 @@ impl Payments {
                 (enquiry.fetches, enquiry.has_place) = (enquiry.fetches + 1, true);
                 enquiry.awaited = Some((maker, path));
                 return self.enquiries.push(enquiry);
+            }
+            Err(stuck) if enquiry.firm.is_some() => {
+                let cause = Rejection::from(stuck).reject.message;
+                Refusal::Unreachable(format!("there is no firm quote now: {cause}"))
             }
             Err(stuck) if sets_minimum => {
                 (enquiry.needs_minimum, enquiry.fetches) = (Some(Rejection::from(stuck).reject.message), 0);
@@ -199,7 +281,7 @@ impl Payments {
         own + self.enquiries.len() < MAX_WAITING
     }
 
-    fn quote_of(&self, cx: &Context<'_>, plan: &Plan, enquiry: Enquiry) -> Option<Quote> {
+    fn quote_of(&self, cx: &Context<'_>, host: &Host<'_>, plan: &Plan, enquiry: Enquiry) -> Option<Quote> {
         let Enquiry { account, from, to, tariff, fee, amount: sent, deliver, needs_minimum, .. } = enquiry;
         let route = plan.path.steps.iter().zip(&plan.amounts).map(|(step, expected)| {
             Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, sent)? })
@@ -236,6 +318,8 @@ impl Payments {
                 rate: delivered.scale(Total::whole(1), sent, Round::Down)?,
                 minimum,
                 maximum,
+                covered: (enquiry.mode == Mode::Atomic)
+                    .then(|| account.and_then(|account| host.cover_for(account, from, sent)).is_some()),
             }),
             needs_minimum,
         })

@@ -25,7 +25,7 @@ impl Host<'_> {
         if has_room { Ok(()) } else { Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, cause)) }
     }
 
-    /// The switch is about to add `credit` to the account's counters.
+    /// The switch is about to add `credit` to the account's counters. Earlier pieces that were kept apart join it.
     pub(super) fn book_receipt(
         &mut self,
         cx: &mut Context<'_>,
@@ -35,7 +35,7 @@ impl Host<'_> {
     ) {
         let Receipt { account, method, .. } = receipt;
         if is_withheld {
-            receipt.withheld += credit;
+            receipt.withheld += receipt.apart + credit;
         }
         let review = (is_withheld && receipt.withheld > Total::ZERO).then(|| {
             let id = Id { bytes: key };

@@ -93,26 +93,51 @@ impl Payments {
         let (key, mut receipt) = Receipt::open(cx, to, destination);
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
-        let has_account = host.parts.settings.accounts.contains_key(&to.account);
+        let returned = opened
+            .terms
+            .recall
+            .and_then(|it| Some(self.returnable(cx, (&sender_of(destination)?, to), &it)?.0));
+        let has_account = host.parts.settings.accounts.contains_key(&to.account) || returned.is_some();
+        let gathered = self.remittances.gatherings.get(&key).map(|it| it.total);
+        let pieces = opened.terms.pieces.filter(|_| would_begin || gathered.is_some());
         let credit = opened.terms.credit(passage.given, receipt.delivered);
         let particulars = opened.terms.particulars.as_deref().filter(|_| would_begin);
-        let invoice = particulars.and_then(|it| {
-            Some(Invoice::payable(cx, to, it.invoice?, it.exact.filter(|exact| *exact == opened.terms.least)))
-        });
+        // No piece locks an invoice, or dust could keep it from being paid. So each looks at it again.
+        let promised = pieces.map_or(opened.terms.least, |it| it.total);
+        let invoice = match gathered.filter(|_| opened.terms.value > Amount::ZERO) {
+            Some(total) => receipt.invoice.map(|id| (id, Some(total))),
+            None => {
+                particulars.and_then(|it| Some((it.invoice?, it.exact.filter(|exact| *exact == promised))))
+            }
+        }
+        .map(|(id, amount)| Invoice::payable(cx, to, id, amount));
+        let is_stray = gathered.is_some() && gathered != pieces.map(|it| it.total);
         let full = tally_of(&receipt, Verdict::Full);
         let verdict = match (self.dust.later_date(opened.terms.date), &invoice) {
             (Some(date), _) if would_begin => Verdict::Outdated(date),
             (_, Some(Err(why))) => Verdict::Unpayable(*why),
+            _ if is_stray => Verdict::Spent,
             _ => take(&mut receipt, opened, credit, has_account),
         };
         let tally = tally_of(&receipt, verdict);
+        let piece = pieces.filter(|_| gathered.is_some() || !receipt.closed);
         let needs_review = host.withholds(&receipt, passage.upstream);
         let is_withheld = needs_review && !self.own_swaps.contains_key(&key);
         let is_news = if verdict == Verdict::Taken {
             if let Some(swap) = self.own_swaps.get(&key).filter(|_| needs_review) {
                 self.check_proceeds(host, swap, opened.terms.value, credit)?;
             }
-            if let Err(rejection) = self.check_ceiling(host, to, credit) {
+            let room = match piece {
+                _ if returned.is_some() => Ok(()),
+                Some(it) => self.check_room_for_piece(
+                    host,
+                    (&key, to),
+                    passage.upstream.party(),
+                    (it.total, receipt.delivered),
+                ),
+                None => self.check_ceiling(host, to, credit),
+            };
+            if let Err(rejection) = room {
                 return Ok((full, Err(rejection.reject)));
             }
             self.afford_receipt(cx, host, passage, to)?;
@@ -125,7 +150,7 @@ impl Payments {
                 receipt.payer.clone_from(&particulars.payer);
                 receipt.return_address = particulars.return_address.map(Box::new);
             }
-            if let Some(Ok(invoice)) = invoice {
+            if let Some(Ok(invoice)) = invoice.filter(|_| piece.is_none() || receipt.closed) {
                 invoice.mark_paid(cx, Id { bytes: key }, is_withheld);
             }
             true
@@ -133,12 +158,20 @@ impl Payments {
             tally.closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
         };
         if is_news {
-            host.book_receipt(
-                cx,
-                (key, receipt),
-                if verdict == Verdict::Taken { credit } else { Amount::ZERO },
-                is_withheld,
-            );
+            let credit = if verdict == Verdict::Taken { credit } else { Amount::ZERO };
+            match (returned, piece) {
+                (Some(payment), _) => self.take_return(cx, host, payment, (key, receipt), credit),
+                (_, Some(it)) if !receipt.closed => {
+                    self.gather(cx, host, (key, receipt), (passage.upstream.party(), it), credit)
+                }
+                (_, Some(_)) if verdict != Verdict::Taken => self.end_gathering(cx, host, key),
+                // Only its own frame closes a try of a return.
+                (_, None) if receipt.apart > Total::ZERO => return Err(unexpected()),
+                _ => {
+                    self.remittances.gatherings.remove(cx, host.parts.accounts, key);
+                    host.book_receipt(cx, (key, receipt), credit, is_withheld);
+                }
+            }
         }
         let declined = || Reject::new(Code::F99_APPLICATION_ERROR, "", "");
         Ok((tally, (verdict == Verdict::Taken).then_some(credit).ok_or_else(declined)))
@@ -169,14 +202,14 @@ impl Payments {
         &self,
         host: &Host<'_>,
         to: &Address,
-        amount: Amount,
+        amount: impl Into<Total>,
     ) -> Result<(), Rejection> {
         host.check_room_for_review(to)?;
         host.parts.accounts.check_ceiling(
             to.account,
             &host.parts.settings.accounts[&to.account],
             to.method,
-            amount.total(),
+            amount.into(),
         )
     }
 
@@ -243,6 +276,9 @@ fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
     let preimages: Vec<_> = bundle.parts.iter().map(|part| envelope.preimage(part.data)).collect();
     let whole = usize::from(terms.parts) == bundle.parts.len()
         && terms.memo.len() <= LONGEST_MEMO
+        && terms
+            .pieces
+            .is_none_or(|it| terms.origin.is_some() && terms.exact().is_none_or(|exact| exact == it.total))
         && terms.particulars.iter().flat_map(|it| &it.payer).all(|payer| payer.check().is_ok())
         && bundle.parts.iter().zip(&preimages).all(|(part, preimage)| sha256(preimage) == part.condition);
     whole.then_some(Opened { terms, sequence, parts_suffice, preimages })
@@ -278,6 +314,7 @@ fn take(receipt: &mut Receipt, opened: &Opened, arrived: Amount, has_account: bo
         Some(stripe) => (receipt.delivered + least, taken >= stripe.amount),
         None => (least, last),
     };
+    let least = opened.terms.pieces.filter(|_| last).map_or(least, |it| least.max(it.total));
     if delivered < least || arrived == Amount::ZERO || !opened.parts_suffice {
         return Verdict::UnderMinimum;
     }

@@ -7,13 +7,18 @@ use crate::recount::{Checked, Recount, agree};
 
 impl Payments {
     pub(crate) fn recount(&self, sums: &mut Recount) -> Checked {
+        self.remittances.recount(sums);
         let mut pending = BTreeMap::new();
         for sending in self.sending.values() {
             let progress = &sending.progress;
             let order = &progress.payment.order;
             let claims = sums.accounts.entry((order.account, order.from)).or_default();
             claims.reserved += sending.own_reserve();
-            claims.unbooked += progress.payment.sent;
+            claims.unbooked += progress.charged();
+            progress
+                .cover
+                .iter()
+                .for_each(|it| *sums.covers.entry((order.account, order.from)).or_default() += it.amount);
             *pending.entry(order.account).or_default() += 1;
         }
         let kept = self.pending_by_account.iter().filter(|(_, count)| **count > 0);

@@ -183,10 +183,14 @@ impl Host<'_> {
         if sent_before(cx, order).is_none_or(|before| before + *sent < review.amount) {
             return;
         }
-        let return_address = order.to.address().copied().map(Box::new);
+        let (return_address, id, account) =
+            (order.to.address().copied().map(Box::new), review.id, review.account);
         self.parts
             .accounts
             .reviews
             .amend(cx, &Review { state: ReviewState::Returned, return_address, ..review });
+        if account == own_account() {
+            self.end_reviews(cx, id);
+        }
     }
 }

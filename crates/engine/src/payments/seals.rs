@@ -33,7 +33,7 @@ impl Seals {
     ) -> QuoteId {
         let subject = (account, from, to, (!is_exact).then_some(amount));
         let seal = self.seal(&("quote", subject, tariff, minimum, expires_at));
-        QuoteId { tariff, minimum, is_exact, expires_at, seal }
+        QuoteId { tariff, minimum, is_exact, expires_at, seal, is_firm: false }
     }
 
     /// The tariff that `quote` promised for this order.

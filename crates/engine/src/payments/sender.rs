@@ -29,6 +29,7 @@ impl Payments {
         self.own_parts = 0;
         self.absorb_late(cx, host);
         self.stop_some(cx);
+        self.step_remittances(cx, host);
         self.stopped_in_round = 0;
         for _ in 0..DUE_PER_ROUND {
             let Some(key) = self.retries.pop_due(cx.now.time) else { break };
@@ -214,8 +215,10 @@ impl Payments {
             return self.park(key, sending, None);
         }
         if let Some(state) = sending.final_state(now) {
-            if state == PaymentState::Failed && sending.was_crowded_out && sending.is_untouched() {
-                return self.turn_away(host, key, *sending);
+            // A try of a return that sent nothing is worth no row: its minimum is a stranger's.
+            let is_void = sending.was_crowded_out || sending.progress.recall.is_some();
+            if state == PaymentState::Failed && is_void && sending.is_untouched() {
+                return self.turn_away(cx, host, key, *sending);
             }
             return self.end(cx, host, key, sending, state);
         }

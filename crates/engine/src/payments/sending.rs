@@ -231,7 +231,7 @@ impl Sending {
         if !self.recorded {
             self.record(cx);
         }
-        self.progress.payment.clone()
+        self.progress.shown()
     }
 
     /// Nothing was sent and nobody has been told of it, so it can still be refused, and leave its key free.
@@ -288,7 +288,7 @@ impl Sending {
     }
 
     pub fn halve(&mut self, value: Amount) {
-        if value > Amount::ZERO && self.progress.payment.order.mode != Mode::Whole {
+        if value > Amount::ZERO && self.progress.mode() != Mode::Whole {
             self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MAX_NARROWING)));
             self.window = Amount(value.0.div_ceil(2)).max(self.narrowest);
         }
@@ -356,10 +356,13 @@ impl Sending {
             || self.progress.remaining() == Total::ZERO
     }
 
-    /// How the payment has ended, if its account is exact. It has not fallen short while a flight may yet be fulfilled.
+    /// How the payment has ended, if its account is exact. It has not fallen short while a flight may yet be fulfilled,
+    /// unless a return waits for its end. That flight then stays reserved, as it does after a complete payment.
     pub fn final_state(&self, now: Time) -> Option<PaymentState> {
-        self.state_by_receiver(now)
-            .filter(|state| *state == PaymentState::Complete || self.unsettled.overdue == Total::ZERO)
+        self.state_by_receiver(now).filter(|state| {
+            matches!(state, PaymentState::Complete | PaymentState::Returning)
+                || self.unsettled.overdue == Total::ZERO
+        })
     }
 
     /// How it has ended, by all but its overdue flights.
@@ -384,7 +387,13 @@ impl Sending {
 
     /// How it ends if nothing more arrives.
     pub fn short_state(&self) -> PaymentState {
-        if self.progress.payment.sent == Total::ZERO { PaymentState::Failed } else { PaymentState::Partial }
+        if self.progress.payment.sent == Total::ZERO {
+            PaymentState::Failed
+        } else if self.progress.is_gathered() {
+            PaymentState::Returning
+        } else {
+            PaymentState::Partial
+        }
     }
 
     /// How long to wait before the next step.
@@ -411,14 +420,15 @@ impl Sending {
 
     /// What the payment's slippage is measured from, until its minimum is set.
     pub fn lowest_fee(&self, now: Time, fees: &LowestFees) -> Option<Ppm> {
-        let Payment { order, minimum, .. } = &self.progress.payment;
-        let bundle = if order.mode == Mode::Whole { self.progress.principal() } else { Total::ZERO };
+        let minimum = self.progress.payment.minimum;
+        let bundle =
+            if self.progress.mode() == Mode::Whole { self.progress.principal() } else { Total::ZERO };
         minimum.is_none().then(|| fees.lowest(now, &self.want(), bundle))?
     }
 
     /// What the next bundle should carry.
     pub fn next_value(&self, now: Time) -> Total {
-        let divisible = self.progress.payment.order.mode != Mode::Whole;
+        let divisible = self.progress.mode() != Mode::Whole;
         match (self.is_closing(now), divisible) {
             _ if let Some(value) = self.progress.value_while_in_doubt() => value,
             (true, _) => Total::ZERO,
@@ -444,7 +454,7 @@ impl Sending {
             proven: self.proven.as_ref(),
             account: Some(order.account),
             value,
-            divisible: order.mode != Mode::Whole,
+            divisible: self.progress.mode() != Mode::Whole,
             // The amount of an exact payment is only the most that it may cost.
             unbegun: Some(self.progress.principal())
                 .filter(|amount| self.progress.unsent() == *amount && order.exact().is_none()),
@@ -455,6 +465,7 @@ impl Sending {
             flights: self.flights(),
             slippage: if let Minimum::Slippage(slippage) = order.minimum { Some(slippage) } else { None },
             sets_minimum: payment.minimum.is_none(),
+            is_underwritten: self.progress.subsidy() > Total::ZERO && value > Total::ZERO,
             is_wide: self.final_rejects > 0,
             own_account: order.to.address().map(|to| to.account).filter(|to| *to == order.account),
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),

@@ -41,7 +41,7 @@ impl Progress {
     pub(super) fn least_after(&self, more: Total, taken: Total, round: Round) -> Total {
         let (least, order) = (self.least(taken, round), &self.payment.order);
         match order.exact() {
-            Some(exact) if order.mode == Mode::Whole && taken > Total::ZERO => exact,
+            Some(exact) if self.mode() == Mode::Whole && taken > Total::ZERO => exact,
             Some(exact) if self.worst_rate.is_some() => {
                 least.max(self.payment.delivered + self.at_worst_rate(more)).min(exact)
             }
@@ -67,7 +67,7 @@ impl Progress {
     /// A whole payment of a set amount is one bundle, of which no part can be taken.
     pub(super) fn could_have_taken(&self, taken: Total) -> bool {
         let order = &self.payment.order;
-        order.mode != Mode::Whole || order.exact().is_some() || taken == Total::ZERO || taken >= self.reached
+        self.mode() != Mode::Whole || order.exact().is_some() || taken == Total::ZERO || taken >= self.reached
     }
 
     pub(super) fn believe(&mut self, tally: &Tally) {

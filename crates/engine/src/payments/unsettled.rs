@@ -44,8 +44,10 @@ impl Sending {
         let (more, order) = (self.need(value) - self.need(Amount::ZERO), &self.progress.payment.order);
         let home = || host.parts.settings.accounts.get(&order.account).filter(|it| it.method == order.from);
         let allowance = || home().map_or(Total::ZERO, |account| account.overdraft + account.retry_allowance);
+        // The rest of the node's own account is other people's.
         if more == Total::ZERO
-            || more <= host.parts.accounts.available_with(order.account, order.from, allowance())
+            || self.progress.recall.is_none()
+                && more <= host.parts.accounts.available_with(order.account, order.from, allowance())
         {
             return Ok(());
         }
@@ -112,8 +114,8 @@ impl Payments {
         let (account, method, amount) =
             (payment.order.account, payment.order.from, until.saturating_sub(payment.sent));
         host.switch.claims.cover(cx, host.parts.accounts, sending.key, amount);
-        self.spend(host, sending, until);
         host.parts.accounts.charge(cx, account, method, amount);
+        self.spend(cx, host, sending, until);
         host.parts.books.recover(cx, method, amount);
     }
 

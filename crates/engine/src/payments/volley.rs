@@ -47,7 +47,8 @@ impl Payments {
         } else {
             self.plan_piece(cx, host, sending, lowest_fee)
         };
-        let (proven, plan) = (sending.proven.take(), planned?);
+        let (proven, plan) =
+            (sending.proven.take(), planned.map_err(|stuck| sending.progress.explain(stuck))?);
         host.check_exit(&sending.progress)?;
         if host.set_fair_limit(cx, &mut sending.progress, &plan)? {
             return self.send_volley(cx, host, key, sending);

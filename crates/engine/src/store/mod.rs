@@ -17,6 +17,7 @@ mod periods;
 mod postings;
 mod rebalanced;
 mod record;
+mod remittances;
 mod rows;
 mod spill;
 mod stakes;
@@ -37,6 +38,7 @@ pub(crate) use self::record::{
     Record, Spill, Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
+pub(crate) use self::remittances::{Cover, Gathering, Recourse, Return};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
 pub(crate) use self::stakes::{ClientPacket, Listed, PairCounters, Stake, StakeRecord};

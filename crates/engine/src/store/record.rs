@@ -11,10 +11,13 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
-use super::{FlightRecord, Handed, Outside, Side, StakeRecord, Sums, UnpaidList};
-use crate::business::{ApiTokens, Earnings, NamedToken, Policy, Review, Tariff};
+use super::{
+    Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Return, Side, StakeRecord, Sums, UnpaidList,
+};
+use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
+use crate::origin::Recall;
 use crate::prices::{self, Fill};
 use crate::routes::Profile;
 use crate::settings::{Account, Change, Versions};
@@ -65,6 +68,13 @@ pub(crate) enum Record<'a> {
     Review(Review),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
+    /// In these four, `None` ends the entry.
+    Gathering(EntryKey, Option<Gathering>),
+    Return(EntryKey, Option<Return>),
+    Recourse(EntryKey, Option<Recourse>),
+    FirmQuote(EntryKey, Option<Box<FirmQuote>>),
+    /// With what has been lost of it.
+    Budget(Method, BudgetTerms, Total),
     Change(Cow<'a, Change>),
     /// Of the settings. The first ends a start that took in a file.
     Versions(Versions),
@@ -204,6 +214,9 @@ pub(crate) struct Progress {
     pub is_disputed: bool,
     /// Its order asks for what only a remittance has, and its receiver has announced that it knows them.
     pub is_remittance: bool,
+    pub cover: Option<Box<Cover>>,
+    /// The remittance that it sends back.
+    pub recall: Option<Box<Recall>>,
 }
 
 #[derive(Clone, Debug)]

@@ -50,7 +50,9 @@ impl Receipt {
     pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
         // The caller chose the key, so it may name any row: another account's, or one that is no activity.
         match cx.journal.find(&id.bytes).map(|value| Activity::read(&value)) {
-            Some(Ok(Activity::Received(it))) if it.account == account && it.delivered > it.withheld => {
+            Some(Ok(Activity::Received(it)))
+                if it.account == account && it.delivered > it.withheld + it.apart =>
+            {
                 Ok(it.credited())
             }
             _ => Err(Refusal::NotFound(format!("account {account} has no receipt with the id {id}"))),
@@ -97,6 +99,7 @@ impl Receipt {
                 volley: (0, 0),
                 stream_total: Total::ZERO,
                 origin: None,
+                apart: Total::ZERO,
             },
         )
     }
@@ -132,6 +135,12 @@ impl Activity {
         self.book(cx, key, None)
     }
 
+    /// For a row that no history lists until its review is released.
+    pub(crate) fn hide(&self, cx: &mut Context<'_>, key: EntryKey) {
+        let value = HistoryRow { activity: Cow::Borrowed(self), booking: None }.to_bytes();
+        cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value });
+    }
+
     /// An entry's time is when it was written, so that a date can be found by bisection.
     pub(crate) fn book(
         &self,
@@ -142,9 +151,11 @@ impl Activity {
         let owner = match self {
             Self::Sent(payment) => payment.order.account.as_str(),
             // A payment that has brought the account nothing is in nobody's history.
-            Self::Received(receipt) if receipt.delivered == receipt.withheld => "",
+            Self::Received(receipt) if receipt.delivered == receipt.withheld + receipt.apart => "",
             Self::Received(receipt) => receipt.account.as_str(),
-            Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) => credit.account.as_str(),
+            Self::Credit(credit) | Self::Reversal(credit) | Self::Fee(credit) | Self::Return(credit) => {
+                credit.account.as_str()
+            }
             // No stranger can put anything before an account's owner without paying.
             Self::Invoice(it) if it.opened_by.is_some() && it.received == it.withheld => "",
             Self::Invoice(invoice) => invoice.address.account.as_str(),

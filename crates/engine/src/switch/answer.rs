@@ -165,7 +165,8 @@ impl Switch {
                 let mut proofs: Vec<_> =
                     preimages.into_iter().map(|preimage| Proof { preimage, data: &[] }).collect();
                 proofs[0].data = &data;
-                self.fulfill(cx, parts, passage, (Party::Account(to.account, to.method), None), proofs);
+                let account = parts.accounts.receipted_for().unwrap_or(to.account);
+                self.fulfill(cx, parts, passage, (Party::Account(account, to.method), None), proofs);
                 self.traffic.packets_received += passage.parts as u64;
             }
             Reception::Declined(reject) => {

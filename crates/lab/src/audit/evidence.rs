@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::books::Counters;
-use tallow_engine::{Minimum, Mode, PaymentState, PeerView};
+use tallow_engine::{Minimum, PaymentState, PeerView};
 use tallow_ledger::Hold;
 use tallow_money::{Method, Round, Total};
 use tallow_wire::{PublicKey, WallTime};
@@ -127,14 +127,15 @@ impl Evidence {
         at: Duration,
         told: &tallow_engine::Payment,
     ) {
-        use PaymentState::{Abandoned, Complete, Failed, Partial, Pending};
+        use PaymentState::{Abandoned, Complete, Failed, Partial, Pending, Returned, Returning};
         let &tallow_engine::Payment { state, sent, delivered, minimum, .. } = told;
-        if matches!(state, Pending | Abandoned) {
+        if matches!(state, Pending | Abandoned | Returning) {
             return self.add_doubt(plan, payment);
         }
-        self.customer(payment.sender).sent += sent;
+        let restored = told.returned.as_ref().and_then(|it| it.restored).unwrap_or_default().min(sent);
+        self.customer(payment.sender).sent += sent - restored;
         self.customer(payment.receiver).received += delivered;
-        if plan.schedule.is_hostile(payment.sender) {
+        if plan.schedule.is_hostile(payment.sender) || (state, delivered) == (Returned, Total::ZERO) {
             return;
         }
 
@@ -152,7 +153,8 @@ impl Evidence {
                 Minimum::Exact(exact) => delivered == exact && sent <= amount,
                 _ => sent == amount,
             },
-            Partial => sent < amount && order.mode != Mode::Whole,
+            Partial => sent < amount && !order.mode.is_all_or_nothing(),
+            Returning | Returned => false,
             Failed | Pending | Abandoned => sent == Total::ZERO && delivered == Total::ZERO,
         };
         if !fits {

@@ -3,6 +3,7 @@
 mod accounts;
 mod agreement;
 mod asking;
+mod atomic;
 mod attempts;
 mod blame;
 mod bursts;

@@ -7,7 +7,7 @@ use tallow_lab::sim::{Counts, World, sweep};
 const SEEDS: u64 = 140;
 
 /// A check proves nothing about what never happens.
-const MUST_HAPPEN: [&str; 24] = [
+const MUST_HAPPEN: [&str; 27] = [
     "business payments",
     "invoices paid",
     "refunds",
@@ -22,6 +22,9 @@ const MUST_HAPPEN: [&str; 24] = [
     "payments in crowds",
     "payments of invoices over STREAM",
     "keys used",
+    "atomic payments gathered",
+    "customers restored",
+    "firm quotes paid",
     "lanes filled",
     "payments beyond the makers' room",
     "hung peers seen",

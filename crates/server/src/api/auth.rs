@@ -155,6 +155,10 @@ impl Operator {
 }
 
 impl Customer {
+    pub fn is_owner(&self) -> bool {
+        matches!(self.caller, Caller::Owner(_))
+    }
+
     /// For a connection that lasts: it ends when its token is replaced or its account is removed.
     pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
         self.account = self.caller.renew(api, self.name)?.ok_or_else(unauthorized)?;

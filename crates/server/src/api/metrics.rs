@@ -96,6 +96,7 @@ impl Collector for Scrape {
         traffic(out, status)?;
         hub_accounts(out, status)?;
         books(out, sheets)?;
+        budgets(out, status)?;
         links(out, peers)?;
         lanes(out, peers)?;
         prices(out, status, view)?;
@@ -175,10 +176,32 @@ fn traffic(out: &mut Out, status: &Status) -> fmt::Result {
         "Bundles with no answer by their deadlines",
         status.bundles_overdue as f64,
     )?;
+    out.one(
+        Gauge,
+        "awaited_returns",
+        "Payments that a receiver has yet to send back",
+        status.awaited_returns as f64,
+    )?;
     out.one(Gauge, "lost_balances", "Balances with lost packets to settle", status.lost_balances as f64)?;
     out.one(Gauge, "pending_payments", "Payments that have not ended", status.pending_payments as f64)?;
     out.one(Gauge, "pending_payouts", "Payouts that the hub has not made", status.pending_payouts as f64)?;
     out.one(Gauge, "known_nodes", "Nodes in the route table", status.known_nodes as f64)
+}
+
+fn budgets(out: &mut Out, status: &Status) -> fmt::Result {
+    let all = || status.budgets.iter().map(|budget| ([("method", budget.method.to_string())], budget));
+    out.each(
+        Gauge,
+        "budget_free",
+        "What firm quotes and returns may still reserve",
+        all().map(|(labels, it)| (labels, it.free.to_f64())),
+    )?;
+    out.each(
+        Gauge,
+        "budget_lost",
+        "What they have cost since the best result",
+        all().map(|(labels, it)| (labels, it.lost.to_f64())),
+    )
 }
 
 fn hub_accounts(out: &mut Out, status: &Status) -> fmt::Result {

@@ -39,6 +39,7 @@ mod staff;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod underwriting;
 mod unpaid;
 mod unread;
 
@@ -74,6 +75,7 @@ pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
 pub use operator::{Capital, Fee, Freeze, Handover, LostSettlement, Retirement, WriteOff};
 pub use payments::Enquiry;
+pub use payments::pending::PendingPage;
 pub use payments::repeats::RepeatCheck;
 pub use reviews::{Return, ReviewPage, Screening};
 pub use search::Search;
@@ -81,6 +83,7 @@ pub(crate) use settings::ApiSettings;
 pub use settings_file::{Difference, DifferingEntry, PATH as SETTINGS_FILE_PATH};
 pub use staff::{TokenTerms, TokenView};
 pub use statements::{Statement, TransactionPage};
+pub use underwriting::{NewBudget, NewFirmQuote};
 pub use unpaid::UnpaidPage;
 
 use crate::directory::Directory;
@@ -202,6 +205,7 @@ fn recorded_routes() -> Routes {
         .merge(network::routes())
         .merge(reviews::routes())
         .merge(unpaid::routes())
+        .merge(underwriting::routes())
         .merge(payments::routes())
         .merge(batch::routes())
         .merge(files::routes())

@@ -67,6 +67,7 @@ pub struct NewPayment {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deliver: Option<Total>,
     /// The `id` of a quote for this receiver and amount. Its fee then applies, and its minimum unless one is given.
+    /// That of a firm quote makes the payment exact and atomic.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quote: Option<Box<QuoteId>>,
     /// The receiver's invoice, whose amount `deliver` must be.
@@ -222,11 +223,18 @@ impl NewPayment {
             ));
         };
         let (quote, invoice) = (self.quote, self.invoice);
+        let mode = match self.mode {
+            mode if !quote.as_ref().is_some_and(|quote| quote.is_firm()) => mode,
+            Mode::Whole | Mode::Atomic => Mode::Atomic,
+            _ => {
+                return Err(ApiError::invalid("a firm quote is paid in the mode atomic: leave the mode out"));
+            }
+        };
         let refundable = self.refundable.unwrap_or(invoice.is_some());
         let timeout_s = self.timeout_s.unwrap_or(usual.timeout_s);
         Ok(Order {
             minimum,
-            mode: self.mode,
+            mode,
             packet: self.packet,
             memo: self.memo,
             timeout_s,

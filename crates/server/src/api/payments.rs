@@ -142,7 +142,7 @@ async fn payment(
     Ok(Json(*ask!(api, Request::Payment { account, key } => Payment)))
 }
 
-/// Stop a payment of which nothing has arrived
+/// Stop a payment of which nothing has arrived, or an atomic one before its last piece
 ///
 /// It is answered as the payment is. A bundle that has already left may still arrive, so read the state.
 #[utoipa::path(

@@ -49,7 +49,7 @@ pub struct ReviewPage {
 pub struct Return {
     #[serde(flatten)]
     pub review: Review,
-    /// The latest try at paying it back. A deposit goes back through the hub, and has none.
+    /// The latest try at paying it back. A deposit or a remittance goes back by itself, and has none.
     pub payment: Option<Box<Payment>>,
 }
 
@@ -174,14 +174,14 @@ async fn send_back(
     let review = async {
         loop {
             let review = *ask!(api, Request::Review { account, id }.into() => Review);
-            if !review.is_on_its_way_through_hub() || Instant::now() >= give_up {
+            if !review.is_on_its_way() || Instant::now() >= give_up {
                 return Ok(review);
             }
             sleep(HUB_POLL).await;
         }
     };
     let review = review.await.map_err(|it: ApiError| ApiError::new(Cause::Unavailable, it.error))?;
-    let is_pending = review.is_on_its_way_through_hub()
+    let is_pending = review.is_on_its_way()
         || payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);
     Ok((if is_pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(Return { review, payment })))
 }

@@ -67,7 +67,9 @@ fn amounts(activity: &Activity) -> [Option<Total>; 2] {
         Activity::Received(receipt) => {
             [Some(receipt.delivered), Some(receipt.delivered.saturating_sub(receipt.withheld))]
         }
-        Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) => [Some(it.amount), None],
+        Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) | Activity::Return(it) => {
+            [Some(it.amount), None]
+        }
         Activity::Payout(payout) => [Some(payout.amount), None],
         Activity::Review(review) => [Some(review.amount), None],
         Activity::Invoice(invoice) => [invoice.amount, Some(invoice.received)],

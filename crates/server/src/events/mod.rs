@@ -16,7 +16,7 @@ use std::time::Duration;
 use data_encoding::HEXLOWER;
 use serde::Serialize;
 use tallow_engine::business::{Action, Invoice, InvoiceState, Review};
-use tallow_engine::{Activity, Credit, HistoryRow, Payment, Payout, PayoutState, Receipt};
+use tallow_engine::{Activity, Credit, HistoryRow, News, Payment, Payout, PayoutState, Receipt};
 use tallow_journal::Entry;
 use tallow_money::{Name, Total};
 use tallow_wire::{SecretKey, WallTime};
@@ -54,6 +54,7 @@ pub struct Event {
 #[serde(tag = "type", content = "data", rename_all = "snake_case")]
 pub enum Body {
     PaymentFinished(Box<Payment>),
+    PaymentReturned(Box<Payment>),
     PaymentReceived(Receipt),
     Credit(Credit),
     CreditReversed(Credit),
@@ -189,7 +190,10 @@ impl Event {
         let HistoryRow { activity, booking } = HistoryRow::read(&entry.value).map_err(io::Error::other)?;
         let at = activity.at().unwrap_or(entry.at);
         let body = match activity.into_owned() {
-            Activity::Sent(payment) => Body::PaymentFinished(payment),
+            Activity::Sent(payment) => match payment.news {
+                News::Ended => Body::PaymentFinished(payment),
+                News::Returned => Body::PaymentReturned(payment),
+            },
             // It added only to what screening holds, and the review has an event of its own.
             Activity::Received(receipt) if receipt.withheld > Total::ZERO && !receipt.closed => {
                 return Ok(None);
@@ -198,6 +202,8 @@ impl Event {
             Activity::Credit(credit) => Body::Credit(credit),
             Activity::Reversal(credit) => Body::CreditReversed(credit),
             Activity::Fee(credit) => Body::Fee(credit),
+            // Its payment or its review has the event.
+            Activity::Return(_) => return Ok(None),
             Activity::Action(_) | Activity::Packets(..) => return Ok(None),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Paid => Body::InvoicePaid(invoice),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Void => Body::InvoiceVoided(invoice),

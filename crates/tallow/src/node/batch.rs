@@ -156,7 +156,7 @@ impl Preview {
     async fn of(node: &Node, payment: NewPayment) -> Result<Self, ClientError> {
         let (state, error) = match Tries::of(node, &payment.key).await?.latest {
             None => (None, None),
-            Some(latest) if latest.state == PaymentState::Failed => (Some(latest.state), None),
+            Some(latest) if latest.state.is_void() => (Some(latest.state), None),
             Some(latest) => match compare(node, &payment, latest).await {
                 Ok(sent) => (Some(sent.payment.state), None),
                 Err(ClientError::Refused(Problem { code: Cause::KeyReused, message })) => {
@@ -179,7 +179,7 @@ async fn preview(node: &Node, rows: impl Iterator<Item = Row>, retries: bool) ->
         let Preview { payment, state, error } = &preview;
         let (all, to_pay) = totals.entry(from).or_default();
         *all += payment.amount;
-        if error.is_none() && state.is_none_or(|state| retries && state == PaymentState::Failed) {
+        if error.is_none() && state.is_none_or(|state| retries && state.is_void()) {
             *to_pay += payment.amount;
         }
         let so_far = state.map(|state| format!("{state:?}").to_lowercase()).or(error.clone());

@@ -17,6 +17,7 @@ use super::remote::{Node, explain};
 use super::sent;
 use crate::exit::Exit;
 use crate::output::{or_dash, row, timestamp, word};
+use crate::sum::typed;
 
 pub const HEADER: [&str; 11] =
     ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo", "tried"];
@@ -35,6 +36,9 @@ pub struct Payments {
 #[derive(Args)]
 pub struct OnePayment {
     key: String,
+    /// Let its return bring as little as this, at the account's cost
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>, conflicts_with_all = ["cancel", "abandon"])]
+    accept: Option<Total>,
     /// Stop it, if nothing has arrived
     #[arg(long, conflicts_with = "abandon")]
     cancel: bool,
@@ -91,7 +95,11 @@ impl OnePayment {
             let payment = node.client.post(&node.account_path(&format!("/payments/cancel?{key}")), &()).await;
             return report_cancelling(node, &payment.map_err(explain)?);
         }
-        let payment = if self.abandon {
+        let payment = if let Some(minimum) = self.accept {
+            node.client
+                .post(&node.account_path(&format!("/payments/accept?{key}&minimum={minimum}")), &())
+                .await
+        } else if self.abandon {
             let doubt = if self.write_off {
                 "write_off"
             } else if self.charge {
@@ -184,7 +192,9 @@ pub fn cells(activity: &Activity) -> [String; 11] {
             tried = receipt.intended.map(|it| it.to_string()).unwrap_or_default();
             (receipt.delivered, receipt.method)
         }
-        Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) => (it.amount, it.method),
+        Activity::Credit(it) | Activity::Reversal(it) | Activity::Fee(it) | Activity::Return(it) => {
+            (it.amount, it.method)
+        }
         // The money is in its receipt's row, so a sum of the amounts counts it once.
         Activity::Invoice(invoice) => {
             (delivered, asset) =

@@ -9,7 +9,7 @@ use super::period::Period;
 use super::remote::Node;
 use crate::output::{or_dash, row, table, timestamp};
 
-const HEADER: [&str; 9] = [
+const HEADER: [&str; 10] = [
     "method",
     "customer fees",
     "forwarding fees",
@@ -19,6 +19,7 @@ const HEADER: [&str; 9] = [
     "net income",
     "bought",
     "sold",
+    "underwriting",
 ];
 
 #[derive(Args)]
@@ -37,9 +38,28 @@ pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
     let statement = node.get(&format!("/v1/income?{}", period.query())).await?;
     node.format.show(&statement, |IncomeStatement { since, until, methods }| {
         let cells = |&Income { method, earnings, net_income }: &Income| {
-            let Earnings { customer_fees, forwarding_fees, spread, recovered, losses, bought, sold } =
-                earnings;
-            row![method, customer_fees, forwarding_fees, spread, recovered, losses, net_income, bought, sold]
+            let Earnings {
+                customer_fees,
+                forwarding_fees,
+                spread,
+                recovered,
+                losses,
+                bought,
+                sold,
+                underwriting,
+            } = earnings;
+            row![
+                method,
+                customer_fees,
+                forwarding_fees,
+                spread,
+                recovered,
+                losses,
+                net_income,
+                bought,
+                sold,
+                underwriting
+            ]
         };
         format!(
             "From {} to {}\n\n{}",

@@ -3,6 +3,7 @@
 mod accounts;
 mod batch;
 mod books;
+mod budget;
 mod capital;
 mod closing;
 mod export;
@@ -37,7 +38,7 @@ use remote::{Node, Remote};
 
 #[derive(Subcommand)]
 pub enum NodeCommand {
-    /// Show what would arrive now, and by which route
+    /// Show what would arrive now, and by which route, or get a firm quote
     Quote(At<pay::Quote>),
     /// Send a payment, or a file of them
     Pay(Box<At<pay::Pay>>),
@@ -69,6 +70,10 @@ pub enum NodeCommand {
     Payout(At<accounts::Payout>),
     /// Show what customers are owed, what backs it, and your equity
     Books(Remote),
+    /// Show, set or renew what you may lose on firm quotes and returns
+    Budget(Do<budget::BudgetAction>),
+    /// List the payments whose money a receiver has yet to send back
+    Returns(Remote),
     /// Show fees, spread and losses for a period
     Income(At<period::Period>),
     /// List the deposits, withdrawals and transfers of the node's account at a hub
@@ -197,6 +202,8 @@ impl NodeCommand {
             Self::Account(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Peer(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Maker(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Budget(Do { action, remote }) => remote.run(async |node| action.run(node).await),
+            Self::Returns(remote) => remote.run(budget::returns),
             Self::Status(remote) => remote.status(views::status),
             Self::Handover(remote) => remote.handover(),
             Self::Balance(remote) => remote.run(views::balance),

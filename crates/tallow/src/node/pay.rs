@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use tallow_engine::business::Id;
+use tallow_engine::business::{FirmQuote, Id};
 use tallow_engine::{Address, PaymentState};
-use tallow_server::api::{Destination, Enquiry, NewPayment};
+use tallow_server::api::{Destination, Enquiry, NewFirmQuote, NewPayment, key_query};
 
 use super::batch::{self, FileOptions};
 use super::remote::{Node, explain, explain_repeat};
@@ -21,15 +21,30 @@ use crate::sum::{Currency, Sum, SumWords, minimum, typed, unambiguous};
 #[derive(Args)]
 pub struct Quote {
     /// A Tallow address, or an asset or method for a swap
+    #[arg(required_unless_present = "withdraw", default_value = "", hide_default_value = true)]
     to: String,
     /// What you pay, fees included, such as 12.50 USD. With --deliver, only the asset
-    #[arg(required = true, num_args = 1..=2)]
+    #[arg(required_unless_present = "withdraw", num_args = 1..=2)]
     amount: Vec<String>,
     /// Exactly what is to arrive, in the receiver's asset
     #[arg(long, value_name = "AMOUNT")]
     deliver: Option<String>,
     #[command(flatten)]
     mode: ModeFlags,
+    /// Fix both amounts, and reserve the money until the quote is paid or expires
+    #[arg(long, conflicts_with_all = ["auto", "streamed"])]
+    firm: bool,
+    /// How long a firm quote lasts [default: 1800]
+    #[arg(long, value_name = "SECONDS", requires = "firm")]
+    expires_in: Option<u32>,
+    /// As the operator: give a firm quote before the account has the money
+    #[arg(long, requires = "firm")]
+    unfunded: bool,
+    /// Give up the firm quote that has this key
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["to", "firm", "deliver"])]
+    withdraw: Option<String>,
+    #[command(flatten)]
+    key: Key,
 }
 
 #[derive(Args)]
@@ -43,7 +58,7 @@ pub struct Pay {
     /// What you pay, fees included, such as 12.50 USD. It is never rounded
     #[arg(required_unless_present = "file", num_args = 1..=2)]
     amount: Vec<String>,
-    /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo, and minimum or deliver
+    /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo, and minimum, deliver or quote
     #[arg(long, value_name = "CSV", conflicts_with_all = ["to", "min", "memo", "deliver", "quote", "invoice", "refundable"])]
     file: Option<PathBuf>,
     #[command(flatten)]
@@ -71,7 +86,7 @@ struct Single {
     /// Exactly what is to arrive. The amount that you pay is then the most, and you are charged only what it takes
     #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["min", "slippage"])]
     deliver: Option<String>,
-    /// Pay at the fee and the minimum of a `tallow quote` for the same receiver and amount. --min replaces its minimum
+    /// Pay at the fee and the minimum of a `tallow quote` for the same receiver and amount. --min replaces its minimum, unless it is firm
     #[arg(long, value_name = "ID", conflicts_with = "slippage")]
     quote: Option<String>,
     /// The receiver's invoice, whose amount --deliver gives. The receiver can refund it
@@ -91,6 +106,13 @@ struct Single {
 
 impl Quote {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        if let Some(key) = self.withdraw {
+            node.client
+                .delete(&node.account_path(&format!("/quotes?{}", key_query(&key))))
+                .await
+                .map_err(explain)?;
+            return node.say(format!("No quote is open under the key {}", printable(&key)));
+        }
         let words = self.amount.join(" ");
         let (amount, currency) = if self.deliver.is_some() {
             (None, words.parse().context("with --deliver, give only the asset that you pay in")?)
@@ -104,6 +126,12 @@ impl Quote {
         };
         let from = Some(currency.among(&node.account_methods().await?)?);
         let deliver = self.deliver.map(|text| minimum(unambiguous(&text)?, arrives)).transpose()?;
+        if self.firm {
+            let (key, expires_in_s) = (self.key.or_new(), self.expires_in);
+            let new = NewFirmQuote { key, from, to, amount, deliver, expires_in_s, unfunded: self.unfunded };
+            let quote = node.client.post(&node.account_path("/quotes"), &new).await.map_err(explain)?;
+            return node.format.show(&quote, describe_firm);
+        }
         let enquiry = Enquiry { from, to, amount, deliver, mode: self.mode.chosen() };
         let quote = node.client.enquire(node.account, enquiry).await.map_err(explain)?;
         node.format.show(&quote, |quote| {
@@ -134,6 +162,23 @@ impl Quote {
             )
         })
     }
+}
+
+fn describe_firm(quote: &FirmQuote) -> String {
+    let FirmQuote { from, amount, delivered, .. } = quote;
+    let to = quote.to.method;
+    let terms = columns([
+        row!["Fee", format!("{} {from}", quote.fee)],
+        row!["Rate", format!("{} {to} for each {from}", quote.rate)],
+        row![
+            "Unless",
+            format!("the market moves by over {}: then it may fail, at no cost", as_percent(quote.cover_ppm))
+        ],
+        row!["Expires", timestamp(quote.expires_at)],
+        row!["Key", quote.key],
+        row!["Quote", quote.id],
+    ]);
+    format!("{amount} {from} will deliver exactly {delivered} {to}\n\n{terms}")
 }
 
 impl Pay {

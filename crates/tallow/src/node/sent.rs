@@ -1,6 +1,6 @@
 //! What became of a payment, in words and as an exit code.
 
-use tallow_engine::{AccountView, Address, LoggedAttempt, Payee, Payment, PaymentState};
+use tallow_engine::{AccountView, Address, LoggedAttempt, Payee, Payment, PaymentState, Returned};
 use tallow_money::Total;
 use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
 
@@ -83,7 +83,7 @@ fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
             doubts.map(|(amount, what)| format!(", {amount} {} {what}", order.from)).collect();
         let fee =
             if payment.fee > Total::ZERO { format!(" with a fee of {}", payment.fee) } else { String::new() };
-        let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default();
+        let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default() + &way_back(payment);
         format!(
             "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}{way}",
             order.from
@@ -95,6 +95,19 @@ fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
             Err(Exit::Unknown.because(format!("{PENDING}: to learn the outcome, run the command again")))
         }
         Some(exit) => Err(exit.because(printable(&failure(payment)))),
+    }
+}
+
+fn way_back(payment: &Payment) -> String {
+    let Some(&Returned { reached, minimum, came_back, restored }) = payment.returned.as_deref() else {
+        return String::new();
+    };
+    let (from, to) = (payment.order.from, payment.delivered_in());
+    match restored {
+        Some(restored) => format!("\nReturn   the account has {restored} {from} back"),
+        None => format!(
+            "\nReturn   the receiver's node took {reached} {to}. {came_back} {from} has come back, of at least {minimum}"
+        ),
     }
 }
 
@@ -130,9 +143,9 @@ fn way(payment: &Payment) -> String {
 pub fn exit_for(state: PaymentState) -> Option<Exit> {
     match state {
         PaymentState::Complete => None,
-        PaymentState::Failed => Some(Exit::Refused),
+        PaymentState::Failed | PaymentState::Returned => Some(Exit::Refused),
         PaymentState::Partial => Some(Exit::Partial),
-        PaymentState::Pending | PaymentState::Abandoned => Some(Exit::Unknown),
+        PaymentState::Pending | PaymentState::Abandoned | PaymentState::Returning => Some(Exit::Unknown),
     }
 }
 

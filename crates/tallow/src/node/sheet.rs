@@ -23,7 +23,7 @@ use crate::sum::{Sum, could_be_thousands, minimum};
 /// Together these keep the command under half a GiB.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const MAX_ROWS: u64 = 3_000_000;
-const COLUMNS: [&str; 7] = ["to", "amount", "asset", "key", "memo", "minimum", "deliver"];
+const COLUMNS: [&str; 8] = ["to", "amount", "asset", "key", "memo", "minimum", "deliver", "quote"];
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Decimal {
@@ -172,6 +172,8 @@ impl RowReader<'_> {
         let (minimum, deliver) = (arriving(least)?, arriving(exact)?);
         ensure!(minimum.is_none() || deliver.is_none(), "give `minimum` or `deliver`, not both");
         ensure!(deliver != Some(Total::ZERO), "the amount to deliver is zero");
+        let quote = cell("quote").filter(|id| !id.is_empty()).map(|id| id.parse().map(Box::new));
+        let quote = quote.transpose().map_err(anyhow::Error::msg)?;
         // With `deliver` the amount is only a limit, and raising it must not pay the row again.
         let what = deliver.map_or_else(|| what_is_paid(&to, amount, from), |exact| format!("{to} {exact}"));
         let key = self.keys.next(line, own_key, &what, deliver.is_some())?;
@@ -179,6 +181,7 @@ impl RowReader<'_> {
             from: Some(from),
             minimum,
             deliver,
+            quote,
             // A line break inside a cell is saved differently on each system, and must not change the order.
             memo: memo.replace("\r\n", "\n"),
             ..NewPayment::new(key, Destination::Address(to), amount)

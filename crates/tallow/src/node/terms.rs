@@ -38,9 +38,15 @@ pub struct Terms {
 impl Terms {
     pub fn apply(&self, payment: NewPayment) -> NewPayment {
         NewPayment {
-            slippage_ppm: self.slippage.filter(|_| payment.minimum.or(payment.deliver).is_none()),
+            slippage_ppm: self
+                .slippage
+                .filter(|_| payment.minimum.or(payment.deliver).is_none() && payment.quote.is_none()),
             payer: self.payer.payer(),
-            mode: self.mode(),
+            mode: if payment.invoice.is_some() && self.mode() == Mode::Whole {
+                Mode::Atomic
+            } else {
+                self.mode()
+            },
             timeout_s: Some(self.timeout),
             ..payment
         }
@@ -83,7 +89,7 @@ impl Terms {
     }
 }
 
-// Without either, a payment arrives whole or not at all.
+// Without any, a payment goes in one bundle.
 #[derive(Args)]
 pub struct ModeFlags {
     /// Go whole if a route has room, and otherwise in pieces. It may stop partway
@@ -92,6 +98,9 @@ pub struct ModeFlags {
     /// The same, but each packet must meet the minimum as a rate
     #[arg(long)]
     streamed: bool,
+    /// Go in pieces if need be, but deliver all or nothing. If it stops partway, the pieces come back
+    #[arg(long, conflicts_with_all = ["auto", "streamed"])]
+    atomic: bool,
 }
 
 impl ModeFlags {
@@ -99,6 +108,7 @@ impl ModeFlags {
         match self {
             Self { auto: true, .. } => Mode::Auto,
             Self { streamed: true, .. } => Mode::Streamed,
+            Self { atomic: true, .. } => Mode::Atomic,
             _ => Mode::Whole,
         }
     }

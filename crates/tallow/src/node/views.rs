@@ -21,6 +21,7 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
     for (count, what) in [
         (status.unpaid_packets, "unpaid packets (see `tallow unpaid list`)"),
         (status.bundles_overdue, "overdue bundles (see `tallow exposure`)"),
+        (status.awaited_returns, "payments yet to come back (see `tallow returns`)"),
         (status.lost_balances, "balances with lost packets (see `tallow accounts`)"),
     ] {
         if count > 0 {

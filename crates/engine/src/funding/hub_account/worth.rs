@@ -56,7 +56,7 @@ impl HubAccount {
         holds
     }
 
-    /// What the node could raise now, and `besides`, less all that it owes to others. It includes what the operator is
+    /// What the node could raise now, and `besides`, less all that it owes to others or has set aside for them. It includes what the operator is
     /// waiting to withdraw.
     pub fn own_money(&self, books: &Books, accounts: &Accounts, besides: Total) -> Total {
         if self.outbox.loss.is_counting {
@@ -65,8 +65,12 @@ impl HubAccount {
         let Holds { releasable, capturable, debts, .. } = self.holds(books);
         let in_payouts = self.outbox.total() - self.outbox.withdrawing();
         let lost: Total = books.in_method(self.method).map(Lane::loss_beyond_exposure).sum();
-        let owed =
-            accounts.owed_to_customers(self.method) + in_payouts + debts + lost + self.outbox.loss.surplus();
+        let owed = accounts.owed_to_customers(self.method)
+            + in_payouts
+            + debts
+            + lost
+            + self.outbox.loss.surplus()
+            + accounts.budgets.set_aside(self.method);
         let at_hub = self.posted.map_or(0, |posted| posted - self.put_into_holds(books));
         // A line that is not read yet does not count if it brings money, and does if it takes some.
         let at_hub = if self.has_heard { at_hub.min(signed(self.balance.available)) } else { at_hub };

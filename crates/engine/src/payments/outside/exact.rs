@@ -63,7 +63,7 @@ impl Progress {
     /// What will have left the node when the payment is complete, as far as is known.
     pub(in crate::payments) fn expected_cost(&self) -> Total {
         match (self.goal(), &self.outside) {
-            (Some(_), None) if self.payment.sent > Total::ZERO && self.payment.order.mode == Mode::Whole => {
+            (Some(_), None) if self.payment.sent > Total::ZERO && self.mode() == Mode::Whole => {
                 self.payment.sent
             }
             (Some(wanted), _) if self.payment.delivered >= wanted => self.payment.sent,

@@ -86,7 +86,7 @@ impl Payments {
             && rejection.is_some_and(|rejection| sending.progress.ends_offers(host, attempt, rejection));
         match rejection {
             None => {
-                self.spend(host, sending, attempt.end());
+                self.spend(cx, host, sending, attempt.end());
                 sending.setbacks = 0;
                 sending.widen();
             }

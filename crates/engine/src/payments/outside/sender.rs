@@ -97,7 +97,7 @@ impl Payments {
                 );
             }
             (Outcome::Fulfilled(_), _) if has_money => {
-                self.spend(host, sending, attempt.end());
+                self.spend(cx, host, sending, attempt.end());
                 sending.paid(now, attempt, reply.as_ref());
                 sending.record(cx);
             }

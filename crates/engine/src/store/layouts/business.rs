@@ -34,6 +34,8 @@ layout!(
         is_exact: bool,
         expires_at: WallTime,
         seal: [u8; 16],
+        #[since(4, false)]
+        is_firm: bool,
     }
 );
 layout!(
@@ -99,6 +101,8 @@ layout!(
         losses: Signed,
         bought: Signed,
         sold: Signed,
+        #[since(4, Signed::ZERO)]
+        underwriting: Signed,
     }
 );
 layout!(
@@ -142,6 +146,8 @@ layout!(
         intended: Option<Total>,
         #[since(4, false)]
         short: bool,
+        #[since(4, false)]
+        goes_to_origin: bool,
     }
 );
 layout!(enum ReviewState { 0 => Held, 1 => Released, 2 => Returning, 3 => Returned });

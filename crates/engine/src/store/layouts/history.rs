@@ -20,6 +20,7 @@ layout!(enum Activity {
     7 => Action(action: Box<Action>),
     8 => Packets(account: Name, method: Method),
     9 => Review(review: Box<Review>),
+    10 => Return(credit: Credit),
 });
 layout!(
     struct HistoryRow<'_> {
@@ -74,6 +75,8 @@ layout!(
         short: bool,
         #[since(4, None)]
         origin: Option<Box<Origin>>,
+        #[since(4, Total::ZERO)]
+        apart: Total,
     }
 );
 layout!(

@@ -14,6 +14,7 @@ mod history;
 mod payments;
 mod postings;
 mod prices;
+mod remittances;
 mod settings;
 mod stakes;
 
@@ -26,10 +27,10 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{
-    Counters, FlightRecord, FundingRecord, Handed, KeptAnswer, LaneId, LowFee, Party, Periods, Progress,
-    Record, Side, StakeRecord, Sums, Transfer, UnpaidList,
+    Counters, FlightRecord, FundingRecord, Gathering, Handed, KeptAnswer, LaneId, LowFee, Party, Periods,
+    Progress, Record, Recourse, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
 };
-use crate::business::{ApiTokens, Earnings, NamedToken, Policy, Review};
+use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, NamedToken, Policy, Review};
 use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change, Versions};
@@ -86,6 +87,11 @@ layout!(enum<'a> Record<'a> {
     21 => Bookmark(name: String, value: Option<String>),
     85 => Posting { from: Side, to: Side, method: Method, amount: Total },
     86 => Sums(sums: BTreeMap<Method, Sums>),
+    95 => Gathering(id: EntryKey, gathering: Option<Gathering>),
+    96 => Return(id: EntryKey, back: Option<Return>),
+    97 => Recourse(key: EntryKey, recourse: Option<Recourse>),
+    98 => FirmQuote(key: EntryKey, quote: Option<Box<FirmQuote>>),
+    99 => Budget(method: Method, terms: BudgetTerms, lost: Total),
 });
 
 layout!(

@@ -5,10 +5,11 @@ use crate::business::{Id, Payer, QuoteId, Tariff};
 use crate::failure::LoggedAttempt;
 use crate::frame::Hop;
 use crate::frame::PacketId;
-use crate::history::{Failure, News, Payment, PaymentState};
+use crate::history::{Failure, News, Payment, PaymentState, Returned};
 use crate::order::{Minimum, Mode, Order};
+use crate::origin::Recall;
 use crate::payee::{Bill, Payee, StreamDetails};
-use crate::store::{Attempt, Outside, Stage, Stripe};
+use crate::store::{Attempt, Cover, Outside, Stage, Stripe};
 
 layout!(
     struct Order {
@@ -41,7 +42,7 @@ layout!(
     }
 );
 layout!(enum Minimum { 0 => Amount(amount: Total), 1 => Slippage(slippage: Ppm), 2 => Exact(amount: Total) });
-layout!(enum Mode { 0 => Whole, 1 => Streamed, 2 => Auto });
+layout!(enum Mode { 0 => Whole, 1 => Streamed, 2 => Auto, 3 => Atomic });
 
 layout!(
     struct Payment {
@@ -74,11 +75,14 @@ layout!(
         #[since(4, News::Ended)]
         news: News,
         ended_at: Option<WallTime> => After(at.0),
+        #[since(4, false)]
+        covered: bool,
+        #[since(4, None)]
+        returned: Option<Box<Returned>>,
     }
 );
 layout!(enum News { 0 => Ended, 1 => Returned });
-layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned });
-
+layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned, 5 => Returning, 6 => Returned });
 layout!(
     struct Failure {
         code: String,
@@ -108,6 +112,10 @@ layout!(
         is_disputed: bool,
         #[since(4, false)]
         is_remittance: bool,
+        #[since(4, None)]
+        cover: Option<Box<Cover>>,
+        #[since(4, None)]
+        recall: Option<Box<Recall>>,
     }
 );
 layout!(

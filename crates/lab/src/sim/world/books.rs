@@ -29,7 +29,8 @@ async fn check_node(stage: &Stage, node: usize) -> Result<()> {
         ensure!(lost.is_none(), "nothing had to expire, and node{node} has a loss: {lost:?}");
     }
     let mut accounts = reply!(Accounts, stage.must(node, Request::Accounts { after: None }).await?);
-    accounts.retain(|it| it.name != own_account());
+    let own =
+        Vec::from_iter(accounts.extract_if(.., |it| it.name == own_account()).flat_map(|it| it.balances));
     let reviews = reply!(Reviews, stage.must(node, Business::Reviews { after: None, limit: 1_000 }).await?);
     for sheet in reply!(Books, stage.must(node, Business::Books).await?) {
         check_holds(stage, node, &sheet, &peers)?;
@@ -39,7 +40,8 @@ async fn check_node(stage: &Stage, node: usize) -> Result<()> {
         // What is on its way back is in no customer's account.
         let returning = reviews.iter().filter(|it| it.method == sheet.method);
         let returning = returning.filter(|it| it.state != tallow_engine::business::ReviewState::Held);
-        let most = listed + returning.map(|it| it.amount).sum::<Total>();
+        let apart = own.iter().filter(|it| it.method == sheet.method).map(|it| it.reserved + it.held);
+        let most = listed + apart.sum::<Total>() + returning.map(|it| it.amount).sum::<Total>();
         ensure!(
             (listed..=most).contains(&sheet.owed_to_customers),
             "node{node}'s accounts have {listed}: {sheet:?}"

@@ -162,7 +162,8 @@ pub fn check_ending(payment: &Payment, arrived: Total) -> Result<()> {
         PaymentState::Complete => {
             minimum.is_none_or(|it| it <= delivered) && (order.exact().is_some() || sent == order.amount)
         }
-        PaymentState::Partial => Total::ZERO < sent && order.mode != tallow_engine::Mode::Whole,
+        PaymentState::Partial => Total::ZERO < sent && !order.mode.is_all_or_nothing(),
+        PaymentState::Returning | PaymentState::Returned => Total::ZERO < sent && delivered == Total::ZERO,
         PaymentState::Failed => sent == Total::ZERO && delivered == Total::ZERO,
         PaymentState::Abandoned => payment.in_doubt == Total::ZERO,
         PaymentState::Pending => false,

@@ -19,6 +19,7 @@ mod stage;
 mod status;
 mod trading;
 mod troupe;
+mod underwriting;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,7 +40,7 @@ pub type Counts = BTreeMap<&'static str, u64>;
 pub(super) type Script = (&'static str, fn(Stage) -> LocalBoxFuture<'static, anyhow::Result<()>>);
 
 /// They run side by side. A run leaves each out one time in four, since a busy one can hide what another would show.
-const SCRIPTS: [Script; 8] = [
+const SCRIPTS: [Script; 9] = [
     ("trading", |stage| Box::pin(trading::play(stage))),
     ("edge", |stage| Box::pin(edge::play(stage))),
     ("crowds", |stage| Box::pin(crowds::play(stage))),
@@ -48,6 +49,7 @@ const SCRIPTS: [Script; 8] = [
     ("settings", |stage| Box::pin(settings::play(stage))),
     ("status", |stage| Box::pin(status::play(stage))),
     ("faults", |stage| Box::pin(faults::play(stage))),
+    ("underwriting", |stage| Box::pin(underwriting::play(stage))),
 ];
 
 /// Only in the second act.

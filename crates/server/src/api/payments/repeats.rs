@@ -75,8 +75,7 @@ pub(super) async fn pay(
 fn is_like(order: &Order, Payment { order: other, state, .. }: &Payment) -> bool {
     // The amount of an exact payment is only a limit.
     let sum = |order: &Order| order.exact().ok_or(order.amount);
-    *state != PaymentState::Failed
-        && (order.from, &order.to, sum(order)) == (other.from, &other.to, sum(other))
+    !state.is_void() && (order.from, &order.to, sum(order)) == (other.from, &other.to, sum(other))
 }
 
 /// Pending payments are read first, so that one which ends meanwhile is in the history.

@@ -197,6 +197,8 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         ended_at: None,
         cancelled: false,
         news: Default::default(),
+        covered: false,
+        returned: None,
     };
     caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::bail;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tallow_engine::{Activity, Address, Payment, PaymentState};
+use tallow_engine::{Activity, Address, Payment};
 use tallow_server::api::{Destination, HistoryPage};
 
 use super::tries;
@@ -39,7 +39,7 @@ impl PaidRows {
 
     /// Rows that have `deliver`, and repeats of a row, are left to the file's fingerprint.
     fn note(&mut self, batch: &str, Payment { order, state, .. }: &Payment) {
-        let Some(to) = order.to.address().filter(|_| *state != PaymentState::Failed) else { return };
+        let Some(to) = order.to.address().filter(|_| !state.is_void()) else { return };
         let key = plain_key(batch, to, order.amount, order.from);
         if tries::is_try_of(&order.key, &key) {
             self.0.insert(digest(&key), receiver(to));

@@ -69,8 +69,11 @@ impl Outcome {
 /// The node advises a new key, which for a file would pay every row again.
 fn cause_of(payment: &Payment) -> String {
     let advice = match payment.state {
-        PaymentState::Failed => "Remove the cause, and run the same command with --retry-failed.",
+        PaymentState::Failed | PaymentState::Returned => {
+            "Remove the cause, and run the same command with --retry-failed."
+        }
         PaymentState::Partial => "Part has arrived, so pay only the rest, apart from this file.",
+        PaymentState::Returning => "Once it has come back, run the same command with --retry-failed.",
         _ => return failure(payment),
     };
     payment.failure.as_ref().map_or(String::new(), |it| format!("{} ({}). {advice}", it.message, it.code))

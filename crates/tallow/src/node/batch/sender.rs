@@ -132,7 +132,7 @@ impl<'a> Sender<'a> {
         answer: Result<Payment, ClientError>,
     ) -> Result<Sent, ClientError> {
         let may_have_tries = match &answer {
-            Ok(payment) => payment.state == PaymentState::Failed,
+            Ok(payment) => payment.state.is_void(),
             Err(error) => matches!(error, ClientError::Refused(Problem { code: Cause::KeyReused, .. })),
         };
         if may_have_tries

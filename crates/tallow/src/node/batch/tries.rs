@@ -1,9 +1,9 @@
 //! A row that failed is tried again under a key that follows from its own.
 //!
-//! A try begins only when the one before it has failed, which is final. So a row is paid once, whichever runs overlap.
+//! A try begins only when the one before it has failed or come back, which is final. So a row is paid once, whichever runs overlap.
 
 use data_encoding::HEXLOWER;
-use tallow_engine::{LONGEST_KEY, Payment, PaymentState};
+use tallow_engine::{LONGEST_KEY, Payment};
 use tallow_server::api::{Cause, ClientError};
 use tallow_wire::sha256;
 
@@ -20,7 +20,7 @@ impl Tries {
         let mut tries = Self { latest: None, key: row_key.into() };
         for next in 2.. {
             match node.client.payment(node.account, &tries.key).await {
-                Ok(payment) if payment.state == PaymentState::Failed => {
+                Ok(payment) if payment.state.is_void() => {
                     tries = Self { latest: Some(payment), key: key_of(row_key, next) };
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),

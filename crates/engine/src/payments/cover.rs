@@ -1,0 +1,201 @@
+//! A payment's cover: reserved when it is accepted, spent on a firm price, and kept for as long as it may come back.
+
+use std::time::Duration;
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Method, Name, Ppm, Round, Signed, Total};
+use tallow_wire::WallTime;
+
+use super::fees::left_after;
+use super::host::Host;
+use super::table::{Entry, Share};
+use super::{Payments, Progress};
+use crate::accounts::Cause;
+use crate::business::Earnings;
+use crate::history::{Payment, PaymentState};
+use crate::order::Order;
+use crate::refusal::Refusal;
+use crate::store::{Cover, Party, Record, Recourse, Side};
+
+const LIFETIME: Duration = Duration::from_secs(86_400);
+
+impl Entry for Recourse {
+    fn record(key: EntryKey, entry: Option<Self>) -> Record<'static> {
+        Record::Recourse(key, entry)
+    }
+
+    fn share(&self) -> Share {
+        let cover = self.cover.map_or(Total::ZERO, |cover| cover.amount);
+        Share { apart: self.waiting, cover, gain: self.gain, ..Share::of(self.account, self.method) }
+    }
+
+    fn due(&self) -> Option<WallTime> {
+        (self.cover.is_some() || !self.is_awaited).then_some(self.until)
+    }
+}
+
+impl Recourse {
+    pub(super) fn uncovered(order: &Order, now: WallTime) -> Self {
+        let (cover, gain, is_awaited, waiting, accepted) = Default::default();
+        Self {
+            account: order.account,
+            method: order.from,
+            cover,
+            until: now + LIFETIME,
+            gain,
+            is_awaited,
+            waiting,
+            accepted,
+        }
+    }
+}
+
+/// Rounded up.
+pub(super) fn share_of(amount: Total, share: Ppm) -> Total {
+    amount - amount.share(left_after(share), left_after(Ppm(0)), Round::Down)
+}
+
+impl Order {
+    /// Whether its receiver may send it back after all of it has arrived.
+    fn may_come_back(&self) -> bool {
+        false
+    }
+}
+
+impl Host<'_> {
+    /// For a payment that sends `amount`, if the budget has room.
+    pub(super) fn cover_for(&self, account: Name, method: Method, amount: Total) -> Option<Cover> {
+        let budgets = &self.parts.accounts.budgets;
+        let share = budgets.get(method)?.terms.cover_ppm;
+        Some(Cover { amount: share_of(amount, share), share })
+            .filter(|it| budgets.has_room(account, method, it.amount))
+    }
+
+    /// The operator gains this from a balance, or if it is below zero, pays it in.
+    pub(super) fn underwrite(
+        &mut self,
+        cx: &mut Context<'_>,
+        (account, method): (Name, Method),
+        gain: Signed,
+    ) {
+        if gain != Signed::ZERO {
+            self.parts.accounts.post(
+                cx,
+                Side::Customer(account),
+                Side::Equity,
+                (method, gain),
+                Cause::Underwriting(gain),
+            );
+            self.parts.books.earn(cx, method, Earnings { underwriting: gain, ..Earnings::default() });
+        }
+    }
+}
+
+impl Progress {
+    /// The operator's money that the payment may send.
+    pub(super) fn subsidy(&self) -> Total {
+        let cover = self.cover.as_ref().filter(|_| self.payment.order.firm_quote().is_some());
+        cover.map_or(Total::ZERO, |cover| cover.amount)
+    }
+
+    /// The part of `sent` that the account has paid.
+    pub(super) fn charged(&self) -> Total {
+        self.payment.sent.min(self.net_amount())
+    }
+
+    /// As its customer sees it while it is pending.
+    pub(super) fn shown(&self) -> Payment {
+        Payment { sent: self.charged(), ..self.payment.clone() }
+    }
+
+    /// At its end: a firm quote that was paid costs just its amount. Returns the cover, and what the operator gained.
+    pub(super) fn settle_price(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        state: PaymentState,
+    ) -> Option<(Cover, Signed)> {
+        let (cover, cost, charged) = (*self.cover.take()?, self.payment.sent, self.charged());
+        let is_paid = state == PaymentState::Complete && self.payment.order.firm_quote().is_some();
+        self.payment.sent = if is_paid { self.net_amount() } else { charged };
+        let Payment { order, sent, .. } = &self.payment;
+        host.underwrite(cx, (order.account, order.from), (*sent - charged).into());
+        Some((cover, Signed::from(*sent) - cost))
+    }
+}
+
+impl Payments {
+    /// For a new payment whose fee is set.
+    pub(super) fn set_cover(&self, host: &Host<'_>, progress: &mut Progress) -> Result<(), Refusal> {
+        let order @ &Order { account, from, .. } = &progress.payment.order;
+        if !order.is_remittance() {
+            return Ok(());
+        }
+        if !self.remittances.recourses.has_place(Party::Account(account, from)) {
+            return Err(Refusal::Busy("too many of the account's payments may yet come back"));
+        }
+        let cover = match order.firm_quote().and_then(|key| self.remittances.quotes.get(&key)) {
+            // The market may have moved past the quote's own cover.
+            Some(quote) => {
+                let first = quote.share().cover;
+                let second =
+                    Some(first).filter(|it| host.parts.accounts.budgets.has_room(account, from, *it));
+                Some(Cover { amount: first + second.unwrap_or_default(), share: quote.cover_ppm })
+            }
+            None => host.cover_for(account, from, progress.net_amount()),
+        };
+        (progress.payment.covered, progress.cover) = (cover.is_some(), cover.map(Box::new));
+        Ok(())
+    }
+
+    /// A remittance has ended, and its row is about to be written.
+    pub(super) fn keep_recourse(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (key, payment): (EntryKey, &mut Payment),
+        cover: Option<(Cover, Signed)>,
+    ) {
+        if payment.sent == Total::ZERO && payment.state == PaymentState::Failed {
+            return;
+        }
+        if let Some(quote) = payment.order.firm_quote() {
+            self.remittances.quotes.remove(cx, host.parts.accounts, quote);
+        }
+        let (is_awaited, gain) =
+            (payment.state == PaymentState::Returning, cover.map_or(Signed::ZERO, |it| it.1));
+        // A second cover stays only as far as it was spent.
+        let kept = cover.map(|(Cover { amount, share }, _)| {
+            let spent = Total(gain.0.min(0).unsigned_abs());
+            let needed = spent.max(share_of(payment.sent - payment.fee + spent, share));
+            Cover { amount: amount.min(needed), share }
+        });
+        let recourse =
+            Recourse { cover: kept, gain, is_awaited, ..Recourse::uncovered(&payment.order, cx.now.wall) };
+        if is_awaited {
+            payment.show_return(&recourse);
+            payment.delivered = Total::ZERO;
+        }
+        if is_awaited
+            || cover.is_some() && (payment.state != PaymentState::Complete || payment.order.may_come_back())
+        {
+            self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
+        } else if cover.is_some() {
+            host.parts.accounts.budgets.count(cx, payment.order.from, gain);
+        }
+    }
+
+    /// Its day is over, or its receiver says that it will not come back. A later return gives back only what arrives.
+    pub(super) fn end_cover(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
+        let (recourses, accounts) = (&mut self.remittances.recourses, &mut *host.parts.accounts);
+        let Some(&recourse) = recourses.get(&key) else { return };
+        if recourse.cover.is_some() {
+            accounts.budgets.count(cx, recourse.method, recourse.gain);
+        }
+        if recourse.is_awaited {
+            recourses.put(cx, accounts, key, Recourse { cover: None, gain: Signed::ZERO, ..recourse });
+        } else {
+            recourses.remove(cx, accounts, key);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What remittances keep beside their payments, and where a payment's life touches that.
+
+use foldhash::HashMap;
+use tallow_journal::Context;
+use tallow_money::{Method, Signed};
+use tallow_wire::{NodeId, Now, Time, earliest};
+
+use super::host::Host;
+use super::table::Table;
+use super::{Payments, Progress};
+use crate::accounts::Accounts;
+use crate::business::FirmQuote;
+use crate::recount::Recount;
+use crate::store::{Gathering, Record, Recourse, Return};
+use crate::timers::DUE_PER_ROUND;
+
+#[derive(Debug, Default)]
+pub(crate) struct Remittances {
+    /// These two are by the receipt's id.
+    pub gatherings: Table<Gathering>,
+    pub returns: Table<Return>,
+    /// By the payment's key.
+    pub recourses: Table<Recourse>,
+    pub quotes: Table<Box<FirmQuote>>,
+    /// The decimals that receivers have named for their hubs.
+    pub(super) decimals: HashMap<(NodeId, Method), u8>,
+}
+
+impl Remittances {
+    pub(super) fn start(&mut self, now: Now, accounts: &mut Accounts) {
+        self.gatherings.start(now, accounts);
+        self.returns.start(now, accounts);
+        self.recourses.start(now, accounts);
+        self.quotes.start(now, accounts);
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        earliest([
+            self.gatherings.deadline(),
+            self.returns.deadline(),
+            self.recourses.deadline(),
+            self.quotes.deadline(),
+        ])
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
+        let received = self.gatherings.checkpoint().chain(self.returns.checkpoint());
+        received.chain(self.recourses.checkpoint()).chain(self.quotes.checkpoint())
+    }
+
+    pub(super) fn recount(&self, sums: &mut Recount) {
+        self.gatherings.recount(sums);
+        self.returns.recount(sums);
+        self.recourses.recount(sums);
+        self.quotes.recount(sums);
+    }
+
+    /// While it is pending, a payment stands for its quote or its return.
+    pub(super) fn take_on(&mut self, accounts: &mut Accounts, progress: &Progress) {
+        let order = &progress.payment.order;
+        if let Some(cover) = &progress.cover {
+            order.firm_quote().inspect(|quote| self.quotes.lend(accounts, *quote));
+            accounts.budgets.reserve((order.account, order.from), cover.amount, Signed::ZERO);
+        }
+        progress.recall.iter().for_each(|recall| self.returns.lend(accounts, recall.id.bytes));
+    }
+
+    pub(super) fn let_go(&mut self, now: Now, accounts: &mut Accounts, progress: &Progress) {
+        let order = &progress.payment.order;
+        if let Some(cover) = &progress.cover {
+            accounts.budgets.release((order.account, order.from), cover.amount, Signed::ZERO);
+            order.firm_quote().inspect(|quote| self.quotes.take_back(now, accounts, *quote));
+        }
+        if let Some(recall) = &progress.recall {
+            self.returns.take_back(now, accounts, recall.id.bytes);
+            self.returns.pause(now.time, recall.id.bytes);
+        }
+    }
+}
+
+impl Payments {
+    pub(super) fn step_remittances(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        for _ in 0..DUE_PER_ROUND {
+            let (now, Remittances { gatherings, returns, recourses, quotes, .. }) =
+                (cx.now.time, &mut self.remittances);
+            if let Some(id) = gatherings.pop_due(now) {
+                self.end_gathering(cx, host, id);
+            } else if let Some(key) = recourses.pop_due(now) {
+                self.end_cover(cx, host, key);
+            } else if let Some(key) = quotes.pop_due(now) {
+                quotes.remove(cx, host.parts.accounts, key);
+            } else if let Some(id) = returns.pop_due(now) {
+                self.ask_minimum(cx, host, id);
+            } else {
+                break;
+            }
+        }
+    }
+}

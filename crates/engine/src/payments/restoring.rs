@@ -1,0 +1,254 @@
+//! The sender's end of a return. What comes back adds up in the node's own account, until one round restores the customer.
+//!
+//! The receiver may be in league with the customer. So the cover and the fee are given only in proportion to what has
+//! come back, and never more than the customer paid.
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Amount, Name, Round, Signed, Total};
+use tallow_wire::ExchangeKey;
+
+use super::Payments;
+use super::cover::share_of;
+use super::host::Host;
+use super::orders::KIND;
+use super::table::Entry;
+use crate::accounts::Cause;
+use crate::address::Address;
+use crate::business::{Earnings, Id, Review, USUAL_COVER};
+use crate::history::{Activity, Credit, News, Payment, PaymentState, Receipt, Returned, own_account};
+use crate::origin::Recall;
+use crate::refusal::Refusal;
+use crate::store::{Recourse, Side, entry_key};
+
+impl Payment {
+    /// Whether its customer has been given what came back.
+    pub fn is_restored(&self) -> bool {
+        self.returned.as_ref().is_some_and(|it| it.restored.is_some())
+    }
+
+    /// What a return must bring to earn the whole cover and fee: all that left the node, less the cover's share of it.
+    fn whole_return(&self, recourse: &Recourse) -> Total {
+        let cost = Total((Signed::from(self.sent - self.fee) - recourse.gain).0.unsigned_abs());
+        let cover = recourse.cover.map(|cover| share_of(cost, cover.share).min(cover.amount));
+        cost - cover.unwrap_or_else(|| share_of(cost, USUAL_COVER))
+    }
+
+    /// Adds what has happened since its row was written.
+    pub(super) fn show_return(&mut self, recourse: &Recourse) -> &mut Returned {
+        let (reached, whole) = (self.delivered, self.whole_return(recourse));
+        let blank = Returned { reached, minimum: whole, came_back: Total::ZERO, restored: None };
+        let returned = self.returned.get_or_insert_with(|| blank.into());
+        returned.minimum = recourse.accepted.unwrap_or(returned.minimum);
+        returned.came_back += recourse.waiting;
+        returned
+    }
+}
+
+impl Payments {
+    /// A payment that has ended, as it is now.
+    pub(super) fn with_return(&self, key: &EntryKey, mut payment: Box<Payment>) -> Box<Payment> {
+        if let Some(recourse) = self.remittances.recourses.get(key).filter(|it| it.is_awaited) {
+            payment.show_return(recourse);
+        }
+        payment
+    }
+
+    /// The payments whose money a receiver has yet to send back, and the cursor of the next page.
+    pub(crate) fn awaited(
+        &self,
+        cx: &mut Context<'_>,
+        after: Option<Id>,
+        limit: usize,
+    ) -> (Vec<Payment>, Option<Id>) {
+        let all = self.remittances.recourses.after(after.map(|id| id.bytes)).filter(|(_, it)| it.is_awaited);
+        let keys = Vec::from_iter(all.map(|(key, _)| key).take(limit));
+        let next = keys.last().filter(|_| keys.len() == limit).map(|key| Id { bytes: *key });
+        (keys.iter().map(|key| *self.with_return(key, ended(cx, key))).collect(), next)
+    }
+
+    fn recourse_of(&self, cx: &Context<'_>, key: &EntryKey, payment: &Payment) -> Recourse {
+        self.remittances
+            .recourses
+            .get(key)
+            .copied()
+            .unwrap_or_else(|| Recourse::uncovered(&payment.order, cx.now.wall))
+    }
+
+    /// The payment that `from` may send back to this address. One that is pending does not yet know what it has sent.
+    pub(super) fn returnable(
+        &self,
+        cx: &mut Context<'_>,
+        (from, to): (&ExchangeKey, &Address),
+        recall: &Recall,
+    ) -> Option<(EntryKey, Box<Payment>)> {
+        self.recalled(cx, from, recall).filter(|(key, payment)| {
+            !self.sending.contains_key(key) && (to.account, to.method) == (own_account(), payment.order.from)
+        })
+    }
+
+    /// What the rest of its return must bring.
+    pub(super) fn lacking(&self, cx: &Context<'_>, key: &EntryKey, mut payment: Box<Payment>) -> Total {
+        let recourse = self.recourse_of(cx, key, &payment);
+        let returned = payment.show_return(&recourse);
+        returned.minimum.saturating_sub(returned.came_back)
+    }
+
+    /// A try of the return of the payment with this key has brought `credit`, or has been closed.
+    pub(super) fn take_return(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        (id, receipt): (EntryKey, Receipt),
+        credit: Amount,
+    ) {
+        let (has_ended, has_brought) = (receipt.closed, receipt.delivered > Total::ZERO);
+        host.parts.accounts.book_apart(cx, (id, receipt), credit);
+        let payment = ended(cx, &key);
+        let before = self.recourse_of(cx, &key, &payment);
+        let recourse = Recourse { is_awaited: true, waiting: before.waiting + credit, ..before };
+        if has_brought && recourse.waiting > Total::ZERO {
+            self.await_or_restore(cx, host, (key, payment), recourse, has_ended);
+        }
+    }
+
+    /// The customer will take less than the whole return, at its own cost.
+    pub(crate) fn accept(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (account, name): (Name, &str),
+        minimum: Total,
+    ) -> Result<Box<Payment>, Refusal> {
+        let key = entry_key(KIND, account, name);
+        self.find(cx, account, name)?;
+        let payment = (!self.sending.contains_key(&key)).then(|| ended(cx, &key));
+        let Some(payment) = payment.filter(|it| it.order.is_remittance() && it.sent > Total::ZERO) else {
+            return Err(Refusal::Invalid("nothing of this payment can come back now".into()));
+        };
+        let before = self.recourse_of(cx, &key, &payment);
+        if minimum > payment.whole_return(&before) {
+            let whole = payment.whole_return(&before);
+            return Err(Refusal::Invalid(format!("its return needs only {whole}: accept that or less")));
+        }
+        if !self.remittances.recourses.has_place(before.share().holder) && !before.is_awaited {
+            return Err(Refusal::Busy("too many of the account's payments may yet come back"));
+        }
+        if before.is_awaited || !payment.is_restored() {
+            let recourse = Recourse { accepted: Some(minimum), ..before };
+            // A payment that arrived is returned only by money.
+            let may_restore = payment.state == PaymentState::Returning || recourse.waiting > Total::ZERO;
+            self.await_or_restore(cx, host, (key, payment), recourse, may_restore);
+        }
+        Ok(self.with_return(&key, ended(cx, &key)))
+    }
+
+    fn await_or_restore(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (key, mut payment): (EntryKey, Box<Payment>),
+        recourse: Recourse,
+        may_restore: bool,
+    ) {
+        let returned = payment.show_return(&recourse);
+        if may_restore && returned.came_back >= returned.minimum {
+            self.restore(cx, host, (key, payment), recourse);
+        } else {
+            self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
+        }
+    }
+
+    /// The cover and the fee are given only the first time.
+    fn restore(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (key, mut payment): (EntryKey, Box<Payment>),
+        recourse: Recourse,
+    ) {
+        self.remittances.recourses.remove(cx, host.parts.accounts, key);
+        let Recourse { method, waiting, .. } = recourse;
+        let returned = **payment.returned.as_ref().expect("it was just shown");
+        let (whole, net) = (payment.whole_return(&recourse), payment.sent - payment.fee);
+        let earned = |all: Total| all.share(returned.came_back.min(whole), whole, Round::Down);
+        let (principal, fee) = match returned.restored {
+            Some(restored) => (waiting.min(payment.sent - restored), Total::ZERO),
+            None if recourse.cover.is_some() => (earned(net), earned(payment.fee)),
+            None => (waiting.min(net), earned(payment.fee)),
+        };
+        let gain = Signed::from(waiting) - principal;
+        if recourse.cover.is_some() {
+            host.parts.accounts.budgets.count(cx, method, recourse.gain + gain);
+        }
+        let unrefunded = fee - host.refund_fee(cx, &payment, fee);
+        host.underwrite(cx, (own_account(), method), gain - unrefunded);
+        let restored = returned.restored.unwrap_or_default() + principal + fee;
+        host.give_back(cx, &payment, principal + fee, restored);
+
+        payment.returned = Some(Returned { restored: Some(restored), ..returned }.into());
+        if payment.state == PaymentState::Returning {
+            payment.state = PaymentState::Returned;
+        }
+        payment.news = News::Returned;
+        Activity::Sent(payment).archive(cx, key);
+    }
+}
+
+impl Host<'_> {
+    /// Moves it to the node's own account, as far as its collector still has it. Returns how much that was.
+    fn refund_fee(&mut self, cx: &mut Context<'_>, Payment { order, .. }: &Payment, fee: Total) -> Total {
+        let Some(Activity::Fee(row)) = Activity::find(cx, &entry_key("fee", order.account, &order.key))
+        else {
+            return Total::ZERO;
+        };
+        let (method, amount) = (row.method, fee.min(self.parts.accounts.available(row.account, row.method)));
+        if amount > Total::ZERO {
+            let (from, row) = (Side::Customer(row.account), Credit { amount, at: cx.now.wall, ..row });
+            self.parts.accounts.post(
+                cx,
+                from,
+                Side::Customer(own_account()),
+                (method, amount),
+                Cause::FeeRefund(&row),
+            );
+            self.parts.books.earn(cx, method, Earnings { customer_fees: -amount, ..Earnings::default() });
+        }
+        amount
+    }
+
+    /// From the node's own account. As with a payout that comes back, a closed or full account gets a review.
+    fn give_back(
+        &mut self,
+        cx: &mut Context<'_>,
+        Payment { order, .. }: &Payment,
+        amount: Total,
+        in_all: Total,
+    ) {
+        if amount == Total::ZERO {
+            return;
+        }
+        let (account, method, accounts) = (order.account, order.from, &mut *self.parts.accounts);
+        let row = Credit { account, key: order.key.clone(), method, amount, at: cx.now.wall };
+        let key = entry_key("return", account, &format!("{in_all} {}", order.key));
+        let terms = self.parts.settings.accounts.get(&account);
+        let review = Review::new(Id { bytes: key }, account, method, amount, cx.now.wall);
+        let (to, cause) = if terms.is_some_and(|terms| amount <= accounts.room(account, terms, method)) {
+            (Side::Customer(account), Cause::Return(&row, key))
+        } else {
+            Activity::Return(row.clone()).hide(cx, key);
+            (
+                Side::Held(account),
+                Cause::Review(&Review { memo: format!("return of {}", order.key), ..review }),
+            )
+        };
+        accounts.post(cx, Side::Customer(own_account()), to, (method, amount), cause);
+    }
+}
+
+fn ended(cx: &mut Context<'_>, key: &EntryKey) -> Box<Payment> {
+    let Some(Activity::Sent(payment)) = Activity::find(cx, key) else {
+        unreachable!("the payment has ended")
+    };
+    payment
+}

@@ -1,0 +1,176 @@
+//! Sends a remittance back to the node that it came from, without being asked twice.
+//!
+//! Each try first asks that node for its minimum, and is then a payment from this node's own account. It spends only
+//! what is left of the remittance, and a flight that the next hop has not answered for counts as spent.
+
+use std::time::Duration;
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::Total;
+use tallow_wire::{Time, WallTime};
+
+use super::host::Host;
+use super::notes::{Answer, Asker, Note};
+use super::sending::Sending;
+use super::table::{Entry, Share, Table};
+use super::{Payments, Progress};
+use crate::accounts::Cause;
+use crate::business::{Id, Invoice, Review, ReviewState};
+use crate::history::{Activity, PaymentState, Receipt, own_account};
+use crate::order::{Minimum, Mode, Order};
+use crate::origin::Recall;
+use crate::store::{Party, Record, Return, Side};
+
+/// After so long a return becomes a review. Time in which the node did not run does not count.
+const PATIENCE: Duration = Duration::from_secs(3_600);
+const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(15)];
+
+impl Entry for Return {
+    fn record(key: EntryKey, entry: Option<Self>) -> Record<'static> {
+        Record::Return(key, entry)
+    }
+
+    fn share(&self) -> Share {
+        Share { holder: self.source, apart: self.left, ..Share::of(own_account(), self.method) }
+    }
+
+    fn due(&self) -> Option<WallTime> {
+        Some(WallTime(0))
+    }
+}
+
+impl Table<Return> {
+    pub(super) fn pause(&mut self, now: Time, id: EntryKey) {
+        self.put_off(id, now + (now.since(self.since(&id)) / 4).clamp(PAUSES[0], PAUSES[1]));
+    }
+}
+
+impl Payments {
+    /// Begins the return of a review that is held. Returns false, and changes nothing, unless it is a remittance's.
+    pub(crate) fn return_to_origin(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        review: &Review,
+    ) -> bool {
+        let Review { id, account, method, amount, .. } = *review;
+        let Some(Activity::Received(mut receipt)) = Activity::find(cx, &id.bytes) else { return false };
+        let Some(&origin) = receipt.origin.as_deref() else { return false };
+        if !receipt.closed {
+            receipt.close();
+            Activity::Received(receipt).archive(cx, id.bytes);
+        }
+        let review = Review {
+            state: ReviewState::Returning,
+            is_arriving: false,
+            goes_to_origin: true,
+            ..review.clone()
+        };
+        host.begin_return(cx, &review);
+        let back = Return { source: Party::Account(account, method), origin, method, left: amount, tries: 0 };
+        self.remittances.returns.put(cx, host.parts.accounts, id.bytes, back);
+        true
+    }
+
+    pub(super) fn ask_minimum(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, id: EntryKey) {
+        let back @ Return { origin, method, .. } = *self.remittances.returns.get(&id).expect("it is due");
+        // Books that are not the latest may have a return that was made, or a gathering that was credited.
+        let must_wait = self.is_held || cx.journal.is_restoring() || host.parts.is_draining;
+        let is_old = cx.now.time >= self.remittances.returns.since(&id) + PATIENCE;
+        if !must_wait && is_old && host.parts.accounts.reviews.has_room(own_account(), method) {
+            return self.give_up_return(cx, host, id, back);
+        }
+        let note = Note::Minimum(Recall { id: Id { bytes: id }, ticket: origin.ticket });
+        if must_wait || !self.send_note(cx, host, method, &origin.address(), note, Asker::Return(id)) {
+            self.remittances.returns.pause(cx.now.time, id);
+        }
+    }
+
+    pub(super) fn try_return(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        id: EntryKey,
+        answer: Option<Answer>,
+    ) {
+        let (Some(Answer::Minimum(least)), Ok(())) = (answer, self.check_capacity(host, own_account()))
+        else {
+            return self.remittances.returns.pause(cx.now.time, id);
+        };
+        let Return { origin, method, left, tries, .. } =
+            *self.remittances.returns.get(&id).expect("it has asked");
+        let (id, minimum) = (Id { bytes: id }, Minimum::Amount(least));
+        let order =
+            |number| Order::new(own_account(), format!("back:{id}:{number}"), method, origin.address(), left);
+        // A return that has been a review counts from one again.
+        let order = (tries + 1..).map(order).find(|order| cx.journal.find(&order.entry_key()).is_none());
+        let order = Order { minimum, mode: Mode::Auto, ..order.expect("keys do not run out") };
+        let (key, recall) = (order.entry_key(), Some(Box::new(Recall { id, ticket: origin.ticket })));
+        let mut sending =
+            Box::new(Sending::new(Progress { recall, ..Progress::new(order, None, cx.now.wall) }));
+        self.take_on(cx, host, key, &mut sending);
+        self.advance(cx, host, key, sending);
+    }
+
+    /// A try has ended, and may have cost this much.
+    pub(super) fn end_try_of_return(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        id: Id,
+        (state, spent): (PaymentState, Total),
+    ) {
+        let before = *self.remittances.returns.get(&id.bytes).expect("it outlives its tries");
+        let back = Return { left: before.left.saturating_sub(spent), tries: before.tries + 1, ..before };
+        if back.left == Total::ZERO {
+            self.remittances.returns.remove(cx, host.parts.accounts, id.bytes);
+            host.end_reviews(cx, id);
+        } else if state == PaymentState::Abandoned {
+            // What the operator has written off may have arrived, so only the operator sends it again.
+            self.give_up_return(cx, host, id.bytes, back);
+        } else {
+            self.remittances.returns.put(cx, host.parts.accounts, id.bytes, back);
+            self.remittances.returns.pause(cx.now.time, id.bytes);
+        }
+    }
+
+    /// The review is the node's own, so the payee neither sees a part nor can take what it has turned down. Dust is
+    /// not worth the operator's time, and would let anyone fill the list for nothing.
+    fn give_up_return(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey, back: Return) {
+        self.remittances.returns.remove(cx, host.parts.accounts, key);
+        let (id, own, Return { method, left, .. }) = (Id { bytes: key }, own_account(), back);
+        if left < host.parts.settings.dust_of(method.asset()).total() {
+            host.underwrite(cx, (own, method), left.into());
+            return host.end_reviews(cx, id);
+        }
+        let Receipt { memo, payer, return_address, intended, short, .. } = receipt(cx, id);
+        let blank = Review::new(id, own, method, left, cx.now.wall);
+        let review = Review { memo, payer, return_address, intended, short, ..blank };
+        host.parts.accounts.hold_for_review(cx, &review, left);
+    }
+}
+
+impl Host<'_> {
+    /// The money moves to the node's own account, so that neither a freeze nor a fee touches it.
+    pub(crate) fn begin_return(&mut self, cx: &mut Context<'_>, review: &Review) {
+        let (from, to) = (Side::Held(review.account), Side::Customer(own_account()));
+        self.parts.accounts.post(cx, from, to, (review.method, review.amount), Cause::Review(review));
+        Invoice::end_review(cx, review);
+    }
+
+    /// Nothing is left of the remittance with this id.
+    pub(super) fn end_reviews(&mut self, cx: &mut Context<'_>, id: Id) {
+        for account in [receipt(cx, id).account, own_account()] {
+            if let Ok(review @ Review { state: ReviewState::Returning, .. }) = Review::find(cx, account, id) {
+                self.parts.accounts.reviews.amend(cx, &Review { state: ReviewState::Returned, ..review });
+            }
+        }
+    }
+}
+
+fn receipt(cx: &mut Context<'_>, id: Id) -> Receipt {
+    let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes) else {
+        unreachable!("only what has a receipt is returned");
+    };
+    receipt
+}

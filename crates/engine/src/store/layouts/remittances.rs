@@ -1,0 +1,83 @@
+use super::*;
+use crate::address::Address;
+use crate::business::{Id, QuoteId};
+use crate::history::Returned;
+use crate::origin::{Origin, Recall};
+use crate::store::Cover;
+
+layout!(
+    struct Gathering {
+        source: Party,
+        account: Name,
+        method: Method,
+        total: Total,
+        pieces: Total,
+        room: Total,
+        until: WallTime,
+    }
+);
+layout!(
+    struct Return {
+        source: Party,
+        origin: Origin,
+        method: Method,
+        left: Total,
+        tries: u32,
+    }
+);
+layout!(
+    struct Recall {
+        id: Id,
+        ticket: [u8; 16],
+    }
+);
+layout!(
+    struct Cover {
+        amount: Total,
+        share: Ppm,
+    }
+);
+layout!(
+    struct Recourse {
+        account: Name,
+        method: Method,
+        cover: Option<Cover>,
+        until: WallTime,
+        gain: Signed,
+        is_awaited: bool,
+        waiting: Total,
+        accepted: Option<Total>,
+    }
+);
+layout!(
+    struct Returned {
+        reached: Total,
+        minimum: Total,
+        came_back: Total,
+        restored: Option<Total>,
+    }
+);
+layout!(
+    struct BudgetTerms {
+        amount: Total,
+        cover_ppm: Ppm,
+        margin_ppm: Ppm,
+    }
+);
+layout!(
+    struct FirmQuote {
+        id: QuoteId,
+        account: Name,
+        key: String,
+        from: Method,
+        to: Address,
+        amount: Total,
+        fee: Total,
+        delivered: Total,
+        rate: Total,
+        at: WallTime,
+        expires_at: WallTime,
+        cover_ppm: Ppm,
+        unfunded: bool,
+    }
+);

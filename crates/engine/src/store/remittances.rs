@@ -1,0 +1,58 @@
+//! What is journalled of remittances, beside their payments and receipts.
+
+use tallow_money::{Method, Name, Ppm, Signed, Total};
+use tallow_wire::WallTime;
+
+use super::Party;
+use crate::origin::Origin;
+
+/// At the receiver: an atomic payment of which some pieces have come. They are in the node's own account.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Gathering {
+    /// Where its first piece came from.
+    pub source: Party,
+    pub account: Name,
+    pub method: Method,
+    /// The least that all its pieces bring.
+    pub total: Total,
+    pub pieces: Total,
+    /// What it has set aside under the account's ceiling, the pieces included.
+    pub room: Total,
+    pub until: WallTime,
+}
+
+/// At the receiver: money in the node's own account that is to go back.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Return {
+    pub source: Party,
+    pub origin: Origin,
+    pub method: Method,
+    pub left: Total,
+    pub tries: u32,
+}
+
+/// What one payment has reserved of its method's budget.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cover {
+    pub amount: Total,
+    /// Of what was sent, a return may cost no more than this.
+    pub share: Ppm,
+}
+
+/// At the sender: a payment that has ended, and whose customer may yet be restored.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Recourse {
+    pub account: Name,
+    pub method: Method,
+    pub cover: Option<Cover>,
+    /// The cover ends then, and so does the rest unless it is awaited.
+    pub until: WallTime,
+    /// What the operator gained on the way out. The budget counts it when the cover ends.
+    pub gain: Signed,
+    /// It fell short, or some of it has come back.
+    pub is_awaited: bool,
+    /// What has come back, and is in the node's own account.
+    pub waiting: Total,
+    /// The customer's own, lower minimum.
+    pub accepted: Option<Total>,
+}

@@ -1,0 +1,245 @@
+//! A firm sends atomic payments and firm quotes, and its customer does what it can to make the operator pay.
+//!
+//! It cancels midway, accepts too little, holds quotes and pays them twice. The receiver may be hostile.
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use tallow_engine::business::{
+    BudgetTerms, FeeSchedule, FirmOrder, FirmQuote, Fixed, Request as Business, ReviewState, WayBack,
+};
+use tallow_engine::{Doubt, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, own_account};
+use tallow_money::{Ppm, Round, Signed, Total};
+use tallow_wire::WallTime;
+
+use super::desk::{Who, check_ending, reply};
+use super::stage::{SECOND, Stage};
+use crate::plan::customer;
+
+/// In hold limits.
+const FUNDS: f64 = 20.0;
+const BUDGET: f64 = 1.5;
+
+#[derive(Clone, Copy)]
+struct Firm {
+    from: Who,
+    to: Who,
+    is_to_liar: bool,
+}
+
+pub async fn play(stage: Stage) -> Result<()> {
+    let [Some(node), Some(other)] = [(); 2].map(|()| stage.any_of(&stage.act.nodes)) else { return Ok(()) };
+    let hostile = (0..stage.plan().nodes.len()).filter(|node| stage.plan().schedule.is_hostile(*node));
+    let liar = stage.any_of(&Vec::from_iter(hostile)).filter(|_| stage.once_in(2));
+    let to = match liar {
+        Some(liar) => (liar, customer()),
+        None => stage.open_account(other, "family").await?,
+    };
+    let (from, fees) =
+        (stage.open_account(node, "migrant").await?, stage.open_account(node, "margin").await?);
+    let (funds, method) = (stage.of_hold(node, FUNDS), stage.address(from).method);
+    stage.fund(from, funds).await?;
+    let fee = Some(FeeSchedule { fixed: [].into(), share_ppm: Ppm(10_000), credit_to: fees.1 });
+    stage.must(node, Business::SetFee { account: from.1, fee }).await?;
+    let budget = stage.of_hold(node, BUDGET);
+    if !stage.once_in(4) {
+        stage.bank(node, budget);
+        stage.sleep(2 * SECOND).await;
+        let terms = BudgetTerms {
+            amount: budget,
+            cover_ppm: Ppm(100_000),
+            margin_ppm: Ppm(stage.one_of(&[0, 5_000])),
+        };
+        _ = stage.ask(node, Business::SetBudget(method, terms)).await;
+    }
+
+    let firm = Firm { from, to, is_to_liar: liar.is_some() };
+    let keys =
+        try_join_all((0..stage.within(2..6)).map(|number| remit(&stage, firm, number.to_string()))).await?;
+    stage.eventually(async |stage| check_account(stage, firm, &keys, funds).await).await?;
+
+    let income = Business::Income { since: WallTime(0), until: WallTime(u64::MAX) };
+    let income =
+        reply!(Income, stage.must(node, income).await?).methods.into_iter().find(|it| it.method == method);
+    let lost = Total((-income.map_or(0, |it| it.earnings.underwriting.0)).max(0) as u128);
+    let budgets = reply!(Budgets, stage.must(node, Business::Budgets).await?);
+    let is_within = budgets.iter().all(|it| it.lost + it.reserved <= it.terms.amount);
+    ensure!(is_within && lost <= budget, "node{node} has lost {lost}, with {budgets:?}");
+    stage.book(node, funds + lost, stage.balance(from).await?.balance + stage.balance(fees).await?.balance);
+    if !firm.is_to_liar {
+        stage.book(to.0, Total::ZERO, stage.balance(to).await?.balance);
+    }
+    Ok(())
+}
+
+/// A late return may come between two of its readings.
+async fn check_account(stage: &Stage, firm: Firm, keys: &[Option<String>], funds: Total) -> Result<()> {
+    let (mut left, mut delivered) = (Signed::from(funds), Total::ZERO);
+    for key in keys.iter().flatten() {
+        let payment = stage.read_payment(firm.from.0, firm.from.1, key).await?;
+        ensure!(restored(&payment) <= payment.sent, "too much came back of {payment:?}");
+        (left, delivered) = (left - payment.sent + restored(&payment), delivered + payment.delivered);
+    }
+    let balance = stage.balance(firm.from).await?;
+    ensure!(
+        (left, balance.reserved) == (balance.balance.into(), balance.overdue + balance.lost),
+        "{left} is left: {balance:?}"
+    );
+    if !firm.is_to_liar {
+        let got = stage.balance(firm.to).await?;
+        ensure!(got.balance == delivered, "{delivered} was delivered to {got:?}");
+    }
+    Ok(())
+}
+
+fn restored(payment: &Payment) -> Total {
+    payment.returned.as_ref().and_then(|it| it.restored).unwrap_or_default()
+}
+
+/// Gives the key, if a payment was made under it.
+async fn remit(
+    stage: &Stage,
+    firm @ Firm { from: (node, account), to, .. }: Firm,
+    key: String,
+) -> Result<Option<String>> {
+    stage.sleep(stage.some_time() / 2).await;
+    let amount =
+        stage.of_hold(node, stage.within(0.2..3.0)).round_to(stage.plan().home(node).decimals, Round::Up);
+    let order = Order::new(account, &key, stage.address(firm.from).method, stage.address(to), amount);
+    let minimum = stage.minimum(node, to.0, amount).unwrap_or(order.minimum);
+    let mut order = Order { mode: Mode::Atomic, minimum, timeout_s: stage.one_of(&[2, 30, 30]), ..order };
+    let quote = if stage.once_in(2) { quote(stage, firm, &order).await } else { None };
+    if let Some(quote) = &quote {
+        stage.sleep(stage.some_time() / 3).await;
+        order = Order {
+            amount: quote.amount,
+            minimum: Minimum::Exact(quote.delivered),
+            quote: Some(quote.id.clone().into()),
+            ..order
+        };
+    }
+    let pay = |order| Request::Pay { order, wait: stage.millis(&[0, 30, 200, 600]) };
+    let begun = stage.insist(node, pay(order.clone())).await?;
+    ensure!(begun.is_ok() || !stage.is_calm(), "{order:?} got {begun:?}");
+    let (mut is_cancelled, mut is_spent) = (false, false);
+    if begun.is_ok() {
+        if stage.once_in(2) {
+            is_cancelled =
+                stage.ask(node, Business::Cancel { account, key: key.clone(), wait: SECOND }).await.is_ok();
+        }
+        let payment = follow(stage, firm, &key).await?;
+        let is_excused =
+            is_cancelled || order.timeout_s < 30 || firm.is_to_liar || !stage.must_pass(node, to.0);
+        ensure!(
+            payment.state == PaymentState::Complete || is_excused,
+            "nothing was in the way of {payment:?}"
+        );
+        is_spent = payment.state != PaymentState::Failed;
+        if let Some(quote) = quote.as_ref().filter(|_| payment.state == PaymentState::Complete) {
+            let is_kept =
+                (payment.sent, payment.fee, payment.delivered) == (quote.amount, quote.fee, quote.delivered);
+            ensure!(is_kept, "{quote:?} became {payment:?}");
+            stage.count("firm quotes paid");
+        }
+    }
+    if quote.is_some() && is_spent {
+        let again = stage.insist(node, pay(Order { key: format!("{key} again"), ..order })).await?;
+        ensure!(again.is_err(), "a firm quote was paid twice, cancelled: {is_cancelled}: {again:?}");
+    }
+    stage.must(node, Business::WithdrawQuote { account, key: key.clone() }).await?;
+    Ok(begun.is_ok().then_some(key))
+}
+
+async fn quote(stage: &Stage, Firm { from, to, .. }: Firm, order: &Order) -> Option<Box<FirmQuote>> {
+    let worth = stage.worth(order.amount, from.0, to.0).round_to(stage.plan().home(to.0).decimals, Round::Up);
+    let asked = FirmOrder {
+        account: from.1,
+        key: order.key.clone(),
+        from: order.from,
+        to: stage.address(to),
+        fixed: stage.one_of(&[Fixed::Paid(order.amount), Fixed::Delivered(worth)]),
+        expires_in_s: 600,
+        unfunded: stage.once_in(3),
+    };
+    let Ok(Reply::FirmQuote(quote)) = stage.ask(from.0, Business::QuoteFirm(asked.into())).await else {
+        return None;
+    };
+    Some(quote)
+}
+
+/// Until it has ended, and its customer has been restored or has given up.
+async fn follow(
+    stage: &Stage,
+    Firm { from: (node, account), to, is_to_liar }: Firm,
+    key: &str,
+) -> Result<Payment> {
+    let read = async || stage.read_payment(node, account, key).await;
+    let has_ended = async || {
+        let payment = read().await?;
+        if !is_to_liar {
+            let seen = stage.arrived(to, payment.id).await?;
+            ensure!(
+                seen == Total::ZERO || Some(seen) >= payment.minimum,
+                "the payee sees {seen} of {payment:?}"
+            );
+        }
+        let is_open = payment.state == PaymentState::Pending || payment.in_doubt > Total::ZERO;
+        if is_open && is_to_liar && stage.is_over() {
+            _ = stage.ask(node, Request::Abandon { account, key: key.into(), doubt: Doubt::Charge }).await;
+        }
+        Ok((!is_open).then_some(payment))
+    };
+    let mut payment = stage.until("an atomic payment ended", has_ended).await?;
+    if !is_to_liar {
+        check_ending(&payment, stage.arrived(to, payment.id).await?)?;
+    }
+    if payment.state == PaymentState::Complete && payment.attempts > 1 {
+        stage.count("atomic payments gathered");
+    }
+    let give_up = stage.now().max(stage.act.until) + 30 * SECOND;
+    while payment.state == PaymentState::Returning && stage.now() < give_up {
+        stage.sleep(SECOND).await;
+        // A jump of time has made it a review.
+        let (own, id) = (own_account(), payment.id.expect("something was sent"));
+        if !is_to_liar
+            && let Ok(Reply::Review(review)) = stage.ask(to.0, Business::Review { account: own, id }).await
+            && review.state == ReviewState::Held
+        {
+            stage
+                .must(
+                    to.0,
+                    Business::Return {
+                        account: own,
+                        id,
+                        amount: None,
+                        way: WayBack::default(),
+                        wait: SECOND,
+                    },
+                )
+                .await?;
+            stage.count("returns begun again");
+        }
+        payment = read().await?;
+    }
+    if payment.state == PaymentState::Returning {
+        ensure!(is_to_liar || !stage.must_pass(to.0, node), "nothing kept {payment:?} from coming back");
+        let Reply::Awaited(listed, _) =
+            stage.must(node, Business::Awaited { after: None, limit: 100 }).await?
+        else {
+            unreachable!("a list is answered with a list");
+        };
+        ensure!(
+            listed.iter().any(|it| it.id == payment.id) || read().await?.is_restored(),
+            "{payment:?} is not listed"
+        );
+        stage.must(node, Business::Accept { account, key: key.into(), minimum: Total::ZERO }).await?;
+        stage.count("returns given up");
+    } else if payment.state == PaymentState::Returned {
+        let is_fresh = stage.wall(node).since(payment.at) < 3_600 * SECOND;
+        ensure!(
+            restored(&payment) == payment.sent || !payment.covered || !is_fresh,
+            "its customer is short: {payment:?}"
+        );
+        stage.count("customers restored");
+    }
+    Ok(payment)
+}
