@@ -232,7 +232,7 @@ PATCHES = [
     ),
     (
         "payments/totals.rs",
-        "order.mode != Mode::Whole || order.exact().is_some()",
+        "self.mode() != Mode::Whole || order.exact().is_some()",
         """crate::broken("believe-a-part-of-a-whole") || $0""",
     ),
     (
