@@ -141,7 +141,7 @@ async fn transactions(
     let page = move |history: &HistoryReader| {
         let start = after.map_or_else(|| history.place_of(since), |hidden| Ok(veil.reveal(hidden)))?;
         let end = history.place_of(until)?;
-        if start > history.end() {
+        if start > history.end()? {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, NOT_A_CURSOR));
         }
         let (lines, next) = statements::of_all_accounts(history, (start, end), limit)?;

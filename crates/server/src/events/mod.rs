@@ -110,7 +110,7 @@ impl Events {
     fn latest(&self, account: Option<Name>) -> io::Result<Cursor> {
         let (place, notice) = match account {
             Some(account) => (self.history.end_of(account.as_str())?, 0),
-            None => (self.history.end(), self.notices.last()),
+            None => (self.history.end()?, self.notices.last()),
         };
         Ok(Cursor { place: self.veil.hide(place), notice })
     }
@@ -161,8 +161,8 @@ impl Follower {
             self.position = Some(self.cursor);
             return Ok(Vec::new());
         };
-        let end = self.events.history.end();
-        let (events, position) = spawn_blocking(move || source.read(account, position)).await??;
+        let read = move || io::Result::Ok((source.history.end()?, source.read(account, position)?));
+        let (end, (events, position)) = spawn_blocking(read).await??;
         self.position = Some(position);
         self.cursor = events.last().map_or(self.cursor, |last| last.cursor);
         self.caught_up = self.place() >= end;

@@ -26,7 +26,7 @@ impl HistoryReader {
     /// A later time never gets an earlier place, so periods adjoin.
     pub fn place_of(&self, time: WallTime) -> io::Result<u64> {
         let spans = {
-            let recent = &self.layers().recent;
+            let recent = &self.whole_layers()?.recent;
             recent.steps.spans(recent.end(), wall_time())
         };
         // What lies on the wrong side of the span's beginning, less a sum that is the same for all.
@@ -93,8 +93,8 @@ impl HistoryReader {
 
     /// The row at a place that a caller has given. None if no row starts there, which the rows before it tell from damage.
     pub(super) fn claimed_row(&self, place: u64) -> io::Result<Option<Row>> {
-        let row = self.row(place)?;
-        if row.is_some() || place >= self.end() {
+        let (end, row) = (self.end()?, self.row(place)?);
+        if row.is_some() || place >= end {
             return Ok(row);
         }
         let (mut from, mut start) = (place, None);

@@ -24,8 +24,14 @@ pub struct Stretch {
 }
 
 impl HistoryReader {
-    pub fn end(&self) -> u64 {
-        self.layers().recent.end()
+    pub fn end(&self) -> io::Result<u64> {
+        Ok(self.whole_layers()?.recent.end())
+    }
+
+    /// It reads nothing.
+    fn reaches_past(&self, place: u64) -> bool {
+        let layers = self.layers();
+        layers.lacks_rows() || layers.recent.end() > place
     }
 
     /// The place after the owner's latest row, or the start if it has none.
@@ -37,8 +43,8 @@ impl HistoryReader {
     /// Returns once there is something after `place`.
     pub async fn grown_past(&self, place: u64) {
         loop {
-            let grown = self.grown.notified();
-            if self.end() > place {
+            let grown = self.shared.grown.notified();
+            if self.reaches_past(place) {
                 return;
             }
             grown.await;
@@ -48,7 +54,7 @@ impl HistoryReader {
     /// Some of what follows `place`, of one owner or of all. It may be nothing, though `next` moves on.
     /// A place where no row starts is [`io::ErrorKind::InvalidInput`].
     pub fn after(&self, place: u64, owner: Option<&str>) -> io::Result<Stretch> {
-        let end = self.end();
+        let end = self.end()?;
         if place == end {
             return Ok(Stretch { entries: Vec::new(), next: end });
         }

@@ -8,6 +8,7 @@ mod dates;
 mod filter;
 mod follow;
 mod pages;
+mod queue;
 mod recent;
 mod row;
 mod run;
@@ -15,23 +16,23 @@ mod steps;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod upkeep;
 
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use tallow_journal::{Entry, EntryKey, History};
 use tokio::sync::Notify;
 
 pub use follow::Stretch;
 pub use pages::{Page, PageCursor};
+use queue::Queue;
 use recent::Recent;
 use row::{Name, Row, Salt};
 use stored::Stored;
 pub use stored::is_index_damage;
+use upkeep::{Upkeep, Work, finish};
 
 /// Rows are written once this many bytes have gathered. It also bounds what a start must add again.
 const FLUSH_BYTES: usize = 2 << 20;
@@ -39,76 +40,84 @@ const FLUSH_BYTES: usize = 2 << 20;
 const BACKLOG_BYTES: usize = 64 << 20;
 /// With this much `add` does, as in a restore. That stops the whole process, so the commits in flight must not reach it.
 const MAX_BACKLOG_BYTES: usize = 2 * BACKLOG_BYTES;
-const MAX_ABSENT: usize = 28_000;
-/// A lookup that began before a flush ended is nearly always over after this long.
-const LAST_LOOKUP: Duration = Duration::from_millis(5);
 
 pub struct HistoryIndex {
     reader: HistoryReader,
-    flush: Option<JoinHandle<io::Result<()>>>,
-    /// Keys that were looked for in vain. Most are added soon after, and need not be looked for again then.
-    absent: FxHashSet<Name>,
+    upkeep: Arc<Upkeep>,
+    loading: Option<Work>,
+    flush: Option<Work>,
+    indexed: u64,
+    /// The bytes of the entries that have come since the last flush began.
+    gathered: usize,
 }
 
 /// Sees every committed entry, from any thread.
 #[derive(Clone)]
 pub struct HistoryReader {
     salt: Salt,
-    layers: Arc<Mutex<Layers>>,
-    grown: Arc<Notify>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    layers: Mutex<Layers>,
+    making_rows: Mutex<()>,
+    grown: Notify,
 }
 
 /// Newest first.
 struct Layers {
+    queued: Queue,
+    /// Some thread is making rows of these.
+    taken: Option<Arc<Queue>>,
     recent: Recent,
     flushing: Option<Arc<Recent>>,
     stored: Arc<Stored>,
 }
 
+impl Layers {
+    fn new(stored: Stored) -> Self {
+        let (queued, recent) = (Queue::default(), stored.empty_successor());
+        Self { queued, taken: None, recent, flushing: None, stored: Arc::new(stored) }
+    }
+
+    fn lacks_rows(&self) -> bool {
+        !self.queued.is_empty() || self.taken.is_some()
+    }
+
+    /// What `look` finds among the rows in memory, or else the files to read.
+    fn look<T>(&self, look: impl Fn(&Recent) -> Option<T>) -> Result<T, Arc<Stored>> {
+        look(&self.recent).or_else(|| look(self.flushing.as_ref()?)).ok_or_else(|| self.stored.clone())
+    }
+}
+
 impl HistoryIndex {
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let stored = Stored::open(folder)?;
-        let (salt, recent) = (stored.salt(), stored.empty_successor());
-        let layers = Layers { recent, flushing: None, stored: Arc::new(stored) };
-        Ok(Self {
-            reader: HistoryReader { salt, layers: Arc::new(Mutex::new(layers)), grown: Arc::default() },
-            flush: None,
-            absent: FxHashSet::default(),
-        })
+        let layers = Layers::new(Stored::open(folder)?);
+        let (salt, indexed, has_runs) =
+            (layers.stored.salt(), layers.recent.indexed, !layers.stored.runs.is_empty());
+        let shared = Shared { layers: layers.into(), making_rows: Mutex::default(), grown: Notify::new() };
+        let reader = HistoryReader { salt, shared: shared.into() };
+        let upkeep = Upkeep::new(reader.clone());
+        let loading = has_runs.then(|| upkeep.spawn("history-load", |it| it.load_filters())).transpose()?;
+        Ok(Self { reader, upkeep, loading, flush: None, indexed, gathered: 0 })
     }
 
     pub fn reader(&self) -> HistoryReader {
         self.reader.clone()
     }
 
-    fn start_flush(&mut self) -> io::Result<()> {
-        let mut layers = self.reader.layers();
-        let successor = layers.recent.empty_successor();
-        let flushing = Arc::new(std::mem::replace(&mut layers.recent, successor));
-        layers.flushing = Some(flushing.clone());
-        let (stored, reader) = (layers.stored.clone(), self.reader.clone());
-        self.flush = Some(thread::Builder::new().name("history".into()).spawn(move || {
-            let extended = Arc::new(stored.extend(&flushing)?);
-            let mut layers = reader.layers();
-            (layers.stored, layers.flushing) = (extended, None);
-            drop(layers);
-            // Whoever closes a merged run frees its pages, which for a large one takes tens of milliseconds.
-            if Arc::strong_count(&stored) > 1 {
-                thread::sleep(LAST_LOOKUP);
-            }
-            Ok(())
-        })?);
-        Ok(())
+    fn finish_flush(&mut self) -> io::Result<()> {
+        self.flush.take().map_or(Ok(()), finish)
     }
 
-    fn finish_flush(&mut self) -> io::Result<()> {
-        self.flush.take().map_or(Ok(()), |flush| flush.join().expect("a flush does not panic"))
+    fn stop_upkeep(&mut self) -> io::Result<()> {
+        self.finish_flush().and(self.upkeep.stop()).and(self.loading.take().map_or(Ok(()), finish))
     }
 }
 
 impl Drop for HistoryIndex {
     fn drop(&mut self) {
-        if let Err(error) = self.finish_flush() {
+        if let Err(error) = self.stop_upkeep() {
             tracing::warn!(%error, "the history's last flush failed");
         }
     }
@@ -116,57 +125,36 @@ impl Drop for HistoryIndex {
 
 impl History for HistoryIndex {
     fn indexed(&self) -> u64 {
-        self.reader.layers().recent.indexed
+        self.indexed
     }
 
     fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
-        let salt = self.reader.salt;
-        // A busy node's rows are mostly one account's.
-        let mut last: Option<(String, Name, u64)> = None;
-        for entry in entries {
-            let key = salt.name_key(&entry.key);
-            let replaced = if self.absent.remove(&key) { None } else { self.reader.locate(key)? };
-            let (owner, previous) = match last {
-                Some((ref same, owner, offset)) if *same == entry.owner => (owner, Some(offset)),
-                _ => {
-                    let owner = salt.name_owner(&entry.owner);
-                    (owner, self.reader.locate(owner)?)
-                }
-            };
-            let (row, recent) = (Row { previous, entry }, &mut self.reader.layers().recent);
-            let offset = recent.end();
-            recent.steps.note_row(offset, row.entry.at);
-            recent.names.extend(replaced.map(|replaced| (salt.name_replaced_by(offset), replaced)));
-            recent.names.extend([(key, offset), (owner, offset)]);
-            row.encode_into(salt, &mut recent.rows);
-            last = Some((row.entry.owner, owner, offset));
+        {
+            let (queued, salt) = (&mut self.reader.layers().queued, self.reader.salt);
+            self.gathered += entries.iter().map(|it| queued.push(salt.name_key(&it.key), it)).sum::<usize>();
+            (queued.indexed, self.indexed) = (end, end);
         }
-        let gathered = {
-            let recent = &mut self.reader.layers().recent;
-            recent.indexed = end;
-            recent.rows.len()
-        };
-        self.reader.grown.notify_waiters();
-        if gathered >= MAX_BACKLOG_BYTES || self.flush.as_ref().is_some_and(JoinHandle::is_finished) {
+        self.reader.shared.grown.notify_waiters();
+        self.loading.take_if(|loading| loading.is_finished()).map_or(Ok(()), finish)?;
+        if self.gathered >= MAX_BACKLOG_BYTES || self.flush.as_ref().is_some_and(Work::is_finished) {
             self.finish_flush()?;
         }
-        if gathered >= FLUSH_BYTES && self.flush.is_none() {
-            self.start_flush()?;
+        if self.gathered >= FLUSH_BYTES && self.flush.is_none() {
+            (self.flush, self.gathered) = (Some(self.upkeep.spawn("history", Upkeep::flush)?), 0);
         }
         Ok(())
     }
 
     fn clear(&mut self) -> io::Result<()> {
-        self.finish_flush()?;
-        let mut layers = self.reader.layers();
-        let stored = layers.stored.cleared()?;
-        *layers = Layers { recent: stored.empty_successor(), flushing: None, stored: Arc::new(stored) };
+        self.stop_upkeep()?;
+        (self.upkeep, self.indexed, self.gathered) = (Upkeep::new(self.reader.clone()), 0, 0);
+        let (_turn, mut layers) = (lock(&self.reader.shared.making_rows), self.reader.layers());
+        *layers = Layers::new(layers.stored.cleared()?);
         Ok(())
     }
 
     fn is_backlogged(&self) -> bool {
-        self.flush.as_ref().is_some_and(|flush| !flush.is_finished())
-            && self.reader.layers().recent.rows.len() >= BACKLOG_BYTES
+        self.gathered >= BACKLOG_BYTES && self.flush.as_ref().is_some_and(|flush| !flush.is_finished())
     }
 
     /// The rows hold the entries again, and the runs their names.
@@ -175,15 +163,7 @@ impl History for HistoryIndex {
     }
 
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
-        let name = self.reader.salt.name_key(key);
-        let Some(offset) = self.reader.locate(name)? else {
-            if self.absent.len() == MAX_ABSENT {
-                self.absent.clear();
-            }
-            self.absent.insert(name);
-            return Ok(None);
-        };
-        Ok(Some(self.reader.known_row(offset)?.entry.value))
+        Ok(self.reader.find(key)?.map(|entry| entry.value))
     }
 
     fn has_owner(&mut self, owner: &str) -> io::Result<bool> {
@@ -198,16 +178,15 @@ impl History for HistoryIndex {
 
 impl HistoryReader {
     pub fn find(&self, key: &EntryKey) -> io::Result<Option<Entry>> {
-        let offset = self.locate(self.salt.name_key(key))?;
-        offset.map(|offset| Ok(self.known_row(offset)?.entry)).transpose()
+        let (name, layers) = (self.salt.name_key(key), self.layers());
+        if let Some(entry) = layers.queued.find(name).or_else(|| layers.taken.as_ref()?.find(name)) {
+            return Ok(Some(entry));
+        }
+        locate(layers, name)?.map(|offset| Ok(self.known_row(offset)?.entry)).transpose()
     }
 
-    /// The offset of the newest row with this name.
     fn locate(&self, name: Name) -> io::Result<Option<u64>> {
-        match self.in_memory(|recent| recent.names.get(&name).copied()) {
-            Ok(offset) => Ok(Some(offset)),
-            Err(stored) => stored.locate(name),
-        }
+        locate(self.whole_layers()?, name)
     }
 
     fn row(&self, offset: u64) -> io::Result<Option<Row>> {
@@ -221,13 +200,32 @@ impl HistoryReader {
         self.row(offset)?.ok_or_else(|| self.layers().stored.damaged())
     }
 
-    /// What `look` finds in memory, or else the files to read. The lock is never held over a read.
     fn in_memory<T>(&self, look: impl Fn(&Recent) -> Option<T>) -> Result<T, Arc<Stored>> {
+        self.layers().look(look)
+    }
+
+    /// With a row for all that was committed before the call.
+    fn whole_layers(&self) -> io::Result<MutexGuard<'_, Layers>> {
         let layers = self.layers();
-        look(&layers.recent).or_else(|| look(layers.flushing.as_ref()?)).ok_or_else(|| layers.stored.clone())
+        if !layers.lacks_rows() {
+            return Ok(layers);
+        }
+        drop(layers);
+        self.make_rows().map(|()| self.layers())
     }
 
     fn layers(&self) -> MutexGuard<'_, Layers> {
-        self.layers.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.shared.layers)
     }
+}
+
+/// The offset of the newest row with this name. The lock is never held over a read.
+fn locate(layers: MutexGuard<'_, Layers>, name: Name) -> io::Result<Option<u64>> {
+    let found = layers.look(|recent| recent.names.get(&name).copied());
+    drop(layers);
+    found.map(Some).or_else(|stored| stored.locate(name))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -30,6 +30,16 @@ impl Recent {
         Self::new(self.end(), self.indexed, self.steps.clone())
     }
 
+    pub fn append(&mut self, successor: Self) {
+        if self.rows.is_empty() {
+            *self = successor;
+            return;
+        }
+        self.rows.extend(successor.rows);
+        self.names.extend(successor.names);
+        (self.indexed, self.steps) = (successor.indexed, successor.steps);
+    }
+
     pub fn rows_from(&self, offset: u64) -> Option<&[u8]> {
         self.rows.get(offset.checked_sub(self.start)? as usize..)
     }

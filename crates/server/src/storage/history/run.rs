@@ -3,10 +3,13 @@
 //! Names are uniform, so each has a home bucket in proportion to its value. One that does not fit there moves on
 //! to the next bucket with room.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +27,10 @@ const _: () = assert!(COUNT_AT < CHECKSUM_AT);
 const BUCKETS_PER_READ: u64 = 128;
 /// One sync at the end of a long merge would fill the disk's queue, which commits share.
 const BUCKETS_PER_SYNC: u64 = 4096;
+/// A smaller run's filter is quick to make again, so it has no file.
+const LEAST_SAVED_NAMES: u64 = 1 << 18;
+/// Freeing a large file's blocks at once would hold up every sync on its file system.
+const BYTES_PER_CUT: u64 = 16 << 20;
 
 /// A name, and the offset of its row.
 pub type Slot = (Name, u64);
@@ -41,6 +48,10 @@ impl Shape {
         format!("run-{}", self.id)
     }
 
+    fn empty_filter(&self) -> Option<Filter> {
+        Filter::new(self.homes * MEAN_SLOTS)
+    }
+
     fn home(&self, name: Name) -> u64 {
         (((name >> 64) * u128::from(self.homes)) >> 64) as u64
     }
@@ -50,24 +61,41 @@ pub struct Run {
     pub shape: Shape,
     salt: Salt,
     file: File,
-    /// Only a run that this process wrote has one, so that a start reads nothing.
-    filter: Option<Filter>,
+    path: PathBuf,
+    filter: OnceLock<Filter>,
 }
 
 impl Run {
     pub fn open(folder: &Path, salt: Salt, shape: Shape) -> io::Result<Self> {
-        let file = File::open(folder.join(shape.file_name()))?;
+        let path = folder.join(shape.file_name());
+        let file = File::options().read(true).write(true).open(&path)?;
         if file.metadata()?.len() != shape.buckets * BUCKET_BYTES as u64 {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let run = Self { shape, salt, file, filter: None };
+        let run = Self { shape, salt, file, path, filter: OnceLock::new() };
         // So that a file of another index is found at the start.
         run.read_buckets(shape.buckets - 1, &mut Vec::new())?;
         Ok(run)
     }
 
+    /// Makes one run of the `newest` slots and of `older` runs, which come newest first.
+    pub fn merge(
+        folder: &Path,
+        identity: (Salt, u64),
+        newest: Vec<Slot>,
+        older: &[Arc<Self>],
+        is_stopping: &AtomicBool,
+    ) -> io::Result<Self> {
+        let most = newest.len() as u64 + older.iter().map(|run| run.shape.names).sum::<u64>();
+        let mut slots: Box<dyn Iterator<Item = io::Result<Slot>>> = Box::new(newest.into_iter().map(Ok));
+        for run in older {
+            slots = Box::new(merge(slots, run.slots(is_stopping)));
+        }
+        Self::write(folder, identity, most, slots)
+    }
+
     /// Writes and syncs at most `most` slots, which come in order.
-    pub fn write(
+    fn write(
         folder: &Path,
         (salt, id): (Salt, u64),
         most: u64,
@@ -75,7 +103,7 @@ impl Run {
     ) -> io::Result<Self> {
         let mut shape = Shape { id, names: 0, homes: most.div_ceil(MEAN_SLOTS), buckets: 0 };
         let mut file = BufWriter::with_capacity(1 << 16, File::create(folder.join(shape.file_name()))?);
-        let (mut bucket, mut filter) = (Vec::with_capacity(SLOTS), Filter::new(most));
+        let (mut bucket, mut filter) = (Vec::with_capacity(SLOTS), shape.empty_filter());
         for slot in slots {
             let slot = slot?;
             while bucket.len() == SLOTS || shape.buckets < shape.home(slot.0) {
@@ -92,11 +120,58 @@ impl Run {
         file.write_all(&encode(bucket.drain(..), salt.seed(id, shape.buckets)))?;
         shape.buckets += 1;
         file.into_inner()?.sync_data()?;
-        Ok(Self { filter, ..Self::open(folder, salt, shape)? })
+        let run = Self::open(folder, salt, shape)?;
+        filter.map_or(Ok(()), |filter| run.keep_filter(filter)).map(|()| run)
+    }
+
+    /// From its file, or else from the run.
+    pub fn load_filter(&self, is_stopping: &AtomicBool) -> io::Result<()> {
+        let (None, Some(mut filter)) = (self.filter.get(), self.shape.empty_filter()) else { return Ok(()) };
+        if filter.load(&self.filter_path(), self.filter_seed()) {
+            self.filter.get_or_init(|| filter);
+            return Ok(());
+        }
+        self.slots(is_stopping).try_for_each(|slot| slot.map(|(name, _)| filter.add(name)))?;
+        self.keep_filter(filter)
+    }
+
+    fn keep_filter(&self, filter: Filter) -> io::Result<()> {
+        let filter = self.filter.get_or_init(|| filter);
+        if self.shape.names < LEAST_SAVED_NAMES {
+            return Ok(());
+        }
+        filter.save(&self.filter_path(), self.filter_seed())
+    }
+
+    fn filter_path(&self) -> PathBuf {
+        self.path.with_extension("filter")
+    }
+
+    /// As for a bucket that the run does not have, and that depends on its size.
+    fn filter_seed(&self) -> u32 {
+        self.salt.seed(self.shape.id, !self.shape.names)
+    }
+
+    pub fn remove(self: Arc<Self>) -> io::Result<()> {
+        fs::remove_file(self.filter_path()).ok();
+        fs::remove_file(&self.path)?;
+        // A reader may still have it.
+        let Some(run) = Arc::into_inner(self) else { return Ok(()) };
+        let cuts = 1..=run.shape.buckets * BUCKET_BYTES as u64 / BYTES_PER_CUT;
+        cuts.rev().try_for_each(|cut| run.file.set_len(cut * BYTES_PER_CUT).and(run.file.sync_data()))
+    }
+
+    pub fn prefetch(&self, name: Name) {
+        self.filter.get().inspect(|filter| filter.prefetch(name));
+    }
+
+    /// It reads nothing.
+    pub fn may_have(&self, name: Name) -> bool {
+        !self.filter.get().is_some_and(|filter| filter.lacks(name))
     }
 
     pub fn locate(&self, name: Name) -> io::Result<Option<u64>> {
-        if self.filter.as_ref().is_some_and(|filter| filter.lacks(name)) {
+        if !self.may_have(name) {
             return Ok(None);
         }
         for index in self.shape.home(name)..self.shape.buckets {
@@ -114,10 +189,11 @@ impl Run {
     }
 
     /// Every slot, in order.
-    pub fn slots(&self) -> impl Iterator<Item = io::Result<Slot>> {
+    fn slots(&self, is_stopping: &AtomicBool) -> impl Iterator<Item = io::Result<Slot>> {
         (0..self.shape.buckets).step_by(BUCKETS_PER_READ as usize).flat_map(|first| {
-            let mut slots = Vec::new();
-            let failure = self.read_buckets(first, &mut slots).err();
+            let mut slots = Vec::with_capacity(BUCKETS_PER_READ as usize * SLOTS);
+            let stop = is_stopping.load(Relaxed).then(|| io::ErrorKind::Interrupted.into());
+            let failure = stop.or_else(|| self.read_buckets(first, &mut slots).err());
             slots.into_iter().map(Ok).chain(failure.map(Err))
         })
     }
@@ -155,7 +231,7 @@ fn decode(bucket: &[u8; BUCKET_BYTES], seed: u32) -> io::Result<impl Iterator<It
 }
 
 /// Two ordered sequences as one. Where both have a name, `newer` wins.
-pub fn merge(
+fn merge(
     newer: impl Iterator<Item = io::Result<Slot>>,
     older: impl Iterator<Item = io::Result<Slot>>,
 ) -> impl Iterator<Item = io::Result<Slot>> {

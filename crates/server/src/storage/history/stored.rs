@@ -10,13 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::recent::Recent;
 use super::row::{HEADER_BYTES, Name, Row, Salt, checked_length, decode_checked, encode_checked};
-use super::run::{Run, Shape, Slot, merge};
+use super::run::{Run, Shape};
 use super::steps::Steps;
 use crate::storage::files::sync_folder;
 
 const VERSION: u8 = 2;
-/// Each run is this many times as large as the one before. More makes misses cheaper and flushes dearer.
-const GROWTH: u64 = 4;
 const MANIFEST: &str = "manifest";
 const DAMAGED: &str = "damaged";
 const ROWS: &str = "rows";
@@ -32,16 +30,16 @@ struct Manifest {
     salt: Salt,
     indexed: u64,
     rows_bytes: u64,
-    /// Newest and smallest first.
+    /// Newest first, which is by falling id.
     runs: Vec<Shape>,
     steps: Steps,
 }
 
 pub struct Stored {
-    folder: PathBuf,
+    pub folder: PathBuf,
     manifest: Manifest,
     rows: Arc<File>,
-    runs: Vec<Arc<Run>>,
+    pub runs: Vec<Arc<Run>>,
 }
 
 impl Stored {
@@ -99,6 +97,7 @@ impl Stored {
     }
 
     pub fn locate(&self, name: Name) -> io::Result<Option<u64>> {
+        self.runs.iter().for_each(|run| run.prefetch(name));
         let found = self.runs.iter().find_map(|run| run.locate(name).transpose());
         found.transpose().map_err(|error| self.note_damage(error))
     }
@@ -136,46 +135,29 @@ impl Stored {
         noted.err().unwrap_or_else(|| io::Error::new(io::ErrorKind::InvalidData, DAMAGE_NOTED))
     }
 
-    fn note_damage(&self, error: io::Error) -> io::Error {
+    pub fn note_damage(&self, error: io::Error) -> io::Error {
         if tallow_journal::is_damage(&error) { self.damaged() } else { error }
     }
 
-    /// Writes `recent`, and returns the index that includes it.
-    pub fn extend(&self, recent: &Recent) -> io::Result<Self> {
+    pub fn write_rows(&self, recent: &Recent) -> io::Result<()> {
         self.rows.write_all_at(&recent.rows, recent.start)?;
-        self.rows.sync_data()?;
-        let runs = self.merge_runs(recent).map_err(|error| self.note_damage(error))?;
-        let shapes = runs.iter().map(|run| run.shape).collect();
-        let manifest = Manifest {
-            salt: self.salt(),
-            indexed: recent.indexed,
-            rows_bytes: recent.end(),
-            runs: shapes,
-            steps: recent.steps.clone(),
-        };
-        let extended = Self { folder: self.folder.clone(), manifest, rows: self.rows.clone(), runs };
-        extended.write_manifest()?;
-        extended.remove_unused_runs()?;
-        Ok(extended)
+        self.rows.sync_data()
     }
 
-    /// Makes one run of the recent names and of every run that is not much larger.
-    fn merge_runs(&self, recent: &Recent) -> io::Result<Vec<Arc<Run>>> {
-        let mut newest: Vec<Slot> = recent.names.iter().map(|(name, offset)| (*name, *offset)).collect();
-        newest.sort_unstable();
-        let mut count = newest.len() as u64;
-        let mut slots: Box<dyn Iterator<Item = io::Result<Slot>>> = Box::new(newest.into_iter().map(Ok));
-        let mut older = self.runs.iter().peekable();
-        while let Some(run) = older.next_if(|run| run.shape.names < count * GROWTH) {
-            count += run.shape.names;
-            slots = Box::new(merge(slots, run.slots()));
-        }
-        let id = self.runs.first().map_or(0, |run| run.shape.id + 1);
-        let merged = Arc::new(Run::write(&self.folder, (self.salt(), id), count, slots)?);
-        Ok([merged].into_iter().chain(older.cloned()).collect())
+    pub fn note_rows(&mut self, written: &Recent) {
+        let Manifest { indexed, rows_bytes, steps, .. } = &mut self.manifest;
+        (*indexed, *rows_bytes, *steps) = (written.indexed, written.end(), written.steps.clone());
     }
 
-    fn write_manifest(&self) -> io::Result<()> {
+    pub fn with_run(&self, merged: Run, replaced: &[Arc<Run>]) -> Self {
+        let mut runs = self.runs.clone();
+        runs.retain(|run| replaced.iter().all(|old| old.shape.id != run.shape.id));
+        runs.insert(runs.partition_point(|run| run.shape.id > merged.shape.id), Arc::new(merged));
+        let manifest = Manifest { runs: runs.iter().map(|run| run.shape).collect(), ..self.manifest.clone() };
+        Self { folder: self.folder.clone(), manifest, rows: self.rows.clone(), runs }
+    }
+
+    pub fn write_manifest(&self) -> io::Result<()> {
         let draft = self.folder.join("manifest-draft");
         let mut file = File::create(&draft)?;
         file.write_all(&[&[VERSION][..], &encode_checked(&self.manifest, 0)].concat())?;
@@ -187,7 +169,8 @@ impl Stored {
     fn remove_unused_runs(&self) -> io::Result<()> {
         for file in fs::read_dir(&self.folder)? {
             let name = file?.file_name().to_string_lossy().into_owned();
-            if name.starts_with("run-") && self.runs.iter().all(|run| run.shape.file_name() != name) {
+            let stem = name.trim_end_matches(".filter");
+            if stem.starts_with("run-") && self.runs.iter().all(|run| run.shape.file_name() != stem) {
                 fs::remove_file(self.folder.join(name))?;
             }
         }

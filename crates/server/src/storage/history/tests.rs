@@ -4,6 +4,8 @@ use tallow_wire::WallTime;
 
 use super::*;
 
+mod size;
+
 const OWNERS: [&str; 3] = ["ana", "bo", "cy"];
 /// Enough for several flushes and merges.
 const COUNT: u64 = 40_000;
@@ -150,7 +152,7 @@ fn a_read_that_fails_has_the_next_start_build_the_index_again() {
 
 fn followed(reader: &HistoryReader, mut place: u64, owner: Option<&str>) -> Vec<(Entry, u64)> {
     let mut entries = Vec::new();
-    while place < reader.end() {
+    while place < reader.end().unwrap() {
         let stretch = reader.after(place, owner).unwrap();
         entries.extend(stretch.entries);
         place = stretch.next;
@@ -172,7 +174,7 @@ fn a_follower_gets_each_entry_once_at_places_that_outlast_the_index() {
             followed(&rebuilt, place, Some("bo")).iter().eq(rest.iter().filter(|(e, _)| e.owner == "bo"))
         );
     }
-    for place in [1, first.end() - 1, first.end() + 1, u64::MAX] {
+    for place in [1, first.end().unwrap() - 1, first.end().unwrap() + 1, u64::MAX] {
         assert_eq!(first.after(place, Some("bo")).unwrap_err().kind(), io::ErrorKind::InvalidInput);
     }
 }
