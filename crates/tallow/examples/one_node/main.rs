@@ -20,7 +20,7 @@ use tallow_engine::Status;
 use tallow_server::api::Client;
 use tokio::time::sleep;
 
-use process::{Cpus, Started, Usage, mib_in, pin};
+use process::{Cpus, Started, Usage, keep_cold, mib_in, pin};
 use senders::{Role, Senders, Shape};
 
 const WARM_UP: Duration = Duration::from_secs(2);
@@ -49,6 +49,9 @@ struct Options {
     /// Kill the node under load and start it again, when it has forwarded each of these numbers of packets
     #[arg(long, value_delimiter = ',')]
     restart_after: Vec<u64>,
+    /// Keep the index of the node's history out of the page cache
+    #[arg(long)]
+    cold: bool,
 }
 
 /// The part of a status that every release has.
@@ -172,6 +175,10 @@ async fn main() -> anyhow::Result<()> {
     let api = Client::new(&listed.api, &listed.admin_token)?;
     let mut node = Subject { tallow, config, api, pid, cpus: cpus.node, role, restarted: None, earlier: 0 };
     pin(pid, &node.cpus)?;
+    if options.cold {
+        let index = node.config.with_file_name("data/history");
+        std::thread::spawn(move || keep_cold(&index));
+    }
 
     let senders = Senders::start(&listing, role, options.shape)?;
     for packets in options.restart_after {

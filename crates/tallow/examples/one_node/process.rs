@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use rustix::fs::{Advice, fadvise};
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity};
 
+const COLD_EVERY: Duration = Duration::from_millis(100);
 const MIB: f64 = (1 << 20) as f64;
 
 /// A child that is stopped when this is dropped.
@@ -89,6 +92,17 @@ impl Usage {
             thread_s: BTreeMap::new(),
         };
         Ok((usage, name.into()))
+    }
+}
+
+/// Keeps a folder's files out of the page cache, as if they were far larger than the memory.
+pub fn keep_cold(folder: &Path) -> ! {
+    loop {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        for file in entries.flat_map(|entry| fs::File::open(entry.path())) {
+            fadvise(file, 0, None, Advice::DontNeed).ok();
+        }
+        std::thread::sleep(COLD_EVERY);
     }
 }
 
