@@ -53,6 +53,11 @@ pub enum Event {
     },
     /// This node has used up its loss budget, so it converts nothing.
     LossLimit,
+    /// Firm quotes and returns have lost half of their budget. They stop before all of it is gone.
+    BudgetLow {
+        method: Method,
+        lost: Total,
+    },
     /// The peer has captured more than it is owed.
     Drift {
         peer: PublicKey,

@@ -6,7 +6,8 @@ use tallow_wire::{NodeId, WallTime};
 use utoipa::ToSchema;
 use utoipa::openapi::{RefOr, Schema};
 
-pub(crate) const PAST_COVER: &str = "the market has moved past the firm quote's cover";
+pub(crate) const PAST_COVER: &str =
+    "the price or the relays' fees have moved past what the firm quote covers";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

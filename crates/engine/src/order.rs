@@ -27,7 +27,7 @@ pub struct Order {
     /// The largest part. Without it, parts are as large as the route allows.
     pub packet: Option<Amount>,
     pub memo: String,
-    /// No attempt starts later than this many seconds after the payment was accepted.
+    /// No attempt starts later than this many seconds after the payment was accepted, or an atomic one's last piece arrived.
     pub timeout_s: u32,
     /// The quote whose fee applies.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -10,6 +10,7 @@ use tallow_money::{Method, Name, Signed, Total};
 
 use super::Key;
 use crate::business::{Budget, BudgetTerms};
+use crate::event::Event;
 use crate::recount::{Checked, Recount, agree};
 use crate::store::Record;
 
@@ -20,6 +21,7 @@ pub(crate) struct Budgets {
     /// The covers, and what the payments that have them have gained so far. Neither is journalled here.
     open: BTreeMap<Method, (Total, Signed)>,
     by_account: BTreeMap<Key, Total>,
+    pub notices: Vec<Event>,
 }
 
 impl Budgets {
@@ -68,6 +70,9 @@ impl Budgets {
     pub fn count(&mut self, cx: &mut Context<'_>, method: Method, gain: Signed) {
         let (terms, before) = self.terms[&method];
         let lost = above_zero(Signed::from(before) - gain);
+        if before + before < terms.amount && terms.amount <= lost + lost {
+            self.notices.push(Event::BudgetLow { method, lost });
+        }
         if lost != before {
             self.set(cx, method, terms, lost);
         }

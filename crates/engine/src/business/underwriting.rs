@@ -75,6 +75,9 @@ pub struct FirmQuote {
     pub cover_ppm: Ppm,
     /// `amount` is not reserved in the account.
     pub unfunded: bool,
+    /// What the relays on the quoted route take together.
+    #[serde(skip)]
+    pub(crate) route_fee: Ppm,
 }
 
 impl BudgetTerms {

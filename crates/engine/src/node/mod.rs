@@ -494,6 +494,7 @@ impl Machine for Node {
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
         self.accounts.end_round(cx, &self.settings.accounts);
         self.audit(cx);
+        self.events.append(&mut self.accounts.budgets.notices);
 
         // They confirm nothing, and are wanted most while nothing commits.
         for event in std::mem::take(&mut self.events) {

@@ -6,18 +6,19 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Name, Ppm, Round, Signed, Total};
 use tallow_wire::WallTime;
 
-use super::fees::left_after;
+use super::fees::{combined, left_after};
 use super::host::Host;
 use super::table::{Entry, Share};
 use super::{Payments, Progress};
 use crate::accounts::Cause;
 use crate::business::Earnings;
 use crate::history::{Payment, PaymentState};
-use crate::order::Order;
+use crate::order::{DEFAULT_SLIPPAGE, Order};
 use crate::refusal::Refusal;
 use crate::store::{Cover, Party, Record, Recourse, Side};
 
 const LIFETIME: Duration = Duration::from_secs(86_400);
+const CRUMB: u128 = 10_000;
 
 impl Entry for Recourse {
     fn record(key: EntryKey, entry: Option<Self>) -> Record<'static> {
@@ -98,6 +99,11 @@ impl Progress {
         cover.map_or(Total::ZERO, |cover| cover.amount)
     }
 
+    /// Its rounding would look like a false price, and it is too little to be worth a lie.
+    pub(super) fn lacks_only_a_crumb(&self) -> bool {
+        self.lacking().is_some_and(|lacking| lacking.0 < self.payment.delivered.0 / CRUMB)
+    }
+
     /// The part of `sent` that the account has paid.
     pub(super) fn charged(&self) -> Total {
         self.payment.sent.min(self.net_amount())
@@ -137,6 +143,7 @@ impl Payments {
         let cover = match order.firm_quote().and_then(|key| self.remittances.quotes.get(&key)) {
             // The market may have moved past the quote's own cover.
             Some(quote) => {
+                progress.max_fee = Some(combined([quote.route_fee, DEFAULT_SLIPPAGE]));
                 let first = quote.share().cover;
                 let second =
                     Some(first).filter(|it| host.parts.accounts.budgets.has_room(account, from, *it));

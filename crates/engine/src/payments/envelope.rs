@@ -63,7 +63,7 @@ pub(super) struct Terms {
 pub(super) struct Pieces {
     /// The least that they bring together.
     pub total: Total,
-    /// For how long they may keep coming. It is no date, so the two ends' clocks need not agree.
+    /// How long the next may take. It is no date, so the two ends' clocks need not agree.
     pub timeout_s: u32,
 }
 

@@ -36,7 +36,7 @@ impl Host<'_> {
         cx: &Context<'_>,
         shipment: &Shipment<'_>,
         wanted: Total,
-        window: Total,
+        (window, is_striped): (Total, bool),
     ) -> Result<Plan, Stuck> {
         let whole = Shipment { divisible: false, unbegun: None, ..*shipment };
         if !shipment.divisible {
@@ -48,8 +48,10 @@ impl Host<'_> {
             Some(Err(unpriced @ Stuck::Unpriced(..))) => return Err(unpriced),
             other => other,
         };
-        // At most half, so that what is left for the last bundle is never a crumb.
-        let (value, unbegun) = (Total(needed.0.div_ceil(2)).min(window), shipment.unbegun.and(Some(needed)));
+        // At most half, so that what is left for the last bundle is never a crumb. Routes cut stripes evenly themselves.
+        let is_too_large = is_striped && matches!(at_once, Some(Err(Stuck::ForGood(_))));
+        let value = if is_too_large { needed } else { Total(needed.0.div_ceil(2)).min(window) };
+        let unbegun = shipment.unbegun.and(Some(needed));
         match (self.plan(cx, &Shipment { value, unbegun, ..*shipment }), at_once) {
             // Pieces may cost more than it is allowed, where one bundle only has to wait.
             (Err(Stuck::ForGood(_)), Some(Err(busy @ (Stuck::ForNow(_) | Stuck::AtFirstLane(..))))) => {

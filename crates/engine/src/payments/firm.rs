@@ -8,7 +8,7 @@ use tallow_wire::WallTime;
 
 use super::Payments;
 use super::cover::share_of;
-use super::fees::left_after;
+use super::fees::{fee_of, left_after};
 use super::host::Host;
 use super::plan::Plan;
 use super::table::{Entry, Share};
@@ -161,6 +161,7 @@ impl Payments {
             id: QuoteId { tariff, minimum: delivered, is_exact: true, expires_at, seal, is_firm: true },
             rate: delivered.scale(Total::whole(1), amount - fee, Round::Down).ok_or_else(too_much)?,
             cover_ppm: terms.cover_ppm,
+            route_fee: fee_of(&plan.path),
             account,
             key,
             from,

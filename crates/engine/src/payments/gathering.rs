@@ -19,6 +19,8 @@ use crate::history::{Activity, Receipt};
 use crate::request::MAX_TIMEOUT_S;
 use crate::store::{Gathering, Party, Record, Return};
 
+/// Each may become a pending payment of the node's own account. A source has no more of them than it leaves free.
+const PLACES: usize = 65_536;
 /// For a piece that left just before its sender's timeout.
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -53,7 +55,7 @@ impl Payments {
         let (gatherings, returns) = (&self.remittances.gatherings, &self.remittances.returns);
         let needed = match gatherings.get(id) {
             Some(gathering) => delivered.saturating_sub(gathering.room),
-            None if gatherings.has_place(source) && returns.has_place(source) => total.max(delivered),
+            None if gatherings.crowd(source) + returns.crowd(source) < PLACES => total.max(delivered),
             None => {
                 let cause = "too many payments over this lane are still in pieces at the receiver";
                 return Err(Rejection::new(Code::T05_RATE_LIMITED, cause));
@@ -72,12 +74,13 @@ impl Payments {
         credit: Amount,
     ) {
         let Receipt { account, method, delivered: pieces, .. } = receipt;
+        let until = cx.now.wall + Duration::from_secs(timeout_s.into());
+        let until = until.min(receipt.at + Duration::from_secs(MAX_TIMEOUT_S.into())) + GRACE;
         let so_far = self.remittances.gatherings.get(&id).copied().unwrap_or_else(|| {
-            let until = cx.now.wall + Duration::from_secs(timeout_s.min(MAX_TIMEOUT_S).into()) + GRACE;
             let first = Gathering { source, account, method, total, pieces, room: Total::ZERO, until };
             Gathering { room: total.min(self.share_of_room(host, &first)), ..first }
         });
-        let gathering = Gathering { pieces, room: so_far.room.max(pieces), ..so_far };
+        let gathering = Gathering { pieces, room: so_far.room.max(pieces), until, ..so_far };
         self.remittances.gatherings.put(cx, host.parts.accounts, id, gathering);
         host.parts.accounts.book_apart(cx, (id, receipt), credit);
     }

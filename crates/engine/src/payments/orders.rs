@@ -132,7 +132,7 @@ impl Payments {
         self.own_swaps.extend(self.receipt_of_swap(order, &key).map(|receipt| (receipt, key)));
         let timeout = Duration::from_secs(order.timeout_s.into());
         (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
-        sending.give_up_at = cx.now.time + timeout.saturating_sub(cx.now.wall.since(*at));
+        sending.give_up_at = cx.now.time + sending.progress.give_up_on().since(cx.now.wall).min(timeout);
     }
 
     fn receipt_of_swap(&self, order: &Order, key: &EntryKey) -> Option<EntryKey> {

@@ -14,6 +14,7 @@ use crate::history::{News, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
 use crate::origin::Origin;
 use crate::payee::Payee;
+use crate::request::MAX_TIMEOUT_S;
 pub(crate) use crate::store::{Attempt, Progress};
 use crate::store::{Outside, Stripe};
 use crate::switch::MARGIN;
@@ -80,6 +81,7 @@ impl Progress {
             is_disputed,
             is_remittance: false,
             cover: None,
+            max_fee: None,
             recall: None,
         }
     }
@@ -120,6 +122,16 @@ impl Progress {
     /// What the receiver may have taken beyond what the account has paid.
     pub(super) fn doubt(&self) -> Total {
         self.reached.saturating_sub(self.payment.sent)
+    }
+
+    /// When it stops trying. An atomic payment's time counts from its last piece, since to stop it costs a round trip.
+    pub(super) fn give_up_on(&self) -> WallTime {
+        let after = |seconds: u32| self.payment.at + Duration::from_secs(seconds.into());
+        if self.is_gathered() {
+            self.date.min(after(MAX_TIMEOUT_S))
+        } else {
+            after(self.payment.order.timeout_s)
+        }
     }
 
     pub(super) fn is_abandoned(&self) -> bool {
@@ -192,7 +204,7 @@ impl Progress {
                 Some(quote.share(left_after(slippage), left_after(Ppm(0)), Round::Down).min(rounded));
         }
         let (floor, of) = self.rate_floor().unwrap_or((Total::ZERO, self.principal()));
-        let exact = self.lacking().filter(|lacking| plan.delivered.total() >= *lacking);
+        let exact = self.lacking().filter(|lacking| !is_stripe && plan.delivered.total() >= *lacking);
         let at_rate = self.hold_to_rate(plan);
         let share = |round| exact.unwrap_or_else(|| floor.share(plan.value.total(), of, round).max(at_rate));
         let (offset, index) = self.next_stripe().unwrap_or((self.payment.sent, 0));
@@ -206,7 +218,7 @@ impl Progress {
         });
         // What is lacking is unknown once a hop has cut the receiver's total from a Fulfill. A bundle that starts too
         // early is refused, and brings that total back.
-        let offset = if self.lacking().is_some() { self.told } else { offset };
+        let offset = if self.lacking().is_some() && index == 0 { self.told } else { offset };
         let completes = exact.is_some();
         let number = self.payment.attempts;
         let attempt = Attempt {

@@ -1,7 +1,7 @@
 //! What remittances keep beside their payments, and where a payment's life touches that.
 
 use foldhash::HashMap;
-use tallow_journal::Context;
+use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Signed};
 use tallow_wire::{NodeId, Now, Time, earliest};
 
@@ -22,6 +22,8 @@ pub(crate) struct Remittances {
     /// By the payment's key.
     pub recourses: Table<Recourse>,
     pub quotes: Table<Box<FirmQuote>>,
+    /// The key of the pending try of each return that has one.
+    pub(super) tries: HashMap<EntryKey, EntryKey>,
     /// The decimals that receivers have named for their hubs.
     pub(super) decimals: HashMap<(NodeId, Method), u8>,
 }
@@ -62,7 +64,11 @@ impl Remittances {
             order.firm_quote().inspect(|quote| self.quotes.lend(accounts, *quote));
             accounts.budgets.reserve((order.account, order.from), cover.amount, Signed::ZERO);
         }
-        progress.recall.iter().for_each(|recall| self.returns.lend(accounts, recall.id.bytes));
+        if let Some(id) = progress.recall.as_ref().map(|recall| recall.id.bytes) {
+            self.returns.lend(accounts, id);
+            self.returns.put_off(id, self.returns.give_up_at(&id));
+            self.tries.insert(id, order.entry_key());
+        }
     }
 
     pub(super) fn let_go(&mut self, now: Now, accounts: &mut Accounts, progress: &Progress) {
@@ -72,6 +78,7 @@ impl Remittances {
             order.firm_quote().inspect(|quote| self.quotes.take_back(now, accounts, *quote));
         }
         if let Some(recall) = &progress.recall {
+            self.tries.remove(&recall.id.bytes);
             self.returns.take_back(now, accounts, recall.id.bytes);
             self.returns.pause(now.time, recall.id.bytes);
         }
@@ -90,7 +97,10 @@ impl Payments {
             } else if let Some(key) = quotes.pop_due(now) {
                 quotes.remove(cx, host.parts.accounts, key);
             } else if let Some(id) = returns.pop_due(now) {
-                self.ask_minimum(cx, host, id);
+                match self.remittances.tries.get(&id) {
+                    Some(&key) => self.abandon_try(cx, host, id, key),
+                    None => self.ask_minimum(cx, host, id),
+                }
             } else {
                 break;
             }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey};
-use tallow_money::Total;
+use tallow_money::{Amount, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::host::Host;
@@ -40,6 +40,10 @@ impl Entry for Return {
 }
 
 impl Table<Return> {
+    pub(super) fn give_up_at(&self, id: &EntryKey) -> Time {
+        self.since(id) + PATIENCE
+    }
+
     pub(super) fn pause(&mut self, now: Time, id: EntryKey) {
         self.put_off(id, now + (now.since(self.since(&id)) / 4).clamp(PAUSES[0], PAUSES[1]));
     }
@@ -74,14 +78,13 @@ impl Payments {
 
     pub(super) fn ask_minimum(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, id: EntryKey) {
         let back @ Return { origin, method, .. } = *self.remittances.returns.get(&id).expect("it is due");
-        // Books that are not the latest may have a return that was made, or a gathering that was credited.
-        let must_wait = self.is_held || cx.journal.is_restoring() || host.parts.is_draining;
-        let is_old = cx.now.time >= self.remittances.returns.since(&id) + PATIENCE;
-        if !must_wait && is_old && host.parts.accounts.reviews.has_room(own_account(), method) {
+        if self.may_give_up(cx, host, &id) {
             return self.give_up_return(cx, host, id, back);
         }
         let note = Note::Minimum(Recall { id: Id { bytes: id }, ticket: origin.ticket });
-        if must_wait || !self.send_note(cx, host, method, &origin.address(), note, Asker::Return(id)) {
+        if !self.may_return(cx, host)
+            || !self.send_note(cx, host, method, &origin.address(), note, Asker::Return(id))
+        {
             self.remittances.returns.pause(cx.now.time, id);
         }
     }
@@ -110,6 +113,36 @@ impl Payments {
             Box::new(Sending::new(Progress { recall, ..Progress::new(order, None, cx.now.wall) }));
         self.take_on(cx, host, key, &mut sending);
         self.advance(cx, host, key, sending);
+    }
+
+    /// A sender that never closes a try would otherwise keep its place for ever.
+    pub(super) fn abandon_try(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        id: EntryKey,
+        key: EntryKey,
+    ) {
+        let sending = &self.sending[&key];
+        let has_money_out = sending.progress.attempts.iter().any(|attempt| attempt.value > Amount::ZERO);
+        if has_money_out || !sending.is_closing(cx.now.time) || !self.may_give_up(cx, host, &id) {
+            return self.remittances.returns.pause(cx.now.time, id);
+        }
+        let sending = self.sending.remove(&key).expect("just found");
+        self.end(cx, host, key, sending, PaymentState::Abandoned);
+    }
+
+    /// Books that are not the latest may have a return that was made, or a gathering that was credited.
+    fn may_return(&self, cx: &Context<'_>, host: &Host<'_>) -> bool {
+        !(self.is_held || cx.journal.is_restoring() || host.parts.is_draining)
+    }
+
+    fn may_give_up(&self, cx: &Context<'_>, host: &Host<'_>, id: &EntryKey) -> bool {
+        let returns = &self.remittances.returns;
+        let has_room = |back: &Return| host.parts.accounts.reviews.has_room(own_account(), back.method);
+        self.may_return(cx, host)
+            && cx.now.time >= returns.give_up_at(id)
+            && returns.get(id).is_some_and(has_room)
     }
 
     /// A try has ended, and may have cost this much.

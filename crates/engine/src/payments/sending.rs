@@ -6,7 +6,7 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Ppm, Round, Total};
-use tallow_wire::{NodeId, Time, WallTime};
+use tallow_wire::{NodeId, Now, Time, WallTime};
 
 use super::Progress;
 use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
@@ -342,6 +342,15 @@ impl Sending {
         Total(left.div_ceil(left.div_ceil(largest.min(self.window).0.into()).max(1)))
     }
 
+    /// A piece has arrived.
+    pub fn renew_timeout(&mut self, now: Now) {
+        if self.progress.is_gathered() && !self.is_closing(now.time) {
+            let timeout = Duration::from_secs(self.progress.payment.order.timeout_s.into());
+            self.progress.date = self.progress.date.max(now.wall + timeout);
+            self.give_up_at = now.time + self.progress.give_up_on().since(now.wall).min(timeout);
+        }
+    }
+
     /// The next record says so, or a restart would take the answer to its closing for a new cause.
     pub fn give_up(&mut self, now: Time) {
         self.progress.is_stopped = true;
@@ -465,12 +474,15 @@ impl Sending {
             flights: self.flights(),
             slippage: if let Minimum::Slippage(slippage) = order.minimum { Some(slippage) } else { None },
             sets_minimum: payment.minimum.is_none(),
-            is_underwritten: self.progress.subsidy() > Total::ZERO && value > Total::ZERO,
+            is_underwritten: self.progress.subsidy() > Total::ZERO
+                && value > Total::ZERO
+                && !self.progress.lacks_only_a_crumb(),
             is_wide: self.final_rejects > 0,
             own_account: order.to.address().map(|to| to.account).filter(|to| *to == order.account),
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),
             max_fee: match (order.minimum, lowest_fee) {
                 (Minimum::Slippage(slippage), Some(fee)) if value > Total::ZERO => combined([fee, slippage]),
+                _ if let Some(fee) = self.progress.max_fee.filter(|_| value > Total::ZERO) => fee,
                 _ => Ppm::WHOLE,
             },
         }

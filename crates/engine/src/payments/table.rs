@@ -112,7 +112,12 @@ impl<T: Entry> Table<T> {
     }
 
     pub fn has_place(&self, holder: Party) -> bool {
-        self.places.get(&holder).copied().unwrap_or(0) + self.slots.len() < PLACES
+        self.crowd(holder) < PLACES
+    }
+
+    /// All entries, with the holder's counted twice.
+    pub fn crowd(&self, holder: Party) -> usize {
+        self.places.get(&holder).copied().unwrap_or(0) + self.slots.len()
     }
 
     pub fn promised(&self, holder: Party, balance: (Name, Method)) -> Total {

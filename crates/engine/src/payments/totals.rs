@@ -29,7 +29,7 @@ impl Progress {
         if self.worst_rate.is_none() || self.outside.is_some() || least < self.at_worst_rate(value) {
             self.worst_rate = Some((least, value));
         }
-        self.at_worst_rate(value)
+        if self.is_gathered() { least } else { self.at_worst_rate(value) }
     }
 
     pub(super) fn at_worst_rate(&self, value: Total) -> Total {
@@ -51,9 +51,11 @@ impl Progress {
 
     /// The attempt has been fulfilled, and is about to be added to `sent`.
     pub(super) fn count_fulfilled(&mut self, attempt: &Attempt) {
+        let taken = self.payment.sent + attempt.value;
         let proven = match self.payment.order.exact() {
             Some(exact) if attempt.completes => exact,
-            _ => self.least_after(attempt.value.total(), self.payment.sent + attempt.value, Round::Down),
+            // Another stripe's answer may have counted it already.
+            _ => self.least_after(taken.saturating_sub(self.told.max(self.payment.sent)), taken, Round::Down),
         };
         self.payment.delivered = self.payment.delivered.max(proven);
     }
@@ -78,7 +80,9 @@ impl Progress {
         }
         let unproven = taken.saturating_sub(self.told.max(self.payment.sent));
         let proven = self.least_after(unproven, taken, Round::Down).max(self.payment.delivered);
-        self.worst_rate.take_if(|_| taken > self.told);
+        // Stripes that left at an earlier rate may yet arrive.
+        let has_moved_on = taken > self.told && !self.is_gathered();
+        self.worst_rate.take_if(|_| has_moved_on);
         (self.told, self.payment.delivered, self.payment.packets) =
             (taken, tally.delivered.max(proven), tally.packets);
     }

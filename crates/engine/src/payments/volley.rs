@@ -65,7 +65,10 @@ impl Payments {
         // More bundles are no help to a hop that is busy, and an outside receiver takes one packet at a time.
         let may_stripe =
             sending.progress.outside.is_none() && !sending.met_busy && !plan.path.steps.is_empty();
-        let may_stripe = may_stripe && sending.progress.payment.order.exact().is_none();
+        let may_stripe = may_stripe
+            && sending
+                .wanted()
+                .is_none_or(|wanted| sending.may_stripe_exact() && plan.delivered.total() < wanted);
         let is_striped =
             may_stripe && plan.value > Amount::ZERO && plan.value.total() < sending.progress.unsent();
         self.send_piece(cx, host, key, sending, (plan, lowest_fee), is_striped)?;
@@ -170,13 +173,14 @@ impl Payments {
         let taken_lanes = self.taken_lanes(sending);
         let (shipment, unsent) =
             (sending.shipment(cx.now.time, lowest_fee, &taken_lanes), sending.progress.unsent());
-        if let Some(wanted) = sending.progress.lacking().filter(|_| shipment.value > Total::ZERO) {
-            let unbegun = (sending.progress.payment.sent == Total::ZERO).then_some(unsent);
+        if let Some(wanted) = sending.wanted().filter(|_| shipment.value > Total::ZERO) {
+            let unbegun =
+                (sending.progress.payment.sent == Total::ZERO && !sending.is_flying()).then_some(unsent);
             return host.plan_toward(
                 cx,
                 &Shipment { value: unsent, unbegun, ..shipment },
                 wanted,
-                sending.window.total(),
+                (sending.window.total(), sending.may_stripe_exact()),
             );
         }
         let planned = host.plan(cx, &shipment);
@@ -307,6 +311,18 @@ impl Payments {
 }
 
 impl Sending {
+    /// What an exact amount will still lack, if its flights arrive as planned.
+    fn wanted(&self) -> Option<Total> {
+        let planned =
+            |flight: &Flight| flight.plan.as_ref().map_or(Total::MAX, |plan| plan.delivered.total());
+        Some(self.flights().iter().map(planned).fold(self.progress.lacking()?, Total::saturating_sub))
+    }
+
+    /// Stripes may miss an exact amount by a crumb, which a receiver that gathers them shows to nobody. They need its total.
+    fn may_stripe_exact(&self) -> bool {
+        self.progress.is_gathered() && self.progress.told >= self.progress.payment.sent
+    }
+
     /// A packet that waits for its next hop gets an outcome.
     pub(super) fn stop_asking(&self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         self.flights().iter().for_each(|flight| host.switch.stop_asking(cx, &mut host.parts, flight.id));
@@ -316,6 +332,7 @@ impl Sending {
 fn may_add_stripe(sending: &Sending) -> bool {
     sending.flights().len() < MAX_STRIPES
         && sending.progress.unsent() > Total::ZERO
+        && sending.wanted().is_none_or(|wanted| wanted > Total::ZERO && sending.may_stripe_exact())
         && sending.progress.next_stripe().is_some_and(|(_, index)| index < STRIPES_PER_VOLLEY)
 }
 

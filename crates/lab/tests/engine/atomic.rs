@@ -4,11 +4,13 @@ use tallow_engine::business::{
     Budget, BudgetTerms, FeeSchedule, FirmOrder, FirmQuote, Fixed, InvoiceState, Request as Business, Review,
     ReviewState, USUAL_COVER, USUAL_MARGIN, WayBack,
 };
+use tallow_engine::frame::{Frame, Rejection};
 use tallow_engine::prices::{Adjustment, MakerSettings};
 use tallow_engine::{
-    Account, Address, BalanceView, Change, Engine, Limits, Minimum, Mode, Order, Payment, PaymentState,
-    Refusal, Reply, Request, own_account,
+    Account, Address, BalanceView, Change, Engine, Event, Limits, Minimum, Mode, Order, Output, Payment,
+    PaymentState, Refusal, Reply, Request, own_account,
 };
+use tallow_ilp::Code;
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
@@ -53,6 +55,18 @@ fn restored(payment: &Payment) -> Total {
 
 impl Corridor {
     fn new(seed: u64, budget: u64) -> Self {
+        Self::with(seed, budget, |layout| layout)
+    }
+
+    /// Each link, mirror and hub is 10 to 20 ms away.
+    fn far(seed: u64) -> Self {
+        Self::with(seed, 10_000, |mut layout| {
+            layout.hardware.delay = SECOND / 100;
+            layout
+        })
+    }
+
+    fn with(seed: u64, budget: u64, change: impl FnOnce(Layout) -> Layout) -> Self {
         let mut layout = Layout::new(&[(0, 1), (0, 2), (0, 3), (1, 4), (2, 4), (3, 4), (4, 5)]);
         for (node, peer) in [(MAKER, RECEIVER), (RECEIVER, MAKER)] {
             let peer = layout.settings[node].peers.get_mut(&Process::Node(peer).name()).unwrap();
@@ -70,7 +84,7 @@ impl Corridor {
         layout.settings[MAKER].maker = Some(MakerSettings { band_ppm: Ppm(300_000), ..maker });
         layout.settings[0].trusted_makers.insert(Rig::address(MAKER).node);
         layout.funds = Rig::FUNDS + Rig::FUNDS;
-        let mut corridor = Self { rig: layout.start(seed), price: "1.25" };
+        let mut corridor = Self { rig: change(layout).start(seed), price: "1.25" };
         corridor
             .rig
             .ask(0, Request::Change(Change::Account(till(), Some(Account::new(Rig::method(), "till")))))
@@ -489,6 +503,92 @@ fn a_customer_who_pays_only_the_quotes_that_favour_it_costs_at_most_the_budget()
     }
     let lost = corridor.budget().lost;
     assert!(paid > 5 && lost <= sum("50") && corridor.underwriting() == -lost, "{paid} cost {lost}");
+    let is_notice = |(_, output): &&(usize, Output)| matches!(output, Output::Event(Event::BudgetLow { .. }));
+    assert_eq!(corridor.rig.outputs.iter().filter(is_notice).count(), 1);
     corridor.ask(0, Business::RenewBudget(method)).unwrap();
     corridor.quote("q", Fixed::Paid(sum("200"))).unwrap();
+}
+
+#[test]
+fn a_firm_quote_goes_side_by_side_and_for_as_long_as_its_pieces_arrive() {
+    let took = |amount, is_firm| {
+        let mut corridor = Corridor::far(14);
+        let quote = corridor.quote("q", Fixed::Paid(Total::whole(amount))).unwrap();
+        let order = if is_firm { paying("p", &quote) } else { atomic("p", amount) };
+        let payment = corridor.pay(&Order { timeout_s: 2, ..order });
+        assert_eq!(payment.state, PaymentState::Complete);
+        payment.ended_at.unwrap().since(payment.at)
+    };
+    assert!(took(1_200, true) < took(1_200, false) * 3 / 2);
+    assert!(took(150_000, false) > 33 * SECOND);
+}
+
+#[test]
+fn no_relay_makes_a_firm_quote_arrive_short_or_twice() {
+    let lies: [fn(&mut Frame<'_>) -> bool; 3] = [
+        |frame| {
+            if let Frame::Fulfill(id, ..) = frame {
+                *frame = Frame::Reject(*id, Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "no"));
+            }
+            true
+        },
+        |frame| {
+            if let Frame::Fulfill(_, _, proofs) = frame {
+                proofs.iter_mut().for_each(|proof| proof.data = &[]);
+            }
+            true
+        },
+        // It leaves a crumb lacking.
+        |frame| {
+            if let Frame::Prepare(bundle) = frame {
+                bundle.parts[0].amount.0 = bundle.parts[0].amount.0.saturating_sub(3);
+            }
+            true
+        },
+    ];
+    for (lie, liar) in lies.into_iter().flat_map(|lie| [1, 2, 3].map(|liar| (lie, liar))) {
+        for amount in ["1200", "4000"] {
+            let mut corridor = Corridor::with(15, 1_000, |layout| layout.layer(liar, move || Tamper(lie)));
+            let quote = corridor.quote("q", Fixed::Paid(sum(amount))).unwrap();
+            let payment = corridor.pay(&paying("p", &quote));
+            assert_eq!(
+                (payment.state, corridor.got()),
+                (PaymentState::Complete, quote.delivered),
+                "{payment:?}"
+            );
+            assert!(corridor.underwriting().0 > (quote.amount.0 * 4 / 1_000) as i128, "{payment:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dear_relay_does_not_get_the_cover() {
+    let mut corridor = Corridor::with(16, 1_000, |mut layout| {
+        layout.settings[3].fee_ppm = Ppm(15_000);
+        layout
+    });
+    let quote = corridor.quote("q", Fixed::Paid(sum("200"))).unwrap();
+    [1, 2].into_iter().for_each(|relay| corridor.rig.kill(Process::Node(relay), Disk::Kept));
+    corridor.run(1);
+    assert_eq!(corridor.pay(&Order { timeout_s: 2, ..paying("p", &quote) }).state, PaymentState::Failed);
+}
+
+#[test]
+fn a_sender_that_never_closes_a_return_keeps_its_place_for_an_hour() {
+    let mut corridor = Corridor::new(17, 0);
+    corridor.stop_at(&Order { timeout_s: 3, ..atomic("big", 10_000) }, 6_000);
+    corridor.resume();
+    while corridor.balance(0, own_account(), Rig::method()) == Total::ZERO {
+        price_the_euro_at(&mut corridor.rig, MAKER, corridor.price);
+    }
+    corridor.rig.kill(Process::Node(0), Disk::Kept);
+    corridor.run(40);
+    assert_eq!(status(&mut corridor.rig, RECEIVER).pending_payments, 1);
+    corridor.rig.mesh.jump(3_600 * SECOND);
+    corridor.run(1);
+    let [Review { amount, .. }] = corridor.reviews(RECEIVER)[..] else { panic!("no review") };
+    assert_eq!(
+        (status(&mut corridor.rig, RECEIVER).pending_payments, amount),
+        (0, corridor.balance(RECEIVER, own_account(), euros()))
+    );
 }

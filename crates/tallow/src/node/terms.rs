@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use tallow_engine::{Mode, Payment, PaymentState};
-use tallow_money::Ppm;
+use tallow_money::{Ppm, Total};
 use tallow_server::api::{Client, ClientError, NewPayment};
 
 use super::payer::PayerOptions;
@@ -74,12 +74,19 @@ impl Terms {
     pub async fn send(&self, node: &Node, payment: NewPayment) -> Result<Sent, ClientError> {
         let (payment, (client, wait_s)) = (self.apply(payment), self.patient_client(node));
         let path = node.account_path(&format!("/payments?wait_s={wait_s}"));
-        let give_up = Instant::now() + self.timeout() + Duration::from_secs(GRACE_S.into());
+        let patience = self.timeout() + Duration::from_secs(GRACE_S.into());
+        let (mut give_up, mut sent) = (Instant::now() + patience, Total::ZERO);
+        // An atomic payment goes on for as long as its pieces arrive.
+        let mut has_time = |payment: &Payment| {
+            let is_atomic = payment.order.mode == Mode::Atomic;
+            if is_atomic && std::mem::replace(&mut sent, payment.sent) < payment.sent {
+                give_up = Instant::now() + patience;
+            }
+            (is_atomic || self.outlasts_a_request()) && Instant::now() < give_up
+        };
         let mut answer: Result<Payment, _> = client.post(&path, &payment).await;
         // If it cannot be asked again, the last word is that it is pending.
-        while self.outlasts_a_request()
-            && answer.as_ref().is_ok_and(|payment| payment.state == PaymentState::Pending)
-            && Instant::now() < give_up
+        while answer.as_ref().is_ok_and(|payment| payment.state == PaymentState::Pending && has_time(payment))
             && let Ok(later) = client.post(&path, &payment).await
         {
             answer = Ok(later);

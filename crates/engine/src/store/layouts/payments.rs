@@ -115,6 +115,8 @@ layout!(
         #[since(4, None)]
         cover: Option<Box<Cover>>,
         #[since(4, None)]
+        max_fee: Option<Ppm>,
+        #[since(4, None)]
         recall: Option<Box<Recall>>,
     }
 );

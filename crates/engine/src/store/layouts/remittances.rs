@@ -79,5 +79,6 @@ layout!(
         expires_at: WallTime,
         cover_ppm: Ppm,
         unfunded: bool,
+        route_fee: Ppm,
     }
 );

@@ -195,33 +195,23 @@ async fn follow(
     if payment.state == PaymentState::Complete && payment.attempts > 1 {
         stage.count("atomic payments gathered");
     }
-    let give_up = stage.now().max(stage.act.until) + 30 * SECOND;
+    if payment.state == PaymentState::Returning && !stage.is_mild() && !stage.is_over() && stage.once_in(3) {
+        stage.jump(4_000 * SECOND);
+    }
+    let is_patient = !stage.once_in(6);
+    let give_up = if is_patient { stage.now().max(stage.act.until) + 30 * SECOND } else { stage.now() };
     while payment.state == PaymentState::Returning && stage.now() < give_up {
         stage.sleep(SECOND).await;
-        // A jump of time has made it a review.
-        let (own, id) = (own_account(), payment.id.expect("something was sent"));
-        if !is_to_liar
-            && let Ok(Reply::Review(review)) = stage.ask(to.0, Business::Review { account: own, id }).await
-            && review.state == ReviewState::Held
-        {
-            stage
-                .must(
-                    to.0,
-                    Business::Return {
-                        account: own,
-                        id,
-                        amount: None,
-                        way: WayBack::default(),
-                        wait: SECOND,
-                    },
-                )
-                .await?;
-            stage.count("returns begun again");
+        if !is_to_liar {
+            decide(stage, to, &payment).await?;
         }
         payment = read().await?;
     }
     if payment.state == PaymentState::Returning {
-        ensure!(is_to_liar || !stage.must_pass(to.0, node), "nothing kept {payment:?} from coming back");
+        ensure!(
+            !is_patient || is_to_liar || !stage.must_pass(to.0, node),
+            "nothing kept {payment:?} from coming back"
+        );
         let Reply::Awaited(listed, _) =
             stage.must(node, Business::Awaited { after: None, limit: 100 }).await?
         else {
@@ -242,4 +232,28 @@ async fn follow(
         stage.count("customers restored");
     }
     Ok(payment)
+}
+
+/// After an hour a return is a review. The receiver's operator sends it back again, or keeps it.
+async fn decide(stage: &Stage, (node, _): Who, payment: &Payment) -> Result<()> {
+    let (account, id) = (own_account(), payment.id.expect("something was sent"));
+    let Ok(Reply::Review(review)) = stage.ask(node, Business::Review { account, id }).await else {
+        return Ok(());
+    };
+    ensure!(
+        payment.returned.as_ref().is_some_and(|it| review.amount <= it.reached),
+        "{review:?} is of {payment:?}"
+    );
+    if review.state == ReviewState::Held {
+        let mut way = WayBack::default();
+        if stage.once_in(2) {
+            way.to = Some(
+                stage.address(stage.open_account(node, &format!("pocket{}-", payment.order.key)).await?),
+            );
+            stage.count("pieces kept");
+        }
+        stage.must(node, Business::Return { account, id, amount: None, way, wait: SECOND }).await?;
+        stage.count("returns reviewed");
+    }
+    Ok(())
 }
