@@ -5,6 +5,7 @@ tools=$PWD/target/ci-tools
 # A release never changes, so its program is kept between runs.
 releases=${XDG_CACHE_HOME:-$HOME/.cache}/tallow-releases
 export PATH=$tools/bin:$PATH CARGO_INCREMENTAL=0 TALLOW_BIN=$PWD/target/release/tallow
+export TALLOW_WEED=$PWD/target/seaweedfs/bin/weed
 export TALLOW_OLD=$releases/6e2f396 TALLOW_OLD_BIN=$releases/4724764 TALLOW_PREVIOUS=$releases/0873548
 if [ -d ../shared/vectors ]; then
   TALLOW_VECTORS=$(realpath ../shared/vectors)
@@ -21,6 +22,7 @@ install_tools() {
     apt-get install -qq --no-install-recommends "${packages[@]}"
   fi
   command -v cargo-nextest || cargo install --locked cargo-nextest@0.9.143
+  [ -x "$TALLOW_WEED" ] || micromamba create --quiet --yes --prefix "$PWD/target/seaweedfs" -c conda-forge seaweedfs=4.18
   npm ci --prefix tests/browser
   npm ci --prefix tests/interop
   tests/clients/run --install
@@ -68,7 +70,9 @@ upgrade() {
   each "$check" "$check --standbys"
 }
 operators_and_clients() { each "nextest 'binary_id(tallow::operators)' --test-threads 6" "alone tests/clients/run"; }
-interop() { nextest 'binary_id(tallow::interop)'; }
+interop() {
+  each "nextest 'binary_id(tallow::interop)'" "nextest 'binary_id(tallow::operators) & test(/s3/)' --run-ignored only"
+}
 browser() { nextest 'binary_id(tallow::browser)'; }
 logic() {
   each "nextest 'not (binary_id(/^tallow::(lab|promises|operators|interop|browser)$/) | package(tallow-net))'" \

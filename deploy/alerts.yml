@@ -84,6 +84,36 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "An edit of the config of {{ $labels.instance }} is not in force: `tallow reload` says what to run"
+      - alert: TallowNoBackup
+        expr: tallow_has_backup == 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps no backup: run `tallow backup set`"
+      - alert: TallowBackupBehind
+        expr: tallow_backup_up == 0 or tallow_backup_lag_seconds > 15
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The backup's store of {{ $labels.instance }} is down, slow or full: see `tallow status`"
+      - alert: TallowBackupDamaged
+        expr: increase(tallow_backup_objects_lost_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The store of {{ $labels.instance }} has lost or damaged objects: run `tallow backup verify`"
+      - alert: TallowRestoreUnfinished
+        expr: tallow_restoring == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Withdrawals at {{ $labels.instance }} wait for `tallow restore --finish`"
+      - alert: TallowDiskFilling
+        # Mirrors give only their free bytes.
+        expr: tallow_disk_days_left < 30 or predict_linear(tallow_disk_free_bytes[1d], 7 * 86400) < 0
+        for: 3h
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will soon be full"
       - alert: TallowCommitsSlow
         expr: tallow_commit_lag_seconds > 0.1
         for: 2m

@@ -1,8 +1,9 @@
 //! What the fuzz targets share.
 
 use arbitrary::Arbitrary;
+use tallow_journal::{Checkpoint, Context, Entry, Machine, Urgency};
 use tallow_money::{Amount, Method, Total};
-use tallow_wire::SecretKey;
+use tallow_wire::{Malformed, NetEvent, SecretKey, Time};
 
 /// The signatures and ids in a real message are out of a fuzzer's reach, so it damages real messages too.
 #[derive(Arbitrary, Debug)]
@@ -69,6 +70,40 @@ impl Number {
 
     pub fn small(self) -> u32 {
         self.total().0.try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// A machine each of whose records is one byte, repeated.
+pub struct Scribe;
+
+impl Machine for Scribe {
+    fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
+        assert!(record.iter().all(|byte| usize::from(*byte) == record.len()), "a record was changed");
+        Ok(())
+    }
+    fn checkpoint(&self, out: &mut Checkpoint<'_>) {
+        out(&[1]);
+    }
+    fn start(&mut self, _: &mut Context<'_>) {}
+    fn on_net(&mut self, _: &mut Context<'_>, _: NetEvent<'_>) {}
+    fn end_round(&mut self, _: &mut Context<'_>) {}
+    fn deadline(&self) -> Option<Time> {
+        None
+    }
+}
+
+impl Scribe {
+    pub fn append(cx: &mut Context<'_>, length: u8, archive: bool) {
+        let record = vec![length; length.into()];
+        cx.journal.append(Urgency::Now, &record);
+        if archive {
+            cx.journal.archive(Entry {
+                key: [length; 16],
+                owner: String::new(),
+                at: cx.now.wall,
+                value: record,
+            });
+        }
     }
 }
 

@@ -7,12 +7,10 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
-use tallow_fuzz::{Damage, key};
+use tallow_fuzz::{Damage, Scribe, key};
 use tallow_journal::memory::{MemoryDisk, MemoryHistory, RecordingNetwork};
-use tallow_journal::{
-    Checkpoint, Context, Entry, Io, JournalSettings, Machine, Mirror, Process, Service, Sizes, Urgency,
-};
-use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, Now, Time};
+use tallow_journal::{Io, JournalSettings, Mirror, Process, Service, Sizes};
+use tallow_wire::{Conn, Endpoint, NetEvent, Now, Time};
 
 const SIZES: Sizes = Sizes { sector_bytes: 64, log_bytes: 512 };
 const BLOCK_HEADER: usize = 40;
@@ -33,25 +31,6 @@ enum Step {
         reseal: bool,
     },
     Restart,
-}
-
-/// Each record is one byte, repeated.
-struct Scribe;
-
-impl Machine for Scribe {
-    fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
-        assert!(record.iter().all(|byte| usize::from(*byte) == record.len()), "a record was changed");
-        Ok(())
-    }
-    fn checkpoint(&self, out: &mut Checkpoint<'_>) {
-        out(&[1]);
-    }
-    fn start(&mut self, _: &mut Context<'_>) {}
-    fn on_net(&mut self, _: &mut Context<'_>, _: NetEvent<'_>) {}
-    fn end_round(&mut self, _: &mut Context<'_>) {}
-    fn deadline(&self) -> Option<Time> {
-        None
-    }
 }
 
 /// The process is number 0. Connection `n` joins it to mirror `n`.
@@ -106,18 +85,8 @@ impl World {
     }
 
     fn append(&mut self, length: u8, archive: bool) {
-        let (record, net) = (vec![length; length.into()], &mut RecordingNetwork::default());
-        self.process.call(&mut Io { now: self.now, net, disk: &mut self.disks[0] }, |_, cx| {
-            cx.journal.append(Urgency::Now, &record);
-            if archive {
-                cx.journal.archive(Entry {
-                    key: [length; 16],
-                    owner: String::new(),
-                    at: cx.now.wall,
-                    value: record,
-                });
-            }
-        });
+        let io = &mut Io { now: self.now, net: &mut RecordingNetwork::default(), disk: &mut self.disks[0] };
+        self.process.call(io, |_, cx| Scribe::append(cx, length, archive));
     }
 }
 

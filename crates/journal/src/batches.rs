@@ -109,6 +109,16 @@ pub fn total_bytes(batches: &[Bytes]) -> usize {
     batches.iter().map(weight).sum()
 }
 
+/// How many there are up to the first that ends beyond `max_bytes`.
+pub fn count_up_to(batches: &[Bytes], max_bytes: usize) -> usize {
+    let mut taken = 0;
+    let fills = |batch: &Bytes| {
+        taken += weight(batch);
+        taken >= max_bytes
+    };
+    batches.iter().position(fills).map_or(batches.len(), |last| last + 1)
+}
+
 /// A batch's part of the archive, which follows its records.
 fn group_of(batch: &[u8]) -> &[u8] {
     sealed_length(batch).and_then(|length| batch.get(length.try_into().ok()?..)).unwrap_or_default()

@@ -67,9 +67,16 @@ pub enum Failure {
     Outgrown(Malformed),
     #[error("{FENCED}: mirror {0} serves a newer copy of this process; do not restart this one")]
     Fenced(PublicKey),
+    #[error("{FENCED}: the backup is written by a newer copy of this process; do not restart this one")]
+    FencedByBackup,
+    #[error(
+        "these books are old: the backup holds confirmed records that they lack; bring back the latest data, or \
+         stop the other copy of this process, or run `tallow restore`"
+    )]
+    BackupAhead,
     #[error(
         "two copies of the journal are lost, old or no longer listed, and the last may lack confirmed \
-         records; restore one, or set accept_loss for one start"
+         records; bring one back, or run `tallow restore`"
     )]
     TwoCopiesLost,
     #[error(
@@ -80,13 +87,13 @@ pub enum Failure {
     #[error("no copy of the archive is sound at byte {0}; restore one")]
     ArchiveLost(u64),
     #[error(
-        "the history is newer than the journal, so confirmed records are missing; restore the journal, or set \
-         accept_loss for one start"
+        "the history is newer than the journal, so confirmed records are missing; bring the journal back, or \
+         run `tallow restore`"
     )]
     HistoryAhead,
     #[error(
         "{0} holds confirmed records that the other copies lack, or a last write that looks like them; if the others \
-         have the books to keep, empty it; otherwise bring them back too, or empty them and set accept_loss if only \
+         have the books to keep, empty it; otherwise bring them back too, or empty them and run `tallow restore` if only \
          one copy is left"
     )]
     Forked(String),

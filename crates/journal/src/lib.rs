@@ -1,5 +1,6 @@
 //! A durable, mirrored log, and the process that runs a state machine on it.
 
+pub mod backup;
 mod batches;
 mod channel;
 mod clock;
@@ -30,8 +31,8 @@ pub use machine::{
 };
 pub use mirror::{GatewaySettings, Mirror, MirrorLoad};
 pub use process::{
-    JournalStatus, MirrorChange, MirrorLists, MirrorStatus, Process, StandbyStatus, host_of, mirrors_needed,
-    read_tail,
+    BackupStatus, DiskStatus, JournalStatus, LostWindow, MirrorChange, MirrorLists, MirrorStatus, Process,
+    StandbyStatus, host_of, mirrors_needed, read_tail,
 };
 pub use protocol::MachineId;
 pub use service::{Io, Service};

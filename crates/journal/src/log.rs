@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::batches::{Batches, weight};
+use crate::batches::{Batches, count_up_to};
 use crate::epoch::Epoch;
 
 /// Batches, numbered from `base + 1`. It grows at its end and shrinks at its start, or is replaced whole by a new
@@ -66,14 +66,9 @@ impl Log {
 
     /// The start of [`Log::tail`]: its batches up to the first that ends beyond `max_bytes`.
     pub fn tail_up_to(&self, mark: Option<Mark>, max_bytes: usize) -> Tail<'_> {
-        let (tail, mut taken) = (self.tail(mark), 0);
+        let tail = self.tail(mark);
         let rest = &self.batches[(tail.after - self.base) as usize..];
-        let fills = |batch: &Bytes| {
-            taken += weight(batch);
-            taken >= max_bytes
-        };
-        let count = rest.iter().position(fills).map_or(rest.len(), |last| last + 1);
-        Tail { batches: rest[..count].into(), ..tail }
+        Tail { batches: rest[..count_up_to(rest, max_bytes)].into(), ..tail }
     }
 
     /// Whether a copy at `mark` holds nothing that this log has replaced, and enough to go on from.

@@ -1,7 +1,7 @@
 //! What a journal is told when its process starts.
 
 use serde::{Deserialize, Serialize};
-use tallow_wire::{Endpoint, SecretKey};
+use tallow_wire::{Endpoint, SecretKey, WallTime};
 
 use crate::MachineId;
 
@@ -47,6 +47,10 @@ pub struct JournalSettings {
     pub sizes: Sizes,
     /// Starts from the one copy that is left when two are lost or old, though it may lack the last commits.
     pub accept_loss: bool,
+    /// With that: the time of the backup that the operator has restored, if any.
+    pub lost_from: Option<WallTime>,
+    /// Whether the driver runs a [`Keeper`](crate::backup::Keeper) from the start.
+    pub has_backup: bool,
     /// Whether a new journal is begun if no copy has one. Otherwise the copies count as lost.
     pub may_begin: bool,
     /// The number of the epoch that this process had before it started again by itself. No operator has chosen that
@@ -88,6 +92,8 @@ impl JournalSettings {
             eager: Eager::default(),
             sizes: Sizes::REAL,
             accept_loss: false,
+            lost_from: None,
+            has_backup: false,
             may_begin: true,
             resumes: None,
             standby: None,

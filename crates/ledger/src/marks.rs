@@ -128,7 +128,7 @@ impl Hub {
             } else if abandoned.is_some() {
                 tracing::warn!(
                     %member, lines,
-                    "a member dealt with this hub while it ran on old data. If that shuts it out, start once with accept_loss"
+                    "a member dealt with this hub while it ran on old data. If that shuts it out, run `tallow restore`"
                 );
             } else {
                 self.stop(cx, member, mark);
@@ -175,5 +175,4 @@ impl Hub {
 }
 
 /// What a hub that has gone back waits for.
-pub(crate) const LATEST_DATA: &str =
-    "its latest data, since it lacks what it once confirmed. If that is gone, start it once with accept_loss";
+pub(crate) const LATEST_DATA: &str = "its latest data, since it lacks what it once confirmed. If that is gone, stop it and run `tallow restore`";

@@ -10,6 +10,7 @@ use tallow_wire::PublicKey;
 use crate::hub::MAX_LAG;
 use crate::ledger::Change;
 use crate::marks::volume;
+use crate::protocol::MAKES_GOOD;
 use crate::sessions::Haste;
 use crate::store::{records, rows};
 use crate::{Hold, HoldId, Hub, Line, Movement, MovementKey, Order, Outcome, Posting, Refusal, Trace};
@@ -89,6 +90,11 @@ impl Hub {
         }
         let posting = self.posting(caller, movement)?;
         self.check_amount(posting.asset, posting.amount)?;
+        // A restored balance may have been withdrawn already. Only making that good takes money out meanwhile.
+        let makes_good = caller == self.settings.operator && key.starts_with(MAKES_GOOD);
+        if posting.to.is_none() && !makes_good && cx.journal.is_restoring() {
+            return Err(Refusal::restoring());
+        }
         // What will be refused anyway takes none of the payee's room.
         let is_payable =
             |from| (Total(1)..=self.ledger.balance(from, posting.asset).available).contains(&posting.amount);

@@ -24,7 +24,7 @@ pub(crate) const PROXY_PURPOSE: &str = "hub proxy";
 pub type MovementKey = [u8; 16];
 
 /// Begins the key of a deposit or withdrawal that makes good what a hub has lost. It is a stored format.
-const MAKES_GOOD: &[u8] = b"mended";
+pub(crate) const MAKES_GOOD: &[u8] = b"mended";
 
 pub fn making_good(mut key: MovementKey) -> MovementKey {
     key[..MAKES_GOOD.len()].copy_from_slice(MAKES_GOOD);
@@ -452,6 +452,11 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// For a withdrawal at a hub whose operator has yet to finish a restore.
+    pub fn restoring() -> Self {
+        Self::Other { reason: "restoring".parse().expect("it is a name"), temporary: true }
+    }
+
     /// Whether the same order may pass later.
     pub fn is_temporary(&self) -> bool {
         matches!(

@@ -1,6 +1,7 @@
 //! Node, hub and mirror processes, with the API and the console.
 
 pub mod api;
+pub mod backup;
 mod clock;
 pub mod config;
 mod directory;

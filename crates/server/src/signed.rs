@@ -24,7 +24,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::config::{ProcessConfig, Token, random_bytes, read_key};
+use crate::config::{BackupConfig, ProcessConfig, Token, random_bytes, read_key};
 use crate::handle::{FromParty, Handle, Inbox, Party};
 
 const PURPOSE: &str = "signed order";
@@ -53,6 +53,10 @@ pub enum Order {
     ResetTokens(Vec<(Role, Option<Token>)>),
     /// For a hub. A key that was replaced returns only if it is `reinstated`.
     SetOperator { key: PublicKey, is_reinstated: bool },
+    /// The store to use from now on. With none, the journal is to have no backup.
+    Backup(Option<BackupConfig>),
+    /// Answers the [`tallow_journal::LostWindow`], if there was a restore to finish.
+    FinishRestore,
 }
 
 /// The process has read the order, and has not carried it out.

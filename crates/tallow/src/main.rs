@@ -1,5 +1,6 @@
 //! The `tallow` command.
 
+mod backup;
 mod config_edits;
 mod exit;
 #[cfg(all(target_os = "linux", target_env = "gnu", target_arch = "x86_64"))]
@@ -67,6 +68,12 @@ enum Command {
     Mirrors(voters::Mirrors),
     /// Print the rows of history in a `tail-` file, which holds writes that the journal took for unconfirmed
     Tail(voters::Tail),
+    /// Keep a backup of a node or hub in S3 or in a folder, and check it
+    Backup(backup::Backup),
+    /// Bring a stopped node or hub back from its backup, when its data folder and its mirrors are lost
+    ///
+    /// What was confirmed after the backup is lost. No other copy of the process may run.
+    Restore(backup::Restore),
     /// Run a node
     Node(Serve),
     /// Run a hub
@@ -108,6 +115,8 @@ impl Command {
             Self::Invite(file) => output::print(setup::invite_in(&file.config)?),
             Self::Mirrors(mirrors) => mirrors.run(),
             Self::Tail(tail) => tail.run(),
+            Self::Backup(backup) => backup.run(),
+            Self::Restore(restore) => restore.run(),
             Self::Vouch(file) => voters::vouch(&file.config),
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),

@@ -163,7 +163,7 @@ pub fn toml_list(endpoints: &[Endpoint]) -> Array {
     list
 }
 
-fn await_commit(process: &ProcessConfig) -> anyhow::Result<()> {
+pub fn await_commit(process: &ProcessConfig) -> anyhow::Result<()> {
     let deadline = Instant::now() + COMMIT_TIMEOUT;
     while send::<JournalStatus>(process, &Order::Journal)?.is_changing {
         if Instant::now() >= deadline {

@@ -376,7 +376,7 @@ impl HubClient {
             self.halted = Some(format!(
                 "these books are old: hub {hub} has settled batch {sequence} for this key, and the journal ends \
                  at batch {own_sequence}. Restore the latest data folder, or stop the other copy of this node. \
-                 If the latest books are lost, set accept_loss for one start"
+                 If the latest books are lost, run `tallow restore`"
             ));
             return;
         }

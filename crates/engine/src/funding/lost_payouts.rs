@@ -13,6 +13,7 @@ use super::trail::Trail;
 use super::{Funding, OwnLine, Parts};
 use crate::business::Id;
 use crate::history::{Payout, PayoutState, own_account};
+use crate::request::Refusal;
 use crate::store::{LostPayout, Memo, Side, entry_key};
 
 fn memo_of(hub: Name, key: EntryKey) -> Memo<LostPayout> {
@@ -48,6 +49,12 @@ impl Funding {
     /// Whether the statement shows how `new` ends. Its money has then left the equity already, or has come back.
     pub fn was_made(&self, cx: &mut Context<'_>, new: &Payout) -> bool {
         self.has_read_deposits(new.method) && find(cx, new).is_some()
+    }
+
+    /// Restored balances may have money that was spent, so none leaves the hub until the lost requests have been repeated.
+    pub fn check_restore(&self, cx: &mut Context<'_>, new: &Payout) -> Result<(), Refusal> {
+        let waits = new.to.is_none() && cx.journal.is_restoring() && !self.was_made(cx, new);
+        if waits { Err(Refusal::AWAITS_RESTORE) } else { Ok(()) }
     }
 
     /// Ends a payout that has just been queued, if the lost books had made it. Gives it as it is then.

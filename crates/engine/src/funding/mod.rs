@@ -312,6 +312,7 @@ impl Funding {
         }
         let Payout { account, method, amount, .. } = payout;
         self.check_payout(account, method, amount)?;
+        self.check_restore(cx, &payout)?;
         let payout = Payout { state: PayoutState::Pending, ..payout };
         let cause = Cause::Payout(&payout);
         parts.accounts.try_post(cx, Side::Customer(account), Side::Payouts, (method, amount), cause)?;

@@ -242,6 +242,7 @@ impl Node {
             Some(known) => known,
             None => {
                 self.funding.check_payout(new.account, new.method, new.amount)?;
+                self.funding.check_restore(cx, &new)?;
                 if !self.funding.was_made(cx, &new) {
                     self.check_equity(new.method, new.amount)?;
                 }

@@ -11,6 +11,11 @@ impl Node {
         self.counts().recount()
     }
 
+    /// The same for books that have only been replayed, as a backup's are.
+    pub fn check_books(&self) -> Result<(), String> {
+        if self.accounts.has_sums() { self.recount_money() } else { Ok(()) }
+    }
+
     /// Holds the replay to the postings. Earlier releases stored no sums, so theirs begin as they are counted.
     pub(super) fn open_sums(&mut self, cx: &mut Context<'_>) {
         if !self.accounts.has_sums() {

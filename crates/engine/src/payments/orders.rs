@@ -57,6 +57,10 @@ impl Payments {
 
         self.check_new(cx, host, &order)?;
         let outside = self.outside_of(host, &order, details)?;
+        // A receiver outside Tallow would not know a repeat of what the books have lost.
+        if outside.is_some() && cx.journal.is_restoring() {
+            return Err(Refusal::AWAITS_RESTORE);
+        }
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
         self.set_cover(host, &mut sending.progress)?;

@@ -211,6 +211,10 @@ impl Payments {
                 sending.record(cx);
             }
         }
+        // The lost books may have paid it, so it neither goes on nor fails until the operator has looked.
+        if sending.progress.outside.is_some() && cx.journal.is_restoring() {
+            return self.park(key, sending, Some(now + MAX_PAUSE));
+        }
         if !self.review_outside(cx, host, key, &mut sending) {
             return self.park(key, sending, None);
         }

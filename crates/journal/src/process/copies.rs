@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tallow_wire::{PublicKey, Time, earliest};
 
+use super::backup::Watch;
 use super::mirrors::{Link, Mirrors};
 use super::pace::{Health, Pace};
 use super::quorum::Voters;
@@ -17,6 +18,8 @@ pub struct Copies {
     /// Its replica is the process's own log too, so it is always up to date in memory.
     pub store: Store,
     pub mirrors: Mirrors,
+    /// None without a keeper.
+    pub backup: Option<Watch>,
     /// No copy is left to wait for its turn.
     pub writes_to_all: bool,
     eager: Eager,
@@ -26,7 +29,7 @@ pub struct Copies {
 impl Copies {
     pub fn new(key: PublicKey, mut store: Store, mirrors: Mirrors, eager: Eager) -> Self {
         store.change(key);
-        Self { key, store, mirrors, writes_to_all: false, eager, own_pace: Pace::default() }
+        Self { key, store, mirrors, backup: None, writes_to_all: false, eager, own_pace: Pace::default() }
     }
 
     pub fn own(&self) -> &Replica {

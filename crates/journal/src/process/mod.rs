@@ -4,6 +4,7 @@
 //! No committed batch is lost while at most one voter is emptied, damaged or put back.
 
 mod archive;
+mod backup;
 mod batch;
 mod claims;
 mod connection;
@@ -12,6 +13,7 @@ mod detour;
 mod download;
 mod folder;
 mod forks;
+mod growth;
 mod lists;
 mod lobby;
 mod members;
@@ -38,8 +40,13 @@ use crate::failure::Failure;
 use crate::seal::Sealer;
 use crate::store::Store;
 use crate::{Context, History, Io, JournalSettings, Machine, Service};
+pub(crate) use archive::sound_groups;
+use backup::Watch;
+pub use backup::{BackupStatus, LostWindow};
+pub(crate) use batch::read_log;
 use copies::Copies;
 pub use folder::{host_of, mirrors_needed};
+pub use growth::DiskStatus;
 pub use lists::{MirrorChange, MirrorLists};
 use lobby::Lobby;
 use mirrors::Mirrors;
@@ -53,8 +60,8 @@ use writer::Writer;
 
 const STOPPED: &str = "the process has stopped";
 const GAINING_MIRRORS: &str = "it takes a restart to gain the first mirrors";
-const GIVING_UP_MIRRORS: &str = "to give up the last mirrors takes one start with accept_loss, which drops what the \
-                                 own disk lacks: first let the process idle for a few seconds";
+const GIVING_UP_MIRRORS: &str = "to give up the last mirrors takes `tallow restore --without-backup`, which drops \
+                                 what the own disk lacks: first let the process idle for a few seconds";
 
 pub struct Process<M> {
     settings: JournalSettings,
@@ -199,7 +206,9 @@ impl<M: Machine> Process<M> {
             }
             tracing::warn!(%cause, "the journal is damaged: restoring it from the mirrors");
         }
-        Ok(Live { copies: Copies::new(key, store, mirrors, self.settings.eager), stage })
+        let mut copies = Copies::new(key, store, mirrors, self.settings.eager);
+        copies.backup = self.settings.has_backup.then(|| Watch::new(io.now.time));
+        Ok(Live { copies, stage })
     }
 
     fn announce(&self, net: &mut dyn Network, epoch: Option<Epoch>) {
@@ -238,6 +247,8 @@ impl<M: Machine> Process<M> {
         let stage = Startup { copies, reading }.advance(io, stage)?;
         if matches!(stage, Stage::Ready(_)) {
             copies.mirrors.serves = true;
+            copies.backup.iter_mut().for_each(|watch| watch.begin_serving(io.now.time));
+            self.writer.is_restoring = copies.mirrors.roster.restore.is_some();
             self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =
                 (copies.mirrors.is_witnessed, copies.mirrors.exist());

@@ -111,9 +111,9 @@ impl Mirrors {
         })
     }
 
-    /// Whether every majority has a witness among the mirrors that have promised, so that the log cannot have gone back.
-    pub fn have_witnesses(&self) -> bool {
-        let is_witness = |link: &&Link| link.granted().is_some() && self.is_witness(link);
+    /// Whether every majority has a witness among the mirrors that were heard, so that the log cannot have gone back.
+    pub fn have_witnesses<T>(&self, heard: impl Fn(&Link) -> Option<T>) -> bool {
+        let is_witness = |link: &&Link| heard(link).is_some() && self.is_witness(link);
         self.lists().all(|list| list.mirrors().filter(is_witness).count() >= list.blocking())
     }
 

@@ -277,6 +277,8 @@ pub fn latest_claim(mirrors: &Mirrors) -> Epoch {
 
 pub fn choose_epoch(copies: &Copies, settings: &JournalSettings, wall: WallTime) -> Epoch {
     let own = copies.own().summary().log.map(|log| log.epoch).unwrap_or_default();
+    let stored = copies.backup.as_ref().and_then(|watch| watch.latest);
+    let own = stored.map_or(own, |stored| own.max(stored.mark.epoch));
     // The clock only helps to outbid a failed start that reached nothing but an absent third mirror.
     let number = own.max(latest_claim(&copies.mirrors)).number.saturating_add(1).max(wall.0);
     Epoch::new(number, settings.instance(), settings.entropy)

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Endpoint, Malformed, Network, PublicKey, decode, encode_into, take};
 
+use super::backup::LostWindow;
 use super::lists::MirrorLists;
 use super::mirrors::{Link, Mirrors, Seat};
 use crate::JournalSettings;
@@ -29,6 +30,10 @@ pub struct Roster {
     pub folder: Option<Seat>,
     /// None up to that release too.
     pub lists: Option<MirrorLists>,
+    /// Until the operator finishes it.
+    pub restore: Option<LostWindow>,
+    /// An instance has stored a backup, so one whose config names none has a problem.
+    pub is_backed_up: bool,
 }
 
 /// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
@@ -65,8 +70,9 @@ impl Roster {
         let members = take(&mut bytes)?;
         let cuts = if bytes.is_empty() { Vec::new() } else { take(&mut bytes)? };
         let (found_old, doubts) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
-        let (folder, lists) = if bytes.is_empty() { (None, None) } else { decode(bytes)? };
-        Ok(Self { members, cuts, found_old, doubts, folder, lists })
+        let (folder, lists) = if bytes.is_empty() { (None, None) } else { take(&mut bytes)? };
+        let (restore, is_backed_up) = if bytes.is_empty() { (None, false) } else { decode(bytes)? };
+        Ok(Self { members, cuts, found_old, doubts, folder, lists, restore, is_backed_up })
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -74,6 +80,7 @@ impl Roster {
             &(&self.members, &self.cuts, self.found_old, &self.doubts, self.folder, &self.lists),
             out,
         );
+        encode_into(&(self.restore, self.is_backed_up), out);
     }
 
     pub fn doubts(&self) -> &[Doubt] {

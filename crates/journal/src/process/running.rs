@@ -7,6 +7,7 @@ use tallow_wire::{Time, earliest};
 use super::archive::{Archive, Upkeep};
 use super::batch::{Draft, Replayed, Trailer};
 use super::copies::Copies;
+use super::growth::Growth;
 use super::members::{Progress, Swaps};
 use super::pace::Backlog;
 use super::writer::Writer;
@@ -47,6 +48,7 @@ pub struct Running {
     /// reach. The process may halt on that commit, and any one copy may be all that the operator leaves of this run.
     marking: Option<(u64, Time)>,
     pub own_backlog: Backlog,
+    pub growth: Growth,
 }
 
 enum Checkpointing {
@@ -72,6 +74,7 @@ impl Running {
             everywhere,
             marking: None,
             own_backlog: Backlog::caught_up(),
+            growth: Growth::default(),
         }
     }
 
@@ -119,6 +122,8 @@ impl Running {
         writer.awaits_round_end = false;
         copies.writes_to_all = self.marking.is_some();
         self.observe(now, copies);
+        let archived = self.archive.committed;
+        self.growth.observe(now, io.disk, || archived + writer.history.disk_bytes(archived));
         self.swap_mirrors(io, copies, writer);
         self.commit_if_due(now, copies, writer);
         self.plan_checkpoint(now, copies, writer, machine);
@@ -128,6 +133,10 @@ impl Running {
         }
         copies.write_log(io, writer.is_committing());
         Ok(())
+    }
+
+    pub fn repair_archive(&mut self, now: Time, offset: u64) {
+        self.upkeep.scrub.jump_to(now, offset, self.archive.settled);
     }
 
     fn observe(&mut self, now: Time, copies: &mut Copies) {

@@ -3,6 +3,7 @@
 use tallow_wire::{Time, earliest};
 
 use super::archive::{Restore, index_groups};
+use super::backup::LostWindow;
 use super::batch::Replayed;
 use super::copies::Copies;
 use super::forks::Vetting;
@@ -66,7 +67,10 @@ impl Stage {
             Self::StandingBy(hearing, standby) => {
                 earliest([hearing.deadline(&copies.mirrors), standby.deadline()])
             }
-            Self::Choosing(hearing, _) => hearing.deadline(&copies.mirrors),
+            Self::Choosing(hearing, _) => {
+                let store = copies.backup.as_ref().and_then(|watch| watch.awaited_until);
+                earliest([hearing.deadline(&copies.mirrors), store])
+            }
             Self::Restoring(.., restore) if restore.is_busy => Some(Time(0)),
             Self::Installing(_) => copies.deadline(true),
             _ => None,
@@ -126,9 +130,11 @@ impl<M: Machine> Startup<'_, M> {
         let settings = self.reading.settings;
         let is_free =
             |copies: &Copies, token| standby.as_ref().is_none_or(|it| it.is_free(copies, settings, token));
+        let awaits_store = self.awaits_store(io.now.time);
         if self.copies.mirrors.epoch.is_none()
             && let Some(token) = hearing.rehearse(io, self.copies, &mut self.reading)?
             && is_free(self.copies, token)
+            && !awaits_store
         {
             if let Some(own) = settings.resumes.filter(|_| standby.is_none()) {
                 let is_later = |link: &&Link| link.report().is_some_and(|it| it.claimed.number > own);
@@ -140,7 +146,7 @@ impl<M: Machine> Startup<'_, M> {
         }
         let has_claimed = self.copies.mirrors.epoch.is_some();
         if has_claimed && let Some((log, replayed)) = hearing.adopt(io, self.copies, &mut self.reading)? {
-            self.copies.mirrors.is_witnessed = self.copies.mirrors.have_witnesses();
+            self.copies.mirrors.is_witnessed = self.copies.mirrors.have_witnesses(Link::granted);
             self.copies.mirrors.commit_to_log(io.now);
             self.copies.mirrors.claim(io.now.time)?;
             let stage = self.restore(io, log, replayed)?;
@@ -160,6 +166,13 @@ impl<M: Machine> Startup<'_, M> {
         }
     }
 
+    /// Copies that no witnesses vouch for may have gone back together, which a backup would show.
+    fn awaits_store(&mut self, now: Time) -> bool {
+        let Some(watch) = &mut self.copies.backup else { return false };
+        watch.awaited_until.take_if(|until| now >= *until);
+        watch.awaited_until.is_some() && !self.copies.mirrors.have_witnesses(Link::report)
+    }
+
     fn restore(&mut self, io: &mut Io<'_>, log: Log, replayed: Replayed) -> Result<Stage, Failure> {
         let (copies, Reading { settings, history, .. }) = (&mut *self.copies, &mut self.reading);
         let (end, sealer) = (replayed.archive.end(), Sealer::new(&settings.key, log.epoch));
@@ -169,12 +182,18 @@ impl<M: Machine> Startup<'_, M> {
         }
         if settings.accept_loss {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
+            let unfinished = &mut copies.mirrors.roster.restore;
+            let from = unfinished.map_or(settings.lost_from, |earlier| earlier.from.min(settings.lost_from));
+            *unfinished = Some(LostWindow { from, until: io.now.wall });
+        }
+        if let Some(watch) = &copies.backup {
+            watch.check(&copies.mirrors.roster, (log.epoch, log.adopted))?;
         }
         // A standby has an archive and no log, and has read only what was not abandoned.
         let own = Some(copies.own().summary()).filter(|own| own.log.is_some() || settings.accept_loss);
         let reach = own.map(|own| Summary { archived: own.archived.max(history.indexed()), ..own });
         if let Some(end) = reach.and_then(|own| cut_for(copies.mirrors.roster.cuts(), own)) {
-            tracing::warn!(offset = end, "dropping the history that accept_loss has abandoned");
+            tracing::warn!(offset = end, "dropping the history that a restore has abandoned");
             copies.store.change(copies.key).cut_archive(end);
             history.clear().map_err(Failure::History)?;
         }
@@ -189,7 +208,8 @@ impl<M: Machine> Startup<'_, M> {
             log.batches.last().and_then(|last| sealed_by(last)) == log.adopted.map(|it| it.epoch);
         copies.mirrors.is_witnessed = has_witnesses && has_written;
         // Even then they hold all that it committed, and a doubt reaches no further back than that run.
-        if let Some(adopted) = log.adopted.filter(|_| log.mirrored && !has_witnesses) {
+        let has_other_copies = log.mirrored || copies.backup.is_some();
+        if let Some(adopted) = log.adopted.filter(|_| has_other_copies && !has_witnesses) {
             let granted = copies.mirrors.voters().filter(|link| link.granted().is_some());
             let heard = granted.map(|link| link.endpoint.key).chain([instance]).collect();
             copies.mirrors.roster.add_doubt(Doubt { epoch: log.epoch, adopted, heard });

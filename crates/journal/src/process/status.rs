@@ -5,8 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{PublicKey, Time};
 
+use super::backup::{BackupStatus, LostWindow};
 use super::connection::Connection;
 use super::copies::Copies;
+use super::growth::DiskStatus;
 use super::mirrors::{Link, Mirrors, Seat};
 use super::startup::Stage;
 use super::verdict::Lack;
@@ -52,6 +54,18 @@ pub struct JournalStatus {
     /// A change of the mirrors has yet to commit, or a standby has yet to look for one.
     #[serde(default)]
     pub is_changing: bool,
+    /// None if the config names no backup.
+    #[serde(default)]
+    pub backup: Option<BackupStatus>,
+    /// The journal has had a backup, and no operator has turned that off.
+    #[serde(default)]
+    pub is_backed_up: bool,
+    /// Set until the operator finishes a restore.
+    #[serde(default)]
+    pub restore: Option<LostWindow>,
+    /// Only at the instance that serves.
+    #[serde(default)]
+    pub disk: Option<DiskStatus>,
 }
 
 impl JournalStatus {
@@ -60,10 +74,24 @@ impl JournalStatus {
             "the config's `mirrors` and `spares` are not the journal's, which stay in force: run `tallow mirrors apply` to \
              make the journal follow the config, or `tallow mirrors save` for the other way round",
         );
+        let backup = (self.is_backed_up && self.backup.is_none()).then_some(
+            "the journal has had a backup, but this config names none, so this instance stores nothing: run \
+             `tallow backup set`, or `tallow backup off` at the instance that serves",
+        );
         self.has_unknown_standby.then_some(
             "a standby runs, but this process started from a config that has none, so a takeover could take 30 s: \
              copy `public_address` from the standby's config, set `instance = 1`, and restart it",
-        ).or(lists)
+        ).or(lists).or(backup)
+    }
+
+    /// What is wrong with the backup, or left to do after a restore, in sentences.
+    pub fn backup_problems(&self) -> impl Iterator<Item = String> {
+        let restore = self.restore.map(|_| {
+            "a restore is not finished, so withdrawals and payments outside Tallow wait: have the lost requests \
+             repeated, then run `tallow restore --finish`"
+                .into()
+        });
+        self.backup.iter().flat_map(BackupStatus::problems).chain(restore)
     }
 
     pub(super) fn of(
@@ -103,6 +131,10 @@ impl JournalStatus {
             spares: spares.filter(|link| link.listing.is_some()).map(status).collect(),
             has_accepted_loss: settings.accept_loss,
             mirrors: members,
+            backup: copies.backup.as_ref().map(|watch| watch.status(now, mirrors.serves)),
+            is_backed_up: mirrors.roster.is_backed_up,
+            restore: mirrors.roster.restore,
+            disk: if let Stage::Ready(running) = stage { running.growth.status() } else { None },
             config_differs: mirrors.config_differs(),
             is_changing: match stage {
                 Stage::Ready(running) => !running.swaps.is_settled(running.safe_tip(copies)),

@@ -27,7 +27,7 @@ pub enum Lack {
     #[error("mirror {0} to answer, since the first start of this release needs them all")]
     Upgrade(PublicKey),
     #[error(
-        "a second sound copy: two copies of the journal are lost or old; restore one, or set accept_loss"
+        "a second sound copy: two copies of the journal are lost or old; bring one back, or run `tallow restore`"
     )]
     SecondCopy,
     #[error(

@@ -31,6 +31,7 @@ pub struct Writer {
     /// Another instance may take over without this one's noticing.
     pub has_standbys: bool,
     pub has_accepted_loss: bool,
+    pub is_restoring: bool,
     pub is_witnessed: bool,
     pub has_mirrors: bool,
     pub is_on_one_machine: bool,
@@ -79,6 +80,7 @@ impl Writer {
             distance: Duration::ZERO,
             has_standbys: false,
             has_accepted_loss: false,
+            is_restoring: false,
             is_witnessed: false,
             has_mirrors: false,
             is_on_one_machine: false,
@@ -249,7 +251,7 @@ impl Journal for Writer {
     }
 
     fn is_restoring(&self) -> bool {
-        self.has_accepted_loss
+        self.is_restoring
     }
 
     fn mark_as_old(&mut self) {

@@ -1,5 +1,6 @@
 //! A process and its mirrors through crashes and lost disks. The world checks every start and every confirmation.
 
+mod backups;
 mod chain;
 mod damage;
 mod distance;

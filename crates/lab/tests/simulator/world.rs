@@ -7,7 +7,7 @@ use tallow_lab::sim::{Counts, World, sweep};
 const SEEDS: u64 = 140;
 
 /// A check proves nothing about what never happens.
-const MUST_HAPPEN: [&str; 27] = [
+const MUST_HAPPEN: [&str; 29] = [
     "business payments",
     "invoices paid",
     "refunds",
@@ -34,6 +34,8 @@ const MUST_HAPPEN: [&str; 27] = [
     "jumps of time",
     "nodes put back",
     "hubs put back",
+    "backups verified",
+    "sites restored",
     "requests at the counter",
 ];
 

@@ -174,7 +174,7 @@ impl Api {
         });
         let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
         let hubs = status.down_hubs.iter().map(|hub| match journal.has_accepted_loss {
-            true => format!("hub {hub} is down, and after accept_loss no lane there takes anything in until hub {hub} answers once"),
+            true => format!("hub {hub} is down, and after a restore no lane there takes anything in until hub {hub} answers once"),
             false => format!("hub {hub} is down"),
         });
         let standby =
@@ -190,6 +190,7 @@ impl Api {
         let mut problems: Vec<_> = problems
             .chain(losses)
             .chain(self.draining())
+            .chain(journal.backup_problems())
             .chain(hung)
             .chain(feed)
             .chain(status.maker_stops.clone())

@@ -26,6 +26,8 @@ use super::auth::Operator;
 use super::{Api, ApiError, Cause, Routes, Shared, ask};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// It stands for a history that does not grow.
+const LONGEST_DAYS_LEFT: f64 = 100_000.0;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
@@ -112,6 +114,7 @@ pub(super) fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
         "Age of the oldest write that is not committed",
         journal.lag.as_secs_f64(),
     )?;
+    backup(out, journal)?;
     let connected = journal.spares.iter().filter(|spare| spare.connected).count();
     out.one(Gauge, "spares_up", "Spare mirrors that are connected", connected as f64)?;
     let standby = journal.standby;
@@ -127,6 +130,21 @@ pub(super) fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
     let mirrors = (journal.mirrors.iter())
         .map(|mirror| ([("mirror", mirror.key.to_string())], flag(mirror.connected && mirror.caught_up)));
     out.each(Gauge, "mirror_up", "Whether the mirror is connected and has caught up", mirrors)
+}
+
+fn backup(out: &mut Out, JournalStatus { backup, restore, disk, .. }: &JournalStatus) -> fmt::Result {
+    out.one(Gauge, "has_backup", "Whether the config names a store", flag(backup.is_some()))?;
+    let up = backup.iter().map(|it| ([], flag(it.failure.is_none())));
+    out.each(Gauge, "backup_up", "Whether the last use of the store worked", up)?;
+    let lag = backup.iter().map(|it| ([], it.lag.as_secs_f64()));
+    out.each(Gauge, "backup_lag_seconds", "What a restore would lose now", lag)?;
+    let lost = backup.iter().map(|it| ([], it.objects_lost as f64));
+    out.each(Counter, "backup_objects_lost", "Objects that the store had lost or damaged", lost)?;
+    out.one(Gauge, "restoring", "Whether a restore waits to be finished", flag(restore.is_some()))?;
+    let free = disk.iter().map(|it| ([], it.free_bytes as f64));
+    out.each(Gauge, "disk_free_bytes", "What is free on the data folder's disk", free)?;
+    let days = disk.iter().map(|it| ([], it.days_left().min(LONGEST_DAYS_LEFT)));
+    out.each(Gauge, "disk_days_left", "How long that lasts as the history grows", days)
 }
 
 pub(super) fn config(out: &mut Out, journal: &JournalStatus, problems: usize) -> fmt::Result {

@@ -25,7 +25,7 @@ use crate::handle::{Handle, Inbox};
 #[derive(Debug)]
 pub enum Vitals {
     /// With the number of problems in its config.
-    Hub(JournalStatus, usize),
+    Hub(Box<JournalStatus>, usize),
     Mirror(MirrorLoad),
 }
 
@@ -69,15 +69,13 @@ impl Monitor {
 
 impl Vitals {
     fn obstacle(&self) -> Option<String> {
-        match self {
-            Self::Hub(JournalStatus { waiting_for: Some(what), .. }, _) => {
-                Some(format!("the hub is waiting for {what}"))
-            }
-            Self::Hub(JournalStatus { stalled: true, poll_awaits: Some(what), .. }, _) => {
+        let Self::Hub(journal, _) = self else { return None };
+        match &**journal {
+            JournalStatus { waiting_for: Some(what), .. } => Some(format!("the hub is waiting for {what}")),
+            JournalStatus { stalled: true, poll_awaits: Some(what), .. } => {
                 Some(format!("the hub cannot commit, and is waiting for {what}"))
             }
-            Self::Hub(journal, _) => journal.stalled.then(|| "the hub cannot commit".into()),
-            Self::Mirror(_) => None,
+            _ => journal.stalled.then(|| "the hub cannot commit".into()),
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A relative path in a config counts from the folder that holds the config.
 
+mod backup;
 mod fault;
 mod fixed;
 mod key_file;
@@ -25,6 +26,7 @@ use tallow_money::Name;
 use tallow_wire::{Endpoint, MAX_INSTANCES, PublicKey, TokenHash};
 
 use crate::feed::MIN_PERIOD_MS;
+pub use backup::BackupConfig;
 pub use fault::Fault;
 pub use fixed::Fixed;
 pub use key_file::{random_bytes, read_key, write_key, write_private};
@@ -128,8 +130,9 @@ pub struct ProcessConfig {
     pub gateway: Option<Endpoint>,
     #[serde(default)]
     pub eager: Eager,
-    /// Starts from the one copy of the journal that is left, though it may lack the last commits.
-    #[serde(default)]
+    pub backup: Option<BackupConfig>,
+    /// Release 0873548 had it in place of `tallow restore`. A config may still say `false`.
+    #[serde(default, skip_serializing)]
     pub accept_loss: bool,
     /// A new journal is begun only while this file exists, and the first start deletes it.
     #[serde(default = "ProcessConfig::default_first_start_file")]
@@ -153,6 +156,7 @@ impl ProcessConfig {
             spares: Vec::new(),
             gateway: None,
             eager,
+            backup: None,
             accept_loss: false,
             first_start_file: Self::default_first_start_file(),
             longest_round_ms,
@@ -183,6 +187,16 @@ impl ProcessConfig {
                 return Some(Fault::new(&["process", name], cause));
             }
         }
+        if let Some((key, cause)) = self.backup.as_ref().and_then(BackupConfig::fault) {
+            return Some(Fault::new(
+                &["process", "backup", key],
+                format!("the backup's {key} is wrong: {cause}"),
+            ));
+        }
+        if self.accept_loss {
+            let cause = "delete `accept_loss`, and run `tallow restore` before the start instead";
+            return Some(Fault::new(&["process", "accept_loss"], cause));
+        }
         let cause = match self.instance? {
             number if !(1..=MAX_INSTANCES).contains(&number) => {
                 format!("instances are numbered from 1 to {MAX_INSTANCES}")
@@ -200,6 +214,7 @@ impl ProcessConfig {
 
     fn anchor(&mut self, folder: &Path) {
         anchor(folder, [&mut self.key_file, &mut self.data, &mut self.first_start_file]);
+        self.backup.iter_mut().for_each(|backup| backup.anchor(folder));
     }
 
     pub fn longest_round(&self) -> Duration {

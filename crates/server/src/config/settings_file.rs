@@ -83,7 +83,7 @@ pub(crate) fn webhook_fault(webhooks: &BTreeMap<Name, Webhook>, may_hide: bool) 
 
 impl NodeConfig {
     /// For a journal that is new, or of a release that left the tokens and webhooks to the config at `path`.
-    pub(crate) fn seed(&self, path: &Path) -> anyhow::Result<Seed> {
+    pub fn seed(&self, path: &Path) -> anyhow::Result<Seed> {
         let first = self.process.first_settings_file();
         let (path, mut settings) = match first.exists() {
             true => (&*first, SettingsFile::read(&first)?.into()),

@@ -36,7 +36,6 @@ pub enum Ending {
 #[derive(Default)]
 pub struct Progress {
     pub epoch: Option<u64>,
-    pub has_committed: bool,
     pub is_told_to_stop: bool,
 }
 
@@ -76,17 +75,9 @@ pub fn run_instance(
     // The path that it was started by, so that a link which an upgrade has turned is followed anew.
     let program = OsStr::from_bytes(rustix::param::linux_execfn().to_bytes());
     let mut command = Command::new(Path::new(".").join(program));
-    // The operator's start is not over until it has committed.
-    if why != INDEX_DAMAGED || progress.has_committed || !accepts_loss(&config) {
-        command.env(STEPPED_DOWN, why);
-    }
+    command.env(STEPPED_DOWN, why);
     command.envs(progress.epoch.map(|number| (LAST_EPOCH, number.to_string())));
     Err(command.args(env::args_os().skip(1)).exec()).context("cannot start again")
-}
-
-/// `accept_loss` is for the one start that its operator made.
-pub fn accepts_loss(config: &ProcessConfig) -> bool {
-    config.accept_loss && env::var_os(STEPPED_DOWN).is_none()
 }
 
 pub fn last_epoch() -> Option<u64> {

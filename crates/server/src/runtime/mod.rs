@@ -25,6 +25,7 @@ use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey};
 
 use crate::api::{Monitor, Vitals};
+use crate::backup::{Acceptance, Keeping};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::memory;
 use crate::signed::{Order, Orders};
@@ -33,7 +34,7 @@ pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
 use hub_operator::HubOperator;
-use instance::{Ending, Progress, accepts_loss, last_epoch, run_instance, standby_settings};
+use instance::{Ending, Progress, last_epoch, run_instance, standby_settings};
 pub use node::run_node;
 pub use permit::Permit;
 pub use side::defer_reloads;
@@ -85,11 +86,12 @@ fn serve_hub(
     let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(listener);
+    let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let work = async || tokio::try_join!(serving, hearing).map(drop);
     let side = Side::<HubConfig>::spawn(path, driver.waker(), work)?;
     let hub = Hub::new(hub)?.named(config.name).sealing(&key).with_standbys(config.instance.is_some());
-    let mut process = journalled(hub, key, &config, data.history()?, harness);
+    let mut process = journalled(hub, key, &config, data.history()?, harness)?;
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
     let (mut modified, mut edited, mut has_served) = (None, None, false);
     driver.start(&mut process)?;
@@ -98,6 +100,7 @@ fn serve_hub(
         match side.signal()? {
             Some(Signal::Stop) => return Ok(Ending::Stopped),
             Some(Signal::Reload(config, reloading)) => {
+                keeping.set(&mut process, driver.now().time, config.process.backup.clone());
                 reloading.end(look_for_mirrors(&mut process, &mut driver, config.process));
                 operator.log_config_problems(&process);
             }
@@ -106,6 +109,8 @@ fn serve_hub(
         for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+                Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),
+                Order::FinishRestore => caller.answer(process.finish_restore()),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
                 Order::MirrorLists => caller.answer(process.mirror_lists()),
@@ -125,14 +130,19 @@ fn serve_hub(
         {
             edited = Some(config);
         }
+        if driver.was_called() {
+            keeping.take_in(&mut process, driver.now());
+        }
         driver.finish(&mut process)?;
-        (progress.epoch, progress.has_committed) = (process.epoch(), process.has_committed());
+        keeping.hand_out(&process);
+        progress.epoch = process.epoch();
         may_take_over &= !process.is_ready();
         operator.answer_committed(&mut process, &mut driver);
         if process.is_ready() && !std::mem::replace(&mut has_served, true) {
             operator.log_config_problems(&process);
         }
         if let Some(config) = edited.take_if(|_| process.is_ready()) {
+            keeping.set(&mut process, driver.now().time, config.process.backup.clone());
             look_for_mirrors(&mut process, &mut driver, config.process)
                 .inspect(|problem| tracing::error!("{problem}"));
             match process.machine_mut().set_assets(config.hub.assets.clone()) {
@@ -140,12 +150,12 @@ fn serve_hub(
                 Err(cause) => tracing::error!(cause, "the assets stay as they were"),
             }
         }
-        permit.spend_if(process.is_ready());
+        permit.spend(&process)?;
         let status = process.status(driver.now().time);
         let has_handed_over = process.machine().is_handing_over() && status.lag.is_zero();
         process.machine_mut().note_journal(status);
         monitor.answer(|| {
-            Vitals::Hub(process.machine().journal().clone(), operator.config_problems(&process).len())
+            Vitals::Hub(process.machine().journal().clone().into(), operator.config_problems(&process).len())
         });
         if has_handed_over {
             return Ok(Ending::HandedOver);
@@ -199,16 +209,16 @@ fn journalled<M: Machine>(
     config: &ProcessConfig,
     history: HistoryIndex,
     harness: &dyn Harness,
-) -> Process<M> {
-    let accept_loss = accepts_loss(config);
-    if accept_loss {
-        tracing::warn!(
-            "accept_loss is set, so this start may drop confirmed records: unset it before the next"
-        );
+) -> anyhow::Result<Process<M>> {
+    let acceptance = Acceptance::find(&config.data)?;
+    if acceptance.is_some() {
+        tracing::warn!("this start follows `tallow restore`, so it may drop confirmed records");
     }
     let settings = JournalSettings {
         eager: config.eager,
-        accept_loss,
+        accept_loss: acceptance.is_some(),
+        lost_from: acceptance.and_then(|it| it.lost_from),
+        has_backup: config.backup.is_some(),
         may_begin: Permit::lets_begin(config),
         resumes: last_epoch(),
         spares: config.spares.clone(),
@@ -217,7 +227,7 @@ fn journalled<M: Machine>(
         machine: harness.machine(),
         ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
     };
-    Process::new(settings, machine, Box::new(history))
+    Ok(Process::new(settings, machine, Box::new(history)))
 }
 
 /// Returns what the config asks for that is not in force.

@@ -22,6 +22,7 @@ use super::side::{Side, Signal};
 use super::{Harness, journalled, look_for_mirrors};
 use crate::Handle;
 use crate::api::{ApiSettings, Local};
+use crate::backup::Keeping;
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
 use crate::inline::Inline;
@@ -73,7 +74,7 @@ fn serve_node<E: Engine>(
     let (mut dispatcher, access) =
         Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());
     let webhooks = Webhooks::open(data.webhooks(), access.events.clone(), access.node.clone());
-    let mut process = journalled(engine, key.clone(), &config, history, harness);
+    let mut process = journalled(engine, key.clone(), &config, history, harness)?;
     let handle = access.node.clone();
     let first_answer = dispatcher.started();
     drop(dispatcher.ask_for_loop(Request::SeekHubs(hub_addresses)));
@@ -86,6 +87,7 @@ fn serve_node<E: Engine>(
     };
     let (signs, mut saw_log_at) = (access.signs.clone(), None);
     let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
+    let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
         let feed = poll_feeds(feed, access.node.clone());
@@ -123,6 +125,7 @@ fn serve_node<E: Engine>(
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
             }
             Some(Signal::Reload(config, reloading)) => {
+                keeping.set(&mut process, driver.now().time, config.process.backup.clone());
                 let mirrors = look_for_mirrors(&mut process, &mut driver, config.process.clone());
                 reloading.end(mirrors.into_iter().chain(reloader.reload(&mut dispatcher, config)));
             }
@@ -131,6 +134,8 @@ fn serve_node<E: Engine>(
         for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+                Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),
+                Order::FinishRestore => caller.answer(process.finish_restore()),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
                 Order::MirrorLists => caller.answer(process.mirror_lists()),
@@ -146,9 +151,13 @@ fn serve_node<E: Engine>(
         if round == Round::Full {
             dispatcher.take_in(&mut process, &mut driver);
         }
+        if driver.was_called() {
+            keeping.take_in(&mut process, driver.now());
+        }
         driver.finish(&mut process)?;
-        (progress.epoch, progress.has_committed) = (process.epoch(), process.has_committed());
-        permit.spend_if(process.is_ready());
+        keeping.hand_out(&process);
+        progress.epoch = process.epoch();
+        permit.spend(&process)?;
         files.take_if(|_| process.is_ready()).into_iter().for_each(FilesAtStart::reload_if_edited);
         if files.is_some() || !signs.knows_log.load(Relaxed) {
             let now = driver.now().time;

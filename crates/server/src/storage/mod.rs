@@ -17,6 +17,7 @@ use crate::config::{read_key, write_key};
 
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
+pub(crate) use files::{create_folder, sync_folder};
 pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch, is_index_damage};
 
 /// Present while the process that has the folder drains, so that its successor waits for it.
@@ -26,6 +27,7 @@ const SIGNAL_DELAY: Duration = Duration::from_secs(2);
 const LONGEST_STOP: Duration = Duration::from_secs(20);
 const LOCK_POLL: Duration = Duration::from_millis(20);
 
+pub(crate) const HISTORY: &str = "history";
 const MIRROR_KEY: &str = "mirror-key";
 
 /// The key of the mirror that last ran on this data folder.
@@ -64,6 +66,11 @@ impl DataFolder {
         Ok(Self { path: path.into(), _lock: lock })
     }
 
+    pub fn is_locked(path: &Path) -> bool {
+        File::open(path.join("lock"))
+            .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
     /// For `init`, should the mirror's config be lost with its client's. A full disk must not stop the start.
     pub fn keep_mirror_key(&self, key: &SecretKey) {
         let path = self.path.join(MIRROR_KEY);
@@ -93,7 +100,7 @@ impl DataFolder {
     }
 
     pub fn history(&self) -> anyhow::Result<HistoryIndex> {
-        let path = self.path.join("history");
+        let path = self.path.join(HISTORY);
         HistoryIndex::open(&path).with_context(|| format!("cannot open the history in {}", path.display()))
     }
 }

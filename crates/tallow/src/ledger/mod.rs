@@ -155,6 +155,7 @@ impl Operator {
             status => status.context("the hub is down, or is starting and waits for its mirrors")?,
         };
         problems.extend(journal.config_problem().map(String::from));
+        problems.extend(journal.backup_problems());
         let caught_up = journal.mirrors.iter().filter(|mirror| mirror.caught_up).count();
         let totals = [
             row!["Hub", or_dash(self.name)],
@@ -166,7 +167,11 @@ impl Operator {
         let stopped = journal.waiting_for.iter().map(|what| row!["Stopped", format!("it waits for {what}")]);
         let awaited = journal.poll_awaits.iter().map(|what| row!["Waits for", what]);
         let config = problems.iter().map(|problem| row!["Problem", problem]);
-        let rows = totals.into_iter().chain(stopped).chain(standby::rows(&journal));
+        let rows = totals
+            .into_iter()
+            .chain(stopped)
+            .chain(standby::rows(&journal))
+            .chain(crate::backup::rows(&journal));
         let text = columns(rows.chain(behind).chain(awaited).chain(config));
         self.format.show(&json!({"name": self.name, "journal": journal, "problems": problems}), |_| text)
     }

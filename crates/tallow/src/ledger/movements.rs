@@ -70,6 +70,8 @@ impl Booking {
 
     fn explain(&self, error: HubError) -> anyhow::Error {
         match error {
+            HubError::Refused(refusal) if refusal == Refusal::restoring() => Exit::Refused
+                .because("the hub has been restored: withdrawals wait for `tallow restore --finish`"),
             // A hub that is busy or stopped has not looked at the key, under which an earlier try may have been booked.
             HubError::Refused(refusal)
                 if !matches!(refusal, Refusal::Busy | Refusal::Other { temporary: true, .. }) =>

@@ -118,7 +118,10 @@ impl Remote {
                     Err(anyhow!("no instance serves: this one is waiting for {what}{down}"))
                 }
                 Ok(journal) if journal.standby.is_some_and(|it| it.is_standby) => {
-                    let problems = config.and_then(|config| problems_in(&config).ok()).unwrap_or_default();
+                    let mut problems =
+                        config.and_then(|config| problems_in(&config).ok()).unwrap_or_default();
+                    problems.extend(journal.config_problem().map(String::from));
+                    problems.extend(journal.backup_problems());
                     let rows = problems.iter().map(|problem| ["Problem".into(), problem.clone()]);
                     let text = columns(standby::rows(&journal).into_iter().chain(rows));
                     node.format.show(&json!({"journal": journal, "problems": problems}), |_| text)

@@ -45,7 +45,8 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
             row!["Rejected", or_dash((!rejected.is_empty()).then(|| rejected.join(", ")))],
         ]
         .into_iter()
-        .chain(crate::standby::rows(&health.journal)),
+        .chain(crate::standby::rows(&health.journal))
+        .chain(crate::backup::rows(&health.journal)),
     );
     let problems = health.problems.iter().map(|problem| format!("\nProblem: {problem}"));
     node.format.show(&health, |_| text + &problems.collect::<String>())

@@ -14,6 +14,8 @@ use crate::world::{World, four_free_ports};
 pub struct Guide {
     /// What is left to read.
     text: String,
+    /// Where each example host is.
+    addresses: BTreeMap<String, String>,
     /// Is given each command that has been typed, and who typed it.
     pub after_each: fn(&mut World, &str, &str),
 }
@@ -25,19 +27,28 @@ impl Guide {
         let mut addresses = BTreeMap::new();
         let words = text.split_inclusive(char::is_whitespace).map(|word| match word.trim_end() {
             host if host.ends_with(".example:7700") => {
-                let port = addresses.entry(host).or_insert_with(four_free_ports);
-                word.replace(host, &format!("127.0.0.1:{port}"))
+                let free = || format!("127.0.0.1:{}", four_free_ports());
+                word.replace(host, addresses.entry(host.into()).or_insert_with(free))
             }
             _ => word.into(),
         });
-        Self { text: words.collect(), after_each: |_, _, _| () }
+        Self { text: words.collect(), addresses, after_each: |_, _, _| () }
+    }
+
+    /// For a host that another page has already placed.
+    pub fn place(&mut self, example: &str, address: &str) {
+        self.text = self.text.replace(&self.addresses[example], address);
+    }
+
+    /// Returns what comes before the next place where the page says `words`.
+    pub fn skip_to(&mut self, words: &str) -> String {
+        let end = self.text.find(words).unwrap_or_else(|| panic!("the page does not say {words:?}"));
+        self.text.drain(..end).collect()
     }
 
     /// Runs the blocks before the next place where the page says `words`. Returns what the commands printed.
     pub fn follow_until(&mut self, world: &mut World, words: &str) -> String {
-        let end = self.text.find(words).unwrap_or_else(|| panic!("the page does not say {words:?}"));
-        let part: String = self.text.drain(..end).collect();
-        Self { text: part, ..*self }.finish(world)
+        Self { text: self.skip_to(words), addresses: BTreeMap::new(), ..*self }.finish(world)
     }
 
     pub fn finish(self, world: &mut World) -> String {

@@ -62,6 +62,7 @@ fn limits_and_capital() {
 #[test]
 fn going_live() {
     let (mut world, mut guide) = (World::after_the_guide(), Guide::open("going-live"));
+    world.set_variable("STORE", world.path("store").to_str().unwrap());
     guide.follow_until(&mut world, "## Move or replace a mirror");
     world.run("hub", "tallow ledger deposit $DANA_INVITE 70 KES --customer main");
     eventually("the deposit shows", || world.balance("dana") == "70.00");

@@ -1,5 +1,6 @@
 //! The installed binary, used as its operators use it.
 
+mod backups;
 mod business;
 mod crowds;
 mod guide;
@@ -10,6 +11,7 @@ mod monitoring;
 mod payroll;
 mod pending;
 mod restoring;
+mod s3;
 mod settings;
 mod standbys;
 mod upgrading;

@@ -15,6 +15,7 @@ use std::ops::Range;
 use crate::failure::Failure;
 use crate::seal::{Place, Sealer, sealed_length};
 use crate::{Entry, History};
+pub use reader::sound_groups;
 pub use restore::Restore;
 pub use upkeep::Upkeep;
 

@@ -170,9 +170,20 @@ pub fn read_sound(
     sealer: &Sealer,
     range: Range<u64>,
 ) -> Result<Option<Vec<u8>>, Failure> {
-    let mut bytes = read_archive(disk, key, range.start..range.end.min(range.start + PIECE_BYTES))?;
+    let start = range.start;
+    sound_groups(|length| read_archive(disk, key, start..start + length), sealer, range, PIECE_BYTES)
+}
+
+/// The same for any file, which `read` reads from the start of `range`. They are within `max_bytes`, or else only one.
+pub fn sound_groups<E>(
+    mut read: impl FnMut(u64) -> Result<Vec<u8>, E>,
+    sealer: &Sealer,
+    range: Range<u64>,
+    max_bytes: u64,
+) -> Result<Option<Vec<u8>>, E> {
+    let mut bytes = read(max_bytes.max(HEADER_BYTES as u64).min(range.end.saturating_sub(range.start)))?;
     if let Some(length) = needed(&bytes, &range) {
-        bytes = read_archive(disk, key, range.start..range.start + length)?;
+        bytes = read(length)?;
     }
     bytes.truncate(sound_length(sealer, range.start, &bytes));
     Ok(Some(bytes).filter(|bytes| !bytes.is_empty()))

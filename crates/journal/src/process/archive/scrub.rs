@@ -54,6 +54,14 @@ impl Scrub {
         }
     }
 
+    /// Goes on from a group that is known to be damaged.
+    pub fn jump_to(&mut self, now: Time, offset: u64, settled: u64) {
+        if !self.is_pending {
+            (self.pass, self.wraps_to, self.due) = (Some((Reader::at(offset), settled)), Some(offset), now);
+            (self.is_first, self.is_seeking) = (false, false);
+        }
+    }
+
     pub fn step(&mut self, io: &mut Io<'_>, copies: &mut Copies, sealer: &Sealer, settled: u64) {
         let now = io.now.time;
         if now < self.due {

@@ -14,7 +14,7 @@ use crate::seal::Sealer;
 pub struct Upkeep {
     /// One for each connection that has granted the epoch.
     feeds: Vec<Feed>,
-    scrub: Scrub,
+    pub scrub: Scrub,
 }
 
 impl Upkeep {

@@ -1,5 +1,6 @@
 //! Simulated machines on a simulated network, under one clock. Everything that varies comes from one seed.
 
+mod backups;
 mod host;
 mod round;
 

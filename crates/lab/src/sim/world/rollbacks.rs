@@ -1,4 +1,5 @@
-//! Every copy of a node's or a hub's books goes back at once, and its operator accepts the loss.
+//! Every copy of a node's or a hub's books goes back at once, or is destroyed and comes back from a backup. Its
+//! operator accepts the loss.
 //!
 //! That is outside the fault model, so the audit's promises end. But a node must notice, the others' customers must
 //! lose nothing, and at rest all books must agree with the hubs again.
@@ -11,6 +12,7 @@ use futures_util::future::{join, join_all};
 use tallow_engine::{Mode, Order, Request};
 use tallow_money::{Round, Total};
 
+use super::backups::Vault;
 use super::desk::reply;
 use super::stage::{SECOND, Stage};
 use crate::plan::{Condition, Instance, Process, customer};
@@ -18,7 +20,12 @@ use crate::scenario::Disk;
 
 pub async fn play(stage: Stage) -> Result<()> {
     let senders = (0..stage.plan().nodes.len()).map(|node| trade(&stage, node));
-    join(put_back_in_turn(&stage), join_all(senders)).await.0
+    let vault = stage.once_in(3).then(|| Vault::new(&stage, stage.one_of(&stage.act.put_back)));
+    let work = async { join(put_back_in_turn(&stage, vault.as_ref()), join_all(senders)).await.0 };
+    match &vault {
+        Some(vault) => vault.keep_during(work).await,
+        None => work.await,
+    }
 }
 
 /// What there is to lose: payments, and with them top-ups and captures, and payouts.
@@ -47,13 +54,17 @@ async fn trade(stage: &Stage, node: usize) {
     }
 }
 
-async fn put_back_in_turn(stage: &Stage) -> Result<()> {
+async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()> {
     // Whether each has a copy to go back to. An acceptance is final, so one from before it does not count.
     let mut has_copy = BTreeMap::from_iter(stage.act.put_back.iter().map(|it| (*it, false)));
     while !stage.is_over() {
         stage.sleep(stage.millis(&[100, 1_000, 3_000, 6_000])).await;
         let process = stage.one_of(&stage.act.put_back);
-        if has_copy[&process] {
+        if let Some(vault) = vault.filter(|vault| vault.process == process) {
+            if vault.has_point() {
+                destroy(stage, vault).await?;
+            }
+        } else if has_copy[&process] {
             put_back(stage, process).await?;
         } else {
             copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
@@ -68,52 +79,72 @@ fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {
     stage.plan().instances_of(process).chain(mirrors.into_iter().map(Instance::from)).collect()
 }
 
+fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
+    instances
+        .iter()
+        .for_each(|it| stage.mesh().set_condition(*it, Condition { dead, ..Condition::default() }));
+}
+
+async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
+    let (process, copies) = (vault.process, copies_of(stage, vault.process));
+    stage.tell(format_args!("{process} is destroyed, and restored from its backup"));
+    stage.count("sites restored");
+    stage.touch(process);
+    set(stage, &copies, None);
+    set(stage, &copies, Some(Disk::Empty));
+    stage.take_halt(process);
+    stage.sleep(stage.millis(&[1, 500, 6_000])).await;
+    accept_loss(stage, process, Some(vault)).await
+}
+
 async fn put_back(stage: &Stage, process: Process) -> Result<()> {
     let must_notice = match process {
         Process::Node(node) => stage.once_in(2) && has_told_its_hubs(stage, node).await?,
         _ => false,
     };
-    let (copies, first) = (copies_of(stage, process), Instance::from(process));
-    let set = |instances: &[Instance], dead| {
-        instances
-            .iter()
-            .for_each(|it| stage.mesh().set_condition(*it, Condition { dead, ..Condition::default() }));
-    };
+    let copies = copies_of(stage, process);
     stage.tell(format_args!("{process} is put back, and must notice: {must_notice}"));
     stage.count(if let Process::Node(_) = process { "nodes put back" } else { "hubs put back" });
     stage.touch(process);
     // A kill finds no disk to change in a process that is dead.
-    set(&copies, None);
-    set(&copies, Some(Disk::Old));
+    set(stage, &copies, None);
+    set(stage, &copies, Some(Disk::Old));
     stage.take_halt(process);
     stage.sleep(stage.millis(&[1, 500, 6_000])).await;
     if must_notice {
-        set(&copies, None);
+        set(stage, &copies, None);
         stage
             .until(&format!("{process} saw that it had gone back"), async || Ok(stage.take_halt(process)))
             .await?;
         stage.count("nodes that saw they had gone back");
     } else if matches!(process, Process::Hub(_)) && stage.once_in(2) {
-        set(&copies, None);
+        set(stage, &copies, None);
         stage.sleep(stage.millis(&[100, 3_000])).await;
     }
+    accept_loss(stage, process, None).await
+}
 
-    // As the manual says: stop and empty the standbys, and start one instance.
+/// As the manual says: stop and empty the standbys, start one instance, and finish the restore.
+async fn accept_loss(stage: &Stage, process: Process, vault: Option<&Vault<'_>>) -> Result<()> {
+    let (copies, first) = (copies_of(stage, process), Instance::from(process));
     let (instances, mirrors): (Vec<_>, Vec<_>) = copies.into_iter().partition(|it| it.process == process);
-    set(&instances, None);
-    set(&instances[..1], Some(Disk::Kept));
-    set(&instances[1..], Some(Disk::Empty));
-    set(&mirrors, None);
+    set(stage, &instances, None);
+    set(stage, &instances[..1], Some(Disk::Kept));
+    set(stage, &instances[1..], Some(Disk::Empty));
+    set(stage, &mirrors, None);
+    if let Some(vault) = vault {
+        vault.restore(first).await?;
+    }
     stage.mesh().accept_loss(first);
     let starts = stage.starts(process);
-    set(&instances[..1], None);
+    set(stage, &instances[..1], None);
     stage
         .until(&format!("{process} had accepted its loss"), async || {
             Ok((stage.starts(process) > starts).then_some(()))
         })
         .await?;
     stage.sleep(SECOND).await;
-    set(&instances, None);
+    set(stage, &instances, None);
     stage.take_halt(process);
     stage.sleep(2 * SECOND).await;
     let halt = stage.take_halt(process);
@@ -129,7 +160,18 @@ async fn put_back(stage: &Stage, process: Process) -> Result<()> {
             );
         }
     }
-    Ok(())
+    stage
+        .until(&format!("{process} had finished its restore"), async || {
+            let primary = stage.mesh().primary(process);
+            let status = stage.mesh().journal_status(primary).filter(|it| it.waiting_for.is_none());
+            let is_finished =
+                status.is_some_and(|it| it.commits > 0 && it.restore.is_none() && !it.is_changing);
+            if !is_finished {
+                stage.mesh().finish_restore(primary);
+            }
+            Ok(is_finished.then_some(()))
+        })
+        .await
 }
 
 /// Makes history, which its hubs hear of within half a second if they are up.

@@ -56,6 +56,28 @@ fn a_crash_anywhere_on_the_way_pays_no_packet_twice() {
 }
 
 #[test]
+fn after_a_restore_it_neither_goes_on_nor_fails_until_the_operator_finishes() {
+    let (mut rig, payer) = (Rig::line(3).start(1), Process::Node(0));
+    begin(&mut rig, invitation(2));
+    rig.run_until(|rig| rig.tally(0, 1).acknowledged > Total::ZERO);
+    rig.kill(payer, Disk::Kept);
+    rig.mesh.accept_loss(payer.into());
+    rig.heal(payer);
+    rig.run(SECOND);
+    // The restore outlasts a restart.
+    rig.kill(payer, Disk::Kept);
+    rig.heal(payer);
+    rig.run(SECOND);
+    let (arrived, again) = (gain(&mut rig, 2), begin(&mut rig, invitation(2)));
+    assert_eq!((rig.payment(again).state, gain(&mut rig, 2)), (PaymentState::Pending, arrived));
+
+    rig.mesh.finish_restore(payer.into());
+    let again = begin(&mut rig, invitation(2));
+    let payment = rig.payment(again);
+    assert_eq!((payment.state, payment.delivered.0 as i128), (PaymentState::Partial, gain(&mut rig, 2)));
+}
+
+#[test]
 fn a_relay_that_is_back_just_before_the_expiry_does_not_say_that_nothing_arrived() {
     for (moment, down_ms) in
         (0..12).flat_map(|moment| (13_500..15_500).step_by(250).map(move |ms| (moment, ms)))

@@ -1,0 +1,107 @@
+//! A copy of the journal in a store of objects, for the day when all its voters are lost.
+//!
+//! A [`Keeper`] adds what has been committed, and a [`Reader`] finds the latest point that is whole. Both are futures
+//! with no clock or I/O of their own, so the server and the simulator run the same code. No commit waits for either.
+
+mod catalog;
+mod keeper;
+mod objects;
+mod reader;
+mod shelf;
+mod tidying;
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tallow_wire::Now;
+
+use crate::log::{Mark, Tail};
+pub use keeper::Keeper;
+pub use reader::{ArchiveFile, Backup, Folder, Reader};
+
+/// How often a point is stored.
+pub const PERIOD: Duration = Duration::from_secs(5);
+/// A backup that is further behind than this is a problem.
+pub const MAX_LAG: Duration = Duration::from_secs(15);
+const _: () = assert!(2 * PERIOD.as_secs() < MAX_LAG.as_secs(), "one round may fail");
+
+/// One journal's part of a store. An object appears whole or not at all, and a call that fails may have taken effect.
+pub trait Bucket {
+    /// The names that begin with `folder/`.
+    fn list(&self, folder: &str) -> impl Future<Output = io::Result<Vec<String>>>;
+
+    fn get(&self, name: &str) -> impl Future<Output = io::Result<Option<Bytes>>>;
+
+    /// Leaves an object that has this name as it is.
+    fn put(&self, name: &str, bytes: Bytes) -> impl Future<Output = io::Result<()>>;
+
+    /// A name that is not there is no error.
+    fn delete(&self, name: &str) -> impl Future<Output = io::Result<()>>;
+}
+
+/// A keeper's way to its process.
+pub trait Source {
+    /// [`Process::snapshot`](crate::Process::snapshot), once [`Process::is_committed`](crate::Process::is_committed).
+    fn snapshot(&self, stored: Stored) -> impl Future<Output = Option<Snapshot>>;
+
+    /// Reads the process's own archive file.
+    fn read_archive(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// For [`Process::hear_keeper`](crate::Process::hear_keeper).
+    fn report(&self, news: News);
+}
+
+/// What a store holds, as a keeper has just seen it.
+#[derive(Clone, Copy, Debug)]
+pub struct Stored {
+    pub(crate) latest: Option<Reach>,
+    /// What this keeper can go on from.
+    pub(crate) own: Option<Mark>,
+}
+
+/// How far a point in the store has the journal. All of it was committed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reach {
+    pub mark: Mark,
+    /// The number of the last epoch that accepted a loss, or zero.
+    pub restored_in: u64,
+}
+
+/// What a store lacks of the log.
+#[derive(Debug)]
+pub struct Snapshot {
+    pub(crate) tail: Tail<'static>,
+    pub(crate) restored_in: u64,
+    /// The own file has the archive up to here, and the log has the rest.
+    pub(crate) settled: u64,
+    /// It holds all that was confirmed before this.
+    pub(crate) at: Now,
+}
+
+#[derive(Debug)]
+pub enum News {
+    /// A round has ended. That of a process which serves has stored all that was confirmed before this time.
+    Stored(Result<Option<Now>, BackupError>),
+    Tidied(Result<(), BackupError>),
+    /// This object was missing or damaged, and is being stored again.
+    Lost(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("the store does not work: {0}")]
+    Store(io::Error),
+    #[error("{0} is damaged in the store")]
+    Damaged(String),
+    #[error("{0} is missing from the store")]
+    Missing(String),
+    #[error("the data folder's archive is damaged at byte {0}")]
+    OwnArchive(u64),
+    #[error("cannot use the data folder: {0}")]
+    Folder(io::Error),
+    #[error("the store has no whole backup for this key")]
+    NoBackup,
+    #[error("{0}")]
+    Unusable(String),
+}

@@ -1,0 +1,270 @@
+//! Finds the latest point of which every object is sound, while a keeper may be adding and deleting others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use tallow_wire::{SecretKey, WallTime, decode};
+
+use super::catalog::Catalog;
+use super::objects::{Anchor, Point, Segment, Slice, digest};
+use super::shelf::Shelf;
+use super::{BackupError, Bucket, Reach};
+use crate::epoch::Epoch;
+use crate::log::{Log, Tail};
+use crate::memory::MemoryDisk;
+use crate::process::read_log;
+use crate::seal::{Place, Sealer};
+use crate::store::{Replica, Store};
+use crate::{Disk, Entry, FileId, Machine, Sizes};
+
+/// Where a backup's history goes, in any order.
+pub trait ArchiveFile {
+    /// What an earlier attempt has left there, if anything.
+    fn read(&mut self, range: Range<u64>) -> io::Result<Vec<u8>>;
+
+    fn write(&mut self, offset: u64, groups: &[u8]) -> io::Result<()>;
+}
+
+/// Keeps nothing.
+impl ArchiveFile for () {
+    fn read(&mut self, _: Range<u64>) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn write(&mut self, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub struct Reader<B> {
+    shelf: Shelf<B>,
+    key: SecretKey,
+    unsound_slices: BTreeSet<Slice>,
+    unsound_segments: BTreeSet<Segment>,
+    /// No sound segments lead to these.
+    dead_ends: BTreeSet<Anchor>,
+    /// What it has met, in sentences.
+    pub damage: BTreeSet<String>,
+}
+
+/// A point's log.
+pub struct Backup {
+    key: SecretKey,
+    log: Log,
+    point: Point,
+}
+
+/// How a data folder stands to a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Folder {
+    /// Or empty.
+    IsBehind,
+    HasAll,
+    /// It went on from books that lacked some of the backup.
+    HasParted,
+}
+
+impl<B: Bucket> Reader<B> {
+    pub fn new(key: &SecretKey, bucket: B) -> Self {
+        let (unsound_slices, unsound_segments, dead_ends, damage) = Default::default();
+        let shelf = Shelf::new(key, bucket);
+        Self { shelf, key: key.clone(), unsound_slices, unsound_segments, dead_ends, damage }
+    }
+
+    /// The latest point that is whole. Its history is checked, and goes to `archive`.
+    pub async fn read(&mut self, archive: &mut impl ArchiveFile) -> Result<Backup, BackupError> {
+        loop {
+            let backup = self.read_log().await?;
+            if self.read_history(backup.point.history, archive).await? {
+                return Ok(backup);
+            }
+        }
+    }
+
+    /// The same, with the files of a [`MemoryDisk`] that has it.
+    pub async fn read_to_memory(
+        &mut self,
+        sizes: Sizes,
+    ) -> Result<(Backup, BTreeMap<FileId, Vec<u8>>), BackupError> {
+        let mut archive = Vec::new();
+        let backup = self.read(&mut archive).await?;
+        let mut files = backup.log_files(sizes);
+        files.insert(FileId::Archive(self.key.public()), archive);
+        Ok((backup, files))
+    }
+
+    /// The latest point whose log is sound, and whose history may be.
+    pub async fn read_log(&mut self) -> Result<Backup, BackupError> {
+        loop {
+            // A listing may show a new point and miss what was stored just before it. The next one has that.
+            let points = Catalog(self.shelf.list().await?);
+            let mut catalog = Catalog(self.shelf.list().await?);
+            catalog.0.retain(|slice| !self.unsound_slices.contains(slice));
+            let (chain, point) = self.choose(&points, &catalog).ok_or(BackupError::NoBackup)?;
+            if let Some(log) = self.read_chain(&chain, point.base).await? {
+                return Ok(Backup { key: self.key.clone(), log, point });
+            }
+        }
+    }
+
+    fn choose(&mut self, points: &Catalog, catalog: &Catalog) -> Option<(Vec<Slice>, Point)> {
+        for (last, point) in points.points() {
+            if catalog.0.contains(&last) && !self.dead_ends.contains(&point.history) {
+                if let Some(chain) = catalog.chain(last) {
+                    return Some((chain, point));
+                }
+                if self.damage.is_empty() {
+                    self.damage.insert(format!("a slice that {} needs is missing", self.shelf.name(&last)));
+                }
+            }
+        }
+        None
+    }
+
+    async fn read_chain(&mut self, chain: &[Slice], base: u64) -> Result<Option<Log>, BackupError> {
+        let mut replica = Replica::default();
+        for slice in chain {
+            let read = self.shelf.get(slice).await;
+            let Some(bytes) = self.unless_unsound(read)? else {
+                self.unsound_slices.insert(*slice);
+                return Ok(None);
+            };
+            replica.extend(Tail { base, ..decode(&bytes).map_err(unusable)? });
+        }
+        Ok(replica.into_log())
+    }
+
+    /// One that has gone since it was listed is no damage, unless nothing has taken its place.
+    fn unless_unsound<T>(&mut self, read: Result<T, BackupError>) -> Result<Option<T>, BackupError> {
+        match read {
+            Err(damage @ BackupError::Damaged(_)) => _ = self.damage.insert(damage.to_string()),
+            Err(BackupError::Missing(_)) => {}
+            read => return read.map(Some),
+        }
+        Ok(None)
+    }
+
+    /// From the end backwards, since the newest segments are the ones that a keeper joins. Returns whether it is whole.
+    async fn read_history(
+        &mut self,
+        mut end: Anchor,
+        archive: &mut impl ArchiveFile,
+    ) -> Result<bool, BackupError> {
+        let (mut segments, mut listings, mut way) = (BTreeSet::new(), 0, vec![end]);
+        while end.offset > 0 {
+            if let Some(start) = self.read_segment(&segments, end, archive).await? {
+                (end, listings) = (start, 0);
+                way.push(end);
+            } else if listings < 2 {
+                // One listing may miss both a segment that is being joined and its pieces.
+                (segments, listings) = (self.shelf.list().await?, listings + 1);
+            } else {
+                self.damage
+                    .insert(format!("no sound segment has the history just before byte {}", end.offset));
+                self.dead_ends.insert(end);
+            }
+            if self.dead_ends.contains(&end) {
+                self.dead_ends.extend(way);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Reads a segment that leads to `end`, and returns its start.
+    async fn read_segment(
+        &mut self,
+        segments: &BTreeSet<Segment>,
+        end: Anchor,
+        archive: &mut impl ArchiveFile,
+    ) -> Result<Option<Anchor>, BackupError> {
+        let reaching = segments.range(Segment { end, ..Segment::default() }..);
+        for segment in reaching.filter(|segment| segment.start.offset < end.offset) {
+            let start = segment.start.offset;
+            let held = archive.read(start..end.offset).map_err(BackupError::Folder)?;
+            if segment.end == end && digest(&held) == segment.digest {
+                return Ok(Some(segment.start));
+            }
+            if self.unsound_segments.contains(segment) {
+                continue;
+            }
+            let read = self.shelf.get(segment).await;
+            let Some(bytes) = self.unless_unsound(read)? else {
+                self.unsound_segments.insert(*segment);
+                continue;
+            };
+            let groups = &bytes[..(end.offset - start) as usize];
+            if Anchor::after(groups, end.offset) == end {
+                self.check_groups(start, groups)?;
+                archive.write(start, groups).map_err(BackupError::Folder)?;
+                return Ok(Some(segment.start));
+            }
+        }
+        Ok(None)
+    }
+
+    fn check_groups(&self, start: u64, groups: &[u8]) -> Result<(), BackupError> {
+        let (sealer, mut rest) = (Sealer::new(&self.key, Epoch::default()), groups);
+        while !rest.is_empty() {
+            let offset = start + (groups.len() - rest.len()) as u64;
+            let opened = sealer.open(Place::Archive { offset }, rest);
+            let (plain, later) = opened.ok_or_else(|| unusable(format!("byte {offset} of the history")))?;
+            decode::<Vec<Entry>>(&plain).map_err(unusable)?;
+            rest = later;
+        }
+        Ok(())
+    }
+}
+
+fn unusable(cause: impl std::fmt::Display) -> BackupError {
+    BackupError::Unusable(format!("this program cannot use the backup: {cause}"))
+}
+
+impl Backup {
+    /// It holds all that was confirmed before this.
+    pub fn at(&self) -> WallTime {
+        self.point.at
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log.batches.bytes() as u64
+    }
+
+    pub fn history_bytes(&self) -> u64 {
+        self.point.history.offset
+    }
+
+    /// Gives a new machine all the records.
+    pub fn replay(&self, machine: &mut impl Machine) -> Result<(), BackupError> {
+        let read = read_log(&Sealer::new(&self.key, self.log.epoch), &self.log, None, |records, _| {
+            records.iter().try_for_each(|record| machine.replay(record))?;
+            machine.check_replayed()
+        });
+        read.map(drop).map_err(unusable)
+    }
+
+    pub fn compare(&self, disk: &mut dyn Disk, sizes: Sizes) -> Result<Folder, BackupError> {
+        let failed = |failure| BackupError::Folder(io::Error::other(failure));
+        let store = Store::open(disk, sizes).map_err(failed)?;
+        let own = store.replica(self.key.public()).and_then(Replica::log);
+        let Some(own) = own.filter(|own| own.mark().end() >= self.log.mark().end()) else {
+            return Ok(Folder::IsBehind);
+        };
+        let read = read_log(&Sealer::new(&self.key, own.epoch), own, None, |_, _| Ok(())).map_err(failed)?;
+        let reach = Reach { mark: self.log.mark(), restored_in: self.point.restored_in };
+        Ok(if read.roster.lacks(reach, None) { Folder::HasParted } else { Folder::HasAll })
+    }
+
+    /// The files of a data folder that has this log. The archive goes beside them.
+    pub fn log_files(&self, sizes: Sizes) -> BTreeMap<FileId, Vec<u8>> {
+        let mut disk = MemoryDisk::default();
+        let mut store = Store::open(&mut disk, sizes).expect("an empty disk opens");
+        let replica = store.change(self.key.public());
+        replica.archived = self.history_bytes();
+        replica.install(self.log.clone());
+        store.flush(&mut disk);
+        assert!(disk.finish_write() && disk.in_flight.is_empty(), "a log is written as one block");
+        disk.files
+    }
+}

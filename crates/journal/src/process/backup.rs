@@ -1,0 +1,215 @@
+//! The process's end of its [backup](crate::backup): what it gives the keeper, and what it makes of the store.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_wire::{Now, Time, WallTime};
+
+use super::roster::Roster;
+use super::startup::Stage;
+use super::{Live, Process};
+use crate::Machine;
+use crate::backup::{BackupError, MAX_LAG, News, Reach, Snapshot, Stored};
+use crate::epoch::Epoch;
+use crate::failure::Failure;
+use crate::log::{Mark, Tail};
+
+/// A start that no witnesses vouch for waits this long for the store, which may show that its books are old.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long damage that has been mended is still reported.
+const DAMAGE_SHOWS: Duration = Duration::from_secs(3_600);
+
+/// A run, and the log that it adopted if there was one.
+pub type Start = (Epoch, Option<Mark>);
+
+/// What the keeper has said.
+#[derive(Default)]
+pub struct Watch {
+    /// Until the store first answers or fails.
+    pub awaited_until: Option<Time>,
+    pub latest: Option<Reach>,
+    /// Since when there has been something to store.
+    since: Time,
+    stored: Option<Now>,
+    failure: Option<String>,
+    tidy_failure: Option<String>,
+    objects_lost: u64,
+    last_loss: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// This run has stored all that was confirmed before then.
+    pub stored_at: Option<WallTime>,
+    /// What a restore would lose now. It is zero at an instance that does not serve.
+    pub lag: Duration,
+    /// Why the last round failed, if it did.
+    pub failure: Option<String>,
+    /// Those that this run has found missing or damaged, and stored again.
+    pub objects_lost: u64,
+    pub has_lost_lately: bool,
+}
+
+/// What a restore may have lost: all that was confirmed between these times. Its layout is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostWindow {
+    /// Unknown without a backup.
+    pub from: Option<WallTime>,
+    pub until: WallTime,
+}
+
+impl Watch {
+    pub fn new(now: Time) -> Self {
+        Self { awaited_until: Some(now + PATIENCE), since: now, ..Self::default() }
+    }
+
+    pub fn begin_serving(&mut self, now: Time) {
+        self.since = now;
+    }
+
+    /// Fails if the store shows that this run has old books, or has been replaced.
+    pub fn check(&self, roster: &Roster, start: Start) -> Result<(), Failure> {
+        match self.latest {
+            Some(latest) if latest.mark.epoch > start.0 => Err(Failure::FencedByBackup),
+            Some(latest) if roster.lacks(latest, Some(start)) => Err(Failure::BackupAhead),
+            _ => Ok(()),
+        }
+    }
+
+    fn hear(&mut self, now: Time, news: News) {
+        let note = |last: &mut Option<String>, failure: Option<BackupError>| {
+            match (&last, &failure) {
+                (None, Some(cause)) => tracing::error!(%cause, "the backup fails"),
+                (Some(_), None) => tracing::info!("the backup works again"),
+                _ => {}
+            }
+            *last = failure.map(|cause| cause.to_string());
+        };
+        match news {
+            News::Stored(outcome) => {
+                self.awaited_until = None;
+                self.stored = outcome.as_ref().ok().copied().flatten().or(self.stored);
+                note(&mut self.failure, outcome.err());
+            }
+            News::Tidied(outcome) => note(&mut self.tidy_failure, outcome.err()),
+            News::Lost(object) => {
+                tracing::error!(object, "the store has lost or damaged part of the backup: storing it again");
+                (self.objects_lost, self.last_loss) = (self.objects_lost + 1, Some(now));
+            }
+        }
+    }
+
+    pub fn status(&self, now: Time, serves: bool) -> BackupStatus {
+        let since = self.stored.map_or(self.since, |stored| stored.time);
+        BackupStatus {
+            stored_at: self.stored.map(|stored| stored.wall),
+            lag: if serves { now.since(since) } else { Duration::ZERO },
+            failure: self.failure.clone().or_else(|| self.tidy_failure.clone()),
+            objects_lost: self.objects_lost,
+            has_lost_lately: self.last_loss.is_some_and(|at| now < at + DAMAGE_SHOWS),
+        }
+    }
+}
+
+impl BackupStatus {
+    pub(super) fn problems(&self) -> impl Iterator<Item = String> + use<> {
+        let failure = self.failure.as_ref().map(|cause| format!("the backup fails: {cause}"));
+        let lag = (self.lag > MAX_LAG).then(|| format!("the backup is {} s behind", self.lag.as_secs()));
+        let damage = self.has_lost_lately.then(|| {
+            format!(
+                "the backup's store has lost or damaged {} of its objects, which are stored again: run `tallow backup verify`",
+                self.objects_lost
+            )
+        });
+        failure.into_iter().chain(lag).chain(damage)
+    }
+}
+
+impl Roster {
+    /// The number of the last epoch that accepted a loss, or zero.
+    fn restored_in(&self) -> u64 {
+        self.cuts().last().map_or(0, |cut| cut.epoch.number)
+    }
+
+    /// Whether this log lacks some of a stored point, and no operator has accepted that.
+    pub(crate) fn lacks(&self, Reach { mark, restored_in }: Reach, own: Option<Start>) -> bool {
+        let mut starts = self.doubts().iter().map(|doubt| (doubt.epoch, Some(doubt.adopted))).chain(own);
+        let missed =
+            |(epoch, adopted): Start| mark.epoch < epoch && Some(mark.end()) > adopted.map(Mark::end);
+        let is_accepted = self.restored_in() > mark.epoch.number;
+        !is_accepted && (restored_in > self.restored_in() || starts.any(missed))
+    }
+}
+
+/// A driver calls these within a round.
+impl<M: Machine> Process<M> {
+    /// A new keeper has begun, or there is none from now on.
+    pub fn set_keeper(&mut self, now: Time, has_keeper: bool) {
+        self.live.iter_mut().for_each(|live| live.copies.backup = has_keeper.then(|| Watch::new(now)));
+    }
+
+    /// What the store lacks of the log. There is none unless the process serves, and it halts if the store is ahead.
+    ///
+    /// It is all of the log, committed or not, since the batches that are in flight may end its only checkpoint.
+    pub fn snapshot(&mut self, now: Now, stored: Stored) -> Option<Snapshot> {
+        let Live { copies, stage } = self.live.as_mut()?;
+        let watch = copies.backup.as_mut()?;
+        (watch.latest, watch.awaited_until) = (stored.latest, None);
+        let Stage::Ready(running) = stage else { return None };
+        let (log, roster) = (copies.store.replica(copies.key)?.log()?, &copies.mirrors.roster);
+        if let Err(failure) = watch.check(roster, (log.epoch, log.adopted)) {
+            self.live = None;
+            self.carry_on(Err(failure));
+            return None;
+        }
+        let tail = log.tail(stored.own);
+        let tail = Tail { batches: tail.batches.into_owned().into(), ..tail };
+        Some(Snapshot { tail, restored_in: roster.restored_in(), settled: running.archive.settled, at: now })
+    }
+
+    pub fn is_committed(&self, snapshot: &Snapshot) -> bool {
+        let epoch = self.live.as_ref().and_then(|live| live.copies.mirrors.epoch);
+        epoch == Some(snapshot.tail.epoch)
+            && self.writer.oldest_in_flight().is_none_or(|oldest| oldest > snapshot.tail.mark().tip)
+    }
+
+    pub fn hear_keeper(&mut self, now: Time, news: News) {
+        let Some(Live { copies, stage }) = &mut self.live else { return };
+        let Some(watch) = &mut copies.backup else { return };
+        if let Stage::Ready(running) = stage {
+            match news {
+                News::Stored(Ok(Some(_))) => {
+                    running.swaps.is_unrecorded |=
+                        !std::mem::replace(&mut copies.mirrors.roster.is_backed_up, true);
+                }
+                News::Stored(Err(BackupError::OwnArchive(offset)))
+                | News::Tidied(Err(BackupError::OwnArchive(offset))) => running.repair_archive(now, offset),
+                _ => {}
+            }
+        }
+        watch.hear(now, news);
+    }
+
+    /// The operator's word that the journal is to have no backup.
+    pub fn give_up_backup(&mut self) -> Result<(), String> {
+        self.amend_roster(|roster| roster.is_backed_up = false)
+    }
+
+    /// Returns what the restore may have lost, or None if there is none to finish.
+    pub fn finish_restore(&mut self) -> Result<Option<LostWindow>, String> {
+        self.amend_roster(|roster| roster.restore.take()).inspect(|_| self.writer.is_restoring = false)
+    }
+
+    fn amend_roster<T>(&mut self, amend: impl FnOnce(&mut Roster) -> T) -> Result<T, String> {
+        match self.live.as_mut().ok_or(super::STOPPED)? {
+            Live { copies, stage: Stage::Ready(running) } => {
+                running.swaps.is_unrecorded = true;
+                Ok(amend(&mut copies.mirrors.roster))
+            }
+            Live { stage, .. } => Err(format!(
+                "only the instance that serves can do that, and this one is waiting for {}",
+                stage.waiting_for().unwrap_or_default()
+            )),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What a keeper and a restore ask of a simulated process.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use tallow_journal::backup::{News, Snapshot, Stored};
+use tallow_journal::{Disk, FileId, Sizes};
+use tallow_wire::SecretKey;
+
+use super::Mesh;
+use crate::plan::{Instance, Process};
+use crate::sim::program::Running;
+
+/// Calls a node's or a hub's process, which are of different types, if the instance runs.
+macro_rules! call {
+    ($mesh:ident, $instance:ident, |$process:ident, $now:pat_param| $call:expr) => {{
+        let id = $mesh.id_of($instance);
+        $mesh.wake(id);
+        let ($now, host) = ($mesh.clock(id), &mut $mesh.hosts[id]);
+        match &mut host.running {
+            _ if host.life.is_none() || host.condition.paused => None,
+            Running::Node($process) => Some($call),
+            Running::Hub($process) => Some($call),
+            Running::Mirror(_) | Running::Operator(_) => None,
+        }
+    }};
+}
+
+impl Mesh {
+    pub fn key_of(&self, process: Process) -> SecretKey {
+        self.host(process).program.key.clone()
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        self.hardware.sizes
+    }
+
+    pub fn set_keeper(&mut self, instance: Instance, has_keeper: bool) {
+        call!(self, instance, |process, now| process.set_keeper(now.time, has_keeper));
+    }
+
+    pub fn snapshot(&mut self, instance: Instance, stored: Stored) -> Option<Snapshot> {
+        call!(self, instance, |process, now| process.snapshot(now, stored))?
+    }
+
+    pub fn is_committed(&mut self, instance: Instance, snapshot: &Snapshot) -> bool {
+        call!(self, instance, |process, _| process.is_committed(snapshot)) == Some(true)
+    }
+
+    pub fn hear_keeper(&mut self, instance: Instance, news: News) {
+        call!(self, instance, |process, now| process.hear_keeper(now.time, news));
+    }
+
+    pub fn finish_restore(&mut self, instance: Instance) {
+        call!(self, instance, |process, _| process.finish_restore().ok());
+    }
+
+    pub fn read_archive(&mut self, instance: Instance, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let id = self.id_of(instance);
+        let host = &mut self.hosts[id];
+        host.disk.memory.read(FileId::Archive(host.key), offset, length)
+    }
+
+    /// Gives an instance that is dead another data folder.
+    pub fn replace_files(&mut self, instance: Instance, files: BTreeMap<FileId, Vec<u8>>) {
+        let id = self.id_of(instance);
+        self.hosts[id].disk = Default::default();
+        self.hosts[id].disk.memory.files = files;
+    }
+}

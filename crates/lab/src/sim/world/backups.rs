@@ -1,0 +1,180 @@
+//! A node or a hub keeps a backup in a store that is slow and fails, through all that befalls the process.
+//!
+//! The store must never stop it, and must always give the last point that was reported, with books that add up.
+
+use std::cell::Cell;
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::{join, select};
+use tallow_engine::{Node, Settings};
+use tallow_journal::Sizes;
+use tallow_journal::backup::{Backup, Keeper, News, Reader, Snapshot, Source, Stored};
+use tallow_journal::memory::{MemoryBucket, Objects};
+use tallow_wire::WallTime;
+
+use super::stage::{SECOND, Stage};
+use crate::plan::{Instance, Process};
+
+/// Short segments, so that a world joins some.
+const SIZES: Sizes = Sizes { log_bytes: 256, ..Sizes::SMALL };
+const COMMIT_POLL: Duration = Duration::from_millis(20);
+
+pub async fn play(stage: Stage) -> Result<()> {
+    let Some(node) = stage.any_of(&stage.act.nodes) else { return Ok(()) };
+    let hub = Process::Hub(stage.one_of(&stage.plan().hubs_of(node)));
+    let process =
+        if stage.once_in(3) && !stage.act.put_back.contains(&hub) { hub } else { Process::Node(node) };
+    let vault = Vault::new(&stage, process);
+    let check = async {
+        while !stage.is_over() {
+            stage.sleep(stage.millis(&[5_000, 20_000])).await;
+            if vault.has_point() {
+                vault.verify().await?;
+            }
+        }
+        Ok(())
+    };
+    vault.keep_during(check).await
+}
+
+/// One process's store.
+pub struct Vault<'a> {
+    stage: &'a Stage,
+    pub process: Process,
+    objects: Objects,
+    /// The time of the last point that was reported, and how many points were begun since.
+    reported: Cell<Option<(WallTime, u32)>>,
+}
+
+/// One run of the process.
+struct Run<'a> {
+    vault: &'a Vault<'a>,
+    instance: Instance,
+    epoch: u64,
+}
+
+impl<'a> Vault<'a> {
+    pub fn new(stage: &'a Stage, process: Process) -> Self {
+        Self { stage, process, objects: Objects::default(), reported: Cell::new(None) }
+    }
+
+    pub fn has_point(&self) -> bool {
+        self.reported.get().is_some()
+    }
+
+    pub async fn keep_during<T>(&self, work: impl Future<Output = T>) -> T {
+        let keep = async {
+            loop {
+                self.keep_one_run().await;
+                self.stage.sleep(SECOND / 4).await;
+            }
+        };
+        select(Box::pin(work), Box::pin(keep)).await.factor_first().0
+    }
+
+    async fn keep_one_run(&self) {
+        let (stage, instance) = (self.stage, self.stage.mesh().primary(self.process));
+        let Some(epoch) = epoch_of(stage, instance) else { return };
+        let run = Run { vault: self, instance, epoch };
+        let travel = async || {
+            stage.sleep(stage.millis(&[1, 1, 10, 10, 50, 300])).await;
+            run.check_alive()?;
+            if stage.once_in(40) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+        };
+        stage.mesh().set_keeper(instance, true);
+        let bucket = MemoryBucket { objects: self.objects.clone(), travel };
+        let keeper = Keeper::new(&stage.mesh().key_of(self.process), SIZES, bucket, &run);
+        join(run.repeat(|| keeper.store()), run.repeat(|| keeper.tidy())).await;
+    }
+
+    async fn verify(&self) -> Result<()> {
+        let mut reader = self.reader();
+        let backup = reader.read(&mut ()).await?;
+        self.check(&reader, &backup)
+    }
+
+    /// Writes the data folder of an instance that is dead. There is no point until its next run has stored one.
+    pub async fn restore(&self, instance: Instance) -> Result<()> {
+        let (mut reader, sizes) = (self.reader(), self.stage.mesh().sizes());
+        let (backup, files) = reader.read_to_memory(sizes).await?;
+        self.check(&reader, &backup)?;
+        self.stage.mesh().replace_files(instance, files);
+        self.reported.set(None);
+        Ok(())
+    }
+
+    fn reader(&self) -> Reader<Objects> {
+        Reader::new(&self.stage.mesh().key_of(self.process), self.objects.clone())
+    }
+
+    fn check(&self, reader: &Reader<Objects>, backup: &Backup) -> Result<()> {
+        let process = self.process;
+        ensure!(reader.damage.is_empty(), "the backup of {process} is damaged: {:?}", reader.damage);
+        // Clocks are set back too, so a later point may have any time.
+        let is_recent = self.reported.get().is_some_and(|(at, later)| at == backup.at() || later > 0);
+        ensure!(is_recent, "the backup of {process} is older than was reported");
+        if let Process::Node(_) = process {
+            let node = Node::new(self.stage.mesh().key_of(process), Settings::default());
+            let mut node = node.map_err(anyhow::Error::msg)?;
+            backup.replay(&mut node)?;
+            node.check_books().map_err(anyhow::Error::msg)?;
+        }
+        self.stage.count("backups verified");
+        Ok(())
+    }
+}
+
+/// None unless the instance serves.
+fn epoch_of(stage: &Stage, instance: Instance) -> Option<u64> {
+    stage
+        .mesh()
+        .journal_status(instance)
+        .filter(|it| it.waiting_for.is_none() && it.epoch > 0)
+        .map(|it| it.epoch)
+}
+
+impl Run<'_> {
+    fn check_alive(&self) -> io::Result<()> {
+        let is_alive = epoch_of(self.vault.stage, self.instance) == Some(self.epoch);
+        if is_alive { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
+    }
+
+    async fn repeat(&self, round: impl AsyncFn()) {
+        while self.check_alive().is_ok() {
+            round().await;
+            self.vault.stage.sleep(self.vault.stage.millis(&[200, 1_000, 2_000])).await;
+        }
+    }
+}
+
+impl Source for &Run<'_> {
+    async fn snapshot(&self, stored: Stored) -> Option<Snapshot> {
+        let Vault { stage, reported, .. } = self.vault;
+        let snapshot = stage.mesh().snapshot(self.instance, stored)?;
+        while !stage.mesh().is_committed(self.instance, &snapshot) {
+            self.check_alive().ok()?;
+            stage.sleep(COMMIT_POLL).await;
+        }
+        reported.update(|last| last.map(|(at, later)| (at, later + 1)));
+        Some(snapshot)
+    }
+
+    fn read_archive(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.check_alive()?;
+        self.vault.stage.mesh().read_archive(self.instance, offset, length)
+    }
+
+    fn report(&self, news: News) {
+        let Vault { stage, process, reported, .. } = self.vault;
+        match &news {
+            News::Stored(Ok(Some(at))) => reported.set(Some((at.wall, 0))),
+            News::Lost(name) => stage.fail(format_args!("the keeper of {process} misses {name}")),
+            _ => {}
+        }
+        if self.check_alive().is_ok() {
+            stage.mesh().hear_keeper(self.instance, news);
+        }
+    }
+}

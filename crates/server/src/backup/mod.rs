@@ -1,0 +1,10 @@
+//! Backups and restores on real stores, files and clocks. [`tallow_journal::backup`] has their logic.
+
+mod keeping;
+mod restore;
+mod store;
+
+pub(crate) use keeping::Keeping;
+pub(crate) use restore::Acceptance;
+pub use restore::{Restore, Restored};
+pub use store::Store;

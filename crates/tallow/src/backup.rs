@@ -1,0 +1,284 @@
+//! The commands that set a backup up, check it and restore it, and what `status` says of those.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, anyhow, bail};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use tallow_engine::Node;
+use tallow_journal::backup::{self, Reader};
+use tallow_journal::{JournalStatus, LostWindow};
+use tallow_ledger::Hub;
+use tallow_server::backup::{Restored, Store};
+use tallow_server::config::{BackupConfig, Config, HubConfig, NodeConfig, ProcessConfig, read_key};
+use tallow_server::signed::Order;
+use tallow_server::storage::DataFolder;
+use tallow_server::wall_time;
+
+use crate::config_edits::{edit_toml, journal_of};
+use crate::exit::Exit;
+use crate::node::block_on;
+use crate::output::{Format, columns, remark, row, spinner, timestamp};
+use crate::setup::{ConfigFile, describes_hub};
+use crate::voters::{await_commit, process_in, send};
+
+/// A long history takes longer than this to store for the first time.
+const FIRST_POINT: Duration = Duration::from_secs(20);
+const POLL: Duration = Duration::from_millis(50);
+const NO_BACKUP: &str = "the config names no backup: `tallow backup set` does that";
+
+#[derive(Args)]
+pub struct Backup {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    file: ConfigFile,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Try a store out, write it to the config, and begin to use it. Run it at each instance
+    ///
+    /// For S3, the access key is taken from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and kept in the config.
+    Set {
+        /// s3://BUCKET/PREFIX, or a folder on another site's disk
+        store: String,
+        /// For any S3 but Amazon's [default: AWS_ENDPOINT_URL]
+        #[arg(long, value_name = "URL")]
+        endpoint: Option<String>,
+        /// The bucket's region [default: AWS_REGION, or else us-east-1]
+        #[arg(long)]
+        region: Option<String>,
+    },
+    /// Store no more. What is in the store stays there
+    Off,
+    /// Read all of the latest backup, replay it, and check its books. It changes nothing
+    Verify,
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// Go on from the furthest copy that is left in the data folder or at a mirror
+    #[arg(long)]
+    without_backup: bool,
+    /// Say to the running process that the lost requests have been dealt with
+    #[arg(long, conflicts_with = "without_backup")]
+    finish: bool,
+    #[command(flatten)]
+    file: ConfigFile,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Backup {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (path, format) = (&self.file.config, &self.format);
+        let process = process_in(path)?;
+        let config = match self.action {
+            Action::Verify => return block_on(verify(path, &process, format)),
+            Action::Off => None,
+            Action::Set { store, endpoint, region } => Some(tried_out(&process, store, endpoint, region)?),
+        };
+        let table = config.as_ref().map(toml::to_string).transpose()?;
+        let table = table.map(|text| text.parse::<toml_edit::DocumentMut>()).transpose()?;
+        edit_toml(path, |file| match table {
+            Some(table) => {
+                file["process"]["backup"] = toml_edit::value(table.into_table().into_inline_table())
+            }
+            None => drop(file["process"].as_table_like_mut().and_then(|process| process.remove("backup"))),
+        })?;
+        let done = put_in_force(path, &process, config)?;
+        let others = process.instance.map_or("", |_| " Run the same command at each other instance.");
+        remark(format!("Renew your copy of the config.{others}"));
+        format.show(&json!({"done": done}), |_| &done)
+    }
+}
+
+fn tried_out(
+    process: &ProcessConfig,
+    store: String,
+    endpoint: Option<String>,
+    region: Option<String>,
+) -> anyhow::Result<BackupConfig> {
+    let mut config = BackupConfig { store, endpoint, region, access_key_id: None, secret_access_key: None };
+    if config.s3().is_some() {
+        let given =
+            |name| env::var(name).map(|it| it.trim().into()).with_context(|| format!("S3 needs {name}"));
+        config.endpoint = config.endpoint.or(given("AWS_ENDPOINT_URL").ok());
+        config.region = config.region.or(given("AWS_REGION").ok());
+        config.access_key_id = Some(given("AWS_ACCESS_KEY_ID")?);
+        config.secret_access_key = Some(given("AWS_SECRET_ACCESS_KEY")?);
+    }
+    if let Some((key, cause)) = config.fault() {
+        bail!("the {key} is wrong: {cause}");
+    }
+    if config.s3().is_none() {
+        let folder = fs::create_dir_all(&config.store).and_then(|()| fs::canonicalize(&config.store));
+        config.store = folder.with_context(|| format!("cannot make {}", config.store))?.display().to_string();
+    }
+    block_on(Store::new(&config, read_key(&process.key_file)?.public())?.try_out())?;
+    Ok(config)
+}
+
+/// Returns what to tell the operator.
+fn put_in_force(
+    path: &Path,
+    process: &ProcessConfig,
+    config: Option<BackupConfig>,
+) -> anyhow::Result<String> {
+    let is_on = config.is_some();
+    if !DataFolder::is_locked(&process.data) {
+        return Ok("The config is changed, and no process runs from it".into());
+    }
+    send::<()>(process, &Order::Backup(config))?;
+    if !is_on {
+        return await_commit(process).map(|()| "This instance stores no more backups".into());
+    }
+    let give_up = Instant::now() + FIRST_POINT;
+    loop {
+        let journal = journal_of(path)?;
+        let is_standby = journal.standby.is_some_and(|it| it.is_standby && it.has_primary);
+        let backup = journal.backup.unwrap_or_default();
+        match (backup.stored_at, backup.failure) {
+            (_, Some(cause)) => {
+                bail!("the config is changed, but the process cannot store its backup: {cause}")
+            }
+            (Some(at), _) => {
+                return Ok(format!("The backup holds all that was confirmed before {}", timestamp(at)));
+            }
+            _ if is_standby => return Ok("This standby will go on with the backup if it takes over".into()),
+            _ if Instant::now() >= give_up => {
+                return Ok("The first backup is under way: see `tallow status`".into());
+            }
+            _ => thread::sleep(POLL),
+        }
+    }
+}
+
+fn reader(process: &ProcessConfig, config: &BackupConfig) -> anyhow::Result<Reader<Store>> {
+    let key = read_key(&process.key_file)?;
+    Ok(Reader::new(&key, Store::new(config, key.public())?))
+}
+
+/// Replays the backup as a start from this config would, and adds up its money.
+fn check_books(path: &Path, backup: &backup::Backup) -> anyhow::Result<()> {
+    let fault = if describes_hub(path) {
+        let HubConfig { process, hub, .. } = HubConfig::read(path)?;
+        let mut hub = Hub::new(hub)?.named(process.name);
+        backup.replay(&mut hub)?;
+        hub.ledger().unbalanced_asset().map(|asset| format!("its {asset} is not what was deposited"))
+    } else {
+        let config = NodeConfig::read(path)?;
+        let node = Node::new(read_key(&config.process.key_file)?, config.seed(path)?);
+        let mut node = node.map_err(anyhow::Error::msg)?;
+        backup.replay(&mut node)?;
+        node.check_books().err()
+    };
+    fault.map_or(Ok(()), |cause| Err(anyhow!("the backup's books do not add up: {cause}")))
+}
+
+async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow::Result<()> {
+    let mut reader = reader(process, process.backup.as_ref().context(NO_BACKUP)?)?;
+    let (began, reading) = (wall_time(), spinner("Reading the backup"));
+    let read = reader.read(&mut ()).await;
+    drop(reading);
+    if !reader.damage.is_empty() {
+        let whole =
+            read.map_or_else(|it| it.to_string(), |it| format!("one from {} is whole", timestamp(it.at())));
+        return Err(Exit::Refused.because(format!(
+            "{}\nand {whole}. While the process runs, delete what is damaged: it is then stored again",
+            Vec::from_iter(reader.damage).join("\nand ")
+        )));
+    }
+    let backup = read?;
+    check_books(path, &backup)?;
+    let (at, log_bytes, history_bytes) = (backup.at(), backup.log_bytes(), backup.history_bytes());
+    format.show(&json!({"at": at, "log_bytes": log_bytes, "history_bytes": history_bytes}), |_| {
+        columns([
+            row!["Backup", format!("from {}, {} s ago", timestamp(at), began.since(at).as_secs())],
+            row!["Read", format!("{log_bytes} bytes of log, and {history_bytes} of older history")],
+            row!["Books", "add up"],
+        ])
+    })
+}
+
+impl Restore {
+    pub fn run(self) -> anyhow::Result<()> {
+        let path = &self.file.config;
+        let process = process_in(path)?;
+        if self.finish {
+            return finish(&process, &self.format);
+        }
+        let config = process.backup.as_ref().filter(|_| !self.without_backup);
+        if config.is_none() && !self.without_backup {
+            bail!("{NO_BACKUP}. If there is none, --without-backup goes on from the copies that are left");
+        }
+        let key = read_key(&process.key_file)?.public();
+        let restore = tallow_server::backup::Restore::begin(&process.data, &process.key_file, key)?;
+        let next = "Make sure that no other copy runs, and start the mirrors and this process. Withdrawals and payments \
+                    outside Tallow then wait for `tallow restore --finish`.";
+        let Some(config) = config else {
+            restore.without_backup()?;
+            let loss = "The next start takes the furthest copy that is left, or begins empty books if there is none.";
+            return self.format.show(&json!({"lost_from": null}), |_| format!("{loss}\n{next}"));
+        };
+        let mut reader = reader(&process, config)?;
+        block_on(async {
+            let fetching = spinner("Fetching the backup");
+            let restored = restore.with_backup(&mut reader, |backup| check_books(path, backup)).await;
+            drop(fetching);
+            reader.damage.iter().for_each(|damage| remark(format!("warning: {damage}")));
+            let Restored { backup, was_kept, set_aside } = restored?;
+            let folder = match set_aside {
+                _ if was_kept => "The data folder has all that the backup has, and is left as it is.".into(),
+                Some(aside) => {
+                    format!("The backup is in the data folder, whose older copy is in {}.", aside.display())
+                }
+                None => "The backup is in the data folder.".into(),
+            };
+            let loss = format!("The loss runs from {}, unless a copy has more.", timestamp(backup.at()));
+            self.format.show(&json!({"lost_from": backup.at()}), |_| format!("{folder}\n{loss}\n{next}"))
+        })
+    }
+}
+
+fn finish(process: &ProcessConfig, format: &Format) -> anyhow::Result<()> {
+    let window: Option<LostWindow> = send(process, &Order::FinishRestore)?;
+    await_commit(process)?;
+    format.show(&json!({"lost": window}), |_| match window {
+        Some(window) => {
+            format!("The restore is finished. It may have lost what was confirmed {}.", span(window))
+        }
+        None => "There is no restore to finish.".into(),
+    })
+}
+
+fn span(LostWindow { from, until }: LostWindow) -> String {
+    format!(
+        "from {} to {}",
+        from.map_or("the end of the copy that was left".into(), timestamp),
+        timestamp(until)
+    )
+}
+
+/// For `status`.
+pub fn rows(journal: &JournalStatus) -> impl Iterator<Item = [String; 2]> + use<> {
+    let backup = match &journal.backup {
+        None => "none: see `tallow backup set`".into(),
+        Some(backup) => match backup.stored_at {
+            Some(at) => format!("up to {}, {} s ago", timestamp(at), backup.lag.as_secs()),
+            None => "none stored since this start".into(),
+        },
+    };
+    let disk = journal.disk.filter(|disk| disk.free_bytes < u64::MAX).map(|disk| {
+        let days =
+            (disk.bytes_per_day > 0).then(|| format!(", enough for {:.0} days", disk.days_left().floor()));
+        row!["Disk", format!("{:.1} GB free{}", disk.free_bytes as f64 / 1e9, days.unwrap_or_default())]
+    });
+    let lost = journal.restore.map(|window| row!["Lost", format!("what was confirmed {}", span(window))]);
+    [row!["Backup", backup]].into_iter().chain(disk).chain(lost)
+}

@@ -1,0 +1,73 @@
+# Backups
+
+## The problem
+
+Every copy of the books was a voter, and voters must be near each other. So a fire took them all. The guide even forbade restoring a mirror from a snapshot.
+The way on from old books was a line in the config, `accept_loss`, which acted at every start until someone remembered to delete it. It did not say what was lost, and the node paid out at once from balances that had been spent.
+
+A probe of release 0873548 showed that the rest was already there. After such a start, a lost payment that was repeated under its key arrived once, because the receiver's receipt is named by that key.
+
+## Who stores
+
+| Option | For | Against |
+|---|---|---|
+| A follower that reads the mirrors as a standby does. This was the first plan | Costs the primary nothing | One more process that holds the key, which every lone node would have to run. It must work out what is committed, which the primary knows |
+| The mirrors | They have the bytes | They cannot open them, so they would store damage and uncommitted tails |
+| **The instance that serves, on a thread** | The log is in its memory. A takeover needs nothing new | Its CPU, memory and uplink |
+
+Only the third was built. The logic's part is to clone a list of shared buffers every 5 s.
+
+Two nodes on loopback, a folder as the store, and two clients with batches of 1,000 for 15 s. The runs alternate, on ten cores of a busy machine, with a `release` build.
+
+| | Without a backup | With one |
+|---|---|---|
+| Payments a second | 33,466; 31,400; 36,333 | 31,533; 31,600; 36,800 |
+| A batch's p99, in ms | 95; 105; 92 | 129; 108; 87 |
+| The sender's CPU for a payment, in µs | 22.6; 23.5; 22.5 | 25.2; 27.5; 23.9, of which the backup's threads 1.9 to 2.1 |
+| Its peak memory, in MB | 85; 84; 84 | 280; 279; 263 |
+
+The memory went on joining a segment, which was read whole, copied, and then doubled its buffer for the last group. It is now read into one buffer of the right size.
+
+With about 500,000 payments, `restore` took 0.4 to 0.5 s, and the node served 0.9 to 1.1 s after it began. On the same machine with its cores fully taken, the start took 17 s and over 20 s.
+Both parts grow with the history, since the index is built again: by the quicker figures, 15 minutes are enough for about 450 million payments from a local folder.
+
+## What is stored
+
+The plan had a point every 10 s. One failed round would then break a promise of 15 s, so it is 5 s. At 18,000 payments a second with long memos, the lag never passed 5.3 s.
+An idle journal stores an empty point too. That costs about 70,000 requests a day, and in return the lost window is always tight, and a dead store shows before it is needed.
+
+**A wrong first thought: store the committed part of the log.** The log drops its old batches when a checkpoint's last piece is appended, not when it commits. So the committed part may have no whole checkpoint. The keeper takes the whole log, and waits until that is committed.
+
+| How a restore finds its objects | Why not, or why |
+|---|---|
+| A manifest in each point | The busiest node adds about 17,000 segments a month |
+| Segments named by the last restore's epoch, as planned | Histories also part with no restore, when all copies go back unnoticed. And a restored node would need rules for which of the old segments are still its own |
+| **Each name has the end of the seal at both of its ends** | A seal's tag stands for all the history before it. Segments link up by a listing, forks lie side by side, and 8 bytes of the own archive tell a keeper whether one is its own |
+
+Names are signed and hold their object's hash. So a keeper has no state to lose, a repeated write is harmless, and a stray or forged file cannot halt a process.
+The objects are not sealed a second time, so a range of a segment can later be read alone.
+
+## When the store stops a process
+
+A point was committed, so books that lack it are old. Comparing the furthest log with the store is not enough: a start on old books while the store is down takes a later epoch, and from then on looks further.
+The journal already recorded each start without witnesses, and what it adopted, so the test uses those. An old site that comes back after a restore has no such record, so a point also names the last restore.
+
+Comparing the archive's tag with the point's was dropped, since one flipped bit on the own disk would have halted a sound node.
+A start waits only 2 s for the store. A store that is down must stop no payment, so it narrows the losses that go unnoticed, and does not end them.
+
+## A restore
+
+The plan was to refuse if a voter has more. The command instead leaves that choice to the start, which already takes the furthest copy and never overwrites a committed fork. It refuses only a data folder that has parted from the backup.
+
+The plan also held all money until `--finish`. But the lost payments have to be repeated before then, and one to a Tallow node cannot arrive twice. So only withdrawals and outside payments wait.
+They are refused as `busy`, and not queued, since a queued withdrawal would take the balance that a repeat needs.
+
+Three nodes in a line lost 5.4 s, or 53,000 payments, on a lane with a hold of 5,000. That lane carries nothing until its loss is written off, so the guide does that first. All 54,000 repeats then completed in 6 s, the receiver got only the 1,000 that it lacked, and the sender's equity was whole.
+
+## Limits
+
+- A lost payment to a receiver outside Tallow leaves no trace but a lane's loss. One that was pending in the backup ends by what the backup knew.
+- A lost receipt is known only to its payer and to whoever had the event.
+- ILP clients' plain packets do not wait for `--finish`.
+- A kill in the middle of a write to a folder leaves a file whose name ends in `#1`. Nothing reads or deletes it.
+- S3 takes only a fixed access key. Roles would have the node ask a metadata service, which is a second way to be configured wrongly.
