@@ -37,7 +37,7 @@ def dust_is_limited(evidence: Evidence) -> Iterator[str]:
 
 
 def two_old_copies_stop_a_start(evidence: Evidence) -> Iterator[str]:
-    """That `accept_loss` then finds everything shows that the sound log was not overwritten."""
+    """That `tallow restore` then finds everything shows that the sound log was not overwritten."""
     if not evidence.of("old copies"):
         yield NO_RESULT
     for trial in evidence.of("old copies"):

@@ -68,10 +68,9 @@ class Processes:
         self._running[process] = self._spawn(process, self._variant(process, "backup"))
 
     def start_accepting_loss(self, process: Process) -> None:
-        folder = self.root / process.name
-        config = (folder / "tallow.toml").read_text().replace("[process]", "[process]\naccept_loss = true")
-        _write_private(folder / "loss.toml", config)
-        self._running[process] = self._spawn(process, "loss.toml")
+        restore = ["restore", "--without-backup", "--config", str(self.root / process.name / "tallow.toml")]
+        subprocess.run([self._programs.of(process), *restore], check=True, stdout=subprocess.DEVNULL)
+        self._running[process] = self._spawn(process, "tallow.toml")
 
     def _variant(self, process: Process, disk: str, listen: str | None = None) -> str:
         """Writes a config that names another data folder, and gives the file's name."""

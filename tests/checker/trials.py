@@ -130,7 +130,7 @@ class Trials:
             await self._credit(node, 1)
             confirmed += 1
             await asyncio.sleep(RETRY_S)
-        # With `accept_loss`, only the last second may go.
+        # After `tallow restore`, only the last second may go.
         await asyncio.sleep(1)
         for copy in copies:
             await processes.stop(copy)

@@ -31,10 +31,9 @@ def case(net, control):
     new = Mirror(net, net.folder / "new", site.node.key).start()
     two.start()
     node.set("mirrors", endpoints([new, two]))
-    node.set("accept_loss", "true")
+    node.accept_loss()
     node.start()
     need("the start from mirror 2", node.is_mirrored)
-    node.set("accept_loss", "false")
     pay("new", 20_000)
     time.sleep(2.5)
 

@@ -34,7 +34,7 @@ def case(net, control):
     node.start()
     need("the start to be refused", lambda: node.process.poll() is not None)
     print("refused:", node.log.read_text().splitlines()[-1])
-    node.set("accept_loss", "true")
+    node.accept_loss()
     node.start()
     within(20, lambda: node.is_ready() or node.process.poll() is not None)
     time.sleep(4)

@@ -38,8 +38,9 @@ def case(net, control):
     for number, disk in enumerate([] if control else disks):
         shutil.rmtree(disk)
         shutil.copytree(net.folder / f"snapshot-{number}", disk)
-    a.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+    a.accept_loss()
     a.start()
+    a.must("restore", "--finish")
     need("the hub", lambda: a.get("/v1/books")[0]["reconciled"] and captured() == 400)
     time.sleep(2)
     equity = books("equity")

@@ -18,9 +18,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.process.send_signal(signal.SIGHUP)
     need("the reload", lambda: control or "the mirrors stay as they were" in a.log.read_text())
     time.sleep(2)
-    if "accept_loss" in a.log.read_text():
-        a.edit_config("[process]\n", "[process]\naccept_loss = true\n")
     a.stop(signal.SIGTERM)
+    if "tallow restore" in a.log.read_text():
+        a.accept_loss()
     a.process = net.spawn("node", a.config, a.log, {})
     held = within(20, lambda: a.balance() == 100)
     said = [line[28:] for line in a.log.read_text().splitlines() if " INFO " not in line][:2]

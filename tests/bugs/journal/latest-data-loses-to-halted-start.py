@@ -65,7 +65,7 @@ def main(control: bool) -> bool:
         # A second try, from what was brought back alone. With one copy, that takes accept_loss.
         put(None, {0, 1, 2} - set(back))
         if len(back) == 1:
-            it.edit_config("[process]", "[process]\naccept_loss = true")
+            it.accept_loss()
         start()
         if it is hub:
             seen = hub.run("ledger", "statement", a.invite).out.count("main")

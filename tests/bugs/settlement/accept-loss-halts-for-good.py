@@ -36,7 +36,7 @@ def main() -> int:
         for config in a.folder.glob("mirror-*/tallow.toml"):
             settings = tomllib.loads(config.read_text())
             shutil.rmtree(config.parent / settings.get("process", settings)["data"])
-        a.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+        a.accept_loss()
         exits = []
         for _ in range(3):
             if not a.mirrors:
@@ -47,7 +47,6 @@ def main() -> int:
             if not within(8, lambda: a.process.poll() is not None):
                 break
             exits.append(a.process.returncode)
-            a.edit_config("accept_loss = true\n", "")
         if exits:
             print(a.log.read_text().splitlines()[-1])
         works = a.process.poll() is None and a.pay(b.address, "1", 20).complete

@@ -26,14 +26,10 @@ def main() -> int:
         swap(hub, "latest", "snapshot")
         need("a to notice", lambda: "gone back" in a.log.read_text())
         hub.stop(signal.SIGTERM)
-        plain = hub.config.read_text()
-        if "[process]\n" not in plain:
-            raise SetupError("the config has no [process]")
-        hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+        hub.accept_loss()
         hub.start()
         if not is_paid(c, d, "first", 20):
             raise SetupError("no payout under accept_loss")
-        hub.config.write_text(plain)
         if not CONTROL:
             hub.stop(signal.SIGTERM)
             hub.start()

@@ -51,12 +51,11 @@ def case(net):
         shutil.rmtree(config.parent / settings.get("process", settings)["data"])
     shutil.rmtree(hub.folder / "data")
     shutil.move(net.folder / "left", hub.folder / "data")
-    hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+    hub.accept_loss()
     hub.start()
     expected = "both nodes use the hub again, and say what is missing"
     if not within(20, has_hub):
         return False, expected, "they count it as down"
-    hub.edit_config("accept_loss = true\n", "")
     hub.restart()
     hub.deposit(a, "1 USD")
     works = pay() and within(20, is_settled)

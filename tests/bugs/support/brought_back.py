@@ -53,7 +53,7 @@ def bring_back_latest(
     # A second try, from what was brought back alone.
     for it in site.mirrors:
         shutil.rmtree(it.data)
-    node.set("accept_loss", "true")
+    node.accept_loss()
     for it in everyone:
         it.start()
     held = within(8, lambda: node.balance() == 555)

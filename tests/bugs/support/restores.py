@@ -49,9 +49,9 @@ def swap(hub: Hub, keep_as: str, take: str) -> None:
 
 
 def start_accepting_loss(hub: Hub) -> None:
-    hub.edit_config("[process]\n", "[process]\naccept_loss = true\n")
+    hub.accept_loss()
     hub.start()
-    hub.edit_config("accept_loss = true\n", "")
+    hub.must("restore", "--finish")
 
 
 def start_vouching(node: Node) -> None:

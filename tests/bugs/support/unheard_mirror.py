@@ -41,7 +41,7 @@ def bring_back_unheard(net: Network, control: bool, credits: int) -> tuple[bool,
         it.kill()
     for it in (node, *others):
         shutil.rmtree(it.data)
-    node.set("accept_loss", "true")
+    node.accept_loss()
     for it in (*site.mirrors, node):
         it.start()
     need("a start from that mirror", node.is_ready)
