@@ -26,7 +26,8 @@ Two nodes on loopback, a folder as the store, and two clients with batches of 1,
 | The sender's CPU for a payment, in µs | 22.6; 23.5; 22.5 | 25.2; 27.5; 23.9, of which the backup's threads 1.9 to 2.1 |
 | Its peak memory, in MB | 85; 84; 84 | 280; 279; 263 |
 
-The memory went on joining a segment, which was read whole, copied, and then doubled its buffer for the last group. It is now read into one buffer of the right size.
+The memory went on joining a segment, which was read whole, copied, and then doubled its buffer for the last group. With one buffer of the right size, the peaks were 196, 189 and 211 MB, against 89 to 92.
+In those runs the rates were 34,333, 41,800 and 38,466 against 36,933, 42,533 and 38,000, and the p99s 174, 76 and 82 ms against 92, 74 and 86. The store shared the journals' disk.
 
 With about 500,000 payments, `restore` took 0.4 to 0.5 s, and the node served 0.9 to 1.1 s after it began. On the same machine with its cores fully taken, the start took 17 s and over 20 s.
 Both parts grow with the history, since the index is built again: by the quicker figures, 15 minutes are enough for about 450 million payments from a local folder.
