@@ -72,7 +72,7 @@ impl Failure {
                 "Ask the receiver whether the invoice is still due, and for how much."
             }
             "F06" | "F07" => "Ask the receiver for its present address.",
-            "F08" => "Pay under a new key in the mode auto, or pay less.",
+            "F08" => "Pay under a new key in the mode auto, or atomic for all or nothing, or pay less.",
             "R01" => "Pay a larger amount, under a new key.",
             "T04" if says("ceiling") || says("review") => {
                 "Ask the receiver to make room in its account, and then pay under a new key."

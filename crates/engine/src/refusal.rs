@@ -17,7 +17,7 @@ pub enum Refusal {
     #[error("the account has {available} {method} available, and needs {needed}")]
     Insufficient { method: Method, available: Total, needed: Total },
     #[error(
-        "only {available} {method} is the operator's own and free, not {needed}: the rest backs customers' balances"
+        "only {available} {method} is the operator's own and free, not {needed}: the rest backs customers' balances, or a budget"
     )]
     NoEquity { method: Method, available: Total, needed: Total },
     #[error("the account {0} is frozen: ask the node's operator")]

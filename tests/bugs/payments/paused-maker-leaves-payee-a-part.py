@@ -86,7 +86,8 @@ def case(net: Network) -> tuple[bool, str, str]:
             return False, expected, wrong
     payment = must(sender, "POST", f"{PAYMENTS}?wait_s=90", order(sender, "whole", to))
     lines = [
-        node.get(f"/v1/accounts/{name}/statement")["lines"] for node, name in ((sender, "amina"), (receiver, "juma"))
+        node.get(f"/v1/accounts/{name}/statement")["lines"]
+        for node, name in ((sender, "amina"), (receiver, "juma"), (sender, "main"))
     ]
     kinds = [[line["kind"] for line in it] for it in lines]
     [income], [budget] = sender.get("/v1/income")["methods"], sender.get("/v1/budgets")
@@ -94,7 +95,12 @@ def case(net: Network) -> tuple[bool, str, str]:
         (payment["state"], sender.balance("amina")) == ("complete", FUNDS - Decimal(AMOUNT))
         and receiver.balance("juma") == Decimal(payment["delivered"])
         and (not FIRM or receiver.balance("juma") % 1 == 0)
-        and kinds == [["sent"] + ["return", "sent"] * 4 + ["credit"], ["received"]]
+        and kinds
+        == [
+            ["sent"] + ["return", "sent"] * 4 + ["credit"],
+            ["received"],
+            ["fee"] + ["reversal", "fee"] * 4 + ["credit"],
+        ]
         and Decimal(income["customer_fees"]) == Decimal(payment["fee"])
         and Decimal(budget["lost"]) == max(-Decimal(income["underwriting"]), 0)
     )

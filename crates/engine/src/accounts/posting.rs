@@ -237,7 +237,10 @@ impl Accounts {
             Cause::Credit(row, _) => (Activity::Credit(row.clone()), key_of("credit", row)),
             Cause::Reversal(row) => (Activity::Reversal(row.clone()), key_of("reversal", row)),
             Cause::Return(row, key) => (Activity::Return(row.clone()), key),
-            Cause::FeeRefund(row) => (Activity::Reversal(row.clone()), key_of("fee refund", row)),
+            Cause::FeeRefund(row) => {
+                booking = Some(self.booking(row.account, method, -amount));
+                (Activity::Reversal(row.clone()), key_of("fee refund", row))
+            }
             Cause::Gathered(..) | Cause::Underwriting(_) => return,
             Cause::Deposit(row) => (Activity::Credit(row.clone()), key_of("deposit", row)),
             Cause::Payout(payout) => (Activity::Payout(payout.clone()), payout.entry_key()),

@@ -36,7 +36,18 @@ impl Remittances {
         self.quotes.start(now, accounts);
     }
 
+    /// Most nodes' are, and each round asks.
+    fn is_empty(&self) -> bool {
+        self.gatherings.is_empty()
+            && self.returns.is_empty()
+            && self.recourses.is_empty()
+            && self.quotes.is_empty()
+    }
+
     pub(super) fn deadline(&self) -> Option<Time> {
+        if self.is_empty() {
+            return None;
+        }
         earliest([
             self.gatherings.deadline(),
             self.returns.deadline(),
@@ -87,6 +98,9 @@ impl Remittances {
 
 impl Payments {
     pub(super) fn step_remittances(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        if self.remittances.is_empty() {
+            return;
+        }
         for _ in 0..DUE_PER_ROUND {
             let (now, Remittances { gatherings, returns, recourses, quotes, .. }) =
                 (cx.now.time, &mut self.remittances);

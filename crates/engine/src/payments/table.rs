@@ -103,6 +103,10 @@ impl<T: Entry> Table<T> {
         self.slots.range((key.map_or(Unbounded, Excluded), Unbounded)).map(|(key, slot)| (*key, &slot.entry))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
     pub fn is_lent(&self, key: &EntryKey) -> bool {
         self.slots[key].is_lent
     }

@@ -144,6 +144,12 @@ impl Quote {
                 }
                 (None, _) => String::new(),
             };
+            let caveat = caveat
+                + match quote.terms.covered {
+                    Some(true) => "\nIf it falls short, you get all of it back",
+                    Some(false) => "\nIf it falls short, you bear the cost of its return",
+                    None => "",
+                };
             let (from, to, share) = (quote.from, quote.to.method, as_percent(quote.terms.tariff.share_ppm));
             let terms = columns([
                 row![
