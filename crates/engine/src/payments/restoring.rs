@@ -11,14 +11,13 @@ use super::Payments;
 use super::cover::share_of;
 use super::host::Host;
 use super::orders::KIND;
-use super::table::Entry;
 use crate::accounts::Cause;
 use crate::address::Address;
 use crate::business::{Earnings, Id, Review, USUAL_COVER};
 use crate::history::{Activity, Credit, News, Payment, PaymentState, Receipt, Returned, own_account};
 use crate::origin::Recall;
 use crate::refusal::Refusal;
-use crate::store::{Recourse, Side, entry_key};
+use crate::store::{Party, Recourse, Side, entry_key};
 
 impl Payment {
     /// Whether its customer has been given what came back.
@@ -74,6 +73,11 @@ impl Payments {
             .unwrap_or_else(|| Recourse::uncovered(&payment.order, cx.now.wall))
     }
 
+    fn has_place_for_recourse(&self, key: &EntryKey, Payment { order, .. }: &Payment) -> bool {
+        let recourses = &self.remittances.recourses;
+        recourses.get(key).is_some() || recourses.has_place(Party::Account(order.account, order.from))
+    }
+
     /// The payment that `from` may send back to this address. One that is pending does not yet know what it has sent.
     pub(super) fn returnable(
         &self,
@@ -82,7 +86,9 @@ impl Payments {
         recall: &Recall,
     ) -> Option<(EntryKey, Box<Payment>)> {
         self.recalled(cx, from, recall).filter(|(key, payment)| {
-            !self.sending.contains_key(key) && (to.account, to.method) == (own_account(), payment.order.from)
+            !self.sending.contains_key(key)
+                && (to.account, to.method) == (own_account(), payment.order.from)
+                && self.has_place_for_recourse(key, payment)
         })
     }
 
@@ -131,7 +137,7 @@ impl Payments {
             let whole = payment.whole_return(&before);
             return Err(Refusal::Invalid(format!("its return needs only {whole}: accept that or less")));
         }
-        if !self.remittances.recourses.has_place(before.share().holder) && !before.is_awaited {
+        if !self.has_place_for_recourse(&key, &payment) {
             return Err(Refusal::Busy("too many of the account's payments may yet come back"));
         }
         if before.is_awaited || !payment.is_restored() {
