@@ -6,7 +6,7 @@ P is a lying previous hop, and N a lying next hop that knows every preimage. `ZZ
 Any flight may expire, any link break, and any node crash back to its disk, at any moment. A maker's price is 1 or 2, drawn anew each time.
 Frames to a payee arrive in order or are lost with their connection. Its answers arrive in any order, and any number of times.
 Crashes and breaks are unlimited, unless a world gives `mishaps`. Only the number of bundles keeps a world finite.
-With `marks`, a bundle leaves at once and a mark follows it, which is option (c) there. The run takes about 13 minutes of one core.
+With `marks`, a bundle leaves at once for a relay, and a mark follows it: see journal/marks.md. The run takes about 20 minutes of one core. --marks runs only those worlds.
 """
 
 import gc
@@ -18,7 +18,9 @@ from itertools import product
 from multiprocessing import Pool
 from typing import NamedTuple
 
-HELD, FLYING, REVIVED, OVERDUE = range(4)  # REVIVED: read from disk, and its source has not said that it still waits.
+# UNMARKED: it has left, and its source has yet to send a mark, or to say since a start that it still waits.
+# EARLY: the same, but it has not left.
+EARLY, HELD, FLYING, UNMARKED, OVERDUE = range(5)
 FULFILL, REFUSED, UNCLEAR = "Fulfill", "Reject", "R00"  # REFUSED says that the bundle did not arrive.
 LIVE, QUESTION, DEAD = 2, 1, 0  # A Prepare's deadline on a link with an old node: a real one, zero, or 1 µs.
 NOBODY, PLENTY = -1, 99
@@ -47,7 +49,6 @@ class Books(NamedTuple):
     blamed: int = 0  # What `lost` would have earned.
     hold: int = 0  # What this node has prepaid to P.
     free: int = 0  # Kept answers that count against no limit. Only a fault raises it.
-    unmarked: frozenset = frozenset()  # The Prepares that a receiver holds, in memory only.
     ended: frozenset = frozenset()  # Flights that ended before their own record was durable.
     carried: int = 0  # For the judge: `owed` at the prices that the bundles left with.
     took: frozenset = frozenset()  # For the judge: the bundles that a receiver took.
@@ -116,8 +117,8 @@ def swap(s: State, n: int, old: Flight, *new: Flight) -> State:
     return amend(s, n, flights=s.memory[n].flights - {old} | set(new))
 
 
-def prepare(f: Flight, resent: bool = False) -> tuple:
-    return "Prepare", f.id, f.given, f.bundle, resent, DEAD if f.stage == OVERDUE else f.deadline
+def prepare(f: Flight, resent: bool = False, early: bool = False) -> tuple:
+    return "Prepare", f.id, f.given, f.bundle, resent, DEAD if f.stage == OVERDUE else f.deadline, early
 
 
 def answer(w: World, s: State, n: int, id: int, kind: str) -> State:
@@ -133,7 +134,7 @@ def answer(w: World, s: State, n: int, id: int, kind: str) -> State:
 def has_room(w: World, s: State, n: int, lane: int, taken: int, given: int) -> bool:
     """Rule 7, and rules 2 and 3 of the bound. The next lane is taken to be funded as far as rule 1 allows."""
     b = s.memory[n]
-    flights = [f for f in b.flights if f.stage != REVIVED or w.fault != "a start reserves nothing"]
+    flights = [f for f in b.flights if f.stage != UNMARKED or w.fault != "a start reserves nothing"]
     live = [f for f in flights if f.stage != OVERDUE]
     flying = sum(f.taken for f in live)
     lost = 0 if w.fault == "a loss leaves the next lane's credit" else b.lost[lane]
@@ -155,8 +156,17 @@ def charges(w: World, b: Books) -> int:
     return at_stake + (0 if w.fault == "a loss is not charged to the source" else b.blamed)
 
 
+def takes_early(w: World, s: State, link: int) -> bool:
+    return (
+        w.marks
+        and not w.is_old(link)
+        and (w.chain[link] != "Z" or w.fault == "the last node gets it before the mark")
+        and not s.links[link].is_new
+    )
+
+
 def on_prepare(
-    w: World, s: State, n: int, id: int, taken: int, bundle: int, resent=False, deadline=LIVE
+    w: World, s: State, n: int, id: int, taken: int, bundle: int, resent=False, deadline=LIVE, early=False
 ) -> Iterator[tuple[str, State]]:
     b, role = s.memory[n], w.chain[n]
     known = next((f for f in b.flights if f.source == id), None)
@@ -169,19 +179,15 @@ def on_prepare(
     if resent and deadline == LIVE:  # An old node clears the mark, unless it has just started.
         yield from on_prepare(w, s, n, id, taken, bundle)
     if role == "Z":
-        held = amend(s, n, unmarked=b.unmarked | {(id, taken, bundle)})
-        yield (
-            ("hold", held)
-            if w.marks and w.fault != "the last node does not wait for the mark"
-            else ("take", on_mark(w, held, n, id))
-        )
+        yield "take", answer(w, amend(s, n, earned=b.earned + taken, took=b.took | {bundle}), n, id, FULFILL)
     for (lane, link), price in product(enumerate(w.payees(n)), w.prices if role == "M" else (1,)):
         if deadline >= (QUESTION if role == "O" else LIVE) and has_room(
             w, s, n, lane, taken, taken * price
         ):  # Rules 1 and 2.
             own = id if role == "O" or w.fault == "the id follows from the source's" else bundle + s.fresh
-            at_once = role == "O" or w.marks or w.fault == "it leaves before its record"
-            stage = REVIVED if w.marks and n else FLYING if at_once else HELD
+            goes_early = takes_early(w, s, link)
+            at_once = role == "O" or goes_early or w.fault == "it leaves before its record"
+            stage = (UNMARKED if early else FLYING) if at_once else (EARLY if early else HELD)
             f = Flight(
                 own, id, lane, taken, taken * price, stage, bundle, taken * price, resent and role == "O", deadline
             )
@@ -191,49 +197,38 @@ def on_prepare(
                 )
                 yield (
                     f"forward({f.given} on {lane})",
-                    send(w, after, link, prepare(f, f.repeated)) if at_once else after,
+                    send(w, after, link, prepare(f, f.repeated, goes_early)) if at_once else after,
                 )
 
 
 def on_mark(w: World, s: State, n: int, id: int) -> State:
-    b = s.memory[n]
-    for held in (it for it in b.unmarked if it[0] == id):
-        s = answer(
-            w,
-            amend(s, n, unmarked=b.unmarked - {held}, earned=b.earned + held[1], took=b.took | {held[2]}),
-            n,
-            id,
-            FULFILL,
-        )
-    for f in (f for f in b.flights if f.source == id):
+    for f in (f for f in s.memory[n].flights if f.source == id):
         s = hear_source(w, s, n, f, True)
     return s
 
 
 def hear_source(w: World, s: State, n: int, f: Flight, waits: bool) -> State:
     """Rule 5."""
-    if f.stage != REVIVED:
+    if f.stage not in (EARLY, UNMARKED):
         return s
-    return swap(s, n, f, f._replace(stage=FLYING)) if waits else expire(w, s, n, f)
+    return swap(s, n, f, f._replace(stage=HELD if f.stage == EARLY else FLYING)) if waits else expire(w, s, n, f)
 
 
 def expire(w: World, s: State, n: int, f: Flight) -> State:
     """Rule 6."""
-    ends = f.stage == HELD or w.chain[n] == "O" or w.fault == "the deadline ends the flight"
+    ends = f.stage <= HELD or w.chain[n] == "O" or w.fault == "the deadline ends the flight"
     source = f.source if w.fault == "the expiry is not journalled" else NOBODY
     s = swap(s, n, f) if ends else swap(s, n, f, f._replace(stage=OVERDUE, source=source))
-    return answer(w, s, n, f.source, REFUSED if f.stage == HELD else UNCLEAR)
+    return answer(w, s, n, f.source, REFUSED if f.stage <= HELD else UNCLEAR)
 
 
 def on_open(w: World, s: State, n: int, listed: frozenset) -> State:
     """Rule 3. Each entry is an id, and whether its payer still waits. With marks, None says that it is not marked yet."""
     ids, b = {id for id, _ in listed}, s.memory[n]
-    for id in ids - {f.source for f in b.flights} - {it[0] for it in b.kept | b.unmarked}:
+    for id in ids - {f.source for f in b.flights} - {it[0] for it in b.kept}:
         s = answer(w, s, n, id, REFUSED)
     for f in b.flights:
         s = s if (f.source, None) in listed else hear_source(w, s, n, f, (f.source, True) in listed)
-    for id, *_ in b.unmarked:
-        s = on_mark(w, s, n, id) if (id, True) in listed else s
     return s if w.fault == "Open frees nothing" else forget(s, n, {id for id, _ in s.memory[n].kept} - ids)
 
 
@@ -244,7 +239,7 @@ def forget(s: State, n: int, ids) -> State:
 
 def on_answer(w: World, s: State, n: int, f: Flight, kind: str, claimed: int) -> State | None:
     b, link = s.memory[n], w.payees(n)[f.lane]
-    if kind == FULFILL and f.stage == REVIVED and w.fault != "a revived flight counts unasked":
+    if kind == FULFILL and f.stage == UNMARKED and w.fault != "a revived flight counts unasked":
         return None  # Rule 5: it waits for the source.
     s = swap(s, n, f)
     if w.marks and all(it.id != f.id for it in s.disk[n].flights):
@@ -264,7 +259,7 @@ def on_answer(w: World, s: State, n: int, f: Flight, kind: str, claimed: int) ->
 
 def ask(w: World, s: State, n: int, lane: int, link: int) -> State:
     """Rule 3. On a link with an old node, each Prepare goes again as it was recorded."""
-    flights = sorted(f for f in s.memory[n].flights if f.lane == lane and f.stage != HELD)
+    flights = sorted(f for f in s.memory[n].flights if f.lane == lane and f.stage > HELD)
     s = wire(s, link, is_new=False)
     if w.is_old(link):
         for f in flights:
@@ -275,7 +270,7 @@ def ask(w: World, s: State, n: int, lane: int, link: int) -> State:
                 prepare(f, True),
             )
         return s
-    listed = frozenset((f.id, None if w.marks and f.stage == REVIVED else f.stage != OVERDUE) for f in flights)
+    listed = frozenset((f.id, None if w.marks and f.stage == UNMARKED else f.stage != OVERDUE) for f in flights)
     return s if w.fault == "no Open" else send(w, s, link, ("Open", listed))
 
 
@@ -287,8 +282,12 @@ def sync(w: World, s: State, n: int) -> State:
             s = ask(w, s, n, lane, link)
     for f in sorted(s.memory[n].flights):
         if f.stage == HELD:
-            s = send(w, swap(s, n, f, f._replace(stage=FLYING)), payees[f.lane], prepare(f))
-        if w.marks and not f.marked and (f.stage == FLYING or w.fault == "a relay marks before its source has"):
+            s = send(w, swap(s, n, f, f._replace(stage=FLYING, marked=w.marks)), payees[f.lane], prepare(f))
+        if (
+            w.marks
+            and not f.marked
+            and f.stage in (FLYING, UNMARKED if w.fault == "a relay marks before its source has" else FLYING)
+        ):
             s = send(w, swap(s, n, f, f._replace(marked=True)), payees[f.lane], ("Mark", f.id))
     b = s.memory[n]
     for lane, link in enumerate(payees):
@@ -300,7 +299,7 @@ def sync(w: World, s: State, n: int) -> State:
         if s.links[link].is_new:
             s = ask(w, s, n, lane, link)
     on_disk = lambda f: (
-        OVERDUE if f.stage == OVERDUE and w.fault != "the expiry is not journalled" else REVIVED if n else FLYING
+        OVERDUE if f.stage == OVERDUE and w.fault != "the expiry is not journalled" else UNMARKED if n else FLYING
     )
     deadline = (
         QUESTION if payees and w.is_old(n + 1) and w.fault != "a start sends an old peer a live Prepare" else LIVE
@@ -310,7 +309,7 @@ def sync(w: World, s: State, n: int) -> State:
         for f in b.flights
         if w.chain[n] != "O"
     )
-    saved = b._replace(flights=flights, unmarked=frozenset(), ended=frozenset())
+    saved = b._replace(flights=flights, ended=frozenset())
     return amend(s, n, ended=frozenset())._replace(disk=put(s.disk, n, saved))
 
 
@@ -342,18 +341,13 @@ def work(w: World, s: State) -> Iterator[tuple[str, State]]:
                     if kind == "Forget"
                     else (on_open if kind == "Open" else on_mark)(w, after, n, *fields),
                 )
-        for held in s.memory[n].unmarked:
-            yield (
-                f"{name}:gives-up",
-                answer(w, amend(s, n, unmarked=s.memory[n].unmarked - {held}), n, held[0], REFUSED),
-            )
         for lane, link in enumerate(w.payees(n)):
             if s.links[link].is_new and (role == "O" or w.fault == "Open does not wait for the disk"):
                 yield f"{name}:asks", ask(w, s, n, lane, link)
             kept = {it for it in s.memory[link].kept if it[1] != FULFILL or it in s.disk[link].kept}
             for id, kind in kept | s.links[link].answers:
                 after = wire(s, link, answers=s.links[link].answers - {(id, kind)})
-                f = next((f for f in s.memory[n].flights if (f.id, f.lane) == (id, lane) and f.stage != HELD), None)
+                f = next((f for f in s.memory[n].flights if (f.id, f.lane) == (id, lane) and f.stage > HELD), None)
                 if heard := on_answer(w, after, n, f, kind, f.given) if f else after:
                     yield f"{name}:hears-{kind}", heard
 
@@ -369,7 +363,8 @@ def chance(w: World, s: State) -> Iterator[tuple[str, State]]:
             if s.sent < w.bundles:
                 yield from (
                     (f"P:Prepare{id}>{label}", it)
-                    for label, it in on_prepare(w, more, 1, id, 1, s.sent)
+                    for early in {False, w.marks}
+                    for label, it in on_prepare(w, more, 1, id, 1, s.sent, early=early)
                     if label[0] == "f"
                 )
             yield f"P:Forget{id}", forget(s, 1, {id})
@@ -392,7 +387,7 @@ def chance(w: World, s: State) -> Iterator[tuple[str, State]]:
         for f in b.flights:
             if f.stage != OVERDUE:
                 yield f"{name}:expire", expire(w, s._replace(expired=w.chain[0] == "S"), n, f)
-            if w.chain[-1] == w.chain[n + 1] == "N" and f.stage != HELD:
+            if w.chain[-1] == w.chain[n + 1] == "N" and f.stage > HELD:
                 for kind, claimed in ((FULFILL, 0), (FULFILL, 4), (REFUSED, 0), (UNCLEAR, 0)):
                     if after := on_answer(w, s, n, f, kind, claimed):
                         yield f"N:{kind}", after
@@ -486,7 +481,7 @@ HONEST, PAIR, MIXED = World("SMRZ", 1), World("SZ", 2), World("SROZ", 1, mishaps
 ROBBED = World("PRZZ", 2, hold=1, cap=1)
 MAKER = World("PMZ", 2, hold=0, cap=2, credit=2, most_kept=2, position=3)
 LIED_TO, BOTH = World("SMN", 2, hold_out=2), World("PMNN", 3, hold=1, cap=1, hold_out=2, position=4)
-MARKED = World("SMZ", 1, marks=True)
+MARKED = HONEST._replace(marks=True, prices=(1,))
 SOUND = [
     HONEST,
     World("SORZ", 1, mishaps=2),
@@ -498,6 +493,9 @@ SOUND = [
     PAIR,
     MARKED,
     ROBBED._replace(chain="PRZ", marks=True),
+    MIXED._replace(marks=True),
+    LIED_TO._replace(marks=True),
+    BOTH._replace(marks=True, bundles=2),
 ]
 if "--large" in sys.argv:
     SOUND += [ROBBED._replace(bundles=3)]
@@ -526,8 +524,8 @@ FAULTS = [
     (7, LIED_TO, "a loss leaves the next lane's credit", "blamed for over the next hop's H"),
     ("old", MIXED, "an old peer's Reject is believed", "the customer is told wrong"),
     ("old", MIXED, "a start sends an old peer a live Prepare", "the customer is told wrong"),
-    ("(c)", MARKED, "the last node does not wait for the mark", "a loss is on no books"),
-    ("(c)", MARKED, "a relay marks before its source has", "drift with no expiry"),
+    ("marks", MARKED, "the last node gets it before the mark", "a loss is on no books"),
+    ("marks", MARKED, "a relay marks before its source has", "drift with no expiry"),
 ]
 
 
@@ -535,6 +533,7 @@ def main() -> int:
     cases = [("all", (w, "")) for w in SOUND] + [
         (rule, (w._replace(fault=fault), wanted)) for rule, w, fault, wanted in FAULTS
     ]
+    cases = [case for case in cases if case[1][0].marks or "--marks" not in sys.argv]
     is_right = True
     with Pool(4, maxtasksperchild=1) as pool:
         for (rule, _), (ok, text) in zip(cases, pool.imap(check, [case for _, case in cases])):
