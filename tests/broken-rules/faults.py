@@ -29,6 +29,7 @@ FAULTS = {
     "answer-before-durable": Fault("P2"),
     "forget-duplicates-over-a-restart": Fault("has drifted", RESTARTS),
     "leave-before-durable": Fault("gave up"),
+    "mark-before-the-source": Fault("marks:", CALM),
     "leave-flights-out-of-open": Fault("gave up", RESTARTS),
     "lose-a-flight-off-the-books": Fault("has drifted", NEIGHBOUR),
     "capture-unearned": Fault("rule 5"),
@@ -190,6 +191,7 @@ PATCHES = [
         "(_, Some(durable_at)) => parts.gate.hold(durable_at, Held::Launch(id)),",
         """(_, Some(_)) if crate::broken("leave-before-durable") => self.let_leave(cx, parts, id), $0""",
     ),
+    ("switch/forward.rs", "bundle.timing == Timing::Early", """$0 && !crate::broken("mark-before-the-source")"""),
     (
         "switch/asking.rs",
         "flight.is_bound_for(id) && flight.has_money()",

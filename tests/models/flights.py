@@ -330,6 +330,9 @@ def work(w: World, s: State) -> Iterator[tuple[str, State]]:
             continue
         name = f"{role}{n}"
         yield f"{name}:sync", sync(w, s, n)
+        for f in s.memory[n].flights:  # No mark follows a flight that has expired.
+            if f.stage == EARLY or (w.marks and f.stage == UNMARKED and s.expired):
+                yield f"{name}:gives-up", expire(w, s, n, f)
         if frames := s.links[n].frames:
             (kind, *fields), after = frames[0], wire(s, n, frames=frames[1:])
             if kind == "Prepare":

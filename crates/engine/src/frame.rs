@@ -50,6 +50,8 @@ pub enum Frame<'a> {
     /// Comes before the Ping that opens a link. The previous release sends none.
     Hello(Features),
     Open(Open),
+    /// With a `Forget`, so that marks add no frame to a busy link.
+    Marks(Vec<Mark>, Vec<BundleId>),
 }
 
 /// What a node can do on a link, as bits.
@@ -59,8 +61,10 @@ pub struct Features(pub u64);
 impl Features {
     /// It sends each bundle once, and asks for answers with an [`Open`].
     pub const OPEN: Self = Self(1);
+    /// It takes a bundle ahead of its [`Mark`].
+    pub const MARKS: Self = Self(1 << 1);
     /// All that this release has.
-    pub const OWN: Self = Self::OPEN;
+    pub const OWN: Self = Self(Self::OPEN.0 | Self::MARKS.0);
 
     pub fn has(self, feature: Self) -> bool {
         self.0 & feature.0 == feature.0
@@ -79,8 +83,35 @@ pub struct Open {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wait {
     Overdue,
-    /// As a bundle's deadline.
+    /// As a bundle's deadline. It is also the bundle's mark.
     Until(Time),
+    /// The payer's own source has yet to say. A [`Mark`] follows if it does.
+    Unmarked,
+}
+
+/// Says that the bundle's flights are durable all the way back, and that their source waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub id: BundleId,
+    /// For a node that has restarted since the bundle came.
+    pub deadline: Time,
+    /// `None` if a restart or a broken link has lost it. The bundle then goes no further than it has.
+    pub tail: Option<Tail>,
+}
+
+/// The end of a bundle's last data, and so of its Prepare. An early bundle has zeros there, so no relay can
+/// deliver one that its sender may yet forget.
+pub type Tail = [u8; 8];
+
+/// When a Prepare was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Timing {
+    /// With its flights durable all the way back.
+    Durable,
+    /// Only to and from a peer without [`Features::OPEN`]: it asks for the answer to an earlier copy, and begins nothing.
+    Resent,
+    /// Ahead of its [`Mark`], and only to a relay.
+    Early,
 }
 
 /// ILP Prepares that travel together, and are admitted, fulfilled or rejected together.
@@ -89,8 +120,7 @@ pub struct Bundle<'a> {
     pub id: BundleId,
     /// On the clock of the node that receives this frame, less the time that its answer needs to travel.
     pub deadline: Time,
-    /// Only to and from a peer without [`Features::OPEN`]: it asks for the answer to an earlier copy, and begins nothing.
-    pub resent: bool,
+    pub timing: Timing,
     pub handover: Handover,
     pub method: Method,
     /// The hops after the node that receives this frame.
@@ -173,7 +203,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 15;
+    const KINDS: u32 = 16;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {
@@ -197,8 +227,16 @@ impl Bundle<'_> {
         if self.parts.iter().map(|part| part.data.len()).sum::<usize>() > MAX_DATA {
             return Err("a bundle has at most 32,767 bytes of data");
         }
+        if self.timing == Timing::Early && !self.may_be_early() {
+            return Err("an early bundle is for a relay, and has money and 8 bytes of data in its last part");
+        }
         let sum = self.parts.iter().try_fold(Amount::ZERO, |sum, part| sum.checked_add(part.amount));
         sum.ok_or("the parts add up to more than an amount can hold")
+    }
+
+    pub fn may_be_early(&self) -> bool {
+        let has_tail = |part: &Part<'_>| part.amount > Amount::ZERO && part.data.len() >= size_of::<Tail>();
+        !self.route.is_empty() && self.parts.last().is_some_and(has_tail)
     }
 
     /// How many packets it counts as while in flight.

@@ -21,6 +21,8 @@ pub(crate) enum Held {
     Answer(LinkId, Conn, Worth, Rc<[u8]>),
     /// A question about flights, or a page of them, for this connection alone.
     Question(LinkId, Conn, Box<[u8]>),
+    /// Follows the last page.
+    LastPage(LinkId, Conn),
     Forget(LinkId, BundleId),
     Frame(LinkId, Box<[u8]>),
     Launch(BundleId),
@@ -62,7 +64,7 @@ impl Gate {
     /// Drops what waits for a link's connection that has ended. While nothing commits, a peer could dial again and again.
     pub fn end_connection(&mut self, conn: Conn) {
         self.held.retain(
-            |held| !matches!(held, Held::Answer(_, on, ..) | Held::Question(_, on, _) if *on == conn),
+            |held| !matches!(held, Held::Answer(_, on, ..) | Held::Question(_, on, _) | Held::LastPage(_, on) if *on == conn),
         );
     }
 

@@ -12,6 +12,7 @@ pub enum Kind {
     Gossip = 7,
     Hello = 13,
     Open = 14,
+    Marks = 15,
 }
 
 impl Kind {
@@ -23,7 +24,7 @@ impl Kind {
 
 #[cfg(test)]
 mod tests {
-    use tallow_engine::frame::{Bundle, BundleId, Features, Frame, Open, Rejection};
+    use tallow_engine::frame::{Bundle, BundleId, Features, Frame, Mark, Open, Rejection, Timing};
     use tallow_ilp::Code;
     use tallow_money::Amount;
     use tallow_wire::{Time, encode};
@@ -37,7 +38,7 @@ mod tests {
         let bundle = Bundle {
             id,
             deadline,
-            resent: false,
+            timing: Timing::Durable,
             handover: Default::default(),
             method,
             route,
@@ -52,6 +53,7 @@ mod tests {
             (Kind::Reject, Frame::Reject(id, Rejection::new(Code::F00_BAD_REQUEST, ""))),
             (Kind::Forget, Frame::Forget(Vec::new())),
             (Kind::Gossip, Frame::Gossip(&[])),
+            (Kind::Marks, Frame::Marks(vec![Mark { id, deadline, tail: None }], Vec::new())),
             (Kind::Hello, Frame::Hello(Features::OWN)),
             (Kind::Open, Frame::Open(Open { flights: Vec::new(), is_last: true })),
         ] {

@@ -16,8 +16,10 @@ pub(crate) struct Asking {
     /// Of the ids that the pages of an `Open` have named so far, those that this node knows.
     pub named: HashSet<BundleId>,
     is_finished: bool,
-    /// This node has sent the peer its own last page.
+    /// This node has written its own last page.
     pub was_told_all: bool,
+    /// That page has left the gate.
+    pub has_last_page_left: bool,
     waiting: usize,
     leave_at: Position,
 }

@@ -9,7 +9,7 @@ use tallow_wire::{Conn, Time, encode};
 
 use super::asking::Asking;
 use super::window::Window;
-use crate::frame::{Frame, Worth};
+use crate::frame::{Features, Frame, Mark, Worth};
 
 /// How long a link with unanswered bundles may be quiet before it is pinged, and how long the ping may go
 /// unanswered before the link takes no new ones. Two round trips are added to each.
@@ -30,6 +30,8 @@ const MAX_WAITING_BYTES: usize = 8 << 20;
 pub(crate) struct Connection {
     pub conn: Conn,
     pub opened_at: Time,
+    /// What the peer has named in its `Hello`.
+    pub features: Features,
     /// The peer's clock was at least the first time when ours was the second.
     reading: Option<(Time, Time)>,
     quiet_since: Time,
@@ -53,6 +55,10 @@ pub(crate) struct Connection {
     /// Once this is durable, no standby had replaced this process when the connection began.
     pub current_at: Position,
     pub asking: Asking,
+    /// They leave together, once the gate has let out all that it can.
+    pub(super) marks: Vec<Mark>,
+    /// Frames of them that have left since the peer was last heard.
+    pub(super) unheard_marks: u32,
     pub(super) window: Window,
     /// Answers for which the window has no room: the most valuable first, and then the oldest.
     waiting: BTreeMap<(Reverse<Worth>, u64), Vec<u8>>,
@@ -72,6 +78,7 @@ impl Connection {
         Self {
             conn,
             opened_at: now,
+            features: Features::default(),
             reading: None,
             quiet_since: now,
             pinged: None,
@@ -86,6 +93,8 @@ impl Connection {
             is_behind: false,
             current_at: Position::default(),
             asking: Asking::default(),
+            marks: Vec::new(),
+            unheard_marks: 0,
             window: Window::default(),
             waiting: BTreeMap::new(),
             have_waited: 0,
@@ -152,7 +161,7 @@ impl Connection {
 
     /// Returns whether that changes the next duty.
     pub fn heard(&mut self, now: Time) -> bool {
-        (self.quiet_since, self.is_silent) = (now, false);
+        (self.quiet_since, self.is_silent, self.unheard_marks) = (now, false, 0);
         self.pinged.take().is_some() | std::mem::take(&mut self.is_asked)
     }
 

@@ -3,6 +3,7 @@
 mod asking;
 mod connection;
 mod flood;
+mod marks;
 mod reply_cache;
 mod reserve;
 mod window;
@@ -93,6 +94,8 @@ pub(crate) struct Links {
     pub turned: Vec<LinkId>,
     /// Those whose windows have gained room in this round.
     freed: Vec<LinkId>,
+    /// Those that have marks to send.
+    marking: Vec<LinkId>,
     sweep_at: Option<Time>,
 }
 
@@ -121,6 +124,20 @@ impl Link {
     /// Whether the peer says which answers it still needs. If not, they are swept.
     pub fn has_open(&self) -> bool {
         self.release == Release::Current
+    }
+
+    /// A `Hello` counts only before the Ping that opens the link.
+    pub fn greet(&mut self, features: Features) {
+        if let Some(connection) =
+            self.connection.as_mut().filter(|it| !it.is_open() && features.has(Features::OPEN))
+        {
+            (connection.features, self.release) = (features, Release::Current);
+        }
+    }
+
+    /// Whether the link is open, and the peer has named this feature.
+    pub fn has(&self, feature: Features) -> bool {
+        self.open_connection().is_some_and(|connection| connection.features.has(feature))
     }
 
     /// A peer that is away cannot ask for its answers, and one that cannot commit may yet have to. So they age only
@@ -223,7 +240,7 @@ impl Link {
         }
     }
 
-    fn send_alone(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
+    pub fn send_alone(&mut self, cx: &mut Context<'_>, frame: &[u8]) {
         if let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_open()) {
             connection.send(cx, frame);
         }

@@ -31,9 +31,9 @@ use crate::bookmarks::Bookmarks;
 use crate::books::Books;
 use crate::business::{ApiTokens, Auditor, Tokens};
 use crate::event::Event;
-use crate::frame::{Features, Frame, Worth};
+use crate::frame::{Frame, Worth};
 use crate::funding::Funding;
-use crate::link::{LinkId, Links, Release};
+use crate::link::{LinkId, Links};
 use crate::payments::Payments;
 use crate::prices::Prices;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
@@ -181,15 +181,15 @@ impl Node {
                 self.end_doubt(link);
                 self.read_clock(cx, link, clock);
             }
-            Frame::Hello(features) => {
-                if self.links[link].conn().is_none() && features.has(Features::OPEN) {
-                    self.links[link].release = Release::Current;
-                }
-            }
+            Frame::Hello(features) => self.links[link].greet(features),
             _ if self.links[link].conn().is_none() => {
                 return Err(Malformed("a link opens with a Ping".into()));
             }
             Frame::Prepare(bundle) => self.on_prepare(cx, (link, conn), bundle)?,
+            Frame::Marks(marks, forgotten) => {
+                self.with_switch(|switch, parts| switch.on_marks(cx, parts, link, marks));
+                forgotten.into_iter().for_each(|id| self.links[link].replies.forget(id));
+            }
             Frame::Open(open) => {
                 let memory = self.memory(cx);
                 self.with_switch(|switch, parts| switch.on_open(cx, parts, (link, conn), open, memory))?
@@ -251,7 +251,10 @@ impl Node {
                 Held::Question(link, conn, frame) if self.links[link].conn() == Some(conn) => {
                     self.links[link].send(cx, &frame)
                 }
-                Held::Question(..) => {}
+                Held::LastPage(link, conn) if self.links[link].conn() == Some(conn) => {
+                    self.links[link].asking().has_last_page_left = true
+                }
+                Held::Question(..) | Held::LastPage(..) => {}
                 Held::Forget(link, id) => self.links[link].let_forget(cx, id),
                 Held::Frame(link, frame) => self.links[link].send(cx, &frame),
                 Held::Launch(id) => self.with_switch(|switch, parts| switch.let_leave(cx, parts, id)),
@@ -264,6 +267,7 @@ impl Node {
                 Held::Output(output) => self.gate.pass(*output),
             }
         }
+        self.links.send_marks(cx);
     }
 }
 

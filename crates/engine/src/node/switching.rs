@@ -7,7 +7,7 @@ use tallow_wire::{Conn, Malformed};
 
 use super::Node;
 use crate::books::LaneId;
-use crate::frame::{Bundle, BundleId, Proof, Rejection};
+use crate::frame::{Bundle, BundleId, Proof, Rejection, Timing};
 use crate::link::LinkId;
 use crate::payments::{Host, Payments};
 use crate::request::{Refusal, Ticket};
@@ -34,7 +34,7 @@ impl Node {
         from: (LinkId, Conn),
         bundle: Bundle<'_>,
     ) -> Result<(), Malformed> {
-        if bundle.resent {
+        if bundle.timing == Timing::Resent {
             let (question, memory) = ((bundle.id, bundle.deadline), self.memory(cx));
             return self.with_switch(|switch, parts| switch.on_repeat(cx, parts, from, question, memory));
         }

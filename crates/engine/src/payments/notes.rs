@@ -16,7 +16,7 @@ use super::plan::Shipment;
 use super::progress::expiry;
 use super::quotes::Enquiry;
 use crate::address::Address;
-use crate::frame::{Bundle, Hop, Part, Rejection};
+use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
 use crate::history::own_account;
 use crate::origin::Recall;
 use crate::routes::{self, Path, Want};
@@ -115,7 +115,7 @@ impl Payments {
             let bundle = Bundle {
                 id,
                 deadline: since + expiry(hops.len()),
-                resent: false,
+                timing: Timing::Durable,
                 handover: Default::default(),
                 method: from,
                 route: hops.collect(),

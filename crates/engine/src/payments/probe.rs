@@ -15,7 +15,7 @@ use super::plan::{Shipment, Stuck};
 use super::progress::expiry;
 use super::sending::{Phase, Probe, Sending};
 use crate::address::Address;
-use crate::frame::{Bundle, Hop, Part, Rejection};
+use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
 use crate::order::Order;
 use crate::routes::{self, Path};
 use crate::switch::{Outcome, lesson};
@@ -82,7 +82,7 @@ impl Payments {
         let bundle = Bundle {
             id,
             deadline: now + expiry(hops.len()),
-            resent: false,
+            timing: Timing::Durable,
             handover: Default::default(),
             method,
             route: hops.collect(),

@@ -17,7 +17,7 @@ use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
 use super::sending::{Phase, Sending};
 use crate::business::Id;
-use crate::frame::{Bundle, BundleId, Part, Rejection};
+use crate::frame::{Bundle, BundleId, Part, Rejection, Timing};
 use crate::gate::Held;
 use crate::prices;
 use crate::upstream::Upstream;
@@ -288,7 +288,7 @@ impl Payments {
         let bundle = Bundle {
             id,
             deadline,
-            resent: false,
+            timing: Timing::Durable,
             handover,
             method: order.from,
             route: attempt.route.clone(),

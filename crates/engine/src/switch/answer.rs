@@ -48,7 +48,7 @@ impl Switch {
             rejection.leave_open();
         }
         match self.check_answer(parts, &flight, answer) {
-            Ok(proofs) if matches!(flight.state, State::Revived) => {
+            Ok(proofs) if matches!(flight.state, State::Unmarked) => {
                 flight.prove(id, proofs);
                 self.flights.insert(id, flight);
             }

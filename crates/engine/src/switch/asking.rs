@@ -6,9 +6,9 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, Position};
 use tallow_wire::{Conn, Malformed, Time, encode};
 
-use super::flights::{State, proofs_in};
-use super::{Flight, MARGIN, Parts, Switch, previous};
-use crate::frame::{BundleId, Frame, Open, Rejection, Wait, Worth};
+use super::flights::State;
+use super::{Flight, Parts, Switch, previous};
+use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
 use crate::link::LinkId;
 use crate::upstream::Upstream;
@@ -70,8 +70,9 @@ impl Switch {
         let flights = ids.iter().map(|id| (*id, self.flights.get(*id).expect("it was just found")));
         let frames: Vec<_> = if link.has_open() {
             let on_peer_clock = |until| link.on_peer_clock(until).expect("the link is open");
-            let wait = |flight: &Flight| {
-                flight.waits_until(now).map(on_peer_clock).map_or(Wait::Overdue, Wait::Until)
+            let wait = |flight: &Flight| match flight.waits_until(now) {
+                _ if flight.is_unmarked() && link.has(Features::MARKS) => Wait::Unmarked,
+                until => until.map(on_peer_clock).map_or(Wait::Overdue, Wait::Until),
             };
             let mut pages = Vec::from_iter(flights.map(|(id, flight)| (id, wait(flight))))
                 .chunks(IDS_PER_PAGE)
@@ -85,9 +86,12 @@ impl Switch {
         } else {
             flights.filter_map(|(_, flight)| flight.repeat()).collect()
         };
-        parts.links[id].asking().was_told_all = memory != Memory::MayBeOld;
         let barrier = cx.journal.read_barrier();
+        parts.links[id].asking().was_told_all = memory != Memory::MayBeOld;
         frames.into_iter().for_each(|frame| parts.gate.hold(barrier, Held::Question(id, conn, frame.into())));
+        if memory != Memory::MayBeOld {
+            parts.gate.hold(barrier, Held::LastPage(id, conn));
+        }
     }
 
     pub(crate) fn on_open(
@@ -109,7 +113,7 @@ impl Switch {
             let named = parts.links[link].asking().finish()?;
             let is_unnamed = |flight: &Flight| matches!(flight.passage.upstream, Upstream::Peer { link: from, id, .. } if from == link && !named.contains(&id));
             for id in self.flights.ids(is_unnamed) {
-                self.hear_source(cx, parts, id, Wait::Overdue);
+                self.hear_source(cx, parts, id, Wait::Overdue, None);
             }
             parts.links[link].replies.keep_only(|id| named.contains(&id));
         }
@@ -145,7 +149,7 @@ impl Switch {
             if let Upstream::Peer { conn: asked_on, .. } = &mut flight.passage.upstream {
                 *asked_on = conn;
             }
-            self.hear_source(cx, parts, outgoing, wait);
+            self.hear_source(cx, parts, outgoing, wait, None);
             return true;
         }
         let kept = parts.links[link].replies.get(id).cloned();
@@ -163,24 +167,6 @@ impl Switch {
         };
         parts.gate.hold(barrier, Held::Answer(link, conn, worth, frame));
         is_known
-    }
-
-    /// A flight that a start has brought back gets a deadline again, or learns that its source has given it up.
-    fn hear_source(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId, wait: Wait) {
-        let is_revived = |flight: &Flight| matches!(flight.state, State::Revived | State::Proved(_));
-        let Some(mut flight) = self.flights.remove_if(id, is_revived) else { return };
-        let now = cx.now.time;
-        flight.deadline = match wait {
-            Wait::Until(until) => (until - MARGIN - cx.journal.round_trip()).min(now + flight.life),
-            Wait::Overdue => now,
-        };
-        if flight.deadline <= now {
-            return self.end_wait(cx, parts, id, flight);
-        }
-        match std::mem::replace(&mut flight.state, State::Flying) {
-            State::Proved(fulfill) => self.conclude(cx, parts, id, flight, Ok(proofs_in(&fulfill))),
-            _ => self.flights.insert(id, flight),
-        }
     }
 }
 

@@ -8,7 +8,7 @@ use tallow_wire::{NodeId, Time, WallTime};
 use super::{Delivery, Flight, MARGIN, Parts, Passage, Switch};
 use crate::address::Address;
 use crate::books::{Full, Load};
-use crate::frame::{Bundle, BundleId, Handover, Hop, PacketId, Part, Proof, Rejection};
+use crate::frame::{Bundle, BundleId, Handover, Hop, PacketId, Part, Proof, Rejection, Timing};
 use crate::request::{Output, Refusal, Ticket};
 use crate::routes::{NoRoute, Path, Want};
 use crate::settings::Gateway;
@@ -96,7 +96,7 @@ impl Switch {
         let bundle = Bundle {
             id: self.fresh_id(),
             deadline,
-            resent: false,
+            timing: Timing::Durable,
             handover: Handover::Repeatable,
             method,
             route: path

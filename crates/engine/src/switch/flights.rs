@@ -13,7 +13,7 @@ use tallow_wire::{Conn, Time, decode};
 use super::conditions::Fingerprint;
 use super::previous::{Question, bundle_in};
 use super::{Downstream, Passage};
-use crate::frame::{Bundle, BundleId, Frame, Proof};
+use crate::frame::{Bundle, BundleId, Frame, Proof, Tail};
 use crate::link::LinkId;
 use crate::routes::Path;
 use crate::store::LaneId;
@@ -22,12 +22,14 @@ use crate::timers::{LazyTimers, Timer};
 /// A flight ends with its answer. One to an ILP client is only ever held or flying.
 #[derive(Debug)]
 pub(super) enum State {
+    /// It is held, and waits for its source's mark as well.
+    Early(Option<Conn>),
     /// Its record is not yet durable. It may leave only on the connection by whose clock its deadline was set.
     Held(Option<Conn>),
     /// It has left, and its source waits until its deadline.
     Flying,
-    /// A start has brought it back, and the peer that sent it has yet to say whether it still waits.
-    Revived,
+    /// It has left, and the peer that sent it has yet to mark it, or to say since a start that it still waits.
+    Unmarked,
     /// The same, and this Fulfill has come meanwhile.
     Proved(Vec<u8>),
     /// A customer's packet that a start or a pause has outlasted. It has no deadline while its lane is open.
@@ -42,6 +44,10 @@ pub(super) struct Flight {
     pub passage: Passage,
     pub downstream: Downstream,
     pub state: State,
+    /// Its record is on disk.
+    pub is_durable: bool,
+    /// What it lacked if it left early, once this node has that.
+    pub tail: Option<Tail>,
     pub since: Time,
     pub deadline: Time,
     /// The time that it had at first. A start gives it no more.
@@ -70,6 +76,8 @@ impl Flight {
             passage,
             downstream,
             state: State::Flying,
+            is_durable: true,
+            tail: None,
             since,
             deadline,
             life: deadline.since(since),
@@ -88,7 +96,7 @@ impl Flight {
     }
 
     pub fn is_held(&self) -> bool {
-        matches!(self.state, State::Held(_))
+        matches!(self.state, State::Early(_) | State::Held(_))
     }
 
     pub fn is_of_last_run(&self) -> bool {

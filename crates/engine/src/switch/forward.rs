@@ -6,17 +6,18 @@ use tallow_money::{Amount, Method, Round, Total};
 use tallow_wire::{Time, encode};
 
 use super::admit::no_lane;
-use super::asking::cut_off;
 use super::client::{RATE_PROBE, passable};
 use super::flights::State;
+use super::marks::MARK_WAIT;
 use super::owed::Debt;
 use super::previous::Question;
 use super::{
-    Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, Parts, Passage, Switch,
+    Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_LAG, Parts, Passage,
+    Switch,
 };
 use crate::address::{Address, INVITATION_MARK, PAYMENT_MARK};
 use crate::books::{Books, Full, LaneId, Load};
-use crate::frame::{Bundle, BundleId, Frame, Handover, Rejection};
+use crate::frame::{Bundle, BundleId, Frame, Handover, Rejection, Tail, Timing};
 use crate::gate::Held;
 use crate::link::{LinkId, Links};
 use crate::routes::Path;
@@ -155,7 +156,7 @@ impl Switch {
         }
 
         let mut flight = Flight::new(passage, downstream, (now, deadline), self.conditions.of(&bundle));
-        let (durable_at, conn) = match downstream {
+        let durable_at = match downstream {
             Downstream::Peer { link, lane } => {
                 self.check_lane_out(cx, parts, &passage, (link, lane), &bundle)?;
                 let link = &mut parts.links[link];
@@ -168,18 +169,36 @@ impl Switch {
                 flight.question =
                     (flight.has_money() && !link.has_open()).then(|| Question::about(&bundle).into());
                 bundle.deadline = link.on_peer_clock(deadline).expect("the link is alive");
+                let (came_early, leaves_early) = (
+                    bundle.timing == Timing::Early,
+                    bundle.may_be_early() && link.takes_early() && cx.journal.lag(now) <= MAX_LAG,
+                );
+                bundle.timing = if leaves_early { Timing::Early } else { Timing::Durable };
                 flight.frame = encode(&Frame::Prepare(bundle));
                 link.admit(passage.upstream.party(), flight.frame.len());
-                link.promised += flight.promised();
-                (flight.has_money().then(|| flight.record(cx, id, lane)), link.conn())
+                match (came_early, leaves_early) {
+                    (true, true) => flight.state = State::Unmarked,
+                    (false, true) => flight.tail = Some(flight.swap_tail(Tail::default())),
+                    (true, false) => {
+                        (flight.state, flight.deadline) =
+                            (State::Early(link.conn()), deadline.min(now + MARK_WAIT))
+                    }
+                    (false, false) => flight.state = State::Held(link.conn()),
+                }
+                if leaves_early {
+                    link.send_alone(cx, &flight.frame);
+                } else {
+                    link.promised += flight.promised();
+                }
+                flight.has_money().then(|| flight.record(cx, id, lane))
             }
             Downstream::Client { account, .. } => {
                 let durable_at = self.record_packet(cx, parts, &passage, account, &bundle, deadline)?;
-                flight.frame = encode(&Frame::Prepare(bundle));
-                (durable_at, None)
+                (flight.frame, flight.state) = (encode(&Frame::Prepare(bundle)), State::Held(None));
+                durable_at
             }
         };
-        self.take_off(parts, id, Flight { state: State::Held(conn), ..flight });
+        self.take_off(parts, id, Flight { is_durable: false, ..flight });
         match (passage.upstream, durable_at) {
             // A payment lets its bundle leave after a later record of its own.
             (Upstream::Payment { .. }, _) => {}
@@ -314,33 +333,11 @@ impl Switch {
             }
         }
     }
-
-    /// What is journalled of this bundle is durable, so it may leave.
-    pub(crate) fn let_leave(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
-        let Some(flight) = self.flights.get_mut(id).filter(|it| cx.now.time < it.deadline) else { return };
-        let State::Held(conn) = flight.state else { return };
-        match flight.downstream {
-            Downstream::Client { account, .. } => {
-                flight.state = State::Flying;
-                self.give_to_client(cx, parts, account, id);
-            }
-            Downstream::Peer { link, .. } if parts.links[link].conn() == conn => {
-                flight.state = State::Flying;
-                parts.links[link].promised -= flight.promised();
-                parts.links[link].send(cx, &flight.frame);
-            }
-            Downstream::Peer { .. } => {
-                let flight = self.flights.remove_if(id, |_| true).expect("it was just found");
-                let rejection = self.counted(cut_off());
-                self.fail(cx, parts, id, flight, rejection);
-            }
-        }
-    }
 }
 
 impl Flight {
     /// The room that it has in its link's window while it is held. A payment paces itself.
-    fn promised(&self) -> usize {
+    pub(super) fn promised(&self) -> usize {
         if let Upstream::Payment { .. } = self.passage.upstream { 0 } else { self.frame.len() }
     }
 }

@@ -1,6 +1,6 @@
 //! The switch: takes a bundle from one party, passes it to another, and counts both when it is fulfilled.
 //!
-//! A bundle with money is journalled before it leaves, is sent once, and is kept until the next hop answers for its id.
+//! A bundle with money is journalled before anyone can take it, is sent once, and is kept until the next hop answers for its id.
 //! [`flights::State`] has the stages of that *flight*.
 //!
 //! It never calls the payments above it. A bundle for this node's receiver is returned as a [`Delivery`], and the
@@ -19,6 +19,7 @@ mod handed;
 mod late;
 mod listing;
 mod looks;
+mod marks;
 mod outcome;
 mod overdue;
 mod owed;

@@ -10,6 +10,7 @@ use tallow_wire::Time;
 use super::answer::expired;
 use super::flights::State;
 use super::looks::Looks;
+use super::marks::unmarked;
 use super::previous::shorten;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
 use crate::books::{Books, LaneId, Load};
@@ -83,7 +84,7 @@ impl Switch {
         flight: Flight,
     ) {
         if flight.is_held() || !flight.has_money() || flight.next_lane().is_none() {
-            let rejection = self.counted(expired());
+            let rejection = self.counted(if flight.is_unmarked() { unmarked() } else { expired() });
             return self.fail(cx, parts, id, flight, rejection);
         }
         let (upstream, data) =
@@ -189,6 +190,6 @@ impl Switch {
     pub(crate) fn is_drained(&self) -> bool {
         self.flights
             .open()
-            .all(|(_, it)| matches!(it.state, State::Asking | State::Revived | State::Proved(_)))
+            .all(|(_, it)| matches!(it.state, State::Asking) || (it.is_unmarked() && it.is_of_last_run()))
     }
 }

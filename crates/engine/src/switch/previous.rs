@@ -11,7 +11,7 @@ use tallow_wire::{Time, decode, encode};
 use super::flights::State;
 use super::{Flight, LONGEST_EXPIRY, Switch};
 use crate::books::Books;
-use crate::frame::{Bundle, BundleId, Frame, Part, Wait};
+use crate::frame::{Bundle, BundleId, Frame, Part, Timing, Wait};
 use crate::store::{ClientPacket, Departure, FlightRecord, Pair, Source, StakeRecord};
 
 /// The deadline of a repeat whose sender still waits. A relay that has restarted passes it on.
@@ -37,7 +37,7 @@ pub(super) struct OldCharges {
 impl Question {
     pub fn about(bundle: &Bundle<'_>) -> Self {
         let parts = bundle.parts.iter().map(|part| Part { data: &[], ..*part }).collect();
-        let repeat = Bundle { deadline: STILL_WAITS, resent: true, parts, ..bundle.clone() };
+        let repeat = Bundle { deadline: STILL_WAITS, timing: Timing::Resent, parts, ..bundle.clone() };
         Self { prepare: encode(&Frame::Prepare(repeat)), was_asked: false }
     }
 }

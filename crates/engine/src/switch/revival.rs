@@ -114,7 +114,7 @@ impl Switch {
                 departure;
             // No clock says how long the node was down.
             let (state, wait) = match source {
-                Source::Peer { .. } => (State::Revived, LONGEST_EXPIRY),
+                Source::Peer { .. } => (State::Unmarked, LONGEST_EXPIRY),
                 _ if is_packet => (State::Asking, LONGEST_EXPIRY),
                 _ => (State::Flying, PATIENCE),
             };

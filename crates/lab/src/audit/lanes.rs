@@ -190,7 +190,13 @@ impl Flow<'_> {
     }
 
     fn check_payee(&self, moment: Moment, found: &mut Findings) {
-        let Some(LaneTally { answered, unanswered, .. }) = self.payee.tally else { return };
+        let Some(LaneTally { answered, unanswered, passed_unmarked, .. }) = self.payee.tally else { return };
+        if passed_unmarked > 0 {
+            self.report(
+                found,
+                format_args!("marks: the payee passed on {passed_unmarked} bundles that had none"),
+            );
+        }
         let (credit, captured) = (self.hold.credit(), self.hold.captured);
         let earned = self.payee.claim.map(|claim| claim.earned);
         let least_earned = answered.max(earned.unwrap_or_default());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_engine::frame::{self, Bundle, BundleId, Frame, Hop, Proof};
+use tallow_engine::frame::{self, Bundle, BundleId, Frame, Hop, Proof, Timing};
 use tallow_engine::{Address, MARGIN};
 use tallow_money::{Amount, Method};
 use tallow_wire::{Conn, NetEvent, PublicKey, Time, WallTime, decode, encode, sha256};
@@ -54,7 +54,7 @@ impl Ambush {
         Bundle {
             id,
             deadline,
-            resent: false,
+            timing: Timing::Durable,
             handover: Default::default(),
             method,
             route,

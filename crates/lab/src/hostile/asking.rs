@@ -89,6 +89,12 @@ impl Layer for Asker {
             Act::NeverForget if self.takes(wire, conn, frame, &[Kind::Forget, Kind::Open]) => {
                 return Verdict::Drop;
             }
+            Act::NeverForget if self.takes(wire, conn, frame, &[Kind::Marks]) => {
+                if let Ok(Frame::Marks(marks, _)) = decode(frame) {
+                    wire.net.send(conn, &encode(&Frame::Marks(marks, Vec::new())));
+                }
+                return Verdict::Drop;
+            }
             Act::FalseOpen if self.takes(wire, conn, frame, &[Kind::Prepare]) => {
                 if let (Ok(Frame::Prepare(bundle)), Some(peer)) = (decode(frame), self.peers.at(wire, conn)) {
                     let sent = self.sent.entry(peer).or_default();

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallow_engine::Limits;
-use tallow_engine::frame::{self, Bundle, BundleId, Frame, Hop, Proof};
+use tallow_engine::frame::{self, Bundle, BundleId, Frame, Hop, Proof, Timing};
 use tallow_engine::prices::{Board, Message, Parcel, Price, Sealed};
 use tallow_money::{Amount, Method, Name};
 use tallow_wire::{Conn, NetEvent, NodeId, PublicKey, SecretKey, Time, decode, encode, sha256};
@@ -99,7 +99,7 @@ impl Liar {
         let bundle = Bundle {
             id,
             deadline: victim.clocks.0 + now.since(victim.clocks.1) + EXPIRY,
-            resent: false,
+            timing: Timing::Durable,
             handover: Default::default(),
             method: *dear.0,
             route: vec![Hop { node: self.id, method: *cheap.0, least: Amount(fair.0 + fair.0 / 50) }],

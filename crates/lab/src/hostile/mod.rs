@@ -7,6 +7,7 @@ mod deny;
 mod holds;
 mod liar;
 mod many_makers;
+mod marks;
 mod noise;
 mod packets;
 mod peers;
@@ -37,6 +38,7 @@ pub use self::connector::Taking;
 use self::deny::Denier;
 use self::holds::{CaptureAll, NeverFund};
 use self::many_makers::ManyMakers;
+use self::marks::Marker;
 use self::noise::Noise;
 use self::packets::Meddler;
 pub use self::pump::war_chest;
@@ -136,6 +138,7 @@ pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
         Act::FalseOpen | Act::NeverForget | Act::Recant | Act::PoseAsPrevious => {
             part.perform(act, Asker::new(act, part), node)
         }
+        Act::FalseMarks => part.perform(act, Marker::new(part), node),
         Act::Deny => part.perform(act, Denier::new(part), node),
         Act::PumpAndCapture => pump::wrap(node, part),
         Act::Replay | Act::Garbage | Act::ReconnectStorm => part.perform(act, Noise::new(act, part), node),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallow_engine::frame::{Bundle, Frame};
+use tallow_engine::frame::{Bundle, Frame, Timing};
 use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode};
 
 use super::peers::Peers;
@@ -57,7 +57,7 @@ impl Noise {
         match decode(frame) {
             Ok(Frame::Prepare(bundle)) if rng.random() => encode(&Frame::Prepare(Bundle {
                 deadline: clock + RENEWED_EXPIRY,
-                resent: rng.random(),
+                timing: if rng.random() { Timing::Resent } else { Timing::Durable },
                 ..bundle
             })),
             _ => frame.into(),
@@ -87,9 +87,10 @@ impl Layer for Noise {
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
         let is_useful = match self.act {
-            Act::Replay => {
-                Kind::is_among(&[Kind::Prepare, Kind::Fulfill, Kind::Reject, Kind::Forget, Kind::Open], bytes)
-            }
+            Act::Replay => Kind::is_among(
+                &[Kind::Prepare, Kind::Fulfill, Kind::Reject, Kind::Forget, Kind::Open, Kind::Marks],
+                bytes,
+            ),
             act => act == Act::Garbage,
         };
         if is_useful && let Some(peer) = self.peers.at(wire, conn) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_engine::Engine;
-use tallow_engine::frame::{Bundle, BundleId, Frame};
+use tallow_engine::frame::{Bundle, BundleId, Frame, Timing};
 use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, decode, encode, with_encoded};
 
@@ -73,6 +73,7 @@ impl Meddler {
     fn flood(&mut self, wire: &mut Wire<'_>, conn: Conn, mut bundle: Bundle<'_>) {
         let Some(&largest) = self.lanes[&wire.conns()[&conn]].get(&bundle.method) else { return };
         bundle.parts.iter_mut().for_each(|part| (part.amount, part.condition) = (largest, [0; 32]));
+        bundle.timing = Timing::Durable;
         let (first, flooded) = (bundle.id.0, self.flooded_bytes.entry(conn).or_default());
         let (room, mut frame) = (FULLEST.saturating_sub(wire.net.unsent(conn)), Frame::Prepare(bundle));
         for copy in 1..=COPIES {

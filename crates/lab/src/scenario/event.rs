@@ -144,6 +144,7 @@ pub enum Act {
     Recant,
     PoseAsPrevious,
     StallMoney,
+    FalseMarks,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use tallow_engine::MARGIN;
-use tallow_engine::frame::{Bundle, BundleId, Proof, Wait};
+use tallow_engine::frame::{Bundle, BundleId, Proof, Timing, Wait};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Now, Time};
 
@@ -24,14 +25,25 @@ pub struct Bundles {
     first_fee: Ppm,
     arrivals: Arrivals,
     flights: Flights,
+    /// Honest peers' early bundles, until their marks come.
+    unmarked: FxHashSet<Key>,
     /// `None` until the node's first step with this record.
     next_sweep: Option<Time>,
 }
 
 impl Bundles {
     pub fn new(lanes: Vec<Lane>, prices: PriceWatch, first_fee: Ppm) -> Self {
-        let (arrivals, flights, next_sweep) = Default::default();
-        Self { record: Record::new(lanes.len()), lanes, prices, first_fee, arrivals, flights, next_sweep }
+        let (arrivals, flights, unmarked, next_sweep) = Default::default();
+        Self {
+            record: Record::new(lanes.len()),
+            lanes,
+            prices,
+            first_fee,
+            arrivals,
+            flights,
+            unmarked,
+            next_sweep,
+        }
     }
 
     /// The record is now that of an earlier life.
@@ -62,6 +74,8 @@ impl Bundles {
             let (source, is_stale) =
                 (Source { key, lane, value, is_certain: true }, self.prices.is_stale(now));
             self.arrivals.receive(now, source, bundle, is_stale, &mut self.record);
+            self.unmarked
+                .extend((bundle.timing == Timing::Early && self.lanes[lane].is_honest).then_some(key));
         }
     }
 
@@ -88,9 +102,12 @@ impl Bundles {
         }
         let source = waiting.map(|it| it.source);
         source.into_iter().for_each(|source| Arrivals::tie(source, key, record));
+        let is_early = bundle.timing == Timing::Early;
+        self.vouch_for(source.filter(|_| !is_early));
         let (conditions, life) = (Conditions::of(bundle), expiry.earliest.since(now));
         let (stage, is_heard, is_forgotten) = (Stage::Flying, false, false);
-        let flight = Flight { lane, value, conditions, source, expiry, life, stage, is_heard, is_forgotten };
+        let flight =
+            Flight { lane, value, conditions, source, expiry, life, stage, is_heard, is_forgotten, is_early };
         let (flights, books) = &mut self.split();
         flights.send(now, key, flight, books);
     }
@@ -100,6 +117,26 @@ impl Bundles {
         let (flights, books) = &mut self.split();
         Flights::meet(key, lane, bundle.value().unwrap_or_default(), Conditions::of(bundle), now, books);
         flights.ask(key, books);
+    }
+
+    pub fn mark(&mut self, key: Key) {
+        let source = Flights::mark(key, &mut self.record);
+        self.vouch_for(source);
+    }
+
+    /// The node has said that a forward is durable all the way back.
+    fn vouch_for(&mut self, source: Option<Source>) {
+        if let Some(source) = source.filter(|it| it.is_certain && self.unmarked.contains(&it.key)) {
+            self.record.tally_mut(source.lane).passed_unmarked += 1;
+        }
+    }
+
+    pub fn hear_mark(&mut self, now: Time, key: Key, deadline: Time) {
+        if !self.unmarked.remove(&key)
+            && let Some(Arrival::Open(received)) = self.record.arrival(&key)
+        {
+            self.wait(now, received.flight.filter(|it| self.flights.is_revived(it)), Wait::Until(deadline));
+        }
     }
 
     pub fn order_fee(&mut self, fee: Ppm) {
@@ -132,6 +169,7 @@ impl Bundles {
     }
 
     pub fn reject(&mut self, now: Time, key: Key) {
+        self.unmarked.remove(&key);
         let flight = self.arrivals.reject(key, &mut self.record).and_then(|received| received.flight);
         self.wait(now, flight, Wait::Overdue);
     }
@@ -162,6 +200,9 @@ impl Bundles {
 
     pub fn hear_open(&mut self, now: Time, peer: usize, page: &[(BundleId, Wait)]) {
         for &(id, wait) in page {
+            if wait != Wait::Unmarked {
+                self.unmarked.remove(&Key { peer, id });
+            }
             let flight = self.arrivals.ask(now, Key { peer, id }, &mut self.record);
             self.wait(now, flight, wait);
         }
@@ -169,6 +210,7 @@ impl Bundles {
 
     pub fn hear_last_page(&mut self, now: Time, peer: usize, is_honest: bool) {
         for (key, arrival) in self.arrivals.unnamed(peer, &self.record) {
+            self.unmarked.remove(&key);
             self.hear_forget(key, is_honest);
             if let Arrival::Open(received) = arrival {
                 self.wait(now, received.flight, Wait::Overdue);
@@ -250,7 +292,7 @@ mod tests {
             let bundle = |amount, route| Bundle {
                 id: BundleId(0),
                 deadline: Time(0),
-                resent: false,
+                timing: Timing::Durable,
                 handover: Handover::Repeatable,
                 method,
                 route,

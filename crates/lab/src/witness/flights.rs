@@ -40,6 +40,8 @@ pub struct Flight {
     pub stage: Stage,
     /// A timely Fulfill is in the lane's tally.
     pub is_heard: bool,
+    /// It has left ahead of its record, and the node has not shown since that this is durable.
+    pub is_early: bool,
     /// The node has shown that its end is durable. Until then a crash can bring it back, however old it is.
     pub is_forgotten: bool,
 }
@@ -66,6 +68,8 @@ pub enum Stage {
     Rejected,
     /// It was rejected on an earlier connection, which the node may have missed or a crash undone.
     Unsure,
+    /// It was early when the node crashed, so there may be no record of it.
+    Unrecorded,
 }
 
 #[derive(Default)]
@@ -116,7 +120,7 @@ impl Books<'_> {
 
     /// A flight may cost the node its value unless it is rejected or counted. That is put down to a hostile source.
     fn stake(&mut self, flight: &Flight, step: fn(&mut Total, Amount)) {
-        if matches!(flight.stage, Stage::Rejected | Stage::Unsure) {
+        if matches!(flight.stage, Stage::Rejected | Stage::Unsure | Stage::Unrecorded) {
             return;
         }
         match flight.source.filter(|source| !self.lanes[source.lane].is_honest) {
@@ -188,6 +192,9 @@ impl Flights {
             flights.revived.extend(flight.source.map(|_| key));
             books.record.set_flight(key, Some(flight));
             books.weigh(&flight, add);
+            if flight.is_early && flight.is_unanswered() {
+                books.set_stage(key, flight, Stage::Unrecorded);
+            }
         }
         flights
     }
@@ -256,7 +263,9 @@ impl Flights {
         }
         let is_timely = self.last_round.time <= flight.expiry.latest + GRACE;
         let surely_counts = match flight.stage {
-            Stage::Flying => now + GRACE < flight.expiry.earliest && !self.revived.contains(&key),
+            Stage::Flying => {
+                now + GRACE < flight.expiry.earliest && !flight.is_early && !self.revived.contains(&key)
+            }
             stage => stage == Stage::Fulfilled { surely_counts: true },
         };
         let is_heard = flight.is_heard || is_timely;
@@ -265,6 +274,17 @@ impl Flights {
             books.record.tally_mut(flight.lane).heard += flight.value;
             flight
         })
+    }
+
+    /// The node's own mark. Gives the flight's source.
+    pub fn mark(key: Key, record: &mut Record) -> Option<Source> {
+        let flight = record.flight(&key)?;
+        record.set_flight(key, Some(Flight { is_early: false, ..flight }));
+        flight.source
+    }
+
+    pub fn is_revived(&self, key: &Key) -> bool {
+        self.revived.contains(key)
     }
 
     pub fn reject(&mut self, key: Key, books: &mut Books<'_>) {
@@ -282,7 +302,7 @@ impl Flights {
         match flight.stage {
             Stage::Fulfilled { surely_counts: true } => books.acknowledge(key),
             Stage::Fulfilled { surely_counts: false } => books.put(key, Some(flight)),
-            Stage::Rejected | Stage::Unsure => books.put(key, None),
+            Stage::Rejected | Stage::Unsure | Stage::Unrecorded => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
                 let tally = books.record.tally_mut(flight.lane);
                 tally.dropped += u32::from(!tally.was_cleared);
@@ -312,8 +332,18 @@ impl Flights {
             let (expiry, life, stage) =
                 (Expiry { earliest: now, latest: NEVER }, Duration::ZERO, Stage::Unsure);
             let (source, is_heard, is_forgotten) = Default::default();
-            let flight =
-                Flight { lane, value, conditions, source, expiry, life, stage, is_heard, is_forgotten };
+            let flight = Flight {
+                lane,
+                value,
+                conditions,
+                source,
+                expiry,
+                life,
+                stage,
+                is_heard,
+                is_forgotten,
+                is_early: false,
+            };
             books.put(key, Some(flight));
         }
     }
@@ -324,6 +354,9 @@ impl Flights {
         self.asked.insert(key);
         match flight.stage {
             Stage::Rejected => books.set_stage(key, flight, Stage::Unsure),
+            Stage::Unrecorded => {
+                books.put(key, Some(Flight { stage: Stage::Overdue, is_early: false, ..flight }))
+            }
             Stage::Fulfilled { .. } => {
                 books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false })
             }
@@ -345,6 +378,7 @@ impl Flights {
         let Some(mut flight) = books.record.flight(&key) else { return };
         let until = match wait {
             Wait::Overdue => now,
+            Wait::Unmarked => return,
             Wait::Until(deadline) => deadline - MARGIN - FARTHEST_MIRROR,
         };
         let longest = if self.revived.contains(&key) { now + flight.life } else { NEVER };

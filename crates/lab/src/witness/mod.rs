@@ -22,7 +22,7 @@ use lane::Lane;
 use prices::PriceWatch;
 use record::Key;
 pub use record::{LaneTally, PriceTally};
-use tallow_engine::frame::{Bundle, Frame, Open, Wait};
+use tallow_engine::frame::{Bundle, Frame, Open, Timing, Wait};
 use tallow_engine::{Change, Engine, Request, Settings};
 use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
@@ -209,7 +209,7 @@ impl Witness {
         match frame {
             Frame::Ping(reading) | Frame::Pong(reading) => clock.read(now.time, reading),
             // The previous release asks for one bundle at a time, by sending it again.
-            Frame::Prepare(Bundle { id, deadline, resent: true, .. }) => {
+            Frame::Prepare(Bundle { id, deadline, timing: Timing::Resent, .. }) => {
                 bundles.hear_open(now.time, peer, &[(id, Wait::Until(deadline))]);
             }
             Frame::Prepare(bundle) => {
@@ -221,6 +221,10 @@ impl Witness {
                 if is_last {
                     bundles.hear_last_page(now.time, peer, *honest);
                 }
+            }
+            Frame::Marks(marks, forgotten) => {
+                marks.iter().for_each(|it| bundles.hear_mark(now.time, key(it.id), it.deadline));
+                forgotten.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest));
             }
             Frame::Fulfill(id, _, proofs) => bundles.hear_fulfill(now, key(id), &proofs),
             Frame::Reject(id, _) => bundles.hear_reject(key(id)),
@@ -240,7 +244,9 @@ impl Witness {
         let Peer { lanes, clock, .. } = &self.peers[peer];
         match frame {
             Frame::Prepare(bundle) => match lanes.get(&bundle.method) {
-                Some(&lane) if bundle.resent => bundles.send_again(now, key(bundle.id), lane, &bundle),
+                Some(&lane) if bundle.timing == Timing::Resent => {
+                    bundles.send_again(now, key(bundle.id), lane, &bundle)
+                }
                 Some(&lane) => {
                     bundles.send(now, key(bundle.id), lane, &bundle, clock.expiry(bundle.deadline))
                 }
@@ -248,6 +254,10 @@ impl Witness {
             },
             Frame::Open(Open { flights, is_last }) => {
                 bundles.ask(peer, flights.iter().map(|(id, _)| *id), is_last)
+            }
+            Frame::Marks(marks, forgotten) => {
+                marks.iter().for_each(|it| bundles.mark(key(it.id)));
+                forgotten.into_iter().for_each(|id| bundles.forget(key(id)));
             }
             Frame::Fulfill(id, counted, proofs) => bundles.fulfil(now, key(id), counted, &proofs),
             Frame::Reject(id, _) => bundles.reject(now, key(id)),

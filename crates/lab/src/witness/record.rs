@@ -56,6 +56,8 @@ pub struct LaneTally {
     pub sent_twice: u32,
     /// Flights that it gave up asking for, though the next hop had not answered.
     pub dropped: u32,
+    /// The peer's early bundles that it called durable before their marks had come.
+    pub passed_unmarked: u32,
     /// Its operator has closed the lane or written its loss off, either of which may end overdue flights.
     pub was_cleared: bool,
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallow_engine::frame::{BundleId, Frame, Wait};
+use tallow_engine::frame::{BundleId, Frame, Timing, Wait};
 use tallow_engine::{Limits, Output, PaymentState, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
@@ -434,7 +434,7 @@ fn a_crash_beside_a_dead_next_hop_leaves_the_whole_cap_for_other_routes() {
 
 fn only_asks(frame: &mut Frame<'_>) -> bool {
     if let Frame::Prepare(bundle) = frame {
-        (bundle.resent, bundle.deadline) = (true, Time(0));
+        (bundle.timing, bundle.deadline) = (Timing::Resent, Time(0));
     }
     true
 }
@@ -442,7 +442,7 @@ fn only_asks(frame: &mut Frame<'_>) -> bool {
 /// Of its 15 s, the relay can give the next hop 1.5.
 fn repeats_briefly(frame: &mut Frame<'_>) -> bool {
     if let Frame::Prepare(bundle) = frame {
-        (bundle.resent, bundle.deadline) = (true, bundle.deadline - SECOND * 13);
+        (bundle.timing, bundle.deadline) = (Timing::Resent, bundle.deadline - SECOND * 13);
     }
     true
 }
@@ -471,7 +471,7 @@ fn a_question_is_not_passed_on_by_relays_that_have_restarted() {
     let gives_time = || {
         Tamper(|frame| {
             if let Frame::Prepare(bundle) = frame {
-                (bundle.resent, bundle.deadline) = (false, Time(0) + SECOND * 1_000);
+                (bundle.timing, bundle.deadline) = (Timing::Durable, Time(0) + SECOND * 1_000);
             }
             true
         })

@@ -18,6 +18,7 @@ mod freezes;
 mod income;
 mod large_files;
 mod makers;
+mod marks;
 mod minimums;
 mod newer_peers;
 mod operator;

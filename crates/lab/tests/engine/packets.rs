@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallow_engine::books::UnpaidPacket;
-use tallow_engine::frame::{Bundle, BundleId, Frame};
+use tallow_engine::frame::{Bundle, BundleId, Frame, Timing};
 use tallow_engine::{
     Account, Event, LONGEST_EXPIRY, MARGIN, Order, Output, PaymentState, Refusal, Reply, Request, Ticket,
 };
@@ -367,7 +367,7 @@ impl Layer for Overspender {
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
         if let Ok(Frame::Prepare(bundle)) = decode(bytes)
             && bundle.value() == Ok(units(100))
-            && !bundle.resent
+            && bundle.timing != Timing::Resent
         {
             for copy in 0..300 {
                 wire.net

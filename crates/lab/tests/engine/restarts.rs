@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tallow_engine::frame::{Bundle, Frame};
+use tallow_engine::frame::{Bundle, Frame, Timing};
 use tallow_engine::{Mode, Order, PaymentState};
 use tallow_journal::Machine;
 use tallow_lab::layer::{Layer, Verdict, Wire};
@@ -169,7 +169,7 @@ impl Layer for Replayer {
             (Ok(Frame::Pong(_)), Some((old, first))) if *old != conn => {
                 let Ok(Frame::Prepare(bundle)) = decode(first) else { unreachable!() };
                 wire.net.send(conn, &encode(&Frame::Forget(vec![bundle.id])));
-                let again = Bundle { resent: true, deadline: Time(0) + SECOND * 1_000, ..bundle };
+                let again = Bundle { timing: Timing::Resent, deadline: Time(0) + SECOND * 1_000, ..bundle };
                 wire.net.send(conn, &encode(&Frame::Prepare(again)));
                 self.done.store(true, Relaxed);
             }

@@ -47,7 +47,11 @@ pub fn full_account() -> Account {
 }
 
 pub fn pause(rig: &mut Rig, node: usize) {
-    rig.mesh.set_condition(Process::Node(node), Condition { paused: true, ..Condition::default() });
+    pause_process(rig, Process::Node(node));
+}
+
+pub fn pause_process(rig: &mut Rig, process: Process) {
+    rig.mesh.set_condition(process, Condition { paused: true, ..Condition::default() });
 }
 
 pub fn limits(layout: &mut Layout, node: usize, peer: usize) -> &mut Limits {

@@ -63,7 +63,7 @@ fn replayed_swaps_leave_a_clean_audit() {
 
 #[test]
 fn lies_about_flights_cost_no_more_than_the_bound_through_crashes_and_cuts() {
-    for act in ["false-open", "never-forget", "recant", "pose-as-previous", "reuse-id"] {
+    for act in ["false-open", "never-forget", "recant", "pose-as-previous", "reuse-id", "false-marks"] {
         let scenario = format!(
             r#"
             network = {{ nodes = 12, hubs = 1, methods = 2, countries = 2, peers = [5, 11], wan_ms = [10, 60] }}

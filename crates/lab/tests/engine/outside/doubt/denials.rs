@@ -47,7 +47,7 @@ fn a_payment_does_not_fail_on_a_denial_while_its_receiver_cannot_be_asked() {
     let (id, prepare) = world.hold_money();
     let answer = world.receive(&prepare);
     world.answer(id, answer);
-    world.carry(|_, question| question.map(drop));
+    assert_eq!(world.carry(|_, next| next.map(|(_, question)| question.amount)), 0);
     world.rig.kill(Process::Node(2), Disk::Kept);
     world.assert_in_doubt("key");
 
