@@ -63,8 +63,10 @@ impl Features {
     pub const OPEN: Self = Self(1);
     /// It takes a bundle ahead of its [`Mark`].
     pub const MARKS: Self = Self(1 << 1);
+    /// It knows [`Handover::OneSeal`].
+    pub const ONE_SEAL: Self = Self(1 << 2);
     /// All that this release has.
-    pub const OWN: Self = Self(Self::OPEN.0 | Self::MARKS.0);
+    pub const OWN: Self = Self(Self::OPEN.0 | Self::MARKS.0 | Self::ONE_SEAL.0);
 
     pub fn has(self, feature: Self) -> bool {
         self.0 & feature.0 == feature.0
@@ -141,6 +143,8 @@ pub enum Handover {
     /// Pays the client that carried `packet`, if it is still owed. The last node derives the preimage from the
     /// `sender`'s exchange key.
     Owed { sender: [u8; 32], packet: PacketId },
+    /// It is for no client. Its one part has a single seal for what would be up to [`MAX_PARTS`] packets.
+    OneSeal,
 }
 
 /// The start of a packet's condition.
@@ -245,8 +249,13 @@ impl Bundle<'_> {
         self.parts.len().max(bytes.div_ceil(BYTES_PER_PACKET))
     }
 
+    /// What a limit on packets is held against. Under one seal it bounds a bundle just as it does without.
     pub fn largest_part(&self) -> Amount {
-        self.parts.iter().map(|part| part.amount).max().unwrap_or_default()
+        let largest = self.parts.iter().map(|part| part.amount).max().unwrap_or_default();
+        match self.handover {
+            Handover::OneSeal if self.parts.len() == 1 => Amount(largest.0.div_ceil(MAX_PARTS as u64)),
+            _ => largest,
+        }
     }
 
     /// Spreads `given` over the parts, which now add up to `taken`, in the same proportions. Only the sum is

@@ -35,6 +35,7 @@ struct Ending {
     fulfilled: u32,
     code: Option<String>,
     hops: u32,
+    sealed: u32,
     cost_ppm: Option<i64>,
 }
 
@@ -56,7 +57,17 @@ impl Progress {
 
         let cost_ppm = mesh.market.cost_ppm(&mesh.plan, &payment, told.sent, told.delivered);
         let fulfilled = payment.packets_in(told.sent);
-        self.end(payment, Ending { at, fulfilled, code: Some(code), hops: told.hops.into(), cost_ppm });
+        self.end(
+            payment,
+            Ending {
+                at,
+                fulfilled,
+                code: Some(code),
+                hops: told.hops.into(),
+                sealed: told.packets,
+                cost_ppm,
+            },
+        );
     }
 
     /// The node did not take the payment on.
@@ -86,8 +97,8 @@ impl Progress {
             else {
                 return false;
             };
-            let &Ending { at, fulfilled, ref code, hops, cost_ppm } = ending;
-            let answer = Answer { at, fulfilled, code: code.as_deref(), hops, cost_ppm };
+            let &Ending { at, fulfilled, ref code, hops, sealed, cost_ppm } = ending;
+            let answer = Answer { at, fulfilled, code: code.as_deref(), hops, sealed, cost_ppm };
             if ends_up && payment.counts(&mesh.plan) {
                 self.tally.count(payment, &answer, hubs_up && payment.has_hubs(&mesh.plan));
             } else {

@@ -44,11 +44,9 @@ impl Request {
                 1 => order.sealing.iter().for_each(|sealing| {
                     prefetch(order.order.key.as_str());
                     prefetch(&*sealing.envelope);
-                    prefetch(&sealing.later_parts[..]);
                 }),
                 _ => order.sealing.iter().for_each(|sealing| {
                     prefetch(sealing.envelope.0.as_str());
-                    sealing.later_parts.iter().for_each(|part| prefetch(&part.data[..]));
                 }),
             }
         }

@@ -9,18 +9,16 @@ use data_encoding::BASE64URL_NOPAD;
 use foldhash::HashMap;
 use siphasher::sip128::SipHasher24;
 use tallow_journal::EntryKey;
-use tallow_money::{Amount, Method};
+use tallow_money::Method;
 use tallow_wire::{ExchangeKey, NodeId, SecretKey};
 
-use super::envelope::{Envelope, SealedPart};
+use super::envelope::Envelope;
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::Id;
-use crate::order::{Mode, Order};
+use crate::order::Order;
 
 pub(super) const MAX_SECRETS: usize = 8_192;
 const USUAL_DESTINATION: usize = 176;
-/// They wait in memory with their order. A larger payment seldom goes in one bundle.
-const MAX_PARTS_AHEAD: u128 = 128;
 
 /// Cheap to clone, and for any thread.
 #[derive(Clone)]
@@ -52,8 +50,6 @@ pub(super) struct Sealing {
     pub id: Id,
     /// The ILP address and the keys.
     pub envelope: Box<(String, Envelope)>,
-    /// Of the first bundle, from its second part on. Only the first part says anything that depends on the route.
-    pub later_parts: Vec<SealedPart>,
 }
 
 impl Preparer {
@@ -72,14 +68,9 @@ impl Preparer {
         let to = order.to.address()?;
         let (receiver, destination) = (self.receiver(to.node)?, self.destination(to, key));
         let envelope = Envelope::for_payment(&receiver.secret, &destination);
-        // Each part of a streamed payment states its share of the minimum, which the route may set.
-        let packet = order.packet.filter(|packet| order.mode != Mode::Streamed && *packet > Amount::ZERO);
-        let parts = packet.map_or(1, |packet| order.amount.0.div_ceil(packet.0.into()).min(MAX_PARTS_AHEAD));
-        let seal = |sequence| envelope.with_condition(envelope.seal_part(sequence, Amount::ZERO, None));
         Some(Sealing {
             receiver: receiver.key,
             id: Id::of_payment(to, &destination),
-            later_parts: (1..parts as u64).map(seal).collect(),
             envelope: Box::new((destination, envelope)),
         })
     }

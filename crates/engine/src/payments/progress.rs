@@ -234,14 +234,11 @@ impl Progress {
     }
 
     /// Each part's amount and data. The same attempt always gives the same bytes.
-    ///
-    /// `ahead` are some of its parts from the second on, if they are sealed already.
     pub(super) fn seal(
         &self,
         (home, origin): (NodeId, Option<Origin>),
         envelope: &Envelope,
         attempt: &Attempt,
-        ahead: Vec<SealedPart>,
     ) -> Vec<(Amount, SealedPart)> {
         if let Some(outside) = &self.outside {
             return vec![(attempt.value, envelope.with_condition(outside.seal(self, envelope, attempt)))];
@@ -277,7 +274,7 @@ impl Progress {
             }),
             recall: self.recall.as_deref().copied(),
         };
-        let (parts, mut ahead) = (u64::from(attempt.parts), ahead.into_iter());
+        let parts = u64::from(attempt.parts);
         // Hops round a bundle's sum, and then share it out, which can move a step from one packet to the next.
         let moved = (order.mode == Mode::Streamed).then(|| {
             let arriving = self.least(attempt.value.total(), Round::Up).0;
@@ -290,11 +287,7 @@ impl Progress {
                 self.least(amount.total(), Round::Down).saturating_sub(moved).saturating_amount()
             });
             let (sequence, terms) = (attempt.first_sequence() + index, (index == 0).then_some(&terms));
-            let sealed = if index == 0 { None } else { ahead.next() };
-            (
-                amount,
-                sealed.unwrap_or_else(|| envelope.with_condition(envelope.seal_part(sequence, least, terms))),
-            )
+            (amount, envelope.with_condition(envelope.seal_part(sequence, least, terms)))
         };
         (0..parts).map(seal).collect()
     }

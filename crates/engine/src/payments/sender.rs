@@ -252,8 +252,9 @@ impl Payments {
         sending.tried_at = now;
         match self.send_volley(cx, host, key, &mut sending) {
             Ok(()) => {
-                let own = sending.progress.attempts.last().filter(|_| ends_here);
-                self.own_parts += own.map_or(0, |attempt| attempt.parts.into());
+                let own =
+                    sending.flights().last().and_then(|flight| flight.plan.as_ref()).filter(|_| ends_here);
+                self.own_parts += own.map_or(0, |plan| plan.parts.into());
                 if let Some((Bottleneck::Lane(lane), _)) = sending.place {
                     self.note_departure(now, lane, &sending, host);
                 }

@@ -106,7 +106,7 @@ pub(super) struct Sending {
     /// After this, the last packet with money can no longer reach an outside receiver.
     pub packet_expires: Time,
     narrowest: Amount,
-    smallest_packet: Amount,
+    pub smallest_packet: Amount,
     /// The limits that routes have named, which would make dust of a payment to an outside receiver.
     tiny_limits: Vec<Amount>,
 }

@@ -17,8 +17,9 @@ use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::progress::{Attempt, Progress, expiry};
 use super::sending::{Phase, Sending};
 use crate::business::Id;
-use crate::frame::{Bundle, BundleId, Part, Rejection, Timing};
+use crate::frame::{Bundle, BundleId, Features, Handover, Part, Rejection, Timing};
 use crate::gate::Held;
+use crate::order::Mode;
 use crate::prices;
 use crate::upstream::Upstream;
 
@@ -218,9 +219,12 @@ impl Payments {
         let prepared =
             self.sealing.as_ref().filter(|(of, _)| *of == key).map(|(_, sealing)| sealing.receiver);
         progress.receiver = progress.receiver.or(prepared).or_else(|| self.secrets.receiver(to, announced));
-        let attempt = progress
+        let mut attempt = progress
             .next_attempt(&plan, lowest_fee, is_stripe)
             .ok_or_else(|| Stuck::ForGood(prices::Refusal::Overflow.into()))?;
+        if sending.needs_one_seal(host, &plan) {
+            attempt.parts = 1;
+        }
         let may_be_taken = self
             .send(cx, host, key, sending, &attempt, plan)
             .map_err(|rejection| Stuck::AtFirstLane(attempt.value, None, rejection))?;
@@ -261,11 +265,9 @@ impl Payments {
         let deadline = sending.begin_packet(now, attempt, nonce).unwrap_or(now + expiry(attempt.route.len()));
         let progress = &mut sending.progress;
         progress.expect(&plan, attempt);
-        let mut sealed_ahead = Vec::new();
         if let Some((_, sealing)) = self.sealing.take_if(|(of, _)| *of == key) {
             assert_eq!(number, 0, "a payment is prepared only for its first bundle");
             (sending.envelope, progress.payment.id) = (Some(sealing.envelope), Some(sealing.id));
-            sealed_ahead = sealing.later_parts;
         } else if sending.envelope.is_none() {
             sending.envelope = self.envelope_of(progress, &key).map(Box::new);
         }
@@ -276,8 +278,7 @@ impl Payments {
             progress.payment.id =
                 progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
         }
-        let sealed =
-            progress.seal((host.parts.id, self.origin_of(progress, key)), envelope, attempt, sealed_ahead);
+        let sealed = progress.seal((host.parts.id, self.origin_of(progress, key)), envelope, attempt);
         let mut parts = Vec::from_iter(sealed.iter().map(|(amount, part)| Part {
             amount: *amount,
             condition: part.condition,
@@ -289,7 +290,11 @@ impl Payments {
             id,
             deadline,
             timing: Timing::Durable,
-            handover,
+            handover: if handover == Handover::Repeatable && attempt.parts < plan.parts {
+                Handover::OneSeal
+            } else {
+                handover
+            },
             method: order.from,
             route: attempt.route.clone(),
             destination,
@@ -321,6 +326,17 @@ impl Sending {
     /// Stripes may miss an exact amount by a crumb, which a receiver that gathers them shows to nobody. They need its total.
     fn may_stripe_exact(&self) -> bool {
         self.progress.is_gathered() && self.progress.told >= self.progress.payment.sent
+    }
+
+    /// Parts that share a route and a fate need no seals of their own, unless a hop must see them. One that has refused
+    /// a packet as too large may be such a hop. See `journal/one-seal.md`.
+    fn needs_one_seal(&self, host: &mut Host<'_>, plan: &Plan) -> bool {
+        let first = plan.path.steps.first().and_then(|step| host.parts.links.find(step.node));
+        plan.parts > 1
+            && first.is_none_or(|link| host.parts.links[link].has(Features::ONE_SEAL))
+            && self.progress.payment.order.mode != Mode::Streamed
+            && self.smallest_packet == Amount::ZERO
+            && plan.path.steps.iter().all(|step| host.knows_remittances(step.node) == Some(true))
     }
 
     /// A packet that waits for its next hop gets an outcome.

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::address::{Address, INVITATION_MARK, PAYMENT_MARK};
 use crate::books::{Books, Full, LaneId, Load};
-use crate::frame::{Bundle, BundleId, Frame, Handover, Rejection, Tail, Timing};
+use crate::frame::{Bundle, BundleId, Features, Frame, Handover, Rejection, Tail, Timing};
 use crate::gate::Held;
 use crate::link::{LinkId, Links};
 use crate::routes::Path;
@@ -65,6 +65,11 @@ impl Switch {
         taken: Amount,
     ) -> Result<Option<Delivery<'b>>, Rejection> {
         let (next, method, least) = self.next_stop(cx, parts, upstream, &mut bundle)?;
+        if let (Handover::OneSeal, Next::Away(to)) = (bundle.handover, &next)
+            && to.takes_only_packets(parts.links)
+        {
+            bundle.handover = Handover::Repeatable;
+        }
         let relays =
             matches!((upstream, &next), (Upstream::Peer { .. }, Next::Away(Downstream::Peer { .. })));
         let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };
@@ -331,6 +336,16 @@ impl Switch {
             Downstream::Client { account, method } => {
                 &mut parts.accounts.under_way_mut(account, method).flying_out
             }
+        }
+    }
+}
+
+impl Downstream {
+    /// A link that is down refuses for that reason, and not for a bundle's size.
+    fn takes_only_packets(&self, links: &Links) -> bool {
+        match *self {
+            Self::Peer { link, .. } => links[link].conn().is_some() && !links[link].has(Features::ONE_SEAL),
+            Self::Client { .. } => true,
         }
     }
 }

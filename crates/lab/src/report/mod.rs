@@ -24,6 +24,9 @@ pub struct Report {
     pub offered: u64,
     pub fulfilled: u64,
     pub fulfilled_per_s: f64,
+    /// Only those with conditions of their own. The other counts are of parts, as the scenario offers them.
+    #[serde(default)]
+    pub packets_per_s: f64,
     pub fulfilled_share: Option<f64>,
     pub rejected: BTreeMap<String, u64>,
     pub unanswered: u64,
@@ -246,7 +249,8 @@ impl fmt::Display for Report {
         let (share, hops) = (percent(self.fulfilled_share), figure(self.mean_hops, 2));
         writeln!(
             f,
-            "packets   {fulfilled} of {offered} ({share}%), {fulfilled_per_s:.0}/s over {hops} hops"
+            "parts     {fulfilled} of {offered} ({share}%), {fulfilled_per_s:.0}/s over {hops} hops, in {:.0} packets/s",
+            self.packets_per_s
         )?;
         writeln!(f, "          rejected {rejected:?}, unanswered {unanswered}, excluded {excluded}")?;
         let Payments { offered, complete, partial, complete_per_s, .. } = payments;

@@ -24,6 +24,8 @@ pub struct Answer<'a> {
     /// `None` without an answer.
     pub code: Option<&'a str>,
     pub hops: u32,
+    /// How many packets with conditions of their own carried it.
+    pub sealed: u32,
     /// From [`crate::market::Market::cost_ppm`].
     pub cost_ppm: Option<i64>,
 }
@@ -38,6 +40,7 @@ pub struct Tally {
     unanswered: u64,
     excluded: u64,
     hops: u64,
+    sealed: u64,
     payments: u64,
     complete: u64,
     partial: u64,
@@ -119,6 +122,7 @@ impl Tally {
         sender.fulfilled += fulfilled;
         self.fulfilled_latency_us.add(answer.latency_us(payment), fulfilled);
         self.hops += fulfilled * u64::from(answer.hops);
+        self.sealed += u64::from(answer.sealed);
         if let Some(cost_ppm) = answer.cost_ppm {
             self.cost_ppm.add(cost_ppm, 1);
         }
@@ -154,6 +158,7 @@ impl Tally {
         self.unanswered += other.unanswered;
         self.excluded += other.excluded;
         self.hops += other.hops;
+        self.sealed += other.sealed;
         self.payments += other.payments;
         self.complete += other.complete;
         self.partial += other.partial;
@@ -183,6 +188,7 @@ impl Tally {
                 fulfilled_share: ratio(self.hubs_up.fulfilled, self.hubs_up.offered),
                 p99_ms: self.hubs_up.p99_ms(),
             },
+            packets_per_s: self.sealed as f64 / seconds,
             mean_hops: ratio(self.hops, all.fulfilled),
             latency_ms: latency_ms(&all.latency_us),
             fulfilled_latency_ms: latency_ms(&self.fulfilled_latency_us),
@@ -243,6 +249,7 @@ mod tests {
             fulfilled,
             code: Some("T04"),
             hops: 3,
+            sealed: 1,
             cost_ppm: None,
         }
     }

@@ -279,7 +279,17 @@ impl<'a> Clients<'a> {
         }
         let cost_ppm = self.market.cost_ppm(self.plan, &payment, told.sent, told.delivered);
         let fulfilled = payment.packets_in(told.sent);
-        self.count(&payment, &Answer { at, fulfilled, code: Some(code), hops: told.hops.into(), cost_ppm });
+        self.count(
+            &payment,
+            &Answer {
+                at,
+                fulfilled,
+                code: Some(code),
+                hops: told.hops.into(),
+                sealed: told.packets,
+                cost_ppm,
+            },
+        );
 
         let Customer { confirmed, proven, .. } = &mut self.customers[payment.sender];
         if told.state == PaymentState::Complete

@@ -21,6 +21,7 @@ mod makers;
 mod marks;
 mod minimums;
 mod newer_peers;
+mod one_seal;
 mod operator;
 mod outages;
 mod outside;
