@@ -26,7 +26,7 @@ use tallow_wire::{Endpoint, SecretKey, encode, sha256};
 use super::hardware::Hardware;
 use super::mesh::{Mesh, Notice};
 use super::program::{Program, Role, Wrap};
-use crate::hostile::{Brief, inside};
+use crate::hostile::{Brief, InTurn, inside};
 use crate::layer::Layer;
 use crate::plan::{Condition, Process, customer};
 use crate::scenario::Disk;
@@ -86,8 +86,14 @@ impl Layout {
         }
     }
 
-    /// Puts a node inside a new layer at each of its starts.
+    /// Puts a node inside a new layer at each of its starts. Its commits come [`InTurn`].
     pub fn layer<L: Layer + 'static>(mut self, node: usize, layer: impl Fn() -> L + 'static) -> Self {
+        self.wraps.insert(node, Rc::new(move |node, _| inside(layer(), inside(InTurn::default(), node))));
+        self
+    }
+
+    /// The same for a node with every feature.
+    pub fn bare_layer<L: Layer + 'static>(mut self, node: usize, layer: impl Fn() -> L + 'static) -> Self {
         self.wraps.insert(node, Rc::new(move |node, _| inside(layer(), node)));
         self
     }

@@ -71,7 +71,7 @@ impl Layer for Forger {
 #[test]
 fn a_relay_cannot_deliver_what_its_sender_may_yet_forget() {
     for forger in [1, 2] {
-        let mut rig = begin_with(Rig::line(4).layer(forger, || Forger), 0);
+        let mut rig = begin_with(Rig::line(4).bare_layer(forger, || Forger), 0);
         assert_eq!((status(&mut rig, 3).traffic.rejected.contains_key("F06"), gain(&mut rig, 3)), (true, 0));
     }
 }
