@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::business;
 use tallow_engine::frame::Frame;
-use tallow_engine::{Address, Minimum, Mode, Order, PaymentState, Reply, Request};
+use tallow_engine::{Address, Limits, Minimum, Mode, Order, PaymentState, Reply, Request};
 use tallow_lab::plan::customer;
 use tallow_lab::sim::Rig;
 use tallow_money::{Ppm, Total};
@@ -127,7 +127,8 @@ fn an_exact_amount_costs_the_least_that_delivers_it_on_any_ladder_with_any_fee_a
             let payment = pay(&mut rig, 0, order);
             assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, deliver));
             // A quote that may go in pieces allows for the rounding of each packet.
-            let hair = if mode == Mode::Auto && payment.packets > 1 { payment.sent.0 / 1_000_000 } else { 0 };
+            let is_several = payment.sent > Limits::for_hold(Rig::HOLD).largest_packet.total();
+            let hair = if mode == Mode::Auto && is_several { payment.sent.0 / 1_000_000 } else { 0 };
             assert!((payment.sent..=payment.sent + Total(hair)).contains(&quote.amount), "{quote:?}");
             (0..2).for_each(|_| price_the_euro(&mut rig, &price));
             assert!(worth(&mut rig, payment.sent - Total(1)) < deliver, "{payment:?}");

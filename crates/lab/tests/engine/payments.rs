@@ -17,7 +17,7 @@ use crate::support::*;
 #[test]
 fn a_payment_is_charged_delivered_less_fees_and_settled_at_the_hub() {
     let mut rig = Rig::line(3).start(1);
-    let order = Order { packet: Some(units(10)), ..rig.order(2, units(100)) };
+    let order = Order { mode: Mode::Streamed, packet: Some(units(10)), ..rig.order(2, units(100)) };
     let payment = pay(&mut rig, 0, order);
 
     let delivered: Total = "99.99".parse().unwrap();
@@ -143,8 +143,13 @@ fn a_receiver_takes_no_bundle_with_a_part_missing() {
     };
     let mut rig = Rig::line(3).layer(1, move || Tamper(drop_a_part)).start(9);
     let any_amount = Minimum::Amount(Total::ZERO);
-    let order =
-        Order { packet: Some(units(1)), minimum: any_amount, timeout_s: 1, ..rig.order(2, units(10)) };
+    let order = Order {
+        mode: Mode::Streamed,
+        packet: Some(units(1)),
+        minimum: any_amount,
+        timeout_s: 1,
+        ..rig.order(2, units(10))
+    };
     assert_eq!(code(&pay(&mut rig, 0, order)), "F06");
     assert_eq!(gain(&mut rig, 2), 0);
 }

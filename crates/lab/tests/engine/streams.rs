@@ -51,15 +51,16 @@ fn a_customer_cannot_order_packets_without_end() {
 
 #[test]
 fn a_sender_shrinks_its_packets_to_a_limit_that_it_learns_only_from_f08() {
-    for mode in [Mode::Whole, Mode::Streamed] {
+    // One seal carries up to 256 packets' worth.
+    for (mode, largest) in [(Mode::Auto, 1), (Mode::Streamed, 10)] {
         let mut rig = Rig::line(3).start(4);
         rig.pay(0, 2, units(1));
-        let narrow = Limits { largest_packet: units(10), ..Limits::for_hold(Rig::HOLD) };
+        let narrow = Limits { largest_packet: units(largest), ..Limits::for_hold(Rig::HOLD) };
         let change = Change::Lane(Process::Node(1).name(), Rig::method(), Some(narrow));
         rig.send(2, Request::Change(change));
         let order = Order { mode, ..rig.order(2, units(400)) };
         let payment = pay(&mut rig, 0, order);
         assert_eq!(payment.state, PaymentState::Complete);
-        assert!(payment.packets >= 40 && status(&mut rig, 2).traffic.rejected.contains_key("F08"));
+        assert!(payment.packets >= 400 / largest && status(&mut rig, 2).traffic.rejected.contains_key("F08"));
     }
 }
