@@ -68,8 +68,10 @@ fn a_quick_bad_hour_excludes_nothing_and_passes_the_audit() {
     assert!(report.bad.count >= report.payments.offered - report.payments.complete);
     assert_eq!(report.timeline.iter().map(|it| it.payments.bad).sum::<u64>(), report.bad.count);
     for (tenth, seconds) in [(&report.tenths.second, 3..6), (&report.tenths.last, 27..30)] {
+        // A quantile is up to 1.6% high, unless it is the largest value.
+        let least = tenth.p99_ms.map(|ms| ms / 1.016);
         let p99s = || report.timeline[seconds.clone()].iter().map(|it| it.p99_ms);
-        assert!(p99s().any(|it| it <= tenth.p99_ms) && p99s().any(|it| it >= tenth.p99_ms), "{tenth:?}");
+        assert!(p99s().any(|it| it <= tenth.p99_ms) && p99s().any(|it| it >= least), "{tenth:?}");
         assert!(tenth.used_bound.is_some());
     }
 }
