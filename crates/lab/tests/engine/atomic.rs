@@ -61,7 +61,7 @@ impl Corridor {
     /// Each link, mirror and hub is 10 to 20 ms away.
     fn far(seed: u64) -> Self {
         Self::with(seed, 10_000, |mut layout| {
-            layout.hardware.delay = SECOND / 100;
+            layout.hardware.delay = SECOND / 80;
             layout
         })
     }
@@ -520,7 +520,8 @@ fn a_firm_quote_goes_side_by_side_and_for_as_long_as_its_pieces_arrive() {
         payment.ended_at.unwrap().since(payment.at)
     };
     assert!(took(1_200, true) < took(1_200, false) * 3 / 2);
-    assert!(took(150_000, false) > 33 * SECOND);
+    let long = took(150_000, false);
+    assert!(long > 33 * SECOND, "{long:?}");
 }
 
 #[test]
