@@ -10,7 +10,7 @@ use libfuzzer_sys::fuzz_target;
 use tallow_fuzz::{Damage, Scribe, key};
 use tallow_journal::memory::{MemoryDisk, MemoryHistory, RecordingNetwork};
 use tallow_journal::{Io, JournalSettings, Mirror, Process, Service, Sizes};
-use tallow_wire::{Conn, Endpoint, NetEvent, Now, Time};
+use tallow_wire::{Conn, Endpoint, NetEvent, Now};
 
 const SIZES: Sizes = Sizes { sector_bytes: 64, log_bytes: 512 };
 const BLOCK_HEADER: usize = 40;
