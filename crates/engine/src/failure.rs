@@ -8,6 +8,7 @@ use utoipa::openapi::{RefOr, Schema};
 
 pub(crate) const PAST_COVER: &str =
     "the price or the relays' fees have moved past what the firm quote covers";
+pub(crate) const TAKES_NO_PAYEE: &str = "the receiver's release takes no details of a payee";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +71,9 @@ impl Failure {
             "F04" => "Get a new quote, and pay under a new key with a lower minimum or a larger amount.",
             "F07" if says("invoice") => {
                 "Ask the receiver whether the invoice is still due, and for how much."
+            }
+            "F07" if says(TAKES_NO_PAYEE) => {
+                "Pay under a new key without a payee, or ask the receiver to upgrade."
             }
             "F06" | "F07" => "Ask the receiver for its present address.",
             "F08" => "Pay under a new key in the mode auto, or atomic for all or nothing, or pay less.",

@@ -8,8 +8,8 @@ use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::business::Payer;
 use crate::business::{Action, Id, Invoice, Review};
+use crate::business::{PayeeDetails, Payer, PaymentStatus};
 pub(crate) use crate::failure::Failure;
 use crate::failure::LoggedAttempt;
 use crate::order::Order;
@@ -87,6 +87,9 @@ pub struct Payment {
     /// Its owner has asked to stop it. The state says whether that was in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancelled: bool,
+    /// What became of it after it arrived, if it names a payee and the receiver has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<Box<PaymentStatus>>,
     #[serde(skip)]
     pub news: News,
     /// If it comes back within a day, the operator bears the cost of the round trip.
@@ -117,6 +120,7 @@ pub enum News {
     Ended,
     /// Money has come back to its account.
     Returned,
+    Status,
 }
 
 impl Payment {
@@ -196,6 +200,8 @@ pub struct Receipt {
     /// Where a refund goes, by the payer's own word.
     pub return_address: Option<Box<Address>>,
     pub payer: Option<Box<Payer>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payee: Option<Box<PayeeDetails>>,
     /// The part of `delivered` that screening holds or has returned, if that began while the payment was arriving.
     #[serde(default)]
     pub withheld: Total,

@@ -7,7 +7,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
 pub use self::mode::Mode;
-use crate::business::{Id, Payer, QuoteId};
+use crate::business::{Id, PayeeDetails, Payer, QuoteId};
 use crate::payee::Payee;
 
 pub(crate) const DEFAULT_SLIPPAGE: Ppm = Ppm(10_000);
@@ -40,6 +40,9 @@ pub struct Order {
     pub refundable: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payer: Option<Box<Payer>>,
+    /// With one, the receiver says what became of the money.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payee: Option<Box<PayeeDetails>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

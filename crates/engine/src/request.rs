@@ -148,6 +148,7 @@ pub enum Request {
     },
 
     Business(business::Request),
+    Remit(Name, business::Remit),
     /// A payment, credit, payout or invoice whose method is only the default. A repeat has that of its first use.
     Defaulted(Box<Request>),
 
@@ -234,6 +235,8 @@ pub enum Reply {
     Receipt(Box<Receipt>),
     Review(Box<business::Review>),
     Reviews(Vec<business::Review>),
+    Check(business::Check),
+    OpenChecks(Vec<business::OpenCheck>),
     Payout(Box<PayoutView>),
     Packet(Result<Fulfill, Reject>),
     UnpaidPackets(Vec<UnpaidPacket>),
@@ -278,6 +281,9 @@ pub struct QuoteTerms {
     pub minimum: Total,
     /// The `amount` to give the payment. For an exact amount it leaves room for the price to move.
     pub maximum: Total,
+    /// What the receiver says of the payee, if the request named one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<business::Check>,
     /// Only in the mode atomic: whether the operator would now bear the cost of a return. Otherwise the account does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub covered: Option<bool>,
@@ -345,6 +351,7 @@ impl Order {
             invoice: None,
             refundable: false,
             payer: None,
+            payee: None,
         }
     }
 
@@ -356,6 +363,7 @@ impl Order {
     pub fn check(&self) -> Result<(), Refusal> {
         check_key(&self.key)?;
         self.payer.iter().try_for_each(|payer| payer.check()).map_err(Refusal::Invalid)?;
+        self.payee.iter().try_for_each(|payee| payee.check()).map_err(Refusal::Invalid)?;
         let cause = if self.amount == Total::ZERO || self.packet == Some(Amount::ZERO) {
             "the amount and the packet size must be above zero".into()
         } else if self
@@ -379,6 +387,10 @@ impl Order {
             "a payment for an invoice must say how much to deliver".into()
         } else if self.to.address().is_none() && self.payer.is_some() {
             "a receiver outside Tallow takes no details of the payer".into()
+        } else if self.to.address().is_none() && self.payee.is_some() {
+            "a receiver outside Tallow takes no details of the payee".into()
+        } else if self.payee.is_some() && matches!(self.mode, Mode::Auto | Mode::Streamed) {
+            "a payment that names a payee must not stop partway: use the mode atomic".into()
         } else if self.to.address().is_none() && self.refundable {
             "a receiver outside Tallow takes no return address".into()
         } else if self.to.address().is_none() && self.mode.is_all_or_nothing() {

@@ -6,7 +6,7 @@ use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use crate::address::Address;
-use crate::business::{InvoiceState, Payer, ReviewState};
+use crate::business::{InvoiceState, PayeeDetails, Payer, ReviewState};
 use crate::history::{Activity, PaymentState, PayoutState, own_account};
 
 /// Stored with each row that moves money, so that a statement needs no sum over earlier rows.
@@ -168,15 +168,23 @@ impl Activity {
     /// Whom it went to or came from, as far as the node knows.
     pub fn counterparty(&self) -> String {
         match self {
+            Self::Sent(payment) if let Some(payee) = &payment.order.payee => {
+                format!("{payee} {}", payment.order.to)
+            }
             Self::Sent(payment) => payment.order.to.to_string(),
-            Self::Received(receipt) => payer_of(receipt.payer.as_deref(), receipt.return_address.as_deref()),
+            Self::Received(it) => {
+                with_payee(payer_of(it.payer.as_deref(), it.return_address.as_deref()), it.payee.as_deref())
+            }
             Self::Payout(payout) => {
                 let memo = payout.memo.map(|memo| format!(" {memo}")).unwrap_or_default();
                 payout.to.map(|to| format!("{to}{memo}")).unwrap_or_default()
             }
             Self::Review(review) => match review.deposit.and_then(|deposit| deposit.from) {
                 Some(sender) => sender.to_string(),
-                None => payer_of(review.payer.as_deref(), review.return_address.as_deref()),
+                None => with_payee(
+                    payer_of(review.payer.as_deref(), review.return_address.as_deref()),
+                    review.payee.as_deref(),
+                ),
             },
             Self::Action(action) => action.by.iter().map(Name::to_string).collect(),
             _ => String::new(),
@@ -200,4 +208,8 @@ impl Activity {
 fn payer_of(payer: Option<&Payer>, address: Option<&Address>) -> String {
     let parts = [payer.map(|payer| payer.name.clone()), address.map(Address::to_string)];
     parts.into_iter().flatten().collect::<Vec<_>>().join(" ")
+}
+
+fn with_payee(payer: String, payee: Option<&PayeeDetails>) -> String {
+    payee.map(|payee| format!("{payer} for {payee}").trim_start().into()).unwrap_or(payer)
 }

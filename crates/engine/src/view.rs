@@ -204,6 +204,12 @@ pub struct AccountView {
     /// What arrives is held until the operator releases or returns it.
     #[serde(default)]
     pub screened: bool,
+    /// What arrives waits until the account has paid it out, or returned it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pays_out: bool,
+    /// The name that payers' checks are held against.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<String>,
     pub balances: Vec<BalanceView>,
     /// What it pays the operator for each payment.
     pub fee: Option<Box<FeeSchedule>>,

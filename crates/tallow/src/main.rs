@@ -18,6 +18,7 @@ mod setup;
 mod sim;
 mod standby;
 mod sum;
+mod verify;
 mod voters;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -84,6 +85,8 @@ enum Command {
     Reload(setup::ConfigFile),
     #[command(flatten)]
     Operate(node::NodeCommand),
+    /// Check that a remittance's receipt was signed by its receiver
+    Verify(verify::Verify),
     /// Operate a hub: status, deposits, withdrawals, balances, holds and statements
     Ledger(ledger::Ledger),
     /// Run a scenario, or many random ones, in the deterministic simulator
@@ -117,6 +120,7 @@ impl Command {
             Self::Tail(tail) => tail.run(),
             Self::Backup(backup) => backup.run(),
             Self::Restore(restore) => restore.run(),
+            Self::Verify(verify) => verify.run(),
             Self::Vouch(file) => voters::vouch(&file.config),
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),
@@ -143,7 +147,7 @@ fn local_address(listen: SocketAddr) -> SocketAddr {
 /// Whether the command names money that may have moved: by its argument, by a [`Key`], or by a file with keys.
 fn may_be_repeat(matches: &ArgMatches) -> bool {
     match matches.subcommand() {
-        Some(("payment" | "receipt" | "refund" | "reverse" | "review" | "unpaid", inner)) => {
+        Some(("payment" | "receipt" | "refund" | "remittance" | "reverse" | "review" | "unpaid", inner)) => {
             !matches!(inner.subcommand_name(), Some("list" | "show"))
         }
         Some((_, inner)) => may_be_repeat(inner),

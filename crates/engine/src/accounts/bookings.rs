@@ -75,6 +75,7 @@ impl Accounts {
                 Some(Booking { balance: booking.balance + credit.total(), ..booking })
             }
         };
+        self.reviews.news.extend(receipt.payee.as_ref().and(receipt.id).map(|id| (id, false)));
         Activity::Received(receipt).book(cx, key, booking);
     }
 

@@ -25,6 +25,19 @@ impl Policies {
         self.0.get(&account).is_some_and(|policy| policy.screened)
     }
 
+    pub fn pays_out(&self, account: Name) -> bool {
+        self.0.get(&account).is_some_and(|policy| policy.pays_out)
+    }
+
+    /// Whether payments to the account become reviews.
+    pub fn keeps_apart(&self, account: Name) -> bool {
+        self.0.get(&account).is_some_and(|policy| policy.screened || policy.pays_out)
+    }
+
+    pub fn holder(&self, account: Name) -> Option<&str> {
+        self.0.get(&account)?.holder.as_deref()
+    }
+
     pub fn fee(&self, account: Name) -> Option<&FeeSchedule> {
         self.0.get(&account)?.fee.as_deref()
     }

@@ -29,6 +29,9 @@ pub(crate) struct Reviews {
     deposits: BTreeSet<(Name, Option<PublicKey>, u64, u32)>,
     /// Those on their way back, by hub and their refund's key.
     returning: BTreeMap<(Name, String), ReviewCursor>,
+    awaiting_payout: BTreeSet<(Name, ReviewCursor)>,
+    /// The payments whose status has changed in this round, each with whether that is by a final decision.
+    pub news: Vec<(Id, bool)>,
 }
 
 impl Reviews {
@@ -72,9 +75,22 @@ impl Reviews {
     }
 
     /// Oldest first.
+    pub fn page_to_pay_out(&self, account: Name, after: Option<ReviewCursor>, limit: usize) -> Vec<Review> {
+        let start = after.map_or(Bound::Included(ReviewCursor::default()), Bound::Excluded);
+        let rest = self.awaiting_payout.range((start.map(|cursor| (account, cursor)), Bound::Unbounded));
+        rest.take_while(|(of, _)| *of == account)
+            .take(limit)
+            .map(|(_, cursor)| self.open[cursor].clone())
+            .collect()
+    }
+
+    /// The others, which are the operator's.
     pub fn page(&self, after: Option<ReviewCursor>, limit: usize) -> Vec<Review> {
         let rest = self.open.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        rest.take(limit).map(|(_, review)| review.clone()).collect()
+        rest.filter(|(_, review)| !review.awaits_payout())
+            .take(limit)
+            .map(|(_, review)| review.clone())
+            .collect()
     }
 
     /// For a change that moves no money.
@@ -88,6 +104,7 @@ impl Reviews {
         Record::Review(review.clone()).append(cx, Urgency::Now);
         Activity::Review(Box::new(review.clone()))
             .archive(cx, Review::entry_key(review.account, review.id.bytes));
+        self.news.extend(review.payee.as_ref().map(|_| (review.id, review.state != ReviewState::Held)));
         self.replay(review.clone());
     }
 
@@ -110,6 +127,10 @@ impl Reviews {
                 _ => self.returning.remove(&refund),
             };
         }
+        match review.awaits_payout() {
+            true => self.awaiting_payout.insert((review.account, review.cursor())),
+            false => self.awaiting_payout.remove(&(review.account, review.cursor())),
+        };
         let key = (review.account, review.method);
         let (count, total) = self.by_balance.entry(key).or_default();
         let all = self.held.entry(review.method).or_default();

@@ -7,5 +7,7 @@ use super::FeeSchedule;
 pub(crate) struct Policy {
     pub frozen: bool,
     pub screened: bool,
+    pub pays_out: bool,
+    pub holder: Option<String>,
     pub fee: Option<Box<FeeSchedule>>,
 }

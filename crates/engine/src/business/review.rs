@@ -1,11 +1,11 @@
-//! Money that has come for a screened account, and is kept apart until the operator decides.
+//! Money that is kept apart from its account: until the operator has screened it, or the account has paid it out.
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
-use super::{Id, Payer, key_of_line};
+use super::{Disbursement, Id, PayeeDetails, Payer, key_of_line};
 use crate::address::Address;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -26,6 +26,11 @@ pub struct Review {
     pub short: bool,
     pub memo: String,
     pub payer: Option<Box<Payer>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payee: Option<Box<PayeeDetails>>,
+    /// If the account pays out. It is then `released` once it has been paid out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payout: Option<Box<Disbursement>>,
     /// Where it goes if it is returned: at first the payer's own word, and then the operator's.
     pub return_address: Option<Box<Address>>,
     pub invoice: Option<Id>,
@@ -64,7 +69,7 @@ impl HubDeposit {
 }
 
 /// A place in the list of open reviews.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReviewCursor(pub(crate) WallTime, pub(crate) [u8; 16]);
 
 impl Review {
@@ -80,6 +85,8 @@ impl Review {
             state,
             is_arriving,
             intended: None,
+            payee: None,
+            payout: None,
             short: false,
             memo,
             payer,
@@ -93,6 +100,11 @@ impl Review {
     /// Its return needs no further request.
     pub fn is_on_its_way(&self) -> bool {
         (self.deposit.is_some() || self.goes_to_origin) && self.state == ReviewState::Returning
+    }
+
+    /// It is for its account to decide on, and not for the operator.
+    pub fn awaits_payout(&self) -> bool {
+        self.state == ReviewState::Held && self.payout.as_ref().is_some_and(|payout| !payout.screened)
     }
 
     pub fn cursor(&self) -> ReviewCursor {

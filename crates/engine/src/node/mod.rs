@@ -11,6 +11,7 @@ mod lost;
 mod operator;
 mod ports;
 mod recovery;
+mod remittances;
 mod repeats;
 mod screening;
 mod switching;
@@ -343,6 +344,7 @@ impl Engine for Node {
                 self.payout(cx, account, key, method, amount, (to, memo)).map(Some)
             }
             Request::Business(request) => self.on_business(cx, ticket, request),
+            Request::Remit(account, request) => self.on_remit(cx, ticket, account, request),
             Request::Defaulted(mut request) => {
                 self.recall_method(cx, &mut request);
                 return self.request(cx, ticket, *request);
@@ -494,6 +496,7 @@ impl Machine for Node {
         self.with_payments(|payments, host| payments.step(cx, host));
         self.poll_prices(cx);
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
+        self.with_payments(|payments, host| payments.note_statuses(cx, host));
         self.poll_routes(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
         self.accounts.end_round(cx, &self.settings.accounts);

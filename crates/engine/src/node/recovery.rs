@@ -49,6 +49,7 @@ impl Node {
             Record::AccountArchived(account) => self.accounts.forget(account),
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
+            Record::Untold(id, until) => self.payments.untold.replay(id, until),
             Record::Periods(periods) => self.periods = Some(periods),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
@@ -114,6 +115,7 @@ impl Node {
         self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
         self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
+        self.payments.untold.checkpoint().for_each(&mut write);
         for (prefix, is_learned) in &self.route_origins {
             write(Record::RouteOrigin(prefix.clone(), Some(*is_learned)));
         }

@@ -7,7 +7,7 @@ use tallow_money::{Name, Total};
 
 use super::Node;
 use crate::accounts::Cause;
-use crate::business::{Id, Invoice, Review, ReviewState, WayBack};
+use crate::business::{Id, Invoice, RemittanceState, Review, ReviewState, WayBack};
 use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
 use crate::request::{Refusal, Reply, Ticket};
 use crate::store::{OwnDoubt, Side};
@@ -20,7 +20,9 @@ impl Node {
         id: Id,
     ) -> Result<Review, Refusal> {
         let mut review = Review::find(cx, account, id)?;
+        let was_arriving = review.is_arriving;
         match review.state {
+            ReviewState::Held if review.payout.is_some() => stop_arrivals(cx, &mut review)?,
             ReviewState::Held => close(cx, &mut review)?,
             ReviewState::Released => return Ok(review),
             _ => return Err(Refusal::Invalid("it has been returned, so it cannot be released".into())),
@@ -34,7 +36,20 @@ impl Node {
                 "it belongs to its payer: return it again, or to an address that you name".into(),
             ));
         }
-        let Review { method, amount, at, .. } = review;
+        let Some(payout) = &mut review.payout else { return self.credit_review(cx, review) };
+        // It goes on waiting, now for its account.
+        if std::mem::take(&mut payout.screened) || was_arriving {
+            self.accounts.reviews.amend(cx, &review);
+        }
+        Ok(review)
+    }
+
+    pub(super) fn credit_review(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut review: Review,
+    ) -> Result<Review, Refusal> {
+        let Review { id, account, method, amount, at, .. } = review;
         if review.deposit.is_some_and(|deposit| self.funding.may_have_returned(method, deposit)) {
             return Err(Refusal::Busy("the lost books may have returned it: its hub has yet to show that"));
         }
@@ -67,9 +82,28 @@ impl Node {
         way: WayBack,
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
-        let invalid = |cause: &str| Err(Refusal::Invalid(cause.into()));
         let mut review = Review::find(cx, account, id)?;
-        let Review { method, amount, state, .. } = review;
+        if let Some(payout) = review.payout.as_mut().filter(|payout| !payout.state.is_decided()) {
+            if payout.state == RemittanceState::Taken {
+                return Err(Refusal::Invalid(
+                    "its account has taken it, and may have paid it out: return it as a remittance".into(),
+                ));
+            }
+            payout.advance(RemittanceState::Returned, String::new(), cx.now.wall);
+        }
+        self.send_review_back(cx, ticket, review, way, wait)
+    }
+
+    pub(super) fn send_review_back(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        mut review: Review,
+        way: WayBack,
+        wait: Duration,
+    ) -> Result<Option<Reply>, Refusal> {
+        let invalid = |cause: &str| Err(Refusal::Invalid(cause.into()));
+        let Review { id, account, method, amount, state, .. } = review;
         if state == ReviewState::Released {
             return invalid("it has been released, so only a refund can send it back");
         }
@@ -117,7 +151,7 @@ impl Node {
                 "this is the account's own payment, which came back: reopen the account or make room, and release it",
             );
         }
-        if review.goes_to_origin && way.to.is_some() {
+        if (review.goes_to_origin || review.payee.is_some()) && way.to.is_some() {
             return invalid("it is going back to the node that it came from, and takes no address");
         }
         let may_go = state == ReviewState::Held && way.to.is_none();
@@ -153,6 +187,15 @@ pub(super) fn check_amount(
         amount if amount == seen => Ok(()),
         amount => Err(Refusal::Invalid(format!("the review is of {amount}, and not of {seen}"))),
     }
+}
+
+/// For a review that stays held: nothing more is added to it.
+pub(super) fn stop_arrivals(cx: &mut Context<'_>, review: &mut Review) -> Result<(), Refusal> {
+    if review.is_arriving {
+        close(cx, review)?;
+        Activity::Received(closed_receipt(cx, review.id)).archive(cx, review.id.bytes);
+    }
+    Ok(())
 }
 
 fn close(cx: &Context<'_>, review: &mut Review) -> Result<(), Refusal> {

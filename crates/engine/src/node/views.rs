@@ -121,6 +121,8 @@ impl Node {
             closed,
             frozen,
             screened: self.accounts.policies.is_screened(name),
+            pays_out: self.accounts.policies.pays_out(name),
+            holder: self.accounts.policies.holder(name).map(String::from),
             balances,
             fee,
         })

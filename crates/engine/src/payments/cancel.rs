@@ -31,6 +31,9 @@ impl Payments {
     ) -> Result<(), Refusal> {
         let Reply::Payment(payment) = self.find(cx, account, key)? else { unreachable!("it finds payments") };
         let is_in_pieces = payment.order.mode == Mode::Atomic && payment.state != PaymentState::Complete;
+        if payment.state == PaymentState::Complete && payment.order.payee.is_some() {
+            return self.ask_status(cx, host, ticket, payment, true);
+        }
         if payment.sent > Total::ZERO && !payment.cancelled && !is_in_pieces {
             return Err(Refusal::Invalid(
                 "money has already arrived, so it is too late to cancel: ask the receiver for a refund"

@@ -59,7 +59,7 @@ pub(super) fn share_of(amount: Total, share: Ppm) -> Total {
 impl Order {
     /// Whether its receiver may send it back after all of it has arrived.
     fn may_come_back(&self) -> bool {
-        false
+        self.payee.is_some()
     }
 }
 

@@ -8,7 +8,7 @@ use tallow_money::{Amount, Total};
 use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 
 use crate::address::{Address, PAYMENT_MARK};
-use crate::business::{Id, Payer, Unpayable};
+use crate::business::{Id, PayeeDetails, Payer, Unpayable};
 use crate::order::Order;
 use crate::origin::{Origin, Recall};
 
@@ -23,6 +23,7 @@ const NOTE_FRAME: u8 = 0x76;
 const ORIGIN_FRAME: u8 = 0x77;
 const PIECES_FRAME: u8 = 0x78;
 const RETURN_FRAME: u8 = 0x79;
+const PAYEE_FRAME: u8 = 0x7a;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub(super) struct Terms {
     /// Few payments have any, so they too have a frame of their own.
     #[serde(skip)]
     pub particulars: Option<Box<Particulars>>,
+    #[serde(skip)]
+    pub payee: Option<Box<PayeeDetails>>,
     /// The whole payment's amount, if more is to follow and no other frame says how much. It has its own too.
     #[serde(skip)]
     pub whole: Option<Total>,
@@ -157,6 +160,7 @@ impl Envelope {
             .chain(terms.map(|terms| frame(TALLOW_FRAME, terms)))
             .chain(terms.and_then(|terms| terms.stripe).map(|stripe| frame(STRIPE_FRAME, &stripe)))
             .chain(terms.and_then(|terms| terms.particulars.as_ref()).map(|it| frame(PARTICULARS_FRAME, it)))
+            .chain(terms.and_then(|terms| terms.payee.as_ref()).map(|payee| frame(PAYEE_FRAME, payee)))
             .chain(terms.and_then(|terms| terms.whole).map(|whole| frame(WHOLE_FRAME, &whole)))
             .chain(terms.and_then(|terms| terms.origin).map(|origin| frame(ORIGIN_FRAME, &origin)))
             .chain(terms.and_then(|terms| terms.pieces).map(|pieces| frame(PIECES_FRAME, &pieces)))
@@ -246,6 +250,7 @@ pub(super) fn unpaid_of(packet: &Packet) -> Option<Total> {
 pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
     Some(Terms {
         stripe: contents(packet, STRIPE_FRAME),
+        payee: contents(packet, PAYEE_FRAME),
         particulars: contents(packet, PARTICULARS_FRAME),
         whole: contents(packet, WHOLE_FRAME),
         origin: contents(packet, ORIGIN_FRAME),

@@ -11,6 +11,7 @@ mod admission;
 mod attempt_log;
 mod cancel;
 mod charges;
+mod checks;
 mod corridor;
 mod cover;
 mod dust;
@@ -20,6 +21,7 @@ mod fees;
 mod firm;
 mod gathering;
 mod host;
+mod inquiries;
 mod lag;
 mod line;
 mod lowest_fees;
@@ -47,18 +49,22 @@ mod seals;
 mod secrets;
 mod sender;
 mod sending;
+mod statuses;
 mod table;
 mod totals;
 mod unsettled;
+mod untold;
 mod volley;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::{HashMap, HashMapExt};
 
+use self::checks::Checks;
 use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;
 pub(crate) use self::host::Host;
+use self::inquiries::Inquiries;
 use self::lag::Lag;
 use self::line::Line;
 use self::lowest_fees::LowestFees;
@@ -74,6 +80,7 @@ use self::remittances::Remittances;
 use self::seals::Seals;
 use self::secrets::Secrets;
 use self::sending::{Bottleneck, Probe, Sending};
+use self::untold::Untold;
 use crate::allowance::Allowance;
 use tallow_journal::EntryKey;
 use tallow_money::Name;
@@ -95,6 +102,9 @@ pub(crate) struct Payments {
     pub incomplete: u64,
     pub failures: CodeCounts,
     pub dust: Dust,
+    pub checks: Checks,
+    pub untold: Untold,
+    inquiries: Inquiries,
     pub seals: Seals,
     pub remittances: Remittances,
     /// The books may be old, and the latest may have ended what these have pending.
@@ -144,6 +154,9 @@ impl Payments {
             failures: CodeCounts::default(),
             pending_by_account: HashMap::new(),
             dust: Dust::new(),
+            checks: Checks::default(),
+            untold: Untold::new(key),
+            inquiries: Inquiries::default(),
             seals: Seals::new(key),
             remittances: Remittances::default(),
             is_held: false,
@@ -190,7 +203,8 @@ impl Payments {
     pub fn deadline(&self) -> Option<Time> {
         let lines = self.lines.values().filter_map(|line| line.wake_at).min();
         let at_once = (!self.fetched.is_empty() || !self.stopping.is_empty()).then_some(Time(0));
-        earliest([at_once, self.retries.next(), self.waits.next(), lines, self.remittances.deadline()])
+        let notes = earliest([self.checks.deadline(), self.untold.deadline(), self.inquiries.deadline()]);
+        earliest([at_once, notes, self.retries.next(), self.waits.next(), lines, self.remittances.deadline()])
     }
 
     pub fn replay(&mut self, progress: Progress) {

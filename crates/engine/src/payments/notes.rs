@@ -16,9 +16,12 @@ use super::plan::Shipment;
 use super::progress::expiry;
 use super::quotes::Enquiry;
 use crate::address::Address;
+use crate::business::{Check, PayeeDetails, SignedStatus};
 use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
+use crate::gate::Held;
 use crate::history::own_account;
 use crate::origin::Recall;
+use crate::request::Ticket;
 use crate::routes::{self, Path, Want};
 use crate::switch::{Delivery, Outcome, Reception, lesson};
 use crate::upstream::Upstream;
@@ -30,6 +33,12 @@ pub(super) enum Note {
     Minimum(Recall),
     /// To how many decimals does the hub keep the address's asset?
     Decimals,
+    /// To a receiver: is there such an account, and is this its payee?
+    Check(Option<PayeeDetails>),
+    /// To a payment's receiver: what has become of it?
+    Status { recall: Recall, cancels: bool },
+    /// To the sender of these payments, each with its ticket.
+    Statuses(Vec<([u8; 16], SignedStatus)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,12 +47,19 @@ pub(super) enum Answer {
     Unknown,
     Minimum(Total),
     Decimals(u8),
+    /// With the decimals, which a firm quote would otherwise ask for next.
+    Check(Check, Option<u8>),
+    Status(Box<SignedStatus>),
+    /// For each status, whether it need not come again.
+    Recorded(Vec<bool>),
 }
 
 /// What waits for an answer.
 #[derive(Debug)]
 pub(super) enum Asker {
     Return(EntryKey),
+    Inquiry(Ticket),
+    Statuses(Vec<(EntryKey, u64)>),
     Quote(Box<Enquiry>),
 }
 
@@ -66,22 +82,32 @@ impl Payments {
         from: ExchangeKey,
         note: Note,
     ) -> Answer {
+        let decimals = host.funding.decimals_of(delivery.to.method).ok().flatten();
         match note {
+            Note::Check(payee) => {
+                let check = self.checks.hear(
+                    cx.now.time,
+                    host,
+                    delivery.passage.upstream,
+                    delivery.to.account,
+                    payee,
+                );
+                check.map_or(Answer::Unknown, |check| Answer::Check(check, decimals))
+            }
+            Note::Status { recall, cancels } => self.answer_status(cx, host, recall, cancels),
+            Note::Statuses(statuses) => self.hear_statuses(cx, host, from, statuses),
             Note::Minimum(recall) => self
                 .returnable(cx, (&from, &delivery.to), &recall)
                 .map_or(Answer::Unknown, |(key, payment)| Answer::Minimum(self.lacking(cx, &key, payment))),
-            Note::Decimals => host
-                .funding
-                .decimals_of(delivery.to.method)
-                .ok()
-                .flatten()
-                .map_or(Answer::Unknown, Answer::Decimals),
+            Note::Decimals => decimals.map_or(Answer::Unknown, Answer::Decimals),
         }
     }
 
     /// `None` if the note or its answer was lost on the way.
     fn on_answer(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, asker: Asker, answer: Option<Answer>) {
         match asker {
+            Asker::Inquiry(ticket) => self.hear_inquiry(cx, host, ticket, answer),
+            Asker::Statuses(sent) => self.hear_recorded(cx, sent, answer),
             Asker::Return(id) => self.try_return(cx, host, id, answer),
             Asker::Quote(enquiry) => self.hear_decimals(cx, host, *enquiry, answer),
         }
@@ -125,6 +151,10 @@ impl Payments {
             let upstream = Upstream::Payment { account: own_account(), method: from, key, number: 0 };
             match host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()? {
                 Some(delivery) => _ = self.deliver(cx, host, &delivery).ok()?,
+                // A crash must not take back what this node has signed.
+                None if matches!(note, Note::Statuses(_)) => {
+                    host.parts.gate.hold(cx.journal.flush(), Held::Launch(id))
+                }
                 None => host.switch.let_leave(cx, &mut host.parts, id),
             }
             self.notes.insert(key, Asked { asker, envelope, path, since });

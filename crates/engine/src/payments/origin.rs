@@ -11,7 +11,7 @@ use super::host::Host;
 use super::plan::Stuck;
 use super::{Payments, Progress};
 use crate::address::Address;
-use crate::failure::PAST_COVER;
+use crate::failure::{PAST_COVER, TAKES_NO_PAYEE};
 use crate::frame::Rejection;
 use crate::history::{Activity, Payment, Receipt, own_account};
 use crate::order::{Mode, Order};
@@ -25,7 +25,6 @@ impl Origin {
 }
 
 impl Receipt {
-    #[allow(dead_code, reason = "statuses are about to use it")]
     pub(crate) fn recall(&self) -> Option<Recall> {
         Some(Recall { id: self.id?, ticket: self.origin.as_ref()?.ticket })
     }
@@ -34,7 +33,7 @@ impl Receipt {
 impl Order {
     /// Whether it asks for more than a receiver of 0873548 can do.
     pub(crate) fn is_remittance(&self) -> bool {
-        self.mode == Mode::Atomic
+        self.mode == Mode::Atomic || self.payee.is_some()
     }
 }
 
@@ -69,6 +68,20 @@ impl Host<'_> {
     /// `None` until the node's announcement has come.
     pub(super) fn knows_remittances(&mut self, node: NodeId) -> Option<bool> {
         Some(node == self.parts.id || self.parts.routes.node(node)?.knows_remittances)
+    }
+
+    /// A receiver of 0873548 would take the money, and never see whom it is for.
+    pub(super) fn check_takes_payee(&mut self, progress: &Progress) -> Result<(), Stuck> {
+        if progress.is_remittance || progress.payment.order.payee.is_none() {
+            return Ok(());
+        }
+        Err(match self.knows_remittances(progress.exit().0) {
+            Some(false) => Stuck::ForGood(Rejection::new(Code::F07_CANNOT_RECEIVE, TAKES_NO_PAYEE)),
+            _ => Stuck::ForNow(Rejection::new(
+                Code::T01_PEER_UNREACHABLE,
+                "the receiver has not announced itself",
+            )),
+        })
     }
 
     /// Before each plan. What the first bundle was sealed with holds for all.

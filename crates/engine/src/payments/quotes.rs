@@ -9,6 +9,7 @@ use tallow_wire::NodeId;
 use super::fees::{combined, left_after};
 use super::notes::{Answer, Asker, Note};
 use super::plan::{Plan, Shipment, Stuck};
+use super::remittances::Remittances;
 use super::seals::Subject;
 use crate::address::Address;
 use crate::business::{FirmOrder, Fixed, Tariff};
@@ -99,6 +100,15 @@ impl Enquiry {
     }
 }
 
+impl Remittances {
+    pub(super) fn note_decimals(&mut self, to: &Address, decimals: u8) {
+        if self.decimals.len() >= MAX_KNOWN_DECIMALS {
+            self.decimals.clear();
+        }
+        self.decimals.insert((to.node, to.method), decimals);
+    }
+}
+
 impl Payments {
     pub(crate) fn quote(
         &mut self,
@@ -175,10 +185,7 @@ impl Payments {
         answer: Option<Answer>,
     ) {
         if let Some(Answer::Decimals(decimals)) = answer {
-            if self.remittances.decimals.len() >= MAX_KNOWN_DECIMALS {
-                self.remittances.decimals.clear();
-            }
-            self.remittances.decimals.insert((enquiry.to.node, enquiry.to.method), decimals);
+            self.remittances.note_decimals(&enquiry.to, decimals);
         }
         self.enquire(cx, host, enquiry);
     }
@@ -318,6 +325,7 @@ impl Payments {
                 rate: delivered.scale(Total::whole(1), sent, Round::Down)?,
                 minimum,
                 maximum,
+                check: None,
                 covered: (enquiry.mode == Mode::Atomic)
                     .then(|| account.and_then(|account| host.cover_for(account, from, sent)).is_some()),
             }),

@@ -6,7 +6,7 @@ use tallow_money::{Amount, Total};
 
 use super::host::Host;
 use crate::address::Address;
-use crate::business::{Id, Review};
+use crate::business::{Disbursement, Id, Review};
 use crate::frame::Rejection;
 use crate::history::Receipt;
 use crate::upstream::Upstream;
@@ -15,13 +15,15 @@ impl Host<'_> {
     /// Whether the next money for this receipt is kept apart. An account's own swaps are not.
     pub(super) fn withholds(&self, receipt: &Receipt, upstream: Upstream) -> bool {
         receipt.withheld > Total::ZERO
-            || (self.parts.accounts.policies.is_screened(receipt.account)
+            || (self.parts.accounts.policies.keeps_apart(receipt.account)
                 && !matches!(upstream, Upstream::Payment { account, .. } if account == receipt.account))
     }
 
     pub(super) fn check_room_for_review(&self, to: &Address) -> Result<(), Rejection> {
         let cause = "the account has too many payments that wait for review";
-        let has_room = self.parts.accounts.has_room_for_review(to.account, to.method);
+        let accounts = &self.parts.accounts;
+        let has_room =
+            !accounts.policies.keeps_apart(to.account) || accounts.reviews.has_room(to.account, to.method);
         if has_room { Ok(()) } else { Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, cause)) }
     }
 
@@ -39,10 +41,21 @@ impl Host<'_> {
         }
         let review = (is_withheld && receipt.withheld > Total::ZERO).then(|| {
             let id = Id { bytes: key };
-            let at = Review::find(cx, account, id).map_or(cx.now.wall, |review| review.at);
+            let (now, policies) = (cx.now.wall, &self.parts.accounts.policies);
+            let waiting = || {
+                policies
+                    .pays_out(account)
+                    .then(|| Disbursement::waiting(now, policies.is_screened(account)).into())
+            };
+            let (at, payout) =
+                Review::find(cx, account, id).map_or_else(|_| (now, waiting()), |it| (it.at, it.payout));
             let Receipt { withheld, closed, intended, short, memo, payer, return_address, invoice, .. } =
                 receipt.clone();
-            let blank = Review::new(id, account, method, withheld, at);
+            let blank = Review {
+                payee: receipt.payee.clone(),
+                payout,
+                ..Review::new(id, account, method, withheld, at)
+            };
             Review { is_arriving: !closed, intended, short, memo, payer, return_address, invoice, ..blank }
         });
         self.parts.accounts.book_receipt(cx, (key, receipt), credit, review.as_ref());

@@ -144,6 +144,8 @@ impl Payments {
             self.secrets.note_payment(destination);
             if would_begin {
                 receipt.origin = opened.terms.origin.map(Box::new);
+                receipt.payee.clone_from(&opened.terms.payee);
+                receipt.payee.iter().for_each(|_| self.checks.earn(passage.upstream));
             }
             if let Some(particulars) = particulars {
                 receipt.invoice = particulars.invoice;
@@ -276,6 +278,7 @@ fn open(envelope: &Envelope, bundle: &Bundle<'_>) -> Option<Opened> {
     let preimages: Vec<_> = bundle.parts.iter().map(|part| envelope.preimage(part.data)).collect();
     let whole = usize::from(terms.parts) == bundle.parts.len()
         && terms.memo.len() <= LONGEST_MEMO
+        && terms.payee.iter().all(|payee| terms.origin.is_some() && payee.check().is_ok())
         && terms
             .pieces
             .is_none_or(|it| terms.origin.is_some() && terms.exact().is_none_or(|exact| exact == it.total))

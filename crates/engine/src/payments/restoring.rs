@@ -78,6 +78,20 @@ impl Payments {
         recourses.get(key).is_some() || recourses.has_place(Party::Account(order.account, order.from))
     }
 
+    /// Its receiver says that it is on its way back, so it is listed until it has come.
+    pub(super) fn expect_return(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        payment: &Payment,
+    ) {
+        if !payment.is_restored() && self.has_place_for_recourse(&key, payment) {
+            let recourse = Recourse { is_awaited: true, ..self.recourse_of(cx, &key, payment) };
+            self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
+        }
+    }
+
     /// The payment that `from` may send back to this address. One that is pending does not yet know what it has sent.
     pub(super) fn returnable(
         &self,
@@ -142,8 +156,8 @@ impl Payments {
         }
         if before.is_awaited || !payment.is_restored() {
             let recourse = Recourse { accepted: Some(minimum), ..before };
-            // A payment that arrived is returned only by money.
-            let may_restore = payment.state == PaymentState::Returning || recourse.waiting > Total::ZERO;
+            // No customer can make a return of a payment that arrived.
+            let may_restore = before.is_awaited;
             self.await_or_restore(cx, host, (key, payment), recourse, may_restore);
         }
         Ok(self.with_return(&key, ended(cx, &key)))
@@ -196,6 +210,7 @@ impl Payments {
         if payment.state == PaymentState::Returning {
             payment.state = PaymentState::Returned;
         }
+        payment.settle_status();
         payment.news = News::Returned;
         Activity::Sent(payment).archive(cx, key);
     }

@@ -134,7 +134,7 @@ impl Payments {
 
     /// Books that are not the latest may have a return that was made, or a gathering that was credited.
     fn may_return(&self, cx: &Context<'_>, host: &Host<'_>) -> bool {
-        !(self.is_held || cx.journal.is_restoring() || host.parts.is_draining)
+        !(self.may_have_old_books(cx) || host.parts.is_draining)
     }
 
     fn may_give_up(&self, cx: &Context<'_>, host: &Host<'_>, id: &EntryKey) -> bool {

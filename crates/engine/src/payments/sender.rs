@@ -61,6 +61,9 @@ impl Payments {
             }
         }
         self.end_waits(cx, host);
+        self.checks.end_waits(cx.now.time, host);
+        self.repeat_inquiries(cx, host);
+        self.send_statuses(cx, host);
     }
 
     /// Runs last in every round, so that a Fulfill and the payment's progress commit together.

@@ -66,6 +66,8 @@ pub(crate) enum Record<'a> {
     Earned(Method, Earnings),
     Periods(Periods),
     Review(Review),
+    /// This receipt's status is to be sent until then. `None` once its sender has recorded it.
+    Untold(EntryKey, Option<WallTime>),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     /// In these four, `None` ends the entry.

@@ -94,6 +94,7 @@ impl Receipt {
                 invoice,
                 return_address,
                 payer: None,
+                payee: None,
                 withheld: Total::ZERO,
                 memo,
                 volley: (0, 0),

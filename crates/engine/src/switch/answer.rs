@@ -12,6 +12,7 @@ use super::{Delivery, Downstream, Flight, Memory, Outcome, Parts, Passage, Recep
 use crate::address::PREFIX;
 use crate::frame::{BYTES_PER_PACKET, BundleId, Frame, Proof, Rejection, Worth};
 use crate::gate::Held;
+use crate::history::own_account;
 use crate::link::{LinkId, Release};
 use crate::request::{Output, Reply};
 use crate::routes;
@@ -371,7 +372,9 @@ impl Switch {
         upstream: Upstream,
         rejection: Rejection,
     ) {
-        if !matches!(upstream, Upstream::Peer { .. }) {
+        let answers_note = rejection.reject.code == Code::F99_APPLICATION_ERROR
+            && matches!(upstream, Upstream::Payment { account, number: 0, .. } if account == own_account());
+        if !matches!(upstream, Upstream::Peer { .. }) && !answers_note {
             self.traffic.own_rejected.add(rejection.reject.code.to_string());
         }
         match upstream {

@@ -32,16 +32,10 @@ impl Denier {
         Self { key: part.key.clone(), cue: part.cue.clone(), peers: Peers::new(part) }
     }
 
-    fn keys(&self, destination: &str) -> Option<Keys> {
-        let token = BASE64URL_NOPAD.decode(destination.rsplit_once(PAYMENT_MARK)?.1.as_bytes()).ok()?;
-        let agreed = self.key.agree(&ExchangeKey(*token.first_chunk()?))?;
-        Some(Keys::new(&hmac(&agreed, destination.as_bytes())))
-    }
-
     /// `None` leaves the bundle to the node.
     fn answer(&self, bundle: &Bundle<'_>) -> Option<Vec<u8>> {
         let arrived = bundle.value().ok().filter(|value| *value > Amount::ZERO && bundle.route.is_empty())?;
-        let keys = self.keys(bundle.destination)?;
+        let keys = keys_for(&self.key, &sender_of(bundle.destination)?, bundle.destination)?;
         let first = keys.open_packet(stream::Kind::Prepare, bundle.parts[0].data)?;
         let (offset, value): (Total, Amount) = take(&mut contents(&first, TALLOW_FRAME)?).ok()?;
         let seal = |kind, verdict: u8, taken: Total, closed: bool| {
@@ -63,7 +57,16 @@ impl Denier {
     }
 }
 
-fn contents(packet: &Packet, wanted: u8) -> Option<&[u8]> {
+pub(super) fn sender_of(destination: &str) -> Option<ExchangeKey> {
+    let token = BASE64URL_NOPAD.decode(destination.rsplit_once(PAYMENT_MARK)?.1.as_bytes()).ok()?;
+    token.first_chunk().copied().map(ExchangeKey)
+}
+
+pub(super) fn keys_for(own: &SecretKey, other: &ExchangeKey, destination: &str) -> Option<Keys> {
+    Some(Keys::new(&hmac(&own.agree(other)?, destination.as_bytes())))
+}
+
+pub(super) fn contents(packet: &Packet, wanted: u8) -> Option<&[u8]> {
     packet.frames.iter().find_map(|frame| match frame {
         stream::Frame::Unknown { kind, data } if *kind == wanted => Some(&data[..]),
         _ => None,

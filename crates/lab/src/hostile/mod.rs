@@ -12,6 +12,7 @@ mod marks;
 mod noise;
 mod packets;
 mod peers;
+mod perjury;
 mod prices;
 mod pump;
 mod reuse;
@@ -43,6 +44,7 @@ use self::many_makers::ManyMakers;
 use self::marks::Marker;
 use self::noise::Noise;
 use self::packets::Meddler;
+pub use self::perjury::Perjurer;
 pub use self::pump::war_chest;
 use self::reuse::Reuser;
 use self::routes::FalseRoutes;
@@ -120,6 +122,7 @@ impl Brief {
 /// Puts a node inside the layers of its acts. An honest node has none, but may have an ILP client.
 pub fn wrap(node: Box<dyn Engine>, part: &Part<'_>) -> Box<dyn Engine> {
     let node = if part.brief.has_client { inside(Connector::new(part), node) } else { node };
+    let node = if part.brief.acts.is_empty() { node } else { inside(Perjurer::new(part.key.clone()), node) };
     part.brief.acts.iter().fold(node, |node, &act| match act {
         Act::CaptureAll => part.perform(act, CaptureAll::new(part), node),
         Act::NeverFund => part.perform(act, NeverFund::new(part), node),

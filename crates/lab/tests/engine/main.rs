@@ -28,6 +28,7 @@ mod outside;
 mod overdue;
 mod packets;
 mod parting;
+mod payees;
 mod payments;
 mod prepared;
 mod previous_release;

@@ -7,7 +7,7 @@ use tallow_lab::sim::{Counts, World, sweep};
 const SEEDS: u64 = 140;
 
 /// A check proves nothing about what never happens.
-const MUST_HAPPEN: [&str; 29] = [
+const MUST_HAPPEN: &[&str] = &[
     "business payments",
     "invoices paid",
     "refunds",
@@ -25,6 +25,11 @@ const MUST_HAPPEN: [&str; 29] = [
     "atomic payments gathered",
     "customers restored",
     "firm quotes paid",
+    "payees checked",
+    "remittances paid out",
+    "remittances returned",
+    "remittances cancelled",
+    "false statuses signed",
     "lanes filled",
     "payments beyond the makers' room",
     "hung peers seen",

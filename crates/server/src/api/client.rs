@@ -174,7 +174,19 @@ impl Client {
         amount: impl Into<Total>,
         mode: Mode,
     ) -> Result<Quote, ClientError> {
-        self.enquire(account, Enquiry { from, to, amount: Some(amount.into()), deliver: None, mode }).await
+        self.enquire(
+            account,
+            Enquiry {
+                from,
+                to,
+                amount: Some(amount.into()),
+                deliver: None,
+                mode,
+                payee_name: None,
+                payee_account: None,
+            },
+        )
+        .await
     }
 
     pub async fn enquire(&self, account: Name, enquiry: Enquiry) -> Result<Quote, ClientError> {

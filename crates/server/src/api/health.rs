@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::Remit;
 use tallow_engine::{Refusal, Reply, Request, Status};
 use tallow_journal::JournalStatus;
 use tokio::time::{sleep, timeout};
@@ -250,6 +251,7 @@ fn only_reads(request: &Request) -> bool {
             request,
             Request::Probe
                 | Request::Export
+                | Request::Remit(_, Remit::Check { .. } | Remit::List { .. })
                 | Request::FetchPrices
                 | Request::Nodes { .. }
                 | Payment { .. }

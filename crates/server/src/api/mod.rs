@@ -4,6 +4,7 @@ mod accounts;
 mod auth;
 mod batch;
 mod books;
+mod checks;
 mod client;
 mod error;
 mod events;
@@ -29,6 +30,7 @@ mod paging;
 mod payments;
 mod pieces;
 mod places;
+mod remittances;
 mod reviews;
 mod search;
 mod settings;
@@ -62,6 +64,7 @@ pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccoun
 pub use auth::bearer;
 pub use batch::Outcome;
 pub use books::NewWithdrawal;
+pub use checks::NewCheck;
 pub use client::{Client, ClientError};
 pub(crate) use error::ApiError;
 pub use error::{Cause, Problem};
@@ -77,13 +80,14 @@ pub use operator::{Capital, Fee, Freeze, Handover, LostSettlement, Retirement, W
 pub use payments::Enquiry;
 pub use payments::pending::PendingPage;
 pub use payments::repeats::RepeatCheck;
+pub use remittances::{AccountHolder, NotPaidOut, PaidOut, PayingOut, Taking};
 pub use reviews::{Return, ReviewPage, Screening};
 pub use search::Search;
 pub(crate) use settings::ApiSettings;
 pub use settings_file::{Difference, DifferingEntry, PATH as SETTINGS_FILE_PATH};
 pub use staff::{TokenTerms, TokenView};
 pub use statements::{Statement, TransactionPage};
-pub use underwriting::{NewBudget, NewFirmQuote};
+pub use underwriting::{CheckedQuote, NewBudget, NewFirmQuote};
 pub use unpaid::UnpaidPage;
 
 use crate::directory::Directory;
@@ -204,6 +208,7 @@ fn recorded_routes() -> Routes {
         .merge(staff::routes())
         .merge(network::routes())
         .merge(reviews::routes())
+        .merge(remittances::routes())
         .merge(unpaid::routes())
         .merge(underwriting::routes())
         .merge(payments::routes())
@@ -217,6 +222,7 @@ fn recorded_routes() -> Routes {
 fn unrecorded_routes() -> Routes {
     Routes::new()
         .merge(history::routes())
+        .merge(checks::routes())
         .merge(statements::routes())
         .merge(events::routes())
         .merge(metrics::routes())

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{Id, Payer, QuoteId};
+use tallow_engine::business::{Id, PayeeDetails, Payer, QuoteId};
 use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request, StreamDetails};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
@@ -79,6 +79,9 @@ pub struct NewPayment {
     /// Who pays. Only the receiver's node can read it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payer: Option<Box<Payer>>,
+    /// Whom it is for. Only the receiver's node can read it, and that node then says what became of the money.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payee: Option<Box<PayeeDetails>>,
     /// Has it refused with `possible_repeat` if the same amount is on its way to this receiver, or went in the last 10 minutes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub repeat_check: Option<Box<RepeatCheck>>,
@@ -156,6 +159,7 @@ impl NewPayment {
             invoice: None,
             refundable: None,
             payer: None,
+            payee: None,
             repeat_check: None,
         }
     }
@@ -242,6 +246,7 @@ impl NewPayment {
             invoice,
             refundable,
             payer: self.payer,
+            payee: self.payee,
             ..usual
         })
     }
@@ -274,6 +279,7 @@ impl From<Order> for NewPayment {
             quote: order.quote,
             invoice: order.invoice,
             payer: order.payer,
+            payee: order.payee,
             repeat_check: None,
             refundable: (order.refundable != order.invoice.is_some()).then_some(order.refundable),
         }

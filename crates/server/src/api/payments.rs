@@ -10,6 +10,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::{PayeeDetails, RemittanceState};
 use tallow_engine::{Doubt, Mode, Payee, Payment, PaymentState, Quote, Request, business};
 use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
@@ -56,6 +57,10 @@ pub struct Enquiry {
     /// That of the payment. Defaults to `whole`.
     #[serde(default)]
     pub mode: Mode,
+    /// Has the receiver check this name too.
+    pub payee_name: Option<String>,
+    /// With `payee_name`: the bank account or wallet that the receiver is to pay out to.
+    pub payee_account: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -93,7 +98,14 @@ async fn quote(
         (None, Some(deliver)) => business::Request::QuoteExact { account, from, to, deliver, mode },
         _ => return Err(ApiError::invalid("give one of amount and deliver")),
     };
-    Ok(Json(ask!(api, request.into() => Quote)))
+    let payee = (ask.payee_name.is_some() || ask.payee_account.is_some()).then(|| PayeeDetails {
+        name: ask.payee_name.unwrap_or_default(),
+        account: ask.payee_account.unwrap_or_default(),
+    });
+    let quoting = async { Ok(ask!(api, request.into() => Quote)) };
+    let (mut quote, check) = tokio::try_join!(quoting, api.check_for_quote(account, (from, to), payee))?;
+    quote.terms.check = check;
+    Ok(Json(quote))
 }
 
 /// Pay or swap, once for each key
@@ -142,9 +154,10 @@ async fn payment(
     Ok(Json(*ask!(api, Request::Payment { account, key } => Payment)))
 }
 
-/// Stop a payment of which nothing has arrived, or an atomic one before its last piece
+/// Stop a payment of which nothing has arrived, or a remittance that its receiver has not taken, or an atomic one before its last piece
 ///
 /// It is answered as the payment is. A bundle that has already left may still arrive, so read the state.
+/// A payment that names a payee and has arrived stays `complete`, so read its `status`, and ask again after a 202.
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/payments/{key}/cancel",
@@ -161,7 +174,12 @@ async fn cancel(
     Query(wait): Query<Wait>,
 ) -> Result<(StatusCode, Json<Payment>), ApiError> {
     let request = business::Request::Cancel { account, key, wait: wait.duration()? };
-    Ok(answer(*ask!(api, request.into() => Payment)))
+    let payment = *ask!(api, request.into() => Payment);
+    let still_waits = payment.status.as_ref().is_none_or(|status| status.state == RemittanceState::Waiting);
+    if payment.state == PaymentState::Complete && payment.order.payee.is_some() && still_waits {
+        return Ok((StatusCode::ACCEPTED, Json(payment)));
+    }
+    Ok(answer(payment))
 }
 
 /// Stop a pending payment whose receiver will not say what arrived

@@ -67,6 +67,13 @@ pub struct Returning {
     wait_s: Option<u32>,
 }
 
+impl ReviewPage {
+    pub(super) fn of(reviews: Vec<Review>, limit: usize) -> Self {
+        let last = reviews.last().filter(|_| reviews.len() == limit);
+        Self { next: last.map(|last| cursor_text(&last.cursor())), reviews }
+    }
+}
+
 impl Returning {
     pub fn terms(self) -> Result<(WayBack, Duration), ApiError> {
         let minimum = match (self.minimum, self.slippage_ppm) {
@@ -120,10 +127,7 @@ async fn reviews(
     Query(paging): Query<Paging>,
 ) -> Result<Json<ReviewPage>, ApiError> {
     let (after, limit) = (paging.after()?, paging.limit()?);
-    let reviews = ask!(api, Request::Reviews { after, limit }.into() => Reviews);
-    let last = reviews.last().filter(|_| reviews.len() == limit);
-    let next = last.map(|last| cursor_text(&last.cursor()));
-    Ok(Json(ReviewPage { reviews, next }))
+    Ok(Json(ReviewPage::of(ask!(api, Request::Reviews { after, limit }.into() => Reviews), limit)))
 }
 
 /// One review

@@ -148,7 +148,9 @@ async fn show(path: &str, body: Body) -> Result<(String, Body), ApiError> {
 /// The queue in which the change will wait, if that is sure. A record that goes just ahead of it shares its commit.
 fn queue_of(path: &str) -> Option<Party> {
     match path.split('/').collect::<Vec<_>>()[2..] {
-        ["accounts", account, "payments"] => account.parse().ok().map(Party::Account),
+        ["accounts", account, "payments"] | ["accounts", account, "remittances", ..] => {
+            account.parse().ok().map(Party::Account)
+        }
         ["accounts", _]
         | ["accounts", _, "credits" | "token" | "fee" | "freeze" | "screening" | "reviews", ..] => {
             Some(Party::Operator)
@@ -173,7 +175,9 @@ fn without_secrets(json: Value) -> Value {
         other => return other,
     };
     let hide = |(name, value): (String, Value)| {
-        let is_secret = ["token", "secret", "payer"].iter().any(|word| name.to_lowercase().contains(word))
+        let is_secret = ["token", "secret", "payer", "payee", "holder"]
+            .iter()
+            .any(|word| name.to_lowercase().contains(word))
             && !value.is_null();
         (name, if is_secret { HIDDEN.into() } else { without_secrets(value) })
     };

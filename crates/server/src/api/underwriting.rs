@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{
-    Budget, BudgetTerms, FirmOrder, FirmQuote, Fixed, Request, USUAL_COVER, USUAL_MARGIN,
+    Budget, BudgetTerms, Check, FirmOrder, FirmQuote, Fixed, PayeeDetails, Request, USUAL_COVER, USUAL_MARGIN,
 };
 use tallow_engine::{Payee, Payment, Reply};
 use tallow_money::{Method, Name, Ppm, Total};
@@ -50,6 +50,18 @@ pub struct NewFirmQuote {
     /// Only for the operator: the account need not have the money yet, and nothing of it is reserved.
     #[serde(default)]
     pub unfunded: bool,
+    /// Has the receiver check this payee first. The payment names it again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payee: Option<PayeeDetails>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CheckedQuote {
+    #[serde(flatten)]
+    pub quote: FirmQuote,
+    /// What the receiver says of the payee, if the request named one. The quote holds whatever it says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<Check>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -77,14 +89,14 @@ struct Accepting {
     path = "/v1/accounts/{account}/quotes",
     params(("Idempotency-Key" = Option<String>, Header)),
     request_body = NewFirmQuote,
-    responses((status = OK, body = FirmQuote)),
+    responses((status = OK, body = CheckedQuote)),
 )]
 async fn quote_firm(
     customer: Customer,
     State(api): Shared,
     key: KeyHeader,
     Json(new): Json<NewFirmQuote>,
-) -> Result<Json<FirmQuote>, ApiError> {
+) -> Result<Json<CheckedQuote>, ApiError> {
     let (account, key, unfunded) = (customer.name, key.or_field(new.key)?, new.unfunded);
     let Payee::Mesh(to) = new.to.payee(&api, account) else {
         return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
@@ -102,7 +114,9 @@ async fn quote_firm(
         return Err(ApiError::new(Cause::Forbidden, cause));
     }
     let order = Box::new(FirmOrder { account, key, from, to, fixed, expires_in_s, unfunded });
-    Ok(Json(*ask!(api.ask_with_hub(Request::QuoteFirm(order).into()) => FirmQuote)))
+    let check = api.check_for_quote(account, (from, to), new.payee).await?;
+    let quote = *ask!(api.ask_with_hub(Request::QuoteFirm(order).into()) => FirmQuote);
+    Ok(Json(CheckedQuote { quote, check }))
 }
 
 /// One firm quote that is open, by its key

@@ -55,6 +55,7 @@ pub struct Event {
 pub enum Body {
     PaymentFinished(Box<Payment>),
     PaymentReturned(Box<Payment>),
+    PaymentStatus(Box<Payment>),
     PaymentReceived(Receipt),
     Credit(Credit),
     CreditReversed(Credit),
@@ -65,6 +66,7 @@ pub enum Body {
     InvoiceClosed(Box<Invoice>),
     InvoiceVoided(Box<Invoice>),
     Review(Box<Review>),
+    Remittance(Box<Review>),
     Payout(Payout),
     #[serde(untagged)]
     Notice(tallow_engine::Event),
@@ -193,6 +195,7 @@ impl Event {
             Activity::Sent(payment) => match payment.news {
                 News::Ended => Body::PaymentFinished(payment),
                 News::Returned => Body::PaymentReturned(payment),
+                News::Status => Body::PaymentStatus(payment),
             },
             // It added only to what screening holds, and the review has an event of its own.
             Activity::Received(receipt) if receipt.withheld > Total::ZERO && !receipt.closed => {
@@ -216,6 +219,9 @@ impl Event {
             Activity::Invoice(invoice) if invoice.at == entry.at => Body::InvoiceCreated(invoice),
             // All that it had received has been returned.
             Activity::Invoice(_) => return Ok(None),
+            Activity::Review(review) if review.payout.as_ref().is_some_and(|it| !it.screened) => {
+                Body::Remittance(review)
+            }
             Activity::Review(review) => Body::Review(review),
             // It came back to a closed or full account, and was told then. This row only books its release.
             Activity::Payout(Payout { account, state: PayoutState::Returned(_), .. })

@@ -48,6 +48,7 @@ impl FromParty for Request {
             | Self::Pending { account: Some(account), .. }
             | Self::Payout { account, .. }
             | Self::Send { account, .. }
+            | Self::Remit(account, _)
             | Self::LateFulfill { account, .. }
             | Self::Account(account) => Party::Account(account),
             Self::Defaulted(ref request) => request.party(),

@@ -11,8 +11,8 @@ use tallow_engine::{
 };
 use tallow_money::{Name, Total};
 use tallow_server::api::{
-    AccountPage, AccountTerms, Cause, ClientError, Freeze, LostSettlement, NewCredit, NewPayout,
-    OpenedAccount, Screening,
+    AccountHolder, AccountPage, AccountTerms, Cause, ClientError, Freeze, LostSettlement, NewCredit,
+    NewPayout, OpenedAccount, PayingOut, Screening,
 };
 use tallow_server::config::Token;
 use tallow_wire::PublicKey;
@@ -20,7 +20,7 @@ use tallow_wire::PublicKey;
 use super::remote::{Node, explain, explain_repeat, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{columns, or_dash, row, spinner_with_key};
+use crate::output::{columns, or_dash, printable, row, spinner_with_key};
 use crate::sum::{Currency, SumWords};
 
 const PAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,6 +51,15 @@ pub enum AccountAction {
     Screen { name: Name },
     /// Let what arrives later through. What is held stays so
     Unscreen { name: Name },
+    /// Set the name that payers' checks are held against. Without one, they get `unknown`
+    Holder { name: Name, holder: Option<String> },
+    /// Have what arrives for an account wait until `tallow remittance` pays it out or returns it
+    PaysOut {
+        name: Name,
+        /// Credit what arrives later at once. What waits goes on waiting
+        #[arg(long)]
+        off: bool,
+    },
     /// Settle an account's packets that were fulfilled too late, and so are still reserved
     Settle(Settlement),
     /// Close an account. Nothing more leaves it, and it stays listed while it holds money
@@ -106,6 +115,22 @@ impl AccountAction {
                 return show_opened(node, &node.client.post(&path, &()).await.map_err(explain)?);
             }
             Self::Settle(settlement) => return settlement.run(node).await,
+            Self::Holder { name, holder } => {
+                let done = format!(
+                    "The holder of {name} is {}",
+                    printable(holder.as_deref().unwrap_or("not on record"))
+                );
+                return node
+                    .put(&format!("/v1/accounts/{name}/holder"), &AccountHolder { holder }, done)
+                    .await;
+            }
+            Self::PaysOut { name, off } => {
+                let done =
+                    format!("The account {name} {}", if off { "does not pay out" } else { "pays out" });
+                return node
+                    .put(&format!("/v1/accounts/{name}/paying-out"), &PayingOut { pays_out: !off }, done)
+                    .await;
+            }
             Self::Fee(fee) => return fee.run(node).await,
             Self::Freeze { name } => return freeze(node, name, true).await,
             Self::Unfreeze { name } => return freeze(node, name, false).await,
@@ -269,7 +294,9 @@ pub fn rows(account: &AccountView) -> impl Iterator<Item = [String; 5]> {
         let address = tallow_engine::Address { method: view.method, ..account.address };
         let address = if account.closed { "closed".into() } else { address.to_string() };
         let address = if account.frozen { address + " (frozen)" } else { address };
-        let address = if account.screened || view.held > Total::ZERO {
+        let address = if account.pays_out {
+            format!("{address} ({} to pay out)", view.held)
+        } else if account.screened || view.held > Total::ZERO {
             format!("{address} ({} held for review)", view.held)
         } else {
             address

@@ -184,7 +184,11 @@ async fn preview(node: &Node, rows: impl Iterator<Item = Row>, retries: bool) ->
         }
         let so_far = state.map(|state| format!("{state:?}").to_lowercase()).or(error.clone());
         let so_far = so_far.unwrap_or_else(|| "not sent".into());
-        listing.add(&preview, || [row![line, payment.to, payment.amount, from, payment.memo, so_far]])?;
+        let to = payment
+            .payee
+            .as_ref()
+            .map_or_else(|| payment.to.to_string(), |payee| format!("{payee} {}", payment.to));
+        listing.add(&preview, || [row![line, to, payment.amount, from, payment.memo, so_far]])?;
     }
     listing.finish(totals.iter().flat_map(|(method, (all, to_pay))| {
         [row!["", "in all", all, method, "", ""], row!["", "to pay", to_pay, method, "", ""]]

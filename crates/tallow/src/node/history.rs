@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Args;
+use tallow_engine::business::RemittanceState;
 use tallow_engine::statement::{Kind, State};
 use tallow_engine::{Activity, Payment, PaymentState};
 use tallow_money::Total;
@@ -16,7 +17,7 @@ use super::filter::Filter;
 use super::remote::{Node, explain};
 use super::sent;
 use crate::exit::Exit;
-use crate::output::{or_dash, row, timestamp, word};
+use crate::output::{or_dash, print, row, timestamp, word};
 use crate::sum::typed;
 
 pub const HEADER: [&str; 11] =
@@ -39,9 +40,15 @@ pub struct OnePayment {
     /// Let its return bring as little as this, at the account's cost
     #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>, conflicts_with_all = ["cancel", "abandon"])]
     accept: Option<Total>,
-    /// Stop it, if nothing has arrived
+    /// Stop it, if nothing has arrived, or if it names a payee and its receiver has not taken it
     #[arg(long, conflicts_with = "abandon")]
     cancel: bool,
+    /// Ask the receiver what became of it, if it names a payee
+    #[arg(long, conflicts_with_all = ["abandon", "cancel"])]
+    refresh: bool,
+    /// Print only the receiver's signed status, for `tallow verify`
+    #[arg(long, conflicts_with_all = ["abandon", "cancel"])]
+    receipt: bool,
     /// Stop it, if its receiver will not say what arrived. What is in doubt stays reserved until the receiver does
     #[arg(long)]
     abandon: bool,
@@ -108,6 +115,8 @@ impl OnePayment {
                 "reserve"
             };
             node.client.post(&node.account_path(&format!("/payments/abandon?{key}&doubt={doubt}")), &()).await
+        } else if self.refresh {
+            node.client.post(&node.account_path(&format!("/payments/refresh?{key}")), &()).await
         } else {
             match node.client.payment(node.account, &self.key).await {
                 // Only "not found" says that no money moved.
@@ -119,7 +128,12 @@ impl OnePayment {
                 answer => answer,
             }
         };
-        sent::report_in_full(node, &payment.map_err(explain)?)
+        let payment = payment.map_err(explain)?;
+        if self.receipt {
+            let status = payment.status.context("the receiver has signed no status for this payment")?;
+            return print(serde_json::to_string_pretty(&status.receipt)?);
+        }
+        sent::report_in_full(node, &payment)
     }
 }
 
@@ -130,7 +144,14 @@ fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
         }
         PaymentState::Complete => {
             sent::report(node, payment)?;
-            Err(Exit::Refused.because("it was too late to cancel: ask the receiver for a refund"))
+            match payment.status.as_ref().map(|status| status.state) {
+                Some(state) if state.goes_back() => Ok(()),
+                None | Some(RemittanceState::Waiting) if payment.order.payee.is_some() => {
+                    Err(Exit::Unknown
+                        .because("the receiver has not said that it is cancelled: run this again"))
+                }
+                _ => Err(Exit::Refused.because("it was too late to cancel: ask the receiver for a refund")),
+            }
         }
         _ => sent::report(node, payment),
     }

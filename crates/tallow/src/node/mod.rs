@@ -15,9 +15,11 @@ mod invoices;
 mod maker;
 mod network;
 mod pay;
+mod payee;
 mod payer;
 mod peers;
 mod period;
+mod remittances;
 mod remote;
 mod retire;
 mod reviews;
@@ -40,6 +42,8 @@ use remote::{Node, Remote};
 pub enum NodeCommand {
     /// Show what would arrive now, and by which route, or get a firm quote
     Quote(At<pay::Quote>),
+    /// Ask a receiver whether a payee's name is the one on record
+    Check(At<payee::CheckPayee>),
     /// Send a payment, or a file of them
     Pay(Box<At<pay::Pay>>),
     /// Convert a balance into another asset
@@ -86,6 +90,8 @@ pub enum NodeCommand {
     Account(Do<accounts::AccountAction>),
     /// List, release or return what screened accounts have received
     Review(Do<reviews::ReviewAction>),
+    /// List, take, pay out or return what has come for an account that pays out
+    Remittance(Do<remittances::RemittanceAction>),
     /// Make or revoke an operator's token for one person or program, or reset the admin or read token
     Token(Do<staff::TokenAction>),
     /// Export all the settings as a file, or apply one
@@ -212,6 +218,8 @@ impl NodeCommand {
             Self::Peers(remote) => remote.run(views::peers),
             Self::Exposure(remote) => remote.run(views::exposure),
             Self::Prices(remote) => remote.run(views::prices),
+            Self::Check(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Remittance(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Nodes(remote) => remote.run(network::list),
             Self::Relays(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Routes(remote) => remote.run(routes::list),

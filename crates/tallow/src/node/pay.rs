@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use tallow_engine::business::{FirmQuote, Id};
+use tallow_engine::business::{FirmQuote, Id, PayeeDetails};
 use tallow_engine::{Address, PaymentState};
-use tallow_server::api::{Destination, Enquiry, NewFirmQuote, NewPayment, key_query};
+use tallow_server::api::{CheckedQuote, Destination, Enquiry, NewFirmQuote, NewPayment, key_query};
 
 use super::batch::{self, FileOptions};
+use super::payee::{self, PayeeOptions};
 use super::remote::{Node, explain, explain_repeat};
 use super::sent::{EARLIER, PENDING, report};
 use super::terms::{ModeFlags, Terms};
@@ -31,6 +32,8 @@ pub struct Quote {
     deliver: Option<String>,
     #[command(flatten)]
     mode: ModeFlags,
+    #[command(flatten)]
+    payee: PayeeOptions,
     /// Fix both amounts, and reserve the money until the quote is paid or expires
     #[arg(long, conflicts_with_all = ["auto", "streamed"])]
     firm: bool,
@@ -58,13 +61,15 @@ pub struct Pay {
     /// What you pay, fees included, such as 12.50 USD. It is never rounded
     #[arg(required_unless_present = "file", num_args = 1..=2)]
     amount: Vec<String>,
-    /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo, and minimum, deliver or quote
-    #[arg(long, value_name = "CSV", conflicts_with_all = ["to", "min", "memo", "deliver", "quote", "invoice", "refundable"])]
+    /// Pay each row of a spreadsheet. Its columns: to, amount, asset, and optionally key, memo, payee_name, payee_account, and minimum, deliver or quote
+    #[arg(long, value_name = "CSV", conflicts_with_all = ["to", "min", "memo", "deliver", "quote", "invoice", "refundable", "payee_name"])]
     file: Option<PathBuf>,
     #[command(flatten)]
     file_options: FileOptions,
     #[command(flatten)]
     single: Single,
+    #[command(flatten)]
+    payee: PayeeOptions,
 }
 
 #[derive(Args)]
@@ -128,11 +133,22 @@ impl Quote {
         let deliver = self.deliver.map(|text| minimum(unambiguous(&text)?, arrives)).transpose()?;
         if self.firm {
             let (key, expires_in_s) = (self.key.or_new(), self.expires_in);
-            let new = NewFirmQuote { key, from, to, amount, deliver, expires_in_s, unfunded: self.unfunded };
+            let new = NewFirmQuote {
+                key,
+                from,
+                to,
+                amount,
+                deliver,
+                expires_in_s,
+                unfunded: self.unfunded,
+                payee: self.payee.payee(),
+            };
             let quote = node.client.post(&node.account_path("/quotes"), &new).await.map_err(explain)?;
             return node.format.show(&quote, describe_firm);
         }
-        let enquiry = Enquiry { from, to, amount, deliver, mode: self.mode.chosen() };
+        let PayeeOptions { payee_name, payee_account } = self.payee;
+        let enquiry =
+            Enquiry { from, to, amount, deliver, mode: self.mode.chosen(), payee_name, payee_account };
         let quote = node.client.enquire(node.account, enquiry).await.map_err(explain)?;
         node.format.show(&quote, |quote| {
             let route = quote.route.iter().map(|hop| row![hop.node, hop.amount, hop.method]);
@@ -162,15 +178,16 @@ impl Quote {
                 row!["Expires", timestamp(quote.terms.expires_at)],
                 row!["Quote", quote.terms.id],
             ]);
+            let check = payee::line(quote.terms.check.as_ref());
             format!(
-                "{} {} would deliver {} {}{caveat}\n\n{terms}\n\n{route}",
+                "{} {} would deliver {} {}{check}{caveat}\n\n{terms}\n\n{route}",
                 quote.amount, quote.from, quote.delivered, quote.to.method
             )
         })
     }
 }
 
-fn describe_firm(quote: &FirmQuote) -> String {
+fn describe_firm(CheckedQuote { quote, check }: &CheckedQuote) -> String {
     let FirmQuote { from, amount, delivered, .. } = quote;
     let to = quote.to.method;
     let terms = columns([
@@ -184,7 +201,8 @@ fn describe_firm(quote: &FirmQuote) -> String {
         row!["Key", quote.key],
         row!["Quote", quote.id],
     ]);
-    format!("{amount} {from} will deliver exactly {delivered} {to}\n\n{terms}")
+    let check = payee::line(check.as_ref());
+    format!("{amount} {from} will deliver exactly {delivered} {to}{check}\n\n{terms}")
 }
 
 impl Pay {
@@ -194,19 +212,25 @@ impl Pay {
             return batch::pay(node, &file, &self.file_options, key.given(), terms).await;
         }
         let to = self.to.context("name a receiver")?;
-        self.single.pay(node, to, typed(&self.amount.join(" "))?).await
+        self.single.pay(node, to, typed(&self.amount.join(" "))?, self.payee.payee()).await
     }
 }
 
 impl Swap {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let into = node.method(self.into).await?;
-        self.single.pay(node, Destination::Own(into), self.sum.sum()?).await
+        self.single.pay(node, Destination::Own(into), self.sum.sum()?, None).await
     }
 }
 
 impl Single {
-    async fn pay(self, node: &Node, to: Destination, sum: Sum) -> anyhow::Result<()> {
+    async fn pay(
+        self,
+        node: &Node,
+        to: Destination,
+        sum: Sum,
+        payee: Option<PayeeDetails>,
+    ) -> anyhow::Result<()> {
         let least = |text: String| match to {
             Destination::Address(Address { method, .. }) | Destination::Own(method) => {
                 minimum(unambiguous(&text)?, method)
@@ -222,6 +246,7 @@ impl Single {
             deliver: self.deliver.map(least).transpose()?,
             quote: self.quote.map(|id| id.parse().map(Box::new)).transpose().map_err(anyhow::Error::msg)?,
             invoice: self.invoice,
+            payee: payee.map(Box::new),
             refundable: self.refundable.then_some(true),
             memo: self.memo.unwrap_or_default(),
             ..NewPayment::new(&key, to, sum.total)

@@ -41,7 +41,7 @@ impl ReviewAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let path = |id, rest: &str| node.account_path(&format!("/reviews/{id}{rest}"));
         let review: Review = match self {
-            Self::List => return list(node).await,
+            Self::List => return list(node, "/v1/reviews").await,
             Self::Show { id } => node.get(&path(id, "")).await?,
             Self::Release { id, amount } => {
                 let query = WayBack::default().query(amount);
@@ -88,23 +88,25 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
     })
 }
 
-async fn list(node: &Node) -> anyhow::Result<()> {
-    let mut listing =
-        node.format.listing(["time", "id", "account", "state", "amount", "method", "payer", "memo", "whole"]);
+pub async fn list(node: &Node, path: &str) -> anyhow::Result<()> {
+    let mut listing = node
+        .format
+        .listing(["time", "id", "account", "state", "amount", "method", "payer", "memo", "whole", "payee"]);
     let mut after = Some(String::new());
     while let Some(cursor) = after.filter(|_| listing.has_reader()) {
-        let ReviewPage { reviews, next } = node.get(&format!("/v1/reviews?limit=1000{cursor}")).await?;
+        let ReviewPage { reviews, next } = node.get(&format!("{path}?limit=1000{cursor}")).await?;
         for it in &reviews {
             let cells = row![
                 timestamp(it.at),
                 it.id,
                 it.account,
-                word(it.state),
+                state(it),
                 it.amount,
                 it.method,
                 sender(it),
                 it.memo,
-                extent(it.short, it.is_arriving, it.intended)
+                extent(it.short, it.is_arriving, it.intended),
+                or_dash(it.payee.as_ref())
             ];
             listing.add(it, || [cells])?;
         }
@@ -113,14 +115,22 @@ async fn list(node: &Node) -> anyhow::Result<()> {
     listing.finish([])
 }
 
-fn describe(review: &Review) -> String {
+fn state(review: &Review) -> String {
+    match review.payout.as_ref().filter(|payout| !payout.screened && review.state != ReviewState::Returning) {
+        Some(payout) => payout.state.as_str().into(),
+        None => word(review.state),
+    }
+}
+
+pub fn describe(review: &Review) -> String {
     columns([
         row!["Review", review.id],
-        row!["State", word(review.state)],
+        row!["State", state(review)],
         row!["Time", timestamp(review.at)],
         row!["Amount", format!("{} {}", review.amount, review.method)],
         row!["Whole", extent(review.short, review.is_arriving, review.intended)],
         row!["Payer", sender(review)],
+        row!["Payee", or_dash(review.payee.as_ref())],
         row!["Return address", or_dash(review.return_address.as_ref())],
         row!["Memo", review.memo],
     ])

@@ -1,5 +1,6 @@
 //! What became of a payment, in words and as an exit code.
 
+use tallow_engine::business::PaymentStatus;
 use tallow_engine::{AccountView, Address, LoggedAttempt, Payee, Payment, PaymentState, Returned};
 use tallow_money::Total;
 use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
@@ -53,7 +54,7 @@ pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<
     let Payment { order, state, .. } = &payment;
     let deliver =
         new.deliver.or(new.quote.as_ref().filter(|quote| quote.is_exact()).and_then(|quote| quote.minimum()));
-    let is_for_same = (order.exact(), order.invoice) == (deliver, new.invoice);
+    let is_for_same = (order.exact(), order.invoice, &order.payee) == (deliver, new.invoice, &new.payee);
     let is_as_much = deliver.is_some() || order.amount == new.amount;
     if is_for_same && is_as_much && (Some(order.from), &order.to) == (new.from, &to) {
         return Ok(Sent { payment, is_earlier: true });
@@ -83,7 +84,9 @@ fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
             doubts.map(|(amount, what)| format!(", {amount} {} {what}", order.from)).collect();
         let fee =
             if payment.fee > Total::ZERO { format!(" with a fee of {}", payment.fee) } else { String::new() };
-        let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default() + &way_back(payment);
+        let id = payment.id.map(|id| format!("\nPayment  {id}")).unwrap_or_default()
+            + &fate(payment)
+            + &way_back(payment);
         format!(
             "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}{way}",
             order.from
@@ -109,6 +112,17 @@ fn way_back(payment: &Payment) -> String {
             "\nReturn   the receiver's node took {reached} {to}. {came_back} {from} has come back, of at least {minimum}"
         ),
     }
+}
+
+pub fn words_of(status: &PaymentStatus) -> String {
+    let colon = if status.receipt.note.is_empty() { "" } else { ": " };
+    format!("{}{colon}{}", status.state.as_str(), status.receipt.note)
+}
+
+fn fate(payment: &Payment) -> String {
+    let payee = payment.order.payee.iter().map(|payee| format!("Payee    {payee}"));
+    let status = payment.status.iter().map(|status| format!("Status   {}", words_of(status)));
+    payee.chain(status).map(|line| format!("\n{}", printable(&line))).collect()
 }
 
 fn way(payment: &Payment) -> String {

@@ -11,6 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
+use tallow_engine::business::PayeeDetails;
 use tallow_engine::{Address, LONGEST_MEMO};
 use tallow_money::{Method, Total};
 use tallow_server::api::{Destination, NewPayment};
@@ -23,7 +24,8 @@ use crate::sum::{Sum, could_be_thousands, minimum};
 /// Together these keep the command under half a GiB.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const MAX_ROWS: u64 = 3_000_000;
-const COLUMNS: [&str; 8] = ["to", "amount", "asset", "key", "memo", "minimum", "deliver", "quote"];
+const COLUMNS: [&str; 10] =
+    ["to", "amount", "asset", "key", "memo", "minimum", "deliver", "quote", "payee_name", "payee_account"];
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Decimal {
@@ -111,6 +113,16 @@ fn columns(header: &Record<'_>) -> anyhow::Result<Vec<String>> {
     Ok(names)
 }
 
+fn check_payee(payee: &PayeeDetails) -> anyhow::Result<()> {
+    let is_rounded = payee.account.contains("E+") && payee.account.replace(',', ".").parse::<f64>().is_ok();
+    ensure!(
+        !is_rounded,
+        "a spreadsheet has rounded the payee's account to {:?}: format that column as text",
+        payee.account
+    );
+    payee.check().map_err(anyhow::Error::msg)
+}
+
 #[derive(Clone)]
 struct RowReader<'a> {
     header: Vec<String>,
@@ -174,6 +186,13 @@ impl RowReader<'_> {
         ensure!(deliver != Some(Total::ZERO), "the amount to deliver is zero");
         let quote = cell("quote").filter(|id| !id.is_empty()).map(|id| id.parse().map(Box::new));
         let quote = quote.transpose().map_err(anyhow::Error::msg)?;
+        let [name, account] = ["payee_name", "payee_account"].map(|name| cell(name).unwrap_or("").to_owned());
+        let payee = Some(PayeeDetails { name, account }).filter(|payee| *payee != PayeeDetails::default());
+        payee.iter().try_for_each(check_payee)?;
+        ensure!(
+            payee.is_none() || own_key.is_some(),
+            "many payees share one address, so a file that names them needs a `key` column"
+        );
         // With `deliver` the amount is only a limit, and raising it must not pay the row again.
         let what = deliver.map_or_else(|| what_is_paid(&to, amount, from), |exact| format!("{to} {exact}"));
         let key = self.keys.next(line, own_key, &what, deliver.is_some())?;
@@ -182,6 +201,7 @@ impl RowReader<'_> {
             minimum,
             deliver,
             quote,
+            payee: payee.map(Box::new),
             // A line break inside a cell is saved differently on each system, and must not change the order.
             memo: memo.replace("\r\n", "\n"),
             ..NewPayment::new(key, Destination::Address(to), amount)

@@ -20,7 +20,7 @@ pub struct WayBack {
     slippage: Option<Ppm>,
 }
 
-fn least(text: &str) -> anyhow::Result<Total> {
+pub fn least(text: &str) -> anyhow::Result<Total> {
     Ok(unambiguous(text)?.parse()?)
 }
 

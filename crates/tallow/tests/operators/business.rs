@@ -1,6 +1,7 @@
 //! An operator who serves customers, by the commands of docs/guides/business.md.
 
 mod day;
+mod remittances;
 mod statements;
 
 use rustix::process::Signal;

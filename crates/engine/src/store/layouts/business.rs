@@ -3,7 +3,8 @@ use std::collections::BTreeMap;
 use super::*;
 use crate::address::Address;
 use crate::business::{
-    Action, FeeSchedule, HubDeposit, Id, Invoice, InvoiceState, Opener, Payer, QuoteId, ReviewState, Tariff,
+    Action, Disbursement, FeeSchedule, HubDeposit, Id, Invoice, InvoiceState, Opener, PayeeDetails, Payer,
+    QuoteId, ReviewState, Tariff,
 };
 use crate::store::periods::{Turn, Turns};
 
@@ -12,6 +13,10 @@ layout!(
         frozen: bool,
         screened: bool,
         fee: Option<Box<FeeSchedule>>,
+        #[since(4, false)]
+        pays_out: bool,
+        #[since(4, None)]
+        holder: Option<String>,
     }
 );
 layout!(
@@ -148,6 +153,10 @@ layout!(
         short: bool,
         #[since(4, false)]
         goes_to_origin: bool,
+        #[since(4, None)]
+        payee: Option<Box<PayeeDetails>>,
+        #[since(4, None)]
+        payout: Option<Box<Disbursement>>,
     }
 );
 layout!(enum ReviewState { 0 => Held, 1 => Released, 2 => Returning, 3 => Returned });

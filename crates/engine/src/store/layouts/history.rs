@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::address::Address;
-use crate::business::{Action, Id, Invoice, Payer};
+use crate::business::{Action, Id, Invoice, PayeeDetails, Payer};
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
 use crate::origin::Origin;
 use crate::statement::Booking;
@@ -77,6 +77,8 @@ layout!(
         origin: Option<Box<Origin>>,
         #[since(4, Total::ZERO)]
         apart: Total,
+        #[since(4, None)]
+        payee: Option<Box<PayeeDetails>>,
     }
 );
 layout!(

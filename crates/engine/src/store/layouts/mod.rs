@@ -17,6 +17,7 @@ mod prices;
 mod remittances;
 mod settings;
 mod stakes;
+mod statuses;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -85,6 +86,7 @@ layout!(enum<'a> Record<'a> {
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
+    110 => Untold(id: EntryKey, until: Option<WallTime>),
     85 => Posting { from: Side, to: Side, method: Method, amount: Total },
     86 => Sums(sums: BTreeMap<Method, Sums>),
     95 => Gathering(id: EntryKey, gathering: Option<Gathering>),

@@ -1,7 +1,7 @@
 use super::attempts::{After, Log};
 use super::*;
 use crate::address::Address;
-use crate::business::{Id, Payer, QuoteId, Tariff};
+use crate::business::{Id, PayeeDetails, Payer, PaymentStatus, QuoteId, Tariff};
 use crate::failure::LoggedAttempt;
 use crate::frame::Hop;
 use crate::frame::PacketId;
@@ -31,6 +31,8 @@ layout!(
         refundable: bool,
         #[since(2, None)]
         payer: Option<Box<Payer>>,
+        #[since(4, None)]
+        payee: Option<Box<PayeeDetails>>,
     }
 );
 layout!(enum Payee { 0 => Mesh(address: Address), 1 => Outside(name: String) });
@@ -79,9 +81,11 @@ layout!(
         covered: bool,
         #[since(4, None)]
         returned: Option<Box<Returned>>,
+        #[since(4, None)]
+        status: Option<Box<PaymentStatus>>,
     }
 );
-layout!(enum News { 0 => Ended, 1 => Returned });
+layout!(enum News { 0 => Ended, 1 => Returned, 2 => Status });
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned, 5 => Returning, 6 => Returned });
 layout!(
     struct Failure {

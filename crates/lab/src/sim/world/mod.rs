@@ -14,6 +14,7 @@ mod edge;
 mod faults;
 mod keys;
 mod limits;
+mod remittances;
 mod rollbacks;
 mod settings;
 mod stage;

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tallow_engine::prices::MakerSettings;
+use tallow_engine::routes::Relays;
 use tallow_engine::{Change, Limits, Peer, Request, Settings};
 use tallow_money::{Amount, Ppm, Total};
 
@@ -72,7 +73,7 @@ fn draw(stage: &Stage, settings: &mut Settings) -> Option<[Change; 2]> {
     let peer = settings.peers[&name].clone();
     let (&method, &limits) = stage.any_of(&Vec::from_iter(&peer.lanes))?;
     let part = |total: Total| Total((total.0 as f64 * stage.within(0.05..1.0)) as u128);
-    let kind = stage.within(0..if stage.is_mild() { 3 } else { 10 });
+    let kind = stage.within(0..if stage.is_mild() { 3 } else { 11 });
 
     let changes = match kind {
         0 => {
@@ -112,6 +113,13 @@ fn draw(stage: &Stage, settings: &mut Settings) -> Option<[Change; 2]> {
             [settings.maker.clone(), Some(before)].map(Change::Maker)
         }
 
+        9 => {
+            let some =
+                || stage.plan().nodes.iter().filter(|_| stage.once_in(2)).map(|node| node.id).collect();
+            let chosen = Relays { only: stage.once_in(2).then(some), never: some() };
+            let before = std::mem::replace(&mut settings.relays, chosen.clone());
+            [chosen, before].map(Change::Relays)
+        }
         _ => {
             let before = std::mem::replace(&mut settings.fee_ppm, Ppm(stage.within(0..100)));
             [settings.fee_ppm, before].map(Change::Fee)

@@ -3,7 +3,7 @@
 //! It cancels midway, accepts too little, holds quotes and pays them twice. The receiver may be hostile.
 
 use anyhow::{Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use tallow_engine::business::{
     BudgetTerms, FeeSchedule, FirmOrder, FirmQuote, Fixed, Request as Business, ReviewState, WayBack,
 };
@@ -20,10 +20,10 @@ const FUNDS: f64 = 20.0;
 const BUDGET: f64 = 1.5;
 
 #[derive(Clone, Copy)]
-struct Firm {
-    from: Who,
-    to: Who,
-    is_to_liar: bool,
+pub(super) struct Firm {
+    pub from: Who,
+    pub to: Who,
+    pub is_to_liar: bool,
 }
 
 pub async fn play(stage: Stage) -> Result<()> {
@@ -53,8 +53,9 @@ pub async fn play(stage: Stage) -> Result<()> {
     }
 
     let firm = Firm { from, to, is_to_liar: liar.is_some() };
-    let keys =
-        try_join_all((0..stage.within(2..6)).map(|number| remit(&stage, firm, number.to_string()))).await?;
+    let payments =
+        try_join_all((0..stage.within(2..6)).map(|number| remit(&stage, firm, number.to_string())));
+    let (keys, ()) = try_join(payments, super::remittances::play(&stage, firm)).await?;
     stage.eventually(async |stage| check_account(stage, firm, &keys, funds).await).await?;
 
     let income = Business::Income { since: WallTime(0), until: WallTime(u64::MAX) };
@@ -91,7 +92,7 @@ async fn check_account(stage: &Stage, firm: Firm, keys: &[Option<String>], funds
     Ok(())
 }
 
-fn restored(payment: &Payment) -> Total {
+pub(super) fn restored(payment: &Payment) -> Total {
     payment.returned.as_ref().and_then(|it| it.restored).unwrap_or_default()
 }
 
@@ -167,7 +168,7 @@ async fn quote(stage: &Stage, Firm { from, to, .. }: Firm, order: &Order) -> Opt
 }
 
 /// Until it has ended, and its customer has been restored or has given up.
-async fn follow(
+pub(super) async fn follow(
     stage: &Stage,
     Firm { from: (node, account), to, is_to_liar }: Firm,
     key: &str,

@@ -72,10 +72,13 @@ pub(super) async fn pay(
     Ok(answer(payment).into_response())
 }
 
-fn is_like(order: &Order, Payment { order: other, state, .. }: &Payment) -> bool {
+fn is_like(order: &Order, payment @ Payment { order: other, state, .. }: &Payment) -> bool {
     // The amount of an exact payment is only a limit.
     let sum = |order: &Order| order.exact().ok_or(order.amount);
-    !state.is_void() && (order.from, &order.to, sum(order)) == (other.from, &other.to, sum(other))
+    !state.is_void()
+        && !payment.is_restored()
+        && (order.from, &order.to, &order.payee, sum(order))
+            == (other.from, &other.to, &other.payee, sum(other))
 }
 
 /// Pending payments are read first, so that one which ends meanwhile is in the history.

@@ -5,7 +5,9 @@ use super::*;
 
 const PUBLIC: [&str; 5] = ["/health", "/ready", "/v1/openapi.json", "/pay/{account}", "/.well-known/pay"];
 /// The routes under an account that its own token does not open.
-const OPERATOR_ONLY: [&str; 12] = [
+const OPERATOR_ONLY: &[&str] = &[
+    "/holder",
+    "/paying-out",
     "/token",
     "/screening",
     "/release",
@@ -52,7 +54,9 @@ async fn no_route_works_without_the_right_token() {
         for (token, status) in wrong {
             let asked = refusal(rig.request(verb.clone(), &path, token).body("{}"));
             let is_recorded = token == READER
-                && !["/feed", "/ilp", "/spsp", "/pointers"].iter().any(|end| path.ends_with(end));
+                && !["/feed", "/ilp", "/spsp", "/pointers", "/checks", "/checks/id"]
+                    .iter()
+                    .any(|end| path.ends_with(end));
             let engine = async {
                 if is_recorded {
                     rig.bell.0.notified().await;

@@ -195,6 +195,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         fee: Default::default(),
         attempt_log: Vec::new(),
         ended_at: None,
+        status: None,
         cancelled: false,
         news: Default::default(),
         covered: false,

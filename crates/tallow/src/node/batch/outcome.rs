@@ -9,7 +9,7 @@ use tallow_server::api::ClientError;
 
 use crate::exit::Exit;
 use crate::node::remote::is_refusal;
-use crate::node::sent::{EARLIER, Sent, exit_for, failure};
+use crate::node::sent::{EARLIER, Sent, exit_for, failure, words_of};
 use crate::output::row;
 
 #[derive(Serialize)]
@@ -74,6 +74,7 @@ fn cause_of(payment: &Payment) -> String {
         }
         PaymentState::Partial => "Part has arrived, so pay only the rest, apart from this file.",
         PaymentState::Returning => "Once it has come back, run the same command with --retry-failed.",
+        PaymentState::Complete if let Some(status) = &payment.status => return words_of(status),
         _ => return failure(payment),
     };
     payment.failure.as_ref().map_or(String::new(), |it| format!("{} ({}). {advice}", it.message, it.code))

@@ -1,0 +1,48 @@
+//! What an account asks about the remittances that it sends, or pays out.
+
+use std::time::Duration;
+
+use tallow_money::{Method, Total};
+
+use super::{Finding, Id, PayeeDetails, ReviewCursor, WayBack};
+use crate::address::Address;
+
+#[derive(Clone, Debug)]
+pub enum Remit {
+    /// The name that checks are held against.
+    SetHolder(Option<String>),
+    /// Whether what arrives later waits to be paid out.
+    SetPaysOut(bool),
+    /// Without a payee, it asks only whether the account exists. Answers [`crate::Reply::Check`].
+    Check {
+        from: Method,
+        to: Address,
+        payee: Option<PayeeDetails>,
+    },
+    /// Asks the receiver for the status of the payment with this key. Answers [`crate::Reply::Payment`].
+    Refresh(String),
+    /// Answers [`crate::Reply::OpenChecks`] as soon as there is one, or after this long.
+    OpenChecks(Duration),
+    AnswerCheck(Id, Finding),
+    /// A page of those that wait or are taken, oldest first. Answers [`crate::Reply::Reviews`].
+    List {
+        after: Option<ReviewCursor>,
+        limit: usize,
+    },
+    /// This and the next answer [`crate::Reply::Review`].
+    Take {
+        id: Id,
+        key: String,
+        amount: Option<Total>,
+    },
+    PaidOut {
+        id: Id,
+        reference: String,
+    },
+    /// Answered as [`super::Request::Return`] is.
+    Return {
+        id: Id,
+        reason: String,
+        way: WayBack,
+    },
+}

@@ -1,0 +1,161 @@
+//! Answers [`Remit`] requests. What an account is to pay out is a review, so one record of that decides each step.
+
+use std::time::Duration;
+
+use tallow_journal::Context;
+use tallow_money::{Name, Total};
+
+use super::Node;
+use super::screening::{check_amount, stop_arrivals};
+use crate::business::{Disbursement, Id, Remit, RemittanceState, Review, WayBack, check_name};
+use crate::request::{LONGEST_MEMO, Refusal, Reply, Ticket, check_key};
+
+impl Node {
+    /// `None` if it will be answered later.
+    pub(super) fn on_remit(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        account: Name,
+        request: Remit,
+    ) -> Result<Option<Reply>, Refusal> {
+        let shown = |review: Review| Some(Reply::Review(review.into()));
+        match request {
+            Remit::SetHolder(holder) => {
+                self.account_view(cx, account)?;
+                holder.iter().try_for_each(|name| check_name(name)).map_err(Refusal::Invalid)?;
+                self.accounts.policies.amend(cx, account, |policy| policy.holder = holder);
+                Ok(Some(Reply::Done))
+            }
+            Remit::SetPaysOut(pays_out) => {
+                self.account(account)?;
+                self.accounts.policies.amend(cx, account, |policy| policy.pays_out = pays_out);
+                Ok(Some(Reply::Done))
+            }
+            Remit::Check { from, to, payee } => self.with_payments(|payments, host| {
+                payments.check(cx, host, (ticket, account), (from, to), payee)
+            }),
+            Remit::Refresh(key) => {
+                let Reply::Payment(payment) = self.payments.find(cx, account, &key)? else {
+                    unreachable!("it finds payments")
+                };
+                self.with_payments(|payments, host| payments.ask_status(cx, host, ticket, payment, false))
+                    .map(|()| None)
+            }
+            Remit::OpenChecks(wait) => self.with_payments(|payments, host| {
+                payments.checks.listen(cx.now.time, host, (ticket, account), wait)
+            }),
+            Remit::AnswerCheck(id, finding) => {
+                self.payments.checks.answer(cx.now.time, account, id, finding).map(|()| Some(Reply::Done))
+            }
+            Remit::List { after, limit } => {
+                Ok(Some(Reply::Reviews(self.accounts.reviews.page_to_pay_out(account, after, limit))))
+            }
+            Remit::Take { id, key, amount } => self.take(cx, (account, id), key, amount).map(shown),
+            Remit::PaidOut { id, reference } => self.note_paid_out(cx, (account, id), reference).map(shown),
+            Remit::Return { id, reason, way } => self.give_back(cx, ticket, (account, id), reason, way),
+        }
+    }
+
+    fn take(
+        &mut self,
+        cx: &mut Context<'_>,
+        (account, id): (Name, Id),
+        key: String,
+        amount: Option<Total>,
+    ) -> Result<Review, Refusal> {
+        check_key(&key)?;
+        check_amount(cx, account, id, amount)?;
+        let (mut review, mut payout) = find(cx, account, id)?;
+        match payout.state {
+            RemittanceState::Waiting => {}
+            RemittanceState::Taken if payout.key.as_ref() == Some(&key) => return Ok(review),
+            RemittanceState::Taken => {
+                return Err(Refusal::Invalid("it has been taken under another key".into()));
+            }
+            state => return Err(too_late(state)),
+        }
+        self.account(account)?;
+        self.check_may_decide(cx, account)?;
+        if review.short && amount.is_none() {
+            return Err(Refusal::Invalid(
+                "only a part of the payment has come: to take that, name its amount".into(),
+            ));
+        }
+        stop_arrivals(cx, &mut review)?;
+        payout.advance(RemittanceState::Taken, String::new(), cx.now.wall);
+        review.payout = Some(Disbursement { key: Some(key), ..payout }.into());
+        self.accounts.reviews.amend(cx, &review);
+        Ok(review)
+    }
+
+    fn note_paid_out(
+        &mut self,
+        cx: &mut Context<'_>,
+        (account, id): (Name, Id),
+        reference: String,
+    ) -> Result<Review, Refusal> {
+        check_note("reference", &reference)?;
+        let (review, mut payout) = find(cx, account, id)?;
+        match payout.state {
+            RemittanceState::Taken => payout.advance(RemittanceState::PaidOut, reference, cx.now.wall),
+            RemittanceState::PaidOut if payout.note == reference => return Ok(review),
+            RemittanceState::Waiting => {
+                return Err(Refusal::Invalid("take it first: until then its sender can cancel it".into()));
+            }
+            state => return Err(too_late(state)),
+        }
+        self.credit_review(cx, Review { payout: Some(payout.into()), ..review })
+    }
+
+    fn give_back(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        (account, id): (Name, Id),
+        reason: String,
+        way: WayBack,
+    ) -> Result<Option<Reply>, Refusal> {
+        check_note("reason", &reason)?;
+        let (review, mut payout) = find(cx, account, id)?;
+        match payout.state {
+            RemittanceState::PaidOut => return Err(too_late(payout.state)),
+            state if state.goes_back() => {}
+            _ => payout.advance(RemittanceState::Returned, reason, cx.now.wall),
+        }
+        self.check_may_decide(cx, account)?;
+        self.send_review_back(
+            cx,
+            ticket,
+            Review { payout: Some(payout.into()), ..review },
+            way,
+            Duration::ZERO,
+        )
+    }
+
+    fn check_may_decide(&self, cx: &Context<'_>, account: Name) -> Result<(), Refusal> {
+        if self.payments.may_have_old_books(cx) {
+            return Err(Refusal::Busy("the node's books may be old, and later ones may have decided on it"));
+        }
+        self.accounts.policies.check_not_frozen(account)
+    }
+}
+
+fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<(Review, Disbursement), Refusal> {
+    let review = Review::find(cx, account, id)?;
+    match review.payout.as_deref().cloned() {
+        Some(payout) if !payout.screened => Ok((review, payout)),
+        _ => Err(Refusal::Invalid("it was held for screening, so the node's operator decides on it".into())),
+    }
+}
+
+fn too_late(state: RemittanceState) -> Refusal {
+    Refusal::Invalid(format!("it has already been {}", state.as_str().replace('_', " ")))
+}
+
+fn check_note(what: &str, text: &str) -> Result<(), Refusal> {
+    if text.is_empty() || text.len() > LONGEST_MEMO {
+        return Err(Refusal::Invalid(format!("the {what} has 1 to {LONGEST_MEMO} bytes")));
+    }
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! A remittance's status: what its receiver says, and what its sender makes of that. A status moves no money.
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::Total;
+use tallow_wire::{ExchangeKey, SecretKey, Signature, sha256};
+
+use super::Payments;
+use super::host::Host;
+use super::notes::Answer;
+use super::untold::PER_NOTE;
+use crate::address::Address;
+use crate::business::{PaymentStatus, RemittanceState, Review, ReviewState, SignedStatus};
+use crate::history::{Activity, News, Payment, Receipt};
+use crate::origin::{Origin, Recall};
+use crate::request::LONGEST_MEMO;
+
+/// That of a payment which names a payee, and has arrived whole. A stranger may have chosen the id.
+fn remittance(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
+    let Ok(Activity::Received(receipt)) = Activity::read(&cx.journal.find(id)?) else { return None };
+    let is_whole = receipt.closed && !receipt.short && receipt.delivered > Total::ZERO;
+    (is_whole && receipt.payee.is_some()).then_some(receipt)
+}
+
+pub(super) fn status_of(
+    cx: &mut Context<'_>,
+    key: &SecretKey,
+    id: &EntryKey,
+) -> Option<(Origin, SignedStatus)> {
+    let Receipt { id, account, method, at, delivered: amount, payee, origin, .. } = remittance(cx, id)?;
+    let (id, payee, origin) = (id?, *payee?, *origin?);
+    let (state, note, at) =
+        match Review::find(cx, account, id).ok().map(|review| (review.payout, review.state)) {
+            Some((Some(payout), _)) => (payout.state, payout.note, payout.at),
+            Some((None, ReviewState::Held)) => (RemittanceState::Waiting, String::new(), at),
+            Some((None, ReviewState::Returning | ReviewState::Returned)) => {
+                (RemittanceState::Returned, String::new(), at)
+            }
+            Some((None, ReviewState::Released)) | None => (RemittanceState::Credited, String::new(), at),
+        };
+    let (sender, to) = (origin.node, Address { node: key.public().node_id(), method, account });
+    let (number, signature) = (state.number(), Signature([0; 64]));
+    let status =
+        SignedStatus { sender, to, id, amount, payee, number, state, note, at, key: key.public(), signature };
+    Some((origin, status.signed(key)))
+}
+
+impl Payments {
+    /// Later books, which are lost or still to be fetched, may have decided otherwise.
+    pub(crate) fn may_have_old_books(&self, cx: &Context<'_>) -> bool {
+        self.is_held || cx.journal.is_restoring()
+    }
+
+    /// At the receiver. Relays see the id, so the ticket shows that it is the sender who asks.
+    pub(super) fn answer_status(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        recall: Recall,
+        cancels: bool,
+    ) -> Answer {
+        // Hashed, so that the time that a comparison takes says nothing of the ticket.
+        let is_senders =
+            |it: &Receipt| it.recall().is_some_and(|own| sha256(&own.ticket) == sha256(&recall.ticket));
+        let Some(receipt) =
+            remittance(cx, &recall.id.bytes).filter(|it| is_senders(it) && !self.may_have_old_books(cx))
+        else {
+            return Answer::Unknown;
+        };
+        if cancels
+            && let Ok(mut review) = Review::find(cx, receipt.account, recall.id)
+            && let Some(payout) =
+                review.payout.as_mut().filter(|it| it.state == RemittanceState::Waiting && !it.screened)
+        {
+            payout.advance(RemittanceState::Cancelled, String::new(), cx.now.wall);
+            self.return_to_origin(cx, host, &review);
+        }
+        status_of(cx, &self.untold.key, &recall.id.bytes)
+            .map_or(Answer::Unknown, |(_, status)| Answer::Status(status.into()))
+    }
+
+    /// At the sender.
+    pub(super) fn hear_statuses(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        from: ExchangeKey,
+        statuses: Vec<([u8; 16], SignedStatus)>,
+    ) -> Answer {
+        if self.may_have_old_books(cx) {
+            return Answer::Unknown;
+        }
+        let hear = |(ticket, status): (_, SignedStatus)| {
+            let payment = self.recalled(cx, &from, &Recall { id: status.id, ticket });
+            payment.map_or(Heard::False, |payment| self.record_status(cx, host, payment, status))
+        };
+        // Each costs a look-up or a signature's check, so a false one ends the note. The rest come again.
+        let mut recorded = Vec::new();
+        for heard in statuses.into_iter().take(PER_NOTE).map(hear) {
+            recorded.push(heard != Heard::Early);
+            if heard == Heard::False {
+                break;
+            }
+        }
+        Answer::Recorded(recorded)
+    }
+
+    pub(super) fn record_status(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (key, mut payment): (EntryKey, Box<Payment>),
+        status: SignedStatus,
+    ) -> Heard {
+        if self.sending.contains_key(&key) {
+            return Heard::Early;
+        }
+        let state = status.state;
+        let is_stale = payment.status.as_ref().is_some_and(|known| known.receipt.number >= status.number);
+        let is_coming_back = payment.returned.is_some()
+            || self.remittances.recourses.get(&key).is_some_and(|it| it.is_awaited);
+        if is_stale || (is_coming_back && !state.goes_back()) {
+            return Heard::Known;
+        }
+        let order = &payment.order;
+        let is_of_payment = (status.sender, Some(&status.to), Some(status.id), Some(&status.payee))
+            == (host.parts.id, order.to.address(), payment.id, order.payee.as_deref());
+        let is_well_formed = status.number == state.number()
+            && state != RemittanceState::Returning
+            && status.note.len() <= LONGEST_MEMO;
+        if !(is_of_payment && status.amount >= payment.delivered && is_well_formed && status.is_genuine()) {
+            return Heard::False;
+        }
+        payment.status = Some(PaymentStatus { state, receipt: status }.into());
+        payment.settle_status();
+        payment.news = News::Status;
+        if state.goes_back() {
+            self.expect_return(cx, host, key, &payment);
+        } else if state.is_decided() {
+            self.end_cover(cx, host, key);
+        }
+        Activity::Sent(payment).archive(cx, key);
+        Heard::Known
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Heard {
+    /// It is recorded, or something later is.
+    Known,
+    /// Its payment has yet to end.
+    Early,
+    False,
+}
+
+impl Payment {
+    /// The receiver's word that it has sent the money back shows only once the money is back.
+    pub(super) fn settle_status(&mut self) {
+        let is_back = self.is_restored();
+        if let Some(status) = &mut self.status {
+            let said = status.receipt.state;
+            status.state = if said.goes_back() && !is_back { RemittanceState::Returning } else { said };
+        }
+    }
+}

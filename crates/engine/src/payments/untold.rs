@@ -1,0 +1,153 @@
+//! The statuses that their senders have yet to record. Only the payment's id is kept: its status is read and signed
+//! when it leaves, so a later one takes an earlier one's place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_wire::{SecretKey, Time, WallTime};
+
+use super::Payments;
+use super::host::Host;
+use super::notes::{Answer, Asker, Note};
+use super::statuses::status_of;
+use crate::store::Record;
+
+const MAX_UNTOLD: usize = 131_072;
+const TRIED_FOR: Duration = Duration::from_secs(86_400);
+/// The pause doubles from the first, this often.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const DOUBLINGS: u32 = 6;
+/// Until a decision, a status waits this long: for the Fulfill to reach the sender, and for a prompt payout to replace it.
+const LINGER: Duration = Duration::from_millis(500);
+/// Statuses fall due on these ticks, so that those for one sender share a note.
+const TICK_US: u64 = 20_000;
+/// So many of the largest fit in a packet.
+pub(super) const PER_NOTE: usize = 24;
+/// Each costs a signature.
+const PER_ROUND: usize = 96;
+
+#[derive(Debug)]
+pub(crate) struct Untold {
+    pub(super) key: SecretKey,
+    entries: BTreeMap<EntryKey, Entry>,
+    due: BTreeSet<(Time, EntryKey)>,
+    changes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    until: WallTime,
+    due: Time,
+    tries: u32,
+    /// Tells the answer to this status from that to an earlier one.
+    change: u64,
+}
+
+impl Untold {
+    pub fn new(key: &SecretKey) -> Self {
+        Self { key: key.clone(), entries: BTreeMap::new(), due: BTreeSet::new(), changes: 0 }
+    }
+
+    pub fn replay(&mut self, id: EntryKey, until: Option<WallTime>) {
+        self.set(id, until.map(|until| Entry { until, due: Time(0), tries: 0, change: 0 }));
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
+        self.entries.iter().map(|(id, entry)| Record::Untold(*id, Some(entry.until)))
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.due.first().map(|(at, _)| *at)
+    }
+
+    fn set(&mut self, id: EntryKey, entry: Option<Entry>) {
+        if let Some(old) = self.entries.remove(&id) {
+            self.due.remove(&(old.due, id));
+        }
+        self.due.extend(entry.map(|entry| (entry.due, id)));
+        self.entries.extend(entry.map(|entry| (id, entry)));
+    }
+
+    fn end(&mut self, cx: &mut Context<'_>, id: EntryKey) {
+        self.set(id, None);
+        Record::Untold(id, None).append(cx, Urgency::Soon);
+    }
+}
+
+impl Payments {
+    /// Runs after all else that can change a status in a round, so that the two commit together.
+    pub(crate) fn note_statuses(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        let untold = &mut self.untold;
+        for (id, is_decided) in std::mem::take(&mut host.parts.accounts.reviews.news) {
+            let (id, until) = (id.bytes, cx.now.wall + TRIED_FOR);
+            Record::Untold(id, Some(until)).append(cx, Urgency::Now);
+            untold.changes += 1;
+            let due = tick_after(cx.now.time + if is_decided { Duration::ZERO } else { LINGER });
+            untold.set(id, Some(Entry { until, due, tries: 0, change: untold.changes }));
+            // A sender that has long been silent makes way. It can still ask.
+            if let Some(&(_, last)) = untold.due.last().filter(|_| untold.entries.len() > MAX_UNTOLD) {
+                untold.end(cx, last);
+            }
+        }
+    }
+
+    pub(super) fn send_statuses(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        let (now, mut by_sender) = (cx.now.time, BTreeMap::<_, Vec<_>>::new());
+        for _ in 0..PER_ROUND {
+            let Some(&(_, id)) = self.untold.due.first().filter(|(at, _)| *at <= now) else { break };
+            let entry = self.untold.entries[&id];
+            if self.may_have_old_books(cx) || host.parts.is_draining {
+                self.untold.set(id, Some(Entry { due: tick_after(now + FIRST_PAUSE), ..entry }));
+                continue;
+            }
+            // After an outage of this node's own, it is tried for a minute all the same.
+            let is_spent = cx.now.wall >= entry.until && entry.tries > DOUBLINGS;
+            let Some((origin, status)) = status_of(cx, &self.untold.key, &id).filter(|_| !is_spent) else {
+                self.untold.end(cx, id);
+                continue;
+            };
+            let due = tick_after(now + FIRST_PAUSE * (1 << entry.tries.min(DOUBLINGS)));
+            self.untold.set(id, Some(Entry { due, tries: entry.tries + 1, ..entry }));
+            by_sender.entry((origin.node, origin.method, status.to.method)).or_default().push((
+                origin,
+                status,
+                (id, entry.change),
+            ));
+        }
+        for ((.., from), all) in &by_sender {
+            for some in all.chunks(PER_NOTE) {
+                let (statuses, sent) = some
+                    .iter()
+                    .map(|(origin, status, sent)| ((origin.ticket, status.clone()), *sent))
+                    .unzip();
+                self.send_note(
+                    cx,
+                    host,
+                    *from,
+                    &some[0].0.address(),
+                    Note::Statuses(statuses),
+                    Asker::Statuses(sent),
+                );
+            }
+        }
+    }
+
+    pub(super) fn hear_recorded(
+        &mut self,
+        cx: &mut Context<'_>,
+        sent: Vec<(EntryKey, u64)>,
+        answer: Option<Answer>,
+    ) {
+        let Some(Answer::Recorded(recorded)) = answer else { return };
+        for ((id, change), is_recorded) in sent.into_iter().zip(recorded) {
+            if is_recorded && self.untold.entries.get(&id).is_some_and(|entry| entry.change == change) {
+                self.untold.end(cx, id);
+            }
+        }
+    }
+}
+
+fn tick_after(at: Time) -> Time {
+    Time(at.0.next_multiple_of(TICK_US))
+}

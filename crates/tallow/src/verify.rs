@@ -1,0 +1,50 @@
+//! Checks a remittance's receipt. It needs no node.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use tallow_engine::business::SignedStatus;
+
+use crate::exit::Exit;
+use crate::output::{Format, columns, row, timestamp};
+
+/// Far more than any receipt has.
+const MAX_BYTES: u64 = 1 << 16;
+
+#[derive(Args)]
+pub struct Verify {
+    /// What `tallow payment KEY --receipt` printed, which is a payment's `status.receipt` in the API
+    receipt: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Verify {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (path, mut bytes) = (self.receipt.display(), Vec::new());
+        let read = File::open(&self.receipt).and_then(|file| file.take(MAX_BYTES).read_to_end(&mut bytes));
+        read.with_context(|| format!("cannot read {path}"))?;
+        let status: SignedStatus = serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0)
+            .with_context(|| format!("{path} is not a receipt"))?;
+        if !status.is_genuine() {
+            return Err(Exit::Refused
+                .because("the receiver's node has not signed this: it is forged, or was changed"));
+        }
+        self.format.show(&status, |status| {
+            columns([
+                row!["Signed by", status.to.node],
+                row!["Status", status.state.as_str()],
+                row!["Note", status.note],
+                row!["Time", timestamp(status.at)],
+                row!["Payment", status.id],
+                row!["Amount", format!("{} {}", status.amount, status.to.method)],
+                row!["Payee", status.payee],
+                row!["From node", status.sender],
+                row!["To", status.to],
+            ])
+        })
+    }
+}
