@@ -59,6 +59,11 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("pay.js"),
         asset!("order.js"),
         asset!("outbox.js"),
+        asset!("quotes.js"),
+        asset!("recourse.js"),
+        asset!("remittances.js"),
+        asset!("underwriting.js"),
+        asset!("network.js"),
     ];
     pages("console", shared.into_iter().chain(own))
 }

@@ -55,31 +55,35 @@ async function find(prefix, after = "") {
 }
 
 /** @param {Api.Account} account */
-function row({ name, closed, frozen, screened, balances, fee }) {
+function row({ name, closed, frozen, screened, pays_out: paysOut, holder, balances, fee }) {
   const amounts = balances.map(({ method, balance, overdrawn, held }) =>
     el(
       "div",
       Number(overdrawn) > 0 ? el("span.bad", "−", money(overdrawn)) : money(balance),
       " ",
       el("span.note", method),
-      Number(held) > 0 && el("div.warn", money(held), " held for review"),
+      Number(held) > 0 && el("div.warn", money(held), paysOut ? " to pay out" : " held for review"),
     ),
   );
   const fixed = Object.entries(fee?.fixed ?? {}).map(([method, amount]) => inFull(amount, method));
   const parts = [fixed.join(" or "), fee?.share_ppm && `${figure(fee.share_ppm / 1e4, 2)}%`].filter(Boolean);
   const [verb, screening] = [frozen ? "Unfreeze" : "Freeze", screened ? "Stop screening" : "Screen"];
+  const payouts = paysOut ? "Stop payouts" : "Payouts";
   return [
-    name,
+    [name, holder && el("div.note", el("bdi.memo", holder))],
     [
       closed && badge("closed", "plain"),
       frozen && badge("frozen", "warn"),
       screened && badge("screened", "warn"),
       !closed && !frozen && !screened && badge("open", "good"),
+      paysOut && badge("pays out", "plain"),
     ],
     parts.join(" + ") || el("span.note", "none"),
     amounts.length > 0 ? amounts : el("span.note", "nothing"),
     [
       button("View", "view", name, `View ${name}`),
+      !closed && button("Name", "nameHolder", name, `Name on record for ${name}`),
+      !closed && button(payouts, "payOut", name, `${payouts} by ${name}`),
       !closed && button(verb, "freeze", name, `${verb} ${name}`),
       !closed && button(screening, "screen", name, `${screening} ${name}`),
     ],
@@ -132,6 +136,30 @@ function screen(name) {
   );
 }
 
+/** @param {string} name */
+function nameHolder(name) {
+  const value = listed.find((account) => account.name === name)?.holder ?? "";
+  const text = "Payers' checks are held against this name. One who gives a close name is told it.";
+  const fields = [{ name: "holder", label: "Name", value, isText: true, isOptional: true }];
+  ask({ title: `Holder of account ${name}`, text, verb: "Save", fields }, ({ holder = value }) =>
+    call(`${accountPath(name)}/holder`, { holder: holder || null }, "PUT"),
+  );
+}
+
+/** @param {string} name */
+function payOut(name) {
+  const paysOut = !listed.find((account) => account.name === name)?.pays_out;
+  const [verb, text] = paysOut
+    ? ["Start payouts", "What arrives waits until the account says that it has paid it out, or returns it."]
+    : [
+        "Stop payouts",
+        "What arrives goes into the balance. What already waits still needs the account's word.",
+      ];
+  ask({ title: `${verb} by account ${name}`, text, verb }, () =>
+    call(`${accountPath(name)}/paying-out`, { pays_out: paysOut }, "PUT"),
+  );
+}
+
 /** @param {string[]} names */
 function turnTo(names) {
   earlier = names;
@@ -142,6 +170,8 @@ search.addEventListener("input", () => turnTo([]));
 onPress(byId("accounts-page"), {
   freeze,
   screen,
+  nameHolder,
+  payOut,
   next: () => turnTo([...new Set([...earlier, listed[ROWS - 1].name])]),
   previous: () => turnTo(earlier.slice(0, -1)),
   view(name) {

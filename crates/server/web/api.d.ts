@@ -109,6 +109,8 @@ declare namespace Api {
     address: string;
     closed: boolean;
     screened: boolean;
+    pays_out?: boolean;
+    holder?: string;
     frozen: boolean;
     balances: Balance[];
     fee: { fixed: Record<string, Amount>; share_ppm: number } | null;
@@ -122,12 +124,30 @@ declare namespace Api {
     id: string;
     fee: Amount;
     rate: Amount;
-    minimum: Amount;
     expires_at: number;
-    route: Hop[];
+    route?: Hop[];
+    /** Only a firm quote has it. */
+    cover_ppm?: number;
+    covered?: boolean;
+    check?: Check;
     needs_minimum?: string | null;
   };
   type Hop = { node: string; method: string; amount: Amount };
+
+  type PayeeDetails = { name: string; account: string };
+  type Check = { result: string; name: string | null };
+  /** What a receiver says has become of a remittance. */
+  type Word = { state: string; at: number; note: string };
+  type Budget = Record<"method" | "amount" | "lost" | "reserved" | "free", string> &
+    Record<"cover_ppm" | "margin_ppm", number>;
+  type KnownNode = {
+    id: string;
+    fee_ppm: number;
+    spread_ppm: number | null;
+    methods: string[];
+    peers: string[];
+    may_relay: boolean;
+  };
 
   type NewPayment = {
     repeat_check: { confirmed?: string };
@@ -136,13 +156,16 @@ declare namespace Api {
     to: string;
     amount: Amount;
     quote: string;
-    minimum: Amount;
+    minimum?: Amount;
+    payee?: PayeeDetails;
     mode: string;
     memo: string;
   };
 
   interface Payment {
     order: {
+      account: string;
+      payee?: PayeeDetails;
       key: string;
       from: string;
       to: string;
@@ -158,6 +181,8 @@ declare namespace Api {
     outside_asset: string | null;
     attempt_log?: Attempt[];
     ended_at?: number;
+    status?: { state: string; receipt: Word };
+    return?: { minimum: Amount; came_back: Amount; restored?: Amount | null };
     sent: Amount;
     delivered: Amount;
     in_doubt: Amount;
@@ -187,7 +212,14 @@ declare namespace Api {
   };
 
   type Income = Record<
-    "method" | "customer_fees" | "forwarding_fees" | "spread" | "recovered" | "losses" | "net_income",
+    | "method"
+    | "customer_fees"
+    | "forwarding_fees"
+    | "spread"
+    | "underwriting"
+    | "recovered"
+    | "losses"
+    | "net_income",
     string
   >;
 
@@ -203,6 +235,8 @@ declare namespace Api {
     at: number;
     state: string;
     is_arriving: boolean;
+    payee?: PayeeDetails;
+    payout?: Word & { screened: boolean };
     deposit: { from: string | null } | null;
     memo: string;
     payer: Payer | null;
@@ -221,12 +255,14 @@ declare namespace Api {
       id: string | null;
       invoice: string | null;
       withheld: Amount;
+      payee?: PayeeDetails;
       payer: Payer | null;
       return_address: string | null;
     };
     credit?: { at: number; method: string; amount: Amount; key: string };
     reversal?: Activity["credit"];
     fee?: Activity["credit"];
+    return?: Activity["credit"];
     invoice?: {
       id: string;
       expires_at: number;

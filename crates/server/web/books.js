@@ -3,6 +3,7 @@
 import { call, refreshNow } from "./client.js";
 import { badge, byId, card, el, show, table } from "./dom.js";
 import { money, periodInWords, signed, toUnits, total } from "./format.js";
+import { showUnderwriting } from "./underwriting.js";
 
 /** @param {string} heading @param {[string, Api.Amount | null][]} lines */
 function side(heading, lines) {
@@ -66,16 +67,28 @@ export async function showBooks() {
   ]);
   const rows = income.methods.map((it) => [
     it.method,
-    ...[it.customer_fees, it.forwarding_fees, it.spread, it.recovered, it.losses].map(signed),
+    ...[it.customer_fees, it.forwarding_fees, it.spread, it.underwriting, it.recovered, it.losses].map(
+      signed,
+    ),
     el("b", signed(it.net_income)),
   ]);
-  const heads = ["~Method", ">Customers' fees", ">Forwarding", ">Spread", ">Recovered", ">Losses", ">Net"];
+  const heads = [
+    "~Method",
+    ">Customers' fees",
+    ">Forwarding",
+    ">Spread",
+    ">Underwriting",
+    ">Recovered",
+    ">Losses",
+    ">Net",
+  ];
   if (name === chosen.value)
     show(byId("income"), el("p.note", periodInWords(period)), table(heads, rows, "None in this period."));
   show(
     byId("sheets"),
     sheets.length > 0 ? sheets.map(sheetCard) : card("Books", el("p.empty", "No money at any hub yet.")),
   );
+  await showUnderwriting(sheets.map(({ method }) => method));
 }
 
 chosen.addEventListener("input", () => {

@@ -7,6 +7,7 @@ import { badge, byId, el, show } from "./dom.js";
 import { hubOf, nodeOf, shortId } from "./format.js";
 import { showFunding } from "./funding.js";
 import { setOwnId } from "./names.js";
+import { showNetwork } from "./network.js";
 import { followOutbox, showOutbox } from "./outbox.js";
 import { showOverview, showWithoutStatus } from "./overview.js";
 import { showAccount } from "./pay.js";
@@ -21,6 +22,7 @@ const MAX_NAMED_PEERS = 3;
 const PAGES = {
   overview: showOverview,
   peers: showPeers,
+  network: showNetwork,
   funding: showFunding,
   books: showBooks,
   prices: showPrices,

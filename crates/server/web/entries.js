@@ -27,6 +27,7 @@ import { nameOf, payee } from "./names.js";
  * @property {"+" | "−" | ""} sign Empty if the amount did not move.
  * @property {string} text Written by a payer or an operator.
  * @property {Child} [party]
+ * @property {Api.Payment} [remittance] If its sender may have something to do about it.
  * @property {[string, Child | Child[]][]} details Amounts here are exact.
  */
 
@@ -44,6 +45,8 @@ function attemptItem({ at, count, took_ms: took, route, refused_by: by, code, me
 /** What to do about one that fell short. The node's words are for programs, which have keys and modes. @param {Api.Payment} payment */
 export function adviceFor({ state, order, sent: paid, delivered, outside_asset, failure }) {
   if (state === "abandoned") return "Do not pay again until the receiver has told you how much arrived.";
+  if (state === "returning") return "The receiver gets nothing, and what was sent is on its way back.";
+  if (state === "returned") return "The receiver got nothing. Get a new quote to try again.";
   // A refund or a return is asked for again, and must not be finished by hand.
   if (failure?.advice?.startsWith("Ask for it again")) return failure.advice;
   // The amount of an order for an exact sum is only a limit.
@@ -57,6 +60,10 @@ export function adviceFor({ state, order, sent: paid, delivered, outside_asset, 
   if (failure.code === "R01") return "Pay a larger amount.";
   return "Get a new quote to try again, later or for less.";
 }
+
+/** A remittance's status says more than that it arrived. @param {Api.Payment} payment */
+const fateOf = ({ state, status, return: back }) =>
+  back?.restored && status?.state !== "cancelled" ? "returned" : (status?.state.replace("_", " ") ?? state);
 
 /** @param {Api.Payment} payment @returns {Entry} */
 function sent(payment) {
@@ -75,20 +82,31 @@ function sent(payment) {
     outside_asset,
   } = payment;
   const [method, target] = [order.from, outside_asset ?? methodOf(order.to)];
+  const { status, return: back } = payment;
   const hasPaid = state !== "pending" && Number(sent) > 0;
   const rate = Number(delivered) / (Number(sent) - Number(fee));
   return {
     id: `sent ${order.key}`,
     at,
     kind: "Sent",
-    state,
+    state: fateOf(payment),
     method,
     party: payee(order.to),
+    remittance: order.payee || back ? payment : undefined,
     // A pending payment may have been sent from elsewhere, and its key is how to find it there.
     text: state === "pending" ? `${order.memo} (key ${order.key})` : order.memo,
     ...(hasPaid ? { amount: sent, sign: "−" } : { amount: order.amount, sign: "" }),
     details: [
       ["To", code(order.to)],
+      ["Payee", payeeOf(order.payee)],
+      ["The receiver says", status && wordOf(status.receipt)],
+      [
+        "Come back so far",
+        back &&
+          !back.restored &&
+          `${inFull(back.came_back, method)}, of at least ${inFull(back.minimum, method)}`,
+      ],
+      ["Given back", back?.restored && inFull(back.restored, method)],
       ["Amount asked", inFull(order.amount, method)],
       [state === "pending" ? "Paid so far" : "Paid", inFull(sent, method)],
       ["Fee, included", hasPaid && (Number(fee) > 0 ? inFull(fee, method) : "none")],
@@ -128,8 +146,12 @@ function received(receipt) {
     party: from && payee(from),
     details: [
       ["Arrived", [inFull(delivered, method), shortfallOf(receipt, !receipt.closed)]],
-      ["Kept apart by screening", Number(withheld) > 0 && inFull(withheld, method)],
+      [
+        receipt.payee ? "Kept apart" : "Kept apart by screening",
+        Number(withheld) > 0 && inFull(withheld, method),
+      ],
       ["Payer, by its own word", payerOf({ payer })],
+      ["Payee", payeeOf(receipt.payee)],
       ["Return address", code(from)],
       ["Invoice", code(invoice)],
       ["Id", code(id)],
@@ -183,25 +205,29 @@ function invoiced({ id, at, address, amount, received, state, reference, expires
   };
 }
 
-/** Each part is set apart, so that one which turns the direction of writing turns no other. @param {Pick<Api.Review, "payer"> & Partial<Api.Review>} it */
-export function payerOf({ payer, deposit }) {
-  if (deposit?.from) return el("span", "hub account ", el("code", deposit.from));
-  const parts = Object.values(payer ?? {}).filter(Boolean);
-  return (
-    parts.length > 0 &&
-    el(
-      "span",
-      parts.flatMap((part, index) => [index > 0 && ", ", el("bdi", part)]),
-    )
-  );
+/** Each part is set apart, so that one which turns the direction of writing turns no other. @param {(string | null | undefined)[]} texts */
+function apart(texts) {
+  const parts = texts.filter(Boolean).flatMap((part, index) => [index > 0 && ", ", el("bdi", part)]);
+  return parts.length > 0 && el("span", parts);
 }
+
+/** @param {Pick<Api.Review, "payer"> & Partial<Api.Review>} it */
+export const payerOf = ({ payer, deposit }) =>
+  deposit?.from ? el("span", "hub account ", el("code", deposit.from)) : apart(Object.values(payer ?? {}));
+
+/** @param {Api.PayeeDetails | undefined} details */
+export const payeeOf = (details) => apart([details?.name, details?.account]);
+
+/** @param {Api.Word} word */
+const wordOf = ({ state, at, note }) => apart([`${state.replace("_", " ")} at ${when(at)}`, note]);
 
 /** Once it is released, its receipt has the money. @param {Api.Review} review @returns {Entry} */
 const reviewed = (review) => ({
   id: `review ${review.id}`,
   at: review.at,
-  kind: "Review",
-  state: review.state,
+  ...(review.payout?.screened === false
+    ? { kind: "Remittance", state: review.payout.state.replace("_", " ") }
+    : { kind: "Review", state: review.state }),
   method: review.method,
   amount: review.amount,
   sign: "",
@@ -209,6 +235,8 @@ const reviewed = (review) => ({
   details: [
     ["Amount", [inFull(review.amount, review.method), shortfallOf(review, review.is_arriving)]],
     ["Payer, by its own word", payerOf(review)],
+    ["Payee", payeeOf(review.payee)],
+    ["Payout", review.payout && wordOf(review.payout)],
     ["Return address", code(review.return_address)],
     ["Id", code(review.id)],
   ],
@@ -221,6 +249,7 @@ export const entriesOf = (activity) =>
     activity.received && received(activity.received),
     activity.credit && booked("Credit", "+", activity.credit),
     activity.reversal && booked("Reversal", "−", activity.reversal),
+    activity.return && booked("Return", "+", activity.return),
     activity.fee && booked("Fee", "+", activity.fee),
     activity.payout && paidOut(activity.payout),
     activity.review && reviewed(activity.review),

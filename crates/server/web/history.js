@@ -6,6 +6,7 @@ import { aimedSubjects, badge, button, byId, el, facts, offer, onPress, show, ta
 import { entriesOf } from "./entries.js";
 import { methodsOf, money, when } from "./format.js";
 import { nodesNamed } from "./names.js";
+import { RECOURSE, recourseFor } from "./recourse.js";
 import { openStatement } from "./statement.js";
 
 const ROWS = 12;
@@ -25,6 +26,11 @@ const TONES = {
   held: "warn",
   returning: "warn",
   released: "good",
+  waiting: "warn",
+  taken: "warn",
+  "paid out": "good",
+  credited: "good",
+  cancelled: "plain",
 };
 
 const form = /** @type {HTMLFormElement} */ (byId("search"));
@@ -73,6 +79,13 @@ async function readPending({ filter: { search = "", state, since, until }, curso
   return found;
 }
 
+/** A row of the history does not follow a return that is under way. @param {Api.Activity} entry @param {string} path */
+async function withReturn(entry, path) {
+  const { sent } = entry;
+  if (!sent || (sent.status ?? sent).state !== "returning") return entry;
+  return { sent: await call(`${path}/payments?${new URLSearchParams({ key: sent.order.key })}`) };
+}
+
 /** The node may give a short page before the end. @param {typeof view} asked @param {string} path */
 async function readPage(asked, path) {
   /** @type {import("./entries.js").Entry[]} */
@@ -94,7 +107,8 @@ async function readPage(asked, path) {
     // A key may have such words too, and the node has then found it by the first.
     const isWanted = (/** @type {import("./entries.js").Entry} */ it) =>
       !search || readsAs(it, asked.filter.search) || mentions([it.id], asked.filter.search);
-    entries.push(...page.entries.flatMap(entriesOf).filter(isWanted));
+    const current = await Promise.all(page.entries.map((entry) => withReturn(entry, path)));
+    entries.push(...current.flatMap(entriesOf).filter(isWanted));
     before = page.next;
   } while (before && entries.length < ROWS && asked === view);
   return { entries, before };
@@ -118,8 +132,10 @@ const row = ({ id, at, kind, state, party, text, sign, amount, method }) => [
 let opened;
 
 /** @param {(typeof shown)[number]} entry */
-const factsOf = ({ state, text, details }) =>
-  facts([["State", state], ["Memo", text && el("bdi", text)], ...details]);
+const factsOf = ({ state, text, details, remittance }) => [
+  facts([["State", state], ["Memo", text && el("bdi", text)], ...details]),
+  remittance && recourseFor(remittance),
+];
 
 async function draw() {
   const asked = view;
@@ -223,6 +239,9 @@ onPress(byId("history"), {
     const entry = shown.find((entry) => entry.id === id);
     if (!entry) return;
     opened = { id, content: el("div", factsOf(entry)) };
+    const latest = () => (shown.find((it) => it.id === id) ?? entry).remittance;
+    for (const [name, act] of Object.entries(RECOURSE))
+      onPress(opened.content, { [name]: () => act(/** @type {Api.Payment} */ (latest())) });
     inform(`${entry.kind}, ${when(entry.at)}`, opened.content);
   },
 });

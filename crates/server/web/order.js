@@ -23,6 +23,7 @@ export function explainNoQuote(error) {
   const wordings = [
     ["only a Tallow address", CHECK_ADDRESS],
     ["no announced lanes", "nothing leads to that receiver, so check the address and its currency"],
+    ["receiver has no such account", "the receiver has no such account, so check the address"],
     ["too little room", "the network cannot carry that much now, so pay less"],
   ];
   const plain = wordings.find(([words]) => error.message.includes(words))?.[1];

@@ -118,6 +118,14 @@ export function describe(payment) {
   const { state, sent, delivered, in_doubt, failure, order } = payment;
   const [cost, arrived] = [inFull(sent, order.from), moneyIn(delivered, methodOf(order.to))];
   if (state === "complete") return el("span.good", `Paid ${cost}, and `, arrived, " arrived.");
+  if (payment.return) {
+    const { restored } = payment.return;
+    const end = restored ? `and ${inFull(restored, order.from)} is back` : "which is on its way back";
+    return el(
+      "span.bad",
+      `Nothing arrived${failure ? `: ${failure.message}` : ""}. It took ${cost}, ${end}.`,
+    );
+  }
   if (state === "pending") return el("span.warn", "It is still pending.");
   return el(
     "span.bad",

@@ -10,28 +10,21 @@ import {
   Refused,
 } from "./client.js";
 import { ask } from "./dialog.js";
-import { badge, byId, el, facts, offer as offerOptions, show, table, tile } from "./dom.js";
-import {
-  assetOf,
-  fromUnits,
-  inFull,
-  methodOf,
-  methodsOf,
-  money,
-  moneyIn,
-  sixDigits,
-  toUnits,
-  when,
-} from "./format.js";
+import { badge, byId, el, facts, offer as offerOptions, show, tile } from "./dom.js";
+import { fromUnits, inFull, methodOf, methodsOf, money, toUnits, when } from "./format.js";
 import { showHistory } from "./history.js";
-import { nameOf, payee, readNames } from "./names.js";
+import { payee, readNames } from "./names.js";
 import { checkCanPay, checkTyped, explainNoQuote } from "./order.js";
 import { describe, isOutstanding, noteOutcomeSeen, send, showOutbox } from "./outbox.js";
+import { quoteView } from "./quotes.js";
+import { showRemittances } from "./remittances.js";
 import { customer } from "./session.js";
 
 const MILLION = 1_000_000n;
 /** How long the list of accounts is reused. */
 const LIST_MS = 10_000;
+/** A firm quote reserves its money, and a tab that is closed cannot withdraw it. */
+const FIRM_S = 300;
 
 const form = /** @type {HTMLFormElement} */ (byId("order"));
 const fields = /** @type {HTMLFieldSetElement} */ (byId("fields"));
@@ -43,13 +36,32 @@ const confirmation = /** @type {HTMLButtonElement} */ (byId("confirm"));
 const field = (name) => /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
 const accountName = () => field("account").value.trim();
 const formValues = () =>
-  JSON.stringify(["account", "from", "to", "amount", "slippage", "memo"].map((name) => field(name).value));
+  JSON.stringify(
+    ["account", "from", "to", "amount", "slippage", "memo", "payee_name", "payee_account"].map(
+      (name) => field(name).value,
+    ),
+  );
 
 /** What the Pay button sends. @type {{ account: string, order: Api.NewPayment, formValues: string } | undefined} */
 let offer;
 /** The account whose methods "From" lists. @type {string | undefined} */
 let methodsOwner;
 let listedAt = 0;
+/** The last firm quote, which may still be open. @type {string | undefined} */
+let firmPath;
+/** @type {Promise<unknown> | undefined} */
+let withdrawal;
+
+/** The node refuses if it is being paid, and it expires in any case. */
+function withdrawFirmQuote() {
+  if (firmPath) withdrawal = call(firmPath, {}, "DELETE").catch(() => {});
+  firmPath = undefined;
+}
+
+function typedPayee() {
+  const [name, account] = ["payee_name", "payee_account"].map((name) => field(name).value.trim());
+  return name || account ? { name, account } : undefined;
+}
 
 function withdrawOffer() {
   [offer, confirmation.hidden] = [undefined, true];
@@ -67,59 +79,43 @@ function listMethods(name, account) {
 }
 
 async function quote() {
+  withdrawFirmQuote();
+  await withdrawal;
   const name = accountName();
   /** @type {Api.Account} */
   const account = await call(accountPath(name));
   listMethods(name, account);
   const [from, to, amount] = ["from", "to", "amount"].map((name) => field(name).value.trim());
-  const [slippage, memo, asked] = [BigInt(field("slippage").value), field("memo").value, formValues()];
-  const mode = "auto";
+  const [slippage, memo, asked] = [field("slippage").value, field("memo").value, formValues()];
+  const [details, isFirm] = [typedPayee(), slippage === "firm"];
+  const mode = isFirm || details ? "atomic" : "auto";
   refuseAmbiguous(amount);
   checkTyped(to, memo);
-  const query = new URLSearchParams({ from, to, amount, mode });
-  /** @type {Api.Quote} */
-  const quoted = await call(`${accountPath(name)}/quote?${query}`).catch(explainNoQuote);
-  checkCanPay(account, quoted);
   const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
-  const minimum = fromUnits((toUnits(quoted.delivered) * (MILLION - slippage)) / MILLION);
+  const query = {
+    from,
+    to,
+    amount,
+    mode,
+    ...(details && { payee_name: details.name, payee_account: details.account }),
+  };
+  const asking = isFirm
+    ? call(`${accountPath(name)}/quotes`, { key, from, to, amount, payee: details, expires_in_s: FIRM_S })
+    : call(`${accountPath(name)}/quote?${new URLSearchParams(query)}`);
+  /** @type {Api.Quote} */
+  const quoted = await asking.catch(explainNoQuote);
+  if (isFirm) firmPath = `${accountPath(name)}/quotes/${key}`;
+  else checkCanPay(account, quoted);
+  const minimum = isFirm
+    ? undefined
+    : fromUnits((toUnits(quoted.delivered) * (MILLION - BigInt(slippage))) / MILLION);
   // Naming the quote holds the node to its fee, and has it refuse the order once the quote has expired.
-  const terms = { quote: quoted.id, minimum, repeat_check: {} };
+  const terms = { quote: quoted.id, minimum, payee: details, repeat_check: {} };
   const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, mode, memo, ...terms };
   offer = { account: name, order, formValues: asked };
-  show(byId("quote"), quoteView(name, { ...quoted, minimum }));
+  show(byId("quote"), quoteView(name, order, quoted));
   show(confirmation, `Pay ${inFull(order.amount, order.from)}`);
   confirmation.hidden = false;
-}
-
-/** @param {string} name @param {Api.Quote} quote */
-function quoteView(
-  name,
-  { from, to, amount, fee, rate, delivered, minimum, expires_at, needs_minimum, route },
-) {
-  const [sold, bought] = [assetOf(from), assetOf(methodOf(to))];
-  const inverse =
-    Number(rate) < 0.1 && Number(rate) > 0 && ` (1 ${bought} = ${sixDigits(1 / Number(rate))} ${sold})`;
-  const hops = route.map((hop) => [nameOf(hop.node), hop.method, money(hop.amount)]);
-  return [
-    el(
-      "div.tiles",
-      tile("Arrives", moneyIn(delivered, bought), el("span", "at least ", moneyIn(minimum, bought))),
-    ),
-    facts([
-      ["From", `${name} in ${from}`],
-      ["To", [payee(to), el("div", el("code.note", to))]],
-      ["You pay", inFull(amount, from)],
-      ["Fee, included", Number(fee) > 0 ? moneyIn(fee, from) : "none"],
-      ["Rate", [`1 ${sold} = ${sixDigits(Number(rate))} ${bought}`, inverse]],
-      ["Good until", when(expires_at)],
-    ]),
-    el(
-      "p.note",
-      "It may go in pieces. If the network runs out of room, only part arrives, and you pay only for that part.",
-    ),
-    needs_minimum && el("p.warn", `Check this rate yourself: ${needs_minimum}.`),
-    !customer() && table(["Node", "~Method", ">Reaches it"], hops, "It stays on this node."),
-  ];
 }
 
 async function pay() {
@@ -142,6 +138,8 @@ async function pay() {
   say(`Paying ${inFull(order.amount, order.from)}…`, "plain");
   try {
     const payment = await send(account, order);
+    // One whose outcome is unknown may be sent again, and then needs its quote.
+    if (!payment) firmPath = undefined;
     show(byId("outcome"), payment && describe(payment));
   } catch (error) {
     if (!(error instanceof Refused && error.earlier)) throw error;
@@ -186,6 +184,7 @@ async function locked(work, failure) {
 }
 
 function noteEdit() {
+  withdrawFirmQuote();
   withdrawOffer();
   noteOutcomeSeen();
   show(byId("outcome"));
@@ -228,7 +227,7 @@ async function listAccounts() {
 }
 
 /** @param {Api.Account} account */
-function summary({ name, address, balances, frozen, closed }) {
+function summary({ name, address, balances, frozen, closed, pays_out: paysOut }) {
   const none = {
     method: methodOf(address),
     balance: "0.00",
@@ -247,7 +246,11 @@ function summary({ name, address, balances, frozen, closed }) {
               "span",
               money(reserved),
               " reserved",
-              Number(held) > 0 && [", and ", money(held), " more held for review"],
+              Number(held) > 0 && [
+                ", and ",
+                money(held),
+                paysOut ? " more to pay out" : " more held for review",
+              ],
             ),
           ),
   );
@@ -272,5 +275,5 @@ export async function showAccount() {
     byId("balances"),
     account ? summary(account) : el("p.empty", "Name an account of this node to see its balances."),
   );
-  await showHistory(account);
+  await Promise.all([showHistory(account), showRemittances(account)]);
 }

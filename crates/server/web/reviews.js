@@ -3,7 +3,7 @@
 import { accountPath, call, refreshNow, Refused } from "./client.js";
 import { ask, Unfinished } from "./dialog.js";
 import { badge, button, byId, card, el, facts, onPress, show, table } from "./dom.js";
-import { payerOf, shortfallOf } from "./entries.js";
+import { payeeOf, payerOf, shortfallOf } from "./entries.js";
 import { inFull, money, when } from "./format.js";
 
 const ROWS = 25;
@@ -23,6 +23,7 @@ const row = (review) => [
   el("span.note", when(review.at)),
   [
     el("span", review.account),
+    review.payee && el("div.memo", payeeOf(review.payee)),
     review.state !== "held" && badge(review.state, "warn"),
     review.is_arriving && badge("more may come", "warn"),
   ],
@@ -64,17 +65,22 @@ function turnTo(path) {
 }
 
 /** @param {Api.Review} review @param {"release" | "return"} action @param {Record<string, string>} typed */
-function questionOf({ account, deposit, return_address: address }, action, typed) {
+function questionOf({ account, deposit, payee, payout, return_address: address }, action, typed) {
+  if (action === "release" && payout)
+    return { verb: "Release", text: `It then waits for ${account} to pay it out.` };
   if (action === "release") return { verb: "Release", text: `It goes into the balance of ${account}.` };
+  if (payee) return { verb: "Return", text: "It goes back to its sender, and can no longer be released." };
   const text = `It goes back to ${deposit ? "its sender at the hub" : "this address"}, and can no longer be released.`;
-  const label = address ? "Return address" : "Return address, which the payer did not give";
+  const label = address
+    ? "Return address"
+    : "Return address, which the payer did not give. An atomic payment needs none";
   return {
     verb: "Return",
     text,
     fields: deposit
       ? []
       : [
-          { name: "to", label, value: typed.to ?? address ?? "", isText: true },
+          { name: "to", label, value: typed.to ?? address ?? "", isText: true, isOptional: !address },
           {
             name: "minimum",
             label: "The least that must arrive, if not 1% under the quote",
@@ -99,6 +105,7 @@ function decide(review, action, warning, earlier = {}) {
     facts([
       ["For", account],
       ["Payer, by its own word", payerOf(review) || "not given"],
+      ["Payee", payeeOf(review.payee)],
       ["Memo", memo && el("bdi", memo)],
       ["Time", when(at)],
       ["Id", el("code", id)],
@@ -119,7 +126,11 @@ function decide(review, action, warning, earlier = {}) {
   }
   ask({ ...question, title: `${question.verb} ${inFull(amount, method)}`, subject }, async (edits) => {
     /** @type {Record<string, string>} */
-    const typed = { ...(action === "return" && address && { to: address }), ...earlier, ...edits };
+    const typed = {
+      ...(action === "return" && address && !review.payee && { to: address }),
+      ...earlier,
+      ...edits,
+    };
     const query = new URLSearchParams(Object.entries({ amount, ...typed }).filter(([, value]) => value));
     /** @type {{ payment?: Api.Payment | null, state?: string }} */
     const { payment, state } = await call(`${path}/${action}?${query}`, {}).catch((error) =>
