@@ -107,7 +107,9 @@ test("a payment that fails after Back says so on the page that is open", async (
   const page = await operatorsPage(t);
   const letGo = await holdBack(page, "**/payments");
   await quotable();
-  await pay(page, { account: "amina", to: bruno.address.replace("bruno", "brunno"), amount: "1" });
+  const { address: to } = await east.openAccount("gone", { method: KES });
+  await pay(page, { account: "amina", to, amount: "1" });
+  await east.call("DELETE", "/v1/accounts/gone");
   await page.goBack();
   await shown(page, "#tiles");
   letGo();
