@@ -56,6 +56,10 @@ def _agree(evidence: Evidence, case: Case, other: Event) -> bool:
         return {first["state"], other["state"]} != {"credited", "returned"}
     if case.order["type"] == "payout" and "memo" in case.body and case.last_state == "returned":
         first, other = (result | {"state": None} for result in (first, other))
+    logs = [result["attempt_log"] for result in (first, other) if "attempt_log" in result]
+    # A batch's line leaves out a log in which nothing was refused.
+    if len(logs) == 1 and not any(attempt["code"] for attempt in logs[0]):
+        first, other = (result | {"attempt_log": logs[0]} for result in (first, other))
     if case.order["t"] < evidence.upgraded_at:
         return stated(first) == stated(other)
     # Only an answer about a payout says what it waits for, which at its end is nothing.
