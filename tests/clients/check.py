@@ -13,6 +13,7 @@ from typing import Any
 
 from jsonschema import Draft202012Validator
 from operators import DIRECT, network
+from remit import check_example
 
 HERE, WORK = Path(__file__).resolve().parent, Path(sys.argv[1])
 
@@ -58,3 +59,6 @@ with network() as net:
         Draft202012Validator(document | {"$ref": "#/components/schemas/Event"}).validate(event)
     assert {"payment_finished", "credit", "peer_up"} <= {event["type"] for event in told}, told
     print(f"the document is valid, both clients paid once, and {len(told)} events fit their schema")
+
+with network() as net:
+    check_example(net, WORK)

@@ -108,7 +108,12 @@ fn show(draw: &Draw) -> anyhow::Result<&Draw> {
 fn play(file: &Path, edits: &[String], hardware: Hardware) -> anyhow::Result<Outcome> {
     let text = scenario::edit(&read_scenario(file)?, edits)?;
     let options = Options { hardware, ..Options::default() };
-    sim::run(&Plan::new(text.parse()?, 1), options).map_err(|cause| anyhow!(cause))
+    let plan = Plan::new(text.parse()?, 1);
+    anyhow::ensure!(
+        !plan.scenario.traffic.remittances,
+        "only `tallow drill` sends a scenario's traffic as remittances"
+    );
+    sim::run(&plan, options).map_err(|cause| anyhow!(cause))
 }
 
 fn sweep(first: u64, count: u64, is_short: bool) -> anyhow::Result<()> {

@@ -92,6 +92,9 @@ async fn is_paid_out(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     if is_lost(mesh, mesh.plan.home(node)) {
         return Ok(());
     }
+    if mesh.plan.scenario.traffic.remittances {
+        super::remittances::are_settled(mesh, node).await?;
+    }
     ensure!(!pay_out(mesh, node, Total::ZERO).await?, "its customer still has money to pay out");
     let status: Status = mesh.ask(node, |api| api.get("/v1/status")).await?;
     ensure!(status.pending_payouts == 0, "{} payouts are still pending", status.pending_payouts);

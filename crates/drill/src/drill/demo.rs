@@ -1,6 +1,7 @@
 //! A first look: a small network, a remittance, a refused swap, a crash under load, and the audit.
 
 use anyhow::{Context, ensure};
+use tallow_engine::business::{CheckResult, RemittanceState};
 use tallow_engine::{Address, Minimum, Order, PaymentState, Quote, QuotedHop};
 use tallow_lab::plan::{Plan, Process, WARM_UP, customer};
 use tallow_lab::report::Report;
@@ -8,7 +9,7 @@ use tallow_lab::traffic::Payment;
 use tallow_money::{Method, Total};
 use tallow_server::api::Destination;
 
-use super::{Record, conduct};
+use super::{Record, conduct, remittances};
 use crate::mesh::{Mesh, Site};
 
 const SCENARIO: &str = r#"
@@ -99,7 +100,9 @@ async fn far_apart(mesh: &Mesh) -> anyhow::Result<(usize, usize, Quote)> {
 /// Returns the sender.
 async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
     let (plan, (sender, receiver, quote)) = (&mesh.plan, far_apart(mesh).await?);
-    println!("\n1. A remittance from a customer of node{sender} to a customer of node{receiver}.\n");
+    println!(
+        "\n1. A remittance from a customer of node{sender} to a customer of node{receiver}. Its route, at the market's prices:\n"
+    );
     println!("   {:<8} pays      {}", Process::Node(sender).name(), money(plan, quote.amount, quote.from));
     for QuotedHop { node, method, amount } in quote.route {
         let node = plan.nodes.iter().position(|planned| planned.id == node).context("an unplanned node")?;
@@ -116,15 +119,50 @@ async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
         packet: quote.amount.saturating_amount(),
         whole: true,
     };
-    let told = pay(mesh, sender, Order { packet: None, ..payment.order(plan) }).await?;
+    tokio::try_join!(
+        remittances::set_budget(mesh, sender),
+        remittances::set_paying_out(mesh, receiver, true)
+    )?;
+    let firm = mesh.ask(sender, |api| remittances::quote(api, plan, &payment)).await?;
+    ensure!(
+        firm.check.is_some_and(|check| check.result == CheckResult::Match),
+        "the payee was not confirmed"
+    );
+    let order = Order { packet: None, ..remittances::order(plan, &payment, &firm.quote) };
+    println!(
+        "\n   Checked    node{receiver} confirms that the account is {}'s.",
+        order.payee.as_ref().context("no payee")?
+    );
+    println!(
+        "   Quoted     exactly {}, or nothing at all.",
+        money(plan, firm.quote.delivered, quote.to.method)
+    );
+    let told = pay(mesh, sender, order).await?;
     record.evidence.add_payment(plan, &mesh.market, &payment, mesh.clock.now(), &told);
     ensure!(told.state == PaymentState::Complete, "the remittance failed: {:?}", told.failure);
     let cost = mesh.market.cost_ppm(plan, &payment, told.sent, told.delivered).unwrap_or_default();
-    let [delivered, minimum] =
-        [told.delivered, told.minimum.unwrap_or_default()].map(|amount| money(plan, amount, quote.to.method));
-    println!("\n   Delivered {delivered}, against a minimum of {minimum}.");
-    println!("   Fees and spreads cost {:.2}% of the market's rate.", cost as f64 / 1e4);
+    let delivered = money(plan, told.delivered, quote.to.method);
+    println!(
+        "   Delivered  {delivered}. Fees, spreads and the firm price cost {:.2}% of the market's rate.",
+        cost as f64 / 1e4
+    );
+    pay_out(mesh, [sender, receiver], told).await?;
     Ok(sender)
+}
+
+async fn pay_out(
+    mesh: &Mesh,
+    [sender, receiver]: [usize; 2],
+    told: tallow_engine::Payment,
+) -> anyhow::Result<()> {
+    let id = told.id.context("a payment that has arrived has an id")?;
+    mesh.ask(receiver, |api| remittances::hand_over(api, id)).await?;
+    let path = format!("/v1/accounts/{}/payments/{}/refresh", customer(), told.order.key);
+    let told: tallow_engine::Payment = mesh.ask(sender, |api| api.post(&path, &())).await?;
+    let receipt = told.status.context("the sender has no status")?.receipt;
+    ensure!(receipt.state == RemittanceState::PaidOut && receipt.is_genuine(), "a bad receipt: {receipt:?}");
+    println!("   Paid out   as {}. The sender holds a receipt that node{receiver} has signed.", receipt.note);
+    remittances::set_paying_out(mesh, receiver, false).await
 }
 
 async fn refuse_swap(mesh: &Mesh, node: usize) -> anyhow::Result<()> {

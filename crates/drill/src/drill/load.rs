@@ -3,7 +3,7 @@
 //! A few threads each serve some of the senders. Each sender has one long batch request, so a burst of
 //! payments costs one write, and nothing waits for an answer before it sends more.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tallow_engine::PaymentState;
+use tallow_engine::business::{CheckResult, FirmQuote};
 use tallow_lab::plan::{Process, customer, deal};
 use tallow_lab::report::Answer;
 use tallow_lab::traffic::{Payment, Traffic, payments_per_s};
@@ -22,10 +23,13 @@ use tokio::time::sleep;
 
 use super::notes::Notes;
 use super::progress::Progress;
+use super::remittances;
 use crate::mesh::{Mesh, runtime};
 
 /// One thread is given about this many payments a second.
 const THREAD_RATE: f64 = 12_000.0;
+/// A remittance takes three requests of its own.
+const THREAD_RATE_OF_REMITTANCES: f64 = 1_500.0;
 const MAX_THREADS: usize = 16;
 /// Between tries at a node that is down or busy.
 const RETRY: Duration = Duration::from_millis(50);
@@ -45,8 +49,9 @@ pub fn offer(
     let (plan, nodes) = (&mesh.plan, Vec::from_iter(mesh.nodes()));
     let rates: Vec<_> =
         nodes.iter().map(|&node| plan.demand.sends[node] * payments_per_s(&plan.scenario.traffic)).collect();
-    let threads = ((rates.iter().sum::<f64>() * plan.highest_surge() / THREAD_RATE).ceil() as usize)
-        .clamp(1, MAX_THREADS);
+    let each = if plan.scenario.traffic.remittances { THREAD_RATE_OF_REMITTANCES } else { THREAD_RATE };
+    let threads =
+        ((rates.iter().sum::<f64>() * plan.highest_surge() / each).ceil() as usize).clamp(1, MAX_THREADS);
     let dealt = deal(&rates, threads);
     let spawn = |thread: usize| {
         let senders =
@@ -68,6 +73,10 @@ struct Load {
     /// Payments due up to this time may be sent.
     allowed: Cell<Duration>,
     senders: BTreeMap<usize, RefCell<Sender>>,
+    /// Set if each payment first needs a firm quote.
+    to_quote: OnceCell<mpsc::UnboundedSender<Ask>>,
+    /// By sender and number, until the payment has ended.
+    quotes: RefCell<HashMap<(usize, u64), FirmQuote>>,
 }
 
 #[derive(Default)]
@@ -99,6 +108,8 @@ impl Load {
             note_name,
             progress: RefCell::default(),
             allowed: Cell::new(Duration::MAX),
+            to_quote: OnceCell::new(),
+            quotes: RefCell::default(),
             senders,
         })
     }
@@ -109,9 +120,14 @@ impl Load {
         if let Some(rejoined) = rejoined {
             self.catch_up(&mut traffic, rejoined);
         }
+        let mut apis = BTreeMap::new();
         for &node in self.senders.keys() {
             let api = Client::new(&mesh.layout.api_urls(node), &mesh.folder.customer_token(node))?;
-            spawn_local(self.clone().stay_connected(node, api));
+            spawn_local(self.clone().stay_connected(node, api.clone()));
+            apis.insert(node, api);
+        }
+        if mesh.plan.scenario.traffic.remittances {
+            self.clone().act_as_firms(apis);
         }
         spawn_local(self.clone().retry());
         tokio::select! {
@@ -197,12 +213,44 @@ impl Load {
         }
     }
 
+    fn act_as_firms(self: Rc<Self>, apis: BTreeMap<usize, Client>) {
+        for (&node, api) in &apis {
+            spawn_local(remittances::run_backend(self.mesh.clone(), node, api.clone()));
+        }
+        let (to_quote, mut asks) = mpsc::unbounded_channel();
+        self.to_quote.get_or_init(|| to_quote);
+        spawn_local(async move {
+            while let Some(ask) = asks.recv().await {
+                spawn_local(self.clone().quote(apis[&ask.payment.sender].clone(), ask));
+            }
+        });
+    }
+
+    /// Only a payee whose name matches is paid.
+    async fn quote(self: Rc<Self>, api: Client, ask @ Ask { payment, .. }: Ask) {
+        match remittances::quote(&api, &self.mesh.plan, &payment).await {
+            Ok(it) if it.check.as_ref().is_some_and(|check| check.result == CheckResult::Match) => {
+                self.quotes.borrow_mut().insert((payment.sender, payment.number), it.quote);
+                self.ask(ask);
+            }
+            Ok(_) => self.progress.borrow_mut().refused(self.mesh.clock.now(), payment, "Unchecked".into()),
+            Err(ClientError::Refused(problem)) => self.put_off(ask, Some(problem.code)),
+            Err(_) => self.put_off(ask, None),
+        }
+    }
+
     fn ask(&self, ask: Ask) {
+        let (plan, payment) = (&self.mesh.plan, &ask.payment);
+        let order = match (self.to_quote.get(), self.quotes.borrow().get(&(payment.sender, payment.number))) {
+            (None, _) => payment.order(plan),
+            (_, Some(quote)) => remittances::order(plan, payment, quote),
+            (Some(to_quote), None) => return to_quote.send(ask).unwrap_or_default(),
+        };
         let sender = &mut *self.senders[&ask.payment.sender].borrow_mut();
         match &sender.lines {
             Some(lines) => {
                 // If the request has just broken, all that was asked on it is asked again.
-                lines.send(ask.payment.order(&self.mesh.plan).into()).ok();
+                lines.send(order.into()).ok();
                 sender.asked.insert(sender.lines_sent, ask);
                 sender.lines_sent += 1;
             }
@@ -250,24 +298,27 @@ impl Load {
     }
 
     fn hear(&self, node: usize, outcome: Outcome) {
-        let sender = &self.senders[&node];
-        let Some(Ask { payment, has_waited }) = sender.borrow_mut().asked.remove(&outcome.line) else {
-            return;
-        };
-        let mut progress = self.progress.borrow_mut();
-        match (outcome.payment, outcome.error.map(|problem| problem.code)) {
-            (Some(told), _) if told.state != PaymentState::Pending => {
-                progress.answered(&self.mesh, payment, &told)
+        let Some(ask) = self.senders[&node].borrow_mut().asked.remove(&outcome.line) else { return };
+        match outcome.payment.filter(|told| told.state != PaymentState::Pending) {
+            Some(told) => {
+                self.quotes.borrow_mut().remove(&(node, ask.payment.number));
+                self.progress.borrow_mut().answered(&self.mesh, ask.payment, &told);
             }
-            (_, Some(Cause::Busy))
-                if !has_waited && let Some(at) = payment.retry_at(&self.mesh.plan, self.mesh.clock.now()) =>
-            {
-                sender.borrow_mut().retries.push((at, payment));
+            None => self.put_off(ask, outcome.error.map(|problem| problem.code)),
+        }
+    }
+
+    /// It is asked for again, unless `cause` is final.
+    fn put_off(&self, Ask { payment, has_waited }: Ask, cause: Option<Cause>) {
+        let (sender, now) = (&mut self.senders[&payment.sender].borrow_mut(), self.mesh.clock.now());
+        match cause {
+            Some(Cause::Busy) if !has_waited && let Some(at) = payment.retry_at(&self.mesh.plan, now) => {
+                sender.retries.push((at, payment))
             }
-            (_, Some(cause)) if cause != Cause::Unavailable && !(cause == Cause::Busy && has_waited) => {
-                progress.refused(self.mesh.clock.now(), payment, format!("{cause:?}"));
+            Some(cause) if cause != Cause::Unavailable && !(cause == Cause::Busy && has_waited) => {
+                self.progress.borrow_mut().refused(now, payment, format!("{cause:?}"));
             }
-            _ => sender.borrow_mut().held.push(payment),
+            _ => sender.held.push(payment),
         }
     }
 }

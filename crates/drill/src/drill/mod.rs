@@ -17,6 +17,7 @@ mod meter;
 mod notes;
 mod progress;
 mod record;
+mod remittances;
 mod treasurer;
 
 use std::path::{Path, PathBuf};
@@ -118,6 +119,12 @@ impl Drill {
                 self.launch().await?;
                 mesh.ready().await?;
                 prelude(&mesh, &mut self.record).await?;
+                for node in mesh.nodes().filter(|_| mesh.plan.scenario.traffic.remittances) {
+                    tokio::try_join!(
+                        remittances::set_budget(&mesh, node),
+                        remittances::set_paying_out(&mesh, node, true)
+                    )?;
+                }
                 self.set_start(mesh.agree_on_start().await?)?;
                 self.record.start_up = Some(self.began.elapsed());
                 None

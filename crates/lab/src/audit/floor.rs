@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallow_engine::business::USUAL_MARGIN;
 use tallow_engine::frame::MAX_HOPS;
 use tallow_money::{Ppm, Total};
 
@@ -17,6 +18,7 @@ fn left(ppm: Ppm) -> f64 {
 /// What the slippage and the dearest honest route leave of a payment's worth.
 pub fn least_share(plan: &Plan) -> f64 {
     left(Ppm(plan.scenario.traffic.slippage_ppm))
+        * left(if plan.scenario.traffic.remittances { USUAL_MARGIN } else { Ppm(0) })
         * left(RELAY_FEE).powi(MAX_HOPS as i32)
         * left(DEAREST_SWAP).powi(MAX_CONVERSIONS as i32)
 }
@@ -39,7 +41,11 @@ pub fn shortfall_usd(
 
     // Every hop may round each packet down by one step of the dearest asset.
     let step_usd = plan.methods.iter().map(|method| method.in_usd(Total(1))).fold(0.0, f64::max);
-    let rounding_usd = step_usd * f64::from(payment.packets) * 2.0 * MAX_HOPS as f64;
+    // A firm quote is in whole units.
+    let unit =
+        if plan.scenario.traffic.remittances { plan.home(payment.receiver).unit() } else { Total::ZERO };
+    let rounding_usd =
+        usd(unit, payment.receiver) + step_usd * f64::from(payment.packets) * 2.0 * MAX_HOPS as f64;
     // A forger signs a twin in its own name, at twice the price, which only a node that trusts it believes.
     let has_forged =
         |maker| plan.schedule.first_performs(maker, Act::ForgedPrices).is_some_and(|from| from <= at);

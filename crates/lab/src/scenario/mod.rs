@@ -25,6 +25,8 @@ pub enum ScenarioError {
     Expect(String),
     #[error("{0:?} is not a change to a scenario: write KEY=VALUE, such as traffic.seconds=30")]
     Edit(String),
+    #[error("`remittances` does not go with the loss of a machine, whose clients would forget their quotes")]
+    Remittances,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -183,6 +185,9 @@ pub struct Traffic {
     /// For how long after it was due a client sends a payment again that was refused as busy.
     #[serde(default)]
     pub retry_s: f64,
+    /// Each payment checks its payee, pays a firm quote, and is paid out. Only a drill sends such payments.
+    #[serde(default)]
+    pub remittances: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -244,6 +249,9 @@ impl Scenario {
         within("volatility_ppm", self.prices.volatility_ppm, 0.0..=1e6)?;
         within("maker_error_ppm", self.prices.maker_error_ppm, 0.0..=1e6)?;
         self.events.iter().try_for_each(Event::check)?;
+        if self.traffic.remittances && self.strikes_machines() {
+            return Err(ScenarioError::Remittances);
+        }
         match self.expect.keys().find(|field| !crate::report::has_number(field)) {
             Some(field) => Err(ScenarioError::Expect(field.clone())),
             None => Ok(()),

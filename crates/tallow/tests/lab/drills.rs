@@ -53,9 +53,18 @@ fn report(dir: &Path) -> Report {
 fn the_demo_needs_nothing_and_ends_with_a_clean_audit() {
     let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
     let story = run(folder.path(), "demo");
-    for line in ["Delivered", "Refused with F04", "is killed", "audit     clean"] {
+    for line in ["Checked", "Delivered", "Paid out", "Refused with F04", "is killed", "audit     clean"] {
         assert!(story.contains(line), "{line:?} is not in: {story}");
     }
+}
+
+#[test]
+fn every_payment_can_be_a_remittance_that_is_checked_firm_and_paid_out() {
+    let scenario = format!("{NETWORK}remittances = true\npacket_usd = [5.0, 20.0]");
+    let (_turn, folder) = (turn(), folder_with(&scenario));
+    run(folder.path(), "drill scenario.toml --dir run --report report.json");
+    let report = report(folder.path());
+    assert!(report.fulfilled > report.offered * 9 / 10, "{report}");
 }
 
 #[test]
