@@ -11,6 +11,7 @@
 //! The counters here run ahead of the disk. Whoever acts on one holds the act until
 //! `Journal::flush` has committed.
 
+mod binding;
 mod earnings;
 mod recount;
 mod stakes;
@@ -26,6 +27,8 @@ use tallow_money::{Amount, Method, Round, Signed, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
+use self::binding::Spell;
+pub use self::binding::{BindingLimit, LimitName};
 pub use self::stakes::Charge;
 use self::stakes::Stakes;
 pub use self::unpaid::UnpaidPacket;
@@ -69,6 +72,7 @@ pub struct Lane {
     stakes: Stakes,
     /// What must be durable before the last answer to the peer's `Inquiry` leaves.
     pub(crate) answered_at: Position,
+    spells: Vec<Spell>,
     counters: Counters,
     changed: bool,
     /// Since the last checkpoint that was replayed.
@@ -314,6 +318,7 @@ impl Books {
                 stakes: Stakes::default(),
                 answered_at: Position::default(),
                 counters: Counters::default(),
+                spells: Vec::new(),
                 changed: false,
                 earnings: Earnings::default(),
             },

@@ -59,6 +59,9 @@ pub struct Status {
     /// Whatever else makes this maker refuse swaps, in sentences.
     #[serde(default)]
     pub maker_stops: Vec<String>,
+    /// The limits that have held traffic back in the last seconds.
+    #[serde(default)]
+    pub binding_limits: Vec<crate::books::BindingLimit>,
 }
 
 /// This node's own money in one method, as the hub last reported it. What it has put into holds is in the lanes.

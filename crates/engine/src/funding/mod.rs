@@ -426,6 +426,12 @@ impl Funding {
             .unwrap_or_default()
     }
 
+    /// Whether the capital leaves the lane clearly less than its hold limit.
+    pub fn is_below_limit(&self, id: LaneId, lane: &Lane) -> bool {
+        let usage = self.account(lane.method).and_then(|account| account.usage(id));
+        usage.is_some_and(|usage| usage.full(lane).0 < lane.hold_limit().0 / 8 * 7)
+    }
+
     pub fn weight(&self, id: LaneId, lane: &Lane) -> u64 {
         self.account(lane.method).and_then(|account| account.usage(id)).map_or(0, |usage| usage.weight(lane))
     }

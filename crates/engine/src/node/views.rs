@@ -5,9 +5,11 @@ use std::ops::Bound;
 
 use tallow_journal::Context;
 use tallow_money::{Name, Total};
+use tallow_wire::Time;
 
 use super::Node;
 use crate::address::Address;
+use crate::books::{BindingLimit, LimitName};
 use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
@@ -67,7 +69,24 @@ impl Node {
             hung_hubs: self.funding.hung_hubs(cx.now.time),
             feed_stalled: self.prices.is_feed_stalled(cx.now),
             maker_stops: self.prices.stops(),
+            binding_limits: self.binding_limits(cx.now.time),
         }
+    }
+
+    fn binding_limits(&self, now: Time) -> Vec<BindingLimit> {
+        let (accounts, mut found) = (self.funding.view(&self.books), Vec::new());
+        for (name, peer) in &self.settings.peers {
+            for id in peer.lanes.keys().filter_map(|method| self.books.find(peer.key, *method)) {
+                let lane = &self.books[id];
+                let account = accounts.iter().find(|it| it.method == lane.method && it.hub_up && !it.short);
+                let credit = account.map(|account| match account.capital {
+                    Some(capital) if self.funding.is_below_limit(id, lane) => (LimitName::Capital, capital),
+                    _ => (LimitName::Hold, lane.limits.map_or(Total::ZERO, |limits| limits.hold)),
+                });
+                found.extend(lane.binding_limits(now, *name, credit));
+            }
+        }
+        found
     }
 
     /// An idle connection is otherwise tested only every 20 or 30 s, which keeps an unwatched node asleep.

@@ -144,6 +144,7 @@ impl Payments {
         let (now, account) = (cx.now.time, sending.progress.payment.order.account);
         if sending.place.is_none_or(|(waits_for, _)| waits_for != bottleneck) {
             self.leave_line(&mut sending);
+            sending.note_full_lane(now, host, bottleneck);
             let line = self.lines.get(&bottleneck);
 
             let is_shut =

@@ -12,6 +12,7 @@ use super::Progress;
 use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
 use super::envelope::Envelope;
 use super::fees::combined;
+use super::host::Host;
 use super::line::Place;
 use super::lowest_fees::LowestFees;
 use super::outside::{Grain, Sample};
@@ -90,6 +91,7 @@ pub(super) struct Sending {
     /// It has waited behind other payments.
     pub was_crowded_out: bool,
     pub has_stopped_a_line: bool,
+    has_met_full_lane: bool,
     pub avoid: Vec<Path>,
     /// A probe has just come back on this route.
     pub proven: Option<Path>,
@@ -176,6 +178,7 @@ impl Sending {
             load: Load::default(),
             was_crowded_out: false,
             has_stopped_a_line: false,
+            has_met_full_lane: false,
             has_place: false,
             avoid: Vec::new(),
             proven: None,
@@ -253,6 +256,20 @@ impl Sending {
         let payment = &mut self.progress.payment;
         if payment.failure.is_none() || (payment.attempts == 0 && code == Code::T01_PEER_UNREACHABLE) {
             payment.failure = Some(Failure { code: code.to_string(), message: message.into() });
+        }
+    }
+
+    /// Tells the first lane that the payment waits for how much it holds up.
+    pub fn note_full_lane(&mut self, now: Time, host: &mut Host<'_>, bottleneck: Bottleneck) {
+        if let Bottleneck::Lane(lane) = bottleneck
+            && !std::mem::replace(&mut self.has_met_full_lane, true)
+        {
+            let lane = &mut host.parts.books[lane];
+            let is_converted = lane.method != self.progress.payment.order.from;
+            let all = if is_converted { self.load.value } else { self.progress.unsent() };
+            // One that is refused at once has made no plan.
+            let next = if self.load.count == 0 { Load { value: all, count: 1 } } else { self.load };
+            lane.note_no_room(now, next, all);
         }
     }
 

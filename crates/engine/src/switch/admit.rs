@@ -6,7 +6,7 @@ use tallow_money::{Amount, Total};
 use tallow_wire::Conn;
 
 use super::{Delivery, MARGIN, MAX_LAG, Parts, Switch};
-use crate::books::{Full, LaneId, Load};
+use crate::books::{Full, LaneId, LimitName, Load};
 use crate::frame::{Bundle, Rejection, Worth};
 use crate::link::LinkId;
 use crate::upstream::Upstream;
@@ -60,7 +60,7 @@ impl Switch {
         if bundle.route.iter().any(|hop| hop.node == parts.id) {
             return Err(Rejection::new(Code::F02_UNREACHABLE, "the route passes through this node twice"));
         }
-        self.check_lane_in(parts, lane, &bundle, value)?;
+        self.check_lane_in(cx, parts, lane, &bundle, value)?;
         self.check_pace(cx, parts)?;
         if parts.links[link].is_backed_up(cx) || parts.links[link].replies.is_full() {
             return Err(Rejection::new(Code::T05_RATE_LIMITED, "the peer is not taking its answers"));
@@ -73,6 +73,7 @@ impl Switch {
     /// The packet limit comes first: a sender shrinks its packets on F08, but only waits on T04.
     fn check_lane_in(
         &mut self,
+        cx: &Context<'_>,
         parts: &mut Parts<'_>,
         lane: LaneId,
         bundle: &Bundle<'_>,
@@ -84,6 +85,10 @@ impl Switch {
             return Err(Reject::too_large("", largest.0, limit.0).into());
         }
         let admitted = parts.books[lane].can_admit(Load::of(value, bundle.weight()));
+        // Only what the peer has prepaid says anything of its needs.
+        if admitted == Err(Full::Value) && value.total() <= parts.books[lane].unused() {
+            parts.books[lane].note_refusal(cx.now.time, LimitName::CapIn, value.total());
+        }
         admitted.map_err(|full| parts.books.refuse(lane, full).into())
     }
 

@@ -225,7 +225,8 @@ impl Switch {
         let (from, load) = (passage.upstream.party(), passage.load_out());
         parts.links[link].check(cx, from, load)?;
         self.exits.check(parts, passage, parts.links[link].node, bundle)?;
-        self.check_room(cx.now.time, parts.books, from, lane, load)?;
+        self.check_room(cx.now.time, parts.books, from, lane, load)
+            .inspect_err(|_| parts.books[lane].note_no_room(cx.now.time, load, load.value))?;
         if let Party::Lane(_) = from {
             parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
         }

@@ -5,6 +5,7 @@ mod agreement;
 mod asking;
 mod atomic;
 mod attempts;
+mod binding;
 mod blame;
 mod bursts;
 mod choices;

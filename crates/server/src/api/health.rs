@@ -195,6 +195,7 @@ impl Api {
             .chain(hung)
             .chain(feed)
             .chain(status.maker_stops.clone())
+            .chain(status.binding_limits.iter().map(ToString::to_string))
             .collect();
         problems.extend(self.config_problems(is_durable).await);
         if self.signs.has_standbys && !is_durable {
