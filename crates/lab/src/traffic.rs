@@ -105,7 +105,8 @@ impl Payment {
 
     /// Whether the scenario had both ends honest, running and not cut off when it was due.
     pub fn counts(&self, plan: &Plan) -> bool {
-        self.ends().iter().all(|&end| plan.schedule.condition(end, self.due).is_sound())
+        let conditions = self.ends().map(|end| plan.schedule.condition(end, self.due));
+        conditions.iter().all(|it| it.is_sound() && it.limp.is_none())
     }
 
     /// Whether it is judged as good or bad whatever state its ends are in: both are honest, and one has a standby.

@@ -264,12 +264,18 @@ impl Accounts {
 
     /// The postings of a fulfilled bundle, which [`Record::Fulfilled`] journals. Its policies were checked when it was
     /// let in. Replay comes here too.
-    pub fn post_bundle(&mut self, books: &Books, &Transfer { from, taken, to, given, fill }: &Transfer) {
+    pub fn post_bundle(
+        &mut self,
+        books: &Books,
+        &Transfer { from, taken, to, given, fill }: &Transfer,
+        payer: Option<Side>,
+    ) {
         let side_of = |party| match party {
             Party::Lane(lane) => (Side::Lanes, books[lane].method),
             Party::Account(account, method) => (Side::Customer(account), method),
         };
         let ((from, inward), (to, outward)) = (side_of(from), side_of(to));
+        let from = payer.unwrap_or(from);
         let Some(fill) = fill else {
             self.enter(from, to, inward, given.total());
             return self.enter(from, Side::Fees, inward, taken.total() - given);

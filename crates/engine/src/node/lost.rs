@@ -5,9 +5,8 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 
 use super::Node;
-use crate::accounts::Cause;
 use crate::request::{Refusal, check_key};
-use crate::store::{Memo, Side, entry_key};
+use crate::store::{Memo, entry_key};
 
 impl Node {
     /// Either way the amount is no longer reserved. The lane's loss stays, until that is written off too.
@@ -30,11 +29,15 @@ impl Node {
             );
             return Err(Refusal::Invalid(cause));
         }
-        self.switch.claims.set_lost(cx, &mut self.accounts, (account, method), lost - amount);
         if charges {
-            let cause = Cause::Packets(lost - self.switch.claims.lost((account, method)));
-            self.accounts.post(cx, Side::Customer(account), Side::Equity, (method, amount), cause);
-            self.books.recover(cx, method, amount);
+            self.switch.claims.charge_lost(
+                cx,
+                (&mut self.accounts, &mut self.books),
+                (account, method),
+                amount,
+            );
+        } else {
+            self.switch.claims.set_lost(cx, &mut self.accounts, (account, method), lost - amount);
         }
         memo.write(cx, &terms);
         Ok(())

@@ -12,10 +12,11 @@ impl Node {
     pub(super) fn replay_record(&mut self, record: Record<'_>) {
         match record {
             Record::Fulfilled(transfer, kept, flight) => {
+                let payer = flight.and_then(|id| self.switch.replayed_payer(id));
                 if let Some(id) = flight {
                     self.switch.replay(&mut self.books, FlightRecord::Ended(id));
                 }
-                self.with_switch(|switch, parts| switch.count(parts, &transfer));
+                self.with_switch(|switch, parts| switch.count_from(parts, &transfer, payer));
                 if let Some(fill) = transfer.fill {
                     self.prices.replay_fill(fill);
                 }

@@ -31,6 +31,7 @@ mod orders;
 mod origin;
 mod outcome;
 mod outside;
+mod overtake;
 mod plan;
 mod prefetch;
 pub(crate) mod prepared;

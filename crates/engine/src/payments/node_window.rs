@@ -42,6 +42,10 @@ impl NodeWindow {
         !is_full
     }
 
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.size.is_some() && now < self.cut_at.max(self.full_at) + MAX_PAUSE
+    }
+
     /// One commit is timed at a time.
     pub fn time_commit(&mut self, now: Time, position: Position) {
         self.timed.get_or_insert((position, now));

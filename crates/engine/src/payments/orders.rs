@@ -334,7 +334,7 @@ impl Payments {
             let spent = sending.progress.payment.sent + host.switch.claims.of(&key).total();
             self.end_try_of_return(cx, host, recall.id, (state, spent));
         }
-        host.switch.claims.hand_over(cx, host.parts.accounts, key);
+        host.switch.end_claim(cx, &mut host.parts, key);
         let cover = sending.progress.settle_price(cx, host, state);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         payment.ended_at = Some(cx.now.wall.max(payment.at));

@@ -17,7 +17,7 @@ use crate::frame::Rejection;
 use crate::order::Order;
 use crate::payments::Payments;
 use crate::payments::host::Host;
-use crate::routes::{self, Path, Refusal};
+use crate::routes::{self, Path, Refusal, Trip};
 use crate::switch::{Outcome, lesson};
 
 /// A lane that is only waiting for a top-up has room again sooner.
@@ -48,6 +48,7 @@ impl Payments {
                 let taken = amount.share(attempt.value, plan.value, Round::Up);
                 host.parts.prices.note_swap(cx.now, maker, pair, taken);
             }
+            self.time(cx, host, sending, plan, Trip::Took(cx.now.time.since(since)));
             self.fees.note(cx.now.time, &sending.want(), plan);
             self.fees.record(cx, &sending.want());
             host.parts.routes.misquotes.clear(&sending.want(), &plan.path);

@@ -144,6 +144,8 @@ impl Payments {
                     self.advance(cx, host, waiter, sending);
                 }
             }
+        } else if outcome.rejection().is_none() {
+            self.overtake(cx, host, waiter, (path, since));
         }
     }
 

@@ -18,7 +18,7 @@ use crate::history::PaymentState;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::prices;
-use crate::routes::{Outcome, Refusal};
+use crate::routes::{Outcome, Refusal, Trip};
 use crate::timers::DUE_PER_ROUND;
 
 /// More fetches than these in a row mean that the payment is wandering from maker to maker.
@@ -43,8 +43,10 @@ impl Payments {
                 self.park(key, sending, look_at);
             } else if sending.is_flying() {
                 // Until these bundles expired, every new payment would follow them into the same stall.
-                for plan in sending.flights().iter().filter_map(|flight| flight.plan.as_ref()) {
+                for flight in sending.flights() {
+                    let Some(plan) = &flight.plan else { continue };
                     host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
+                    self.time(cx, host, &sending, plan, Trip::Lasts(cx.now.time.since(flight.since)));
                 }
                 if cx.now.time >= sending.tried_at + MAX_DELAY {
                     self.corridors.entry(sending.progress.corridor()).or_default().unanswered(
@@ -56,6 +58,7 @@ impl Payments {
                 // Or a few peers that sit on bundles would keep the whole window.
                 self.give_up_place(&mut sending);
                 self.await_answer(cx, host, key, sending);
+                self.seek_other_route(cx, host, key);
             } else {
                 self.advance(cx, host, key, sending);
             }

@@ -73,7 +73,7 @@ impl Payments {
                     sending.hold(host);
                     self.wake(cx.now.time, key);
                 }
-                None => host.switch.claims.hand_over(cx, host.parts.accounts, key),
+                None => host.switch.end_claim(cx, &mut host.parts, key),
             }
         }
     }
@@ -88,7 +88,9 @@ impl Payments {
     ) -> bool {
         let progress = &mut sending.progress;
         let value = sending.unsettled.arrived.min(progress.principal().saturating_sub(progress.payment.sent));
-        if value == Total::ZERO || (progress.awaits_total() && sending.late_reply.is_none()) {
+        // An exact amount that has arrived does not grow by a second copy, which is charged when the payment ends.
+        let is_second = sending.unsettled.is_advanced && progress.remaining() == Total::ZERO;
+        if value == Total::ZERO || is_second || (progress.awaits_total() && sending.late_reply.is_none()) {
             return false;
         }
         let until = progress.payment.sent + value;

@@ -157,6 +157,21 @@ impl Finder {
         }
     }
 
+    pub fn time(&mut self, now: Time, path: &Path, trip: super::Trip) {
+        if let Some(nodes) = self.nodes_of(path) {
+            self.view.reputation.time(now, &nodes, trip);
+        }
+    }
+
+    pub fn goes_round(&self, now: Time, late: &Path, other: &Path) -> bool {
+        let both = self.nodes_of(late).zip(self.nodes_of(other));
+        both.is_some_and(|(late, other)| self.view.reputation.goes_round(now, &late, &other))
+    }
+
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.view.reputation.is_crowded(now)
+    }
+
     pub fn is_shunned(&self, now: Time, path: &Path) -> bool {
         let ids = || std::iter::once(self.home).chain(path.steps.iter().map(|step| step.node));
         ids().zip(ids().skip(1)).any(|link| self.shunned.contains(now, link))

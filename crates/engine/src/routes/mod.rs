@@ -12,6 +12,7 @@ mod finder;
 mod forest;
 mod gossip;
 mod graph;
+mod lateness;
 mod listing;
 mod makers;
 mod market;
@@ -48,6 +49,7 @@ use announcement::Announcement;
 pub(crate) use announcement::MARKS;
 use finder::Finder;
 use gossip::Gossip;
+pub use lateness::Trip;
 pub use listing::{KnownNode, NodePage};
 pub use message::MAX_GOSSIP_BYTES;
 use misquotes::Misquotes;
@@ -239,6 +241,21 @@ impl Routes {
         trusted: &BTreeSet<NodeId>,
     ) -> Vec<Vec<NodeId>> {
         self.finder.nearest_makers(now.time, &self.table, count, route, trusted)
+    }
+
+    /// Later paths keep off the nodes through which money is late.
+    pub fn time(&mut self, now: Now, path: &Path, trip: Trip) {
+        self.finder.time(now.time, path, trip);
+    }
+
+    /// Whether `other` keeps off what has probably made the `late` path so.
+    pub fn goes_round(&self, now: Now, late: &Path, other: &Path) -> bool {
+        self.finder.goes_round(now.time, late, other)
+    }
+
+    /// Whether money is late whichever way it goes.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.finder.is_crowded(now)
     }
 
     /// How long a try may go unanswered before it is [`Outcome::Overdue`].

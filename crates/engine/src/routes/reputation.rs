@@ -13,8 +13,9 @@ use tallow_money::Ppm;
 use tallow_wire::Time;
 
 use super::graph::{Graph, NodeIndex};
+use super::lateness::{Lateness, Usual};
 use super::tree::{Cost, HOP_PRICE};
-use super::{Outcome, Refusal};
+use super::{Outcome, Refusal, Trip};
 
 /// The toll on a node that is said to be dead, busy or unable to convert.
 const NODE_REFUSAL: Cost = 16 * HOP_PRICE;
@@ -30,8 +31,6 @@ const OVERDUE_HALF_LIFE: HalfLife = HalfLife(23);
 const HARM: Cost = 20 * HOP_PRICE;
 /// The same for a refusal, which may be a lie about who refused, or the end of a false route.
 const REFUSAL_HARM: Cost = 2 * HOP_PRICE;
-/// The same for a delivery that was far slower than usual.
-const SLOW_HARM: Cost = 4 * HOP_PRICE;
 /// By the number of strikes: about 1, 4, 17, 67 and 268 seconds.
 const HARM_HALF_LIVES: [HalfLife; 5] = [HalfLife(20), HalfLife(22), HalfLife(24), HalfLife(26), HalfLife(28)];
 const MAX_STRIKES: u8 = HARM_HALF_LIVES.len() as u8 - 1;
@@ -44,7 +43,7 @@ const MIN_TOLL: Cost = HOP_PRICE / 8;
 const PROVEN: u8 = 32;
 /// Prices move while a packet travels, so a smaller shortfall is nobody's fault.
 const FAIR_SHORTFALL: Ppm = Ppm(1_000);
-/// A delivery is slow if it took this long, and eight times as long as usual.
+/// A wait is a stall if it has lasted this long, and eight times as long as usual.
 const SLOW: Duration = Duration::from_millis(500);
 /// A try is overdue after this long, and three times as long as usual. Being wrong about that costs only a probe.
 const MIN_PATIENCE: Duration = Duration::from_millis(150);
@@ -61,6 +60,11 @@ pub(super) struct Reputation {
     usual_delay: Option<Duration>,
     /// How long recent deliveries that were thought overdue took. It fades with each one that is prompt.
     late_delay: Duration,
+    usual: Usual,
+    /// The node through which money is latest.
+    slowest: Option<NodeIndex>,
+    /// Of the paths that keep off that node. If they are late too the mesh is crowded, and detours only add to that.
+    common: Lateness,
     wary_until: Time,
     suspects: usize,
 }
@@ -69,6 +73,7 @@ pub(super) struct Reputation {
 struct Record {
     refusals: Fading,
     overdue: Fading,
+    lateness: Lateness,
     /// Refusals on the links that leave this node.
     links: Vec<(NodeIndex, Fading)>,
     harm: Fading,
@@ -142,7 +147,7 @@ impl Record {
     fn blame(&mut self, now: Time, harm: Cost, percent: Cost) {
         self.harm.change(now, self.half_life(), |before| before + harm * percent * percent / 10_000);
         self.deliveries -= (Cost::from(self.deliveries) * percent).div_ceil(100) as u8;
-        if harm > SLOW_HARM && percent >= 25 && self.struck.is_none_or(|at| at + STRIKE_GAP <= now) {
+        if harm > 2 * REFUSAL_HARM && percent >= 25 && self.struck.is_none_or(|at| at + STRIKE_GAP <= now) {
             (self.strikes, self.struck) = ((self.strikes + 1).min(MAX_STRIKES), Some(now));
         }
     }
@@ -155,7 +160,7 @@ impl Reputation {
         let mut records: Vec<_> = new.nodes().iter().map(|node| take(node.id)).collect();
         records.iter_mut().flatten().for_each(|record| record.links.clear());
         let suspects = records.iter().flatten().filter(|record| record.suspected.is_some()).count();
-        Self { records, suspects, ..self }
+        Self { records, suspects, slowest: None, ..self }
     }
 
     /// The toll for leaving `from` on its link to `to`.
@@ -165,6 +170,7 @@ impl Reputation {
         let link = record.links.iter().find(|(peer, _)| *peer == to);
         let toll = record.delivered_at.filter(|_| record.suspected.is_none()).map_or(unproven, |_| 0)
             + record.toll(now)
+            + record.lateness.toll(now, self.common)
             + link.map_or(0, |(_, refusals)| refusals.get(now, REFUSAL_HALF_LIFE));
         if toll < MIN_TOLL { 0 } else { toll }
     }
@@ -179,6 +185,10 @@ impl Reputation {
         self.records[node as usize]
             .as_ref()
             .is_some_and(|it| it.harm.get(now, it.half_life()) >= REFUSAL_HARM)
+    }
+
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.common.is_high(now)
     }
 
     pub fn patience(&self) -> Duration {
@@ -234,8 +244,46 @@ impl Reputation {
         }
     }
 
+    /// Money on this path has been away for this long. Each node is charged with as much of the excess as it is
+    /// likely to be its cause, beside the likeliest. So one that is known to be slow spares the others.
+    pub fn time(&mut self, now: Time, nodes: &[NodeIndex], trip: Trip) {
+        let excess_ms = match trip {
+            Trip::Took(took) => self.usual.excess_ms(took),
+            // It is as likely as not to take as long again.
+            Trip::Lasts(so_far) => self.usual.excess_ms(so_far * 2),
+        };
+        if let Trip::Took(took) = trip {
+            self.usual.add(now, took);
+        }
+        // A bundle that a dead receiver sits on counts only once.
+        let is_news = !matches!(trip, Trip::Lasts(so_far) if so_far >= self.patience() * 2);
+        if is_news && self.slowest.is_some_and(|node| !nodes.contains(&node)) {
+            self.common.add(now, excess_ms);
+        }
+        let others = || nodes.iter().copied().filter(|node| *node != nodes[0]);
+        let most = others().map(|node| self.suspicion(now, node)).fold(0.0, f32::max);
+        for node in others() {
+            let lateness = &mut self.record(node).lateness;
+            lateness.add(now, excess_ms * lateness.suspicion(now) / most);
+        }
+        let by_lateness =
+            |a: &NodeIndex, b: &NodeIndex| self.suspicion(now, *a).total_cmp(&self.suspicion(now, *b));
+        self.slowest = others().chain(self.slowest).max_by(by_lateness);
+    }
+
+    fn suspicion(&self, now: Time, node: NodeIndex) -> f32 {
+        self.records[node as usize].as_ref().map(|record| record.lateness).unwrap_or_default().suspicion(now)
+    }
+
+    /// Whether `other` keeps off a node that is about as likely as any to be why the path of `nodes` is late.
+    pub fn goes_round(&self, now: Time, nodes: &[NodeIndex], other: &[NodeIndex]) -> bool {
+        let suspicion = |node: &NodeIndex| self.suspicion(now, *node);
+        let most = nodes.iter().map(suspicion).fold(0.0, f32::max);
+        nodes.iter().any(|node| !other.contains(node) && suspicion(node) * 2.0 >= most)
+    }
+
     fn delivered(&mut self, now: Time, nodes: &[NodeIndex], shortfall: Ppm, took: Duration) {
-        let (slow, sample) = (took > self.slow(), took.min(self.patience() * 2));
+        let sample = took.min(self.patience() * 2);
         // False alarms would send probes and detours into a mesh that is only crowded.
         self.late_delay =
             if took > self.patience() { sample * 3 / 2 } else { self.late_delay * 31 / 32 }.min(self.slow());
@@ -248,8 +296,6 @@ impl Reputation {
         }
         if shortfall > FAIR_SHORTFALL {
             self.share_blame(now, nodes, shortfall.0.saturating_mul(8).min(HARM), |_| 1);
-        } else if slow {
-            self.share_blame(now, nodes, SLOW_HARM, |_| 1);
         } else {
             nodes.iter().skip(1).for_each(|node| self.record(*node).deliver(now));
         }

@@ -2,6 +2,7 @@
 
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::NodeId;
 
 use super::{LaneId, Record, Source};
 use crate::frame::BundleId;
@@ -42,6 +43,8 @@ pub(crate) struct Claim {
     pub lost: Total,
     /// What the next hop never answered, and the hub showed it to have taken. It may not have arrived.
     pub unanswered: Total,
+    /// The receiver, and what the node has paid for overtaken flights that it fulfilled.
+    pub advanced: Option<(NodeId, Total)>,
 }
 
 /// Flights go by their outgoing ids. One that is counted ends in its [`Record::Fulfilled`].
@@ -55,6 +58,10 @@ pub(crate) enum FlightRecord {
     /// What an account's lost flights have cost, until the operator settles it.
     Lost(Name, Method, Total),
     Claim(EntryKey, Name, Method, Claim),
+    /// Its payment, which is to this node, no longer waits for it.
+    Overtaken(BundleId, NodeId),
+    /// This receiver has fulfilled both copies of a piece.
+    TakesBoth(NodeId),
 }
 
 impl FlightRecord {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tallow_ilp::{Code, Fulfill, Reject};
 use tallow_journal::{Context, Position, Urgency};
-use tallow_money::Ppm;
+use tallow_money::{Ppm, Total};
 use tallow_wire::{encode, with_encoded};
 
 use super::flights::State;
@@ -16,7 +16,7 @@ use crate::history::own_account;
 use crate::link::{LinkId, Release};
 use crate::request::{Output, Reply};
 use crate::routes;
-use crate::store::{Fate, FlightRecord, KeptAnswer, Party, Record, Transfer};
+use crate::store::{Fate, FlightRecord, KeptAnswer, Party, Record, Side, Transfer};
 use crate::upstream::Upstream;
 
 type Answer<'a> = Result<Vec<Proof<'a>>, Rejection>;
@@ -136,7 +136,10 @@ impl Switch {
             Downstream::Peer { lane, .. } => parts.books[lane].packets_sent += packets,
         }
         let recorded = flight.next_lane().filter(|_| flight.has_money()).map(|_| id);
-        self.fulfill(cx, parts, passage, (flight.downstream.party(), recorded), proofs);
+        match flight.overtaken {
+            Some(receiver) => self.count_overtaken(cx, parts, (id, &flight), (receiver, proofs[0].data)),
+            None => self.fulfill(cx, parts, passage, (flight.downstream.party(), recorded), proofs),
+        }
         if !flight.is_of_last_run() {
             self.exits.note_fulfill(parts, &flight);
         }
@@ -262,6 +265,11 @@ impl Switch {
 
     /// Moves the counters. Replay comes here too.
     pub(crate) fn count(&mut self, parts: &mut Parts<'_>, transfer: &Transfer) {
+        self.count_from(parts, transfer, None);
+    }
+
+    /// The same with a `payer` in the place of the transfer's own.
+    pub(crate) fn count_from(&mut self, parts: &mut Parts<'_>, transfer: &Transfer, payer: Option<Side>) {
         parts.books.count_earnings(transfer);
         if let Party::Lane(lane) = transfer.from {
             parts.books.count_earned(lane, transfer.taken);
@@ -269,7 +277,7 @@ impl Switch {
         if let Party::Lane(lane) = transfer.to {
             parts.books.count_owed(lane, transfer.given);
         }
-        parts.accounts.post_bundle(parts.books, transfer);
+        parts.accounts.post_bundle(parts.books, transfer, payer);
     }
 
     pub(super) fn abort(
@@ -297,6 +305,15 @@ impl Switch {
             }
         } else if flight.has_money() {
             let durable_at = FlightRecord::Ended(id).append(cx);
+            if flight.overtaken.is_some() {
+                return self.claims.end(
+                    cx,
+                    parts.accounts,
+                    upstream,
+                    (flight.passage.taken.total(), Total::ZERO),
+                    None,
+                );
+            }
             if has_left {
                 return self.reject_after(cx, parts, durable_at, upstream, rejection);
             }

@@ -3,17 +3,22 @@
 //! A customer may be its own receiver, so such a flight stays reserved against its account. A payment's may have been
 //! paid for already, on the receiver's word, and is then not held a second time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Name, Total};
+use tallow_wire::NodeId;
 
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Cause};
+use crate::books::Books;
 use crate::recount::{Checked, Recount, agree};
-use crate::store::{Claim, FlightRecord, Party};
+use crate::store::{Claim, FlightRecord, Party, Side};
 use crate::upstream::Upstream;
 
 type Balance = (Name, Method);
+
+/// Once this many receivers have taken both copies of a piece, all are feared to.
+const MAX_TAKERS: usize = 4_096;
 
 #[derive(Debug, Default)]
 pub(crate) struct Claims {
@@ -22,6 +27,7 @@ pub(crate) struct Claims {
     lost: BTreeMap<Balance, Total>,
     /// The payments that have had a late answer, until they are told.
     news: VecDeque<(EntryKey, Option<LateFulfill>)>,
+    takers: BTreeSet<NodeId>,
 }
 
 /// The attempt that was fulfilled, and the data of its first part.
@@ -45,6 +51,8 @@ pub(crate) struct Unsettled {
     pub lost: Total,
     /// The part of `lost` that a Fulfill has shown to have arrived.
     pub arrived: Total,
+    /// An overtaken flight was fulfilled in time.
+    pub is_advanced: bool,
 }
 
 impl Unsettled {
@@ -55,11 +63,12 @@ impl Unsettled {
 
 impl Entry {
     fn unsettled(&self) -> Unsettled {
-        let Claim { covered, lost, unanswered } = self.claim;
+        let Claim { covered, lost, unanswered, advanced } = self.claim;
         Unsettled {
             overdue: self.overdue.saturating_sub(covered),
             lost: lost + unanswered.saturating_sub(covered.saturating_sub(self.overdue)),
             arrived: lost,
+            is_advanced: advanced.is_some(),
         }
     }
 }
@@ -82,7 +91,7 @@ impl Claims {
         self.news.pop_front()
     }
 
-    /// A flight has become overdue.
+    /// A flight has become overdue, or was overtaken.
     pub(super) fn add(
         &mut self,
         cx: &mut Context<'_>,
@@ -124,13 +133,46 @@ impl Claims {
         self.amend(cx, accounts, payment, |entry| entry.claim.covered += amount);
     }
 
-    /// The payment has ended, and can no longer pay for what it has lost.
-    pub fn hand_over(&mut self, cx: &mut Context<'_>, accounts: &mut Accounts, payment: EntryKey) {
-        if let Some(&entry @ Entry { balance, overdue, claim }) = self.payments.get(&payment) {
-            let rest = Claim { covered: claim.covered.min(overdue), ..Claim::default() };
-            self.amend(cx, accounts, payment, |entry| entry.claim = rest);
-            self.set_lost(cx, accounts, balance, self.lost(balance) + entry.unsettled().lost);
-        }
+    /// The node has paid for an overtaken flight, which is about to end.
+    pub(super) fn note_advance(
+        &mut self,
+        cx: &mut Context<'_>,
+        accounts: &mut Accounts,
+        source: Upstream,
+        (receiver, taken): (NodeId, Total),
+    ) {
+        let Upstream::Payment { key, .. } = source else { unreachable!("only a payment overtakes") };
+        self.amend(cx, accounts, key, |Entry { claim, .. }| {
+            claim.advanced.get_or_insert((receiver, Total::ZERO)).1 += taken
+        });
+    }
+
+    /// The payment has ended, so what it has lost is now its account's. Returns the part of that which the node has
+    /// advanced, and which no lane has lost.
+    pub(super) fn hand_over(
+        &mut self,
+        cx: &mut Context<'_>,
+        accounts: &mut Accounts,
+        payment: EntryKey,
+    ) -> Option<(Balance, Total)> {
+        let entry @ Entry { balance, overdue, claim } = *self.payments.get(&payment)?;
+        let rest = Claim { covered: claim.covered.min(overdue), ..Claim::default() };
+        self.amend(cx, accounts, payment, |entry| entry.claim = rest);
+        self.set_lost(cx, accounts, balance, self.lost(balance) + entry.unsettled().lost);
+        let (receiver, advanced) = claim.advanced.filter(|_| claim.lost > Total::ZERO)?;
+        let ((account, method), amount) = (balance, advanced.min(claim.lost));
+        tracing::warn!(%receiver, %account, %amount, %method, "a receiver took both copies of a piece, and gets no copy again");
+        self.note_takes_both(receiver);
+        FlightRecord::TakesBoth(receiver).append(cx);
+        Some((balance, amount))
+    }
+
+    pub fn takes_both(&self, receiver: NodeId) -> bool {
+        self.takers.len() == MAX_TAKERS || self.takers.contains(&receiver)
+    }
+
+    pub(super) fn note_takes_both(&mut self, receiver: NodeId) {
+        self.takers.extend((!self.takes_both(receiver)).then_some(receiver));
     }
 
     /// How many balances wait for the operator.
@@ -153,6 +195,21 @@ impl Claims {
         }
     }
 
+    /// The account pays for this much of what it has lost.
+    pub fn charge_lost(
+        &mut self,
+        cx: &mut Context<'_>,
+        (accounts, books): (&mut Accounts, &mut Books),
+        balance @ (account, method): Balance,
+        amount: Total,
+    ) {
+        let lost = self.lost(balance);
+        self.set_lost(cx, accounts, balance, lost - amount);
+        let cause = Cause::Packets(lost - self.lost(balance));
+        accounts.post(cx, Side::Customer(account), Side::Equity, (method, amount), cause);
+        books.recover(cx, method, amount);
+    }
+
     fn amend(
         &mut self,
         cx: &mut Context<'_>,
@@ -163,10 +220,11 @@ impl Claims {
         let Some(entry) = self.payments.get_mut(&key) else { return };
         let (before, (account, method)) = (*entry, entry.balance);
         change(entry);
-        let Claim { covered, lost, unanswered } = entry.claim;
+        let Claim { covered, lost, unanswered, advanced } = entry.claim;
         let covered = if entry.overdue == Total::ZERO { covered.min(lost + unanswered) } else { covered };
-        entry.claim =
-            Claim { covered: covered.saturating_sub(lost), lost: lost.saturating_sub(covered), unanswered };
+        let (covered, lost) = (covered.saturating_sub(lost), lost.saturating_sub(covered));
+        let advanced = advanced.filter(|_| lost + entry.overdue > Total::ZERO);
+        entry.claim = Claim { covered, lost, unanswered, advanced };
         let (under_way, old, new) =
             (accounts.under_way_mut(account, method), before.unsettled(), entry.unsettled());
         under_way.overdue = under_way.overdue + new.overdue - old.overdue;
@@ -223,6 +281,8 @@ impl Claims {
         let lost =
             self.lost.iter().map(|(&(account, method), lost)| FlightRecord::Lost(account, method, *lost));
         let claims = self.payments.iter().filter(|(_, entry)| entry.claim != Claim::default());
-        lost.chain(claims.map(|(key, it)| FlightRecord::Claim(*key, it.balance.0, it.balance.1, it.claim)))
+        let takers = self.takers.iter().copied().map(FlightRecord::TakesBoth);
+        lost.chain(takers)
+            .chain(claims.map(|(key, it)| FlightRecord::Claim(*key, it.balance.0, it.balance.1, it.claim)))
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tallow_money::Amount;
-use tallow_wire::{Conn, Time, decode};
+use tallow_wire::{Conn, NodeId, Time, decode};
 
 use super::conditions::Fingerprint;
 use super::previous::{Question, bundle_in};
@@ -63,6 +63,8 @@ pub(super) struct Flight {
     pub frame: Vec<u8>,
     /// The route that this node picked for a client's packet, to learn from its answer.
     pub path: Option<Path>,
+    /// The receiver of its payment, once that no longer waits for it.
+    pub overtaken: Option<NodeId>,
 }
 
 impl Flight {
@@ -87,6 +89,7 @@ impl Flight {
             delivery: None,
             frame: Vec::new(),
             path: None,
+            overtaken: None,
         }
     }
 

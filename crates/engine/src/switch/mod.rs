@@ -22,6 +22,7 @@ mod looks;
 mod marks;
 mod outcome;
 mod overdue;
+mod overtaken;
 mod owed;
 mod parts;
 mod previous;

@@ -100,8 +100,11 @@ impl Switch {
         self.learn(cx, parts, &flight, &rejection);
         let durable_at = FlightRecord::Overdue(id).append(cx);
         self.keep_reject(cx, parts, upstream, &rejection);
+        let is_awaited = flight.overtaken.is_none();
         self.keep_overdue(cx, parts, id, flight);
-        self.reject_after(cx, parts, durable_at, upstream, rejection);
+        if is_awaited {
+            self.reject_after(cx, parts, durable_at, upstream, rejection);
+        }
         if data.is_some() {
             self.hear_late(cx, parts, id, data.as_deref());
         }
@@ -120,6 +123,7 @@ impl Switch {
         parts.books[lane].overdue.add(Load::of(passage.given, 1));
         match passage.pair(flight.downstream) {
             Some(pair) => parts.books.restake(pair, |stakes| stakes.overdue += passage.taken),
+            None if flight.overtaken.take().is_some() => {}
             None => self.claims.add(cx, parts.accounts, passage.upstream, passage.taken.total()),
         }
         self.flights.insert_overdue(

@@ -29,7 +29,7 @@ impl Switch {
             if let Some(pair) = passage.pair(flight.downstream) {
                 sums.relayed.entry(pair.from.0).or_default()[usize::from(is_overdue)] += passage.taken;
             }
-            match (passage.upstream, is_overdue) {
+            match (passage.upstream, is_overdue || flight.overtaken.is_some()) {
                 // A payment's bundles are within what it has reserved.
                 (Upstream::Payment { .. }, false) | (Upstream::Peer { .. }, true) => {}
                 (Upstream::Payment { key, .. }, true) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Position, Urgency};
-use tallow_wire::Conn;
+use tallow_wire::{Conn, NodeId};
 
 use super::conditions::Fingerprint;
 use super::flights::State;
@@ -12,7 +12,7 @@ use super::previous::{Question, shorten};
 use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
 use crate::books::{Books, LaneId};
 use crate::frame::BundleId;
-use crate::store::{Departure, FlightRecord, Record, Source};
+use crate::store::{Departure, FlightRecord, Record, Side, Source};
 use crate::upstream::Upstream;
 
 /// Until the peer asks for the flight.
@@ -23,6 +23,7 @@ const NO_CONN: Conn = Conn(u64::MAX);
 pub(super) struct Replayed {
     departure: Departure,
     is_overdue: bool,
+    overtaken: Option<NodeId>,
 }
 
 impl Flight {
@@ -74,13 +75,17 @@ impl Switch {
     pub(crate) fn replay(&mut self, books: &mut Books, record: FlightRecord) {
         match record {
             FlightRecord::Left(id, departure) => {
-                _ = self.replayed.insert(id, Replayed { departure, is_overdue: false })
+                _ = self.replayed.insert(id, Replayed { departure, is_overdue: false, overtaken: None })
             }
             FlightRecord::Overdue(id) => {
                 let flight = self.replayed.get_mut(&id).expect("it has left");
-                flight.is_overdue = true;
+                (flight.is_overdue, flight.overtaken) = (true, None);
                 flight.departure.question.iter_mut().for_each(shorten);
             }
+            FlightRecord::Overtaken(id, receiver) => {
+                self.replayed.get_mut(&id).expect("it has left").overtaken = Some(receiver)
+            }
+            FlightRecord::TakesBoth(receiver) => self.claims.note_takes_both(receiver),
             FlightRecord::Ended(id) => _ = self.replayed.remove(&id),
             FlightRecord::Blamed(pair, taken) => books.replay_blame(pair, taken),
             FlightRecord::Lost(account, method, taken) => self.claims.replay_lost((account, method), taken),
@@ -90,16 +95,28 @@ impl Switch {
         }
     }
 
+    /// Who pays in its source's place, if this flight is the next to be replayed as fulfilled.
+    pub(crate) fn replayed_payer(&self, id: BundleId) -> Option<Side> {
+        self.replayed.get(&id)?.overtaken.map(|_| Side::Equity)
+    }
+
     pub(crate) fn checkpoint(&self) -> impl Iterator<Item = FlightRecord> {
-        let replayed = self.replayed.iter().map(|(id, it)| (*id, it.departure.clone(), it.is_overdue));
+        let replayed =
+            self.replayed.iter().map(|(id, it)| (*id, it.departure.clone(), it.is_overdue, it.overtaken));
         let live = self.flights.ids(Flight::has_money).into_iter().filter_map(|id| {
             let flight = self.flights.get(id)?;
-            Some((id, flight.departure(flight.next_lane()?), matches!(flight.state, State::Overdue)))
+            Some((
+                id,
+                flight.departure(flight.next_lane()?),
+                matches!(flight.state, State::Overdue),
+                flight.overtaken,
+            ))
         });
-        let flights = replayed.chain(live).flat_map(|(id, departure, is_overdue)| {
+        let flights = replayed.chain(live).flat_map(|(id, departure, is_overdue, overtaken)| {
             [FlightRecord::Left(id, departure)]
                 .into_iter()
                 .chain(is_overdue.then_some(FlightRecord::Overdue(id)))
+                .chain(overtaken.map(|receiver| FlightRecord::Overtaken(id, receiver)))
         });
         flights.chain(self.claims.checkpoint())
     }
@@ -109,7 +126,7 @@ impl Switch {
         let now = cx.now.time;
         self.old_charges = Default::default();
         self.claims.start(parts.accounts);
-        for (id, Replayed { departure, is_overdue }) in std::mem::take(&mut self.replayed) {
+        for (id, Replayed { departure, is_overdue, overtaken }) in std::mem::take(&mut self.replayed) {
             let Departure { source, lane, taken, given, fill, parts: count, weight, is_packet, .. } =
                 departure;
             // No clock says how long the node was down.
@@ -126,9 +143,13 @@ impl Switch {
                 state,
                 life: Duration::from_millis(departure.life_ms.into()),
                 is_packet,
+                overtaken,
                 question: departure.question.map(|prepare| Question { prepare, was_asked: true }.into()),
                 ..Flight::new(passage, downstream, (now, now + wait), Fingerprint(departure.conditions))
             };
+            if overtaken.is_some() {
+                self.claims.add(cx, parts.accounts, passage.upstream, taken.total());
+            }
             if is_overdue {
                 self.keep_overdue(cx, parts, id, flight);
             } else {
@@ -141,7 +162,7 @@ impl Switch {
     /// The bundles that payments still wait for, by their keys and numbers.
     pub(crate) fn payments_flights(&self) -> impl Iterator<Item = ((EntryKey, u32), BundleId)> {
         self.flights.open().filter_map(|(id, flight)| match flight.passage.upstream {
-            Upstream::Payment { key, number, .. } => Some(((key, number), id)),
+            Upstream::Payment { key, number, .. } if flight.overtaken.is_none() => Some(((key, number), id)),
             _ => None,
         })
     }

@@ -37,7 +37,7 @@ use self::ambush::{Ambush, Ambusher, ambushes};
 use self::asking::Asker;
 use self::connector::Connector;
 pub use self::connector::Taking;
-use self::deny::Denier;
+pub use self::deny::Denier;
 use self::holds::{CaptureAll, NeverFund};
 pub use self::in_turn::InTurn;
 use self::many_makers::ManyMakers;

@@ -26,10 +26,11 @@ const KINDS: [&str; 23] = [
     "price-jump", "short", "hostile", "hostile",
 ];
 #[rustfmt::skip]
-const ACTS: [&str; 23] = [
+const ACTS: [&str; 24] = [
     "capture-all", "never-fund", "overspend", "fulfil-late", "fulfil-twice", "bad-preimage", "stall", "jam",
     "squeeze", "skim", "dust", "replay", "reconnect-storm", "garbage", "stale-prices", "forged-prices",
     "lying-prices", "false-routes", "false-open", "never-forget", "recant", "pose-as-previous", "false-marks",
+    "stall-money",
 ];
 
 /// A scenario file, and the machines that it runs on.

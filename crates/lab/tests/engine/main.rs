@@ -9,6 +9,7 @@ mod binding;
 mod blame;
 mod bursts;
 mod choices;
+mod copies;
 mod crowding;
 mod dust;
 mod endings;

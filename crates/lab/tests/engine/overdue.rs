@@ -19,19 +19,19 @@ fn balance(rig: &mut Rig) -> BalanceView {
 }
 
 /// What is reserved, and the overdue and lost parts of that, in whole units.
-fn reserved(rig: &mut Rig) -> [u128; 3] {
+pub fn reserved(rig: &mut Rig) -> [u128; 3] {
     let BalanceView { reserved, overdue, lost, .. } = balance(rig);
     [reserved, overdue, lost].map(|sum| sum.0 / Total::whole(1).0)
 }
 
-fn restart(rig: &mut Rig, node: usize) {
+pub fn restart(rig: &mut Rig, node: usize) {
     rig.kill(Process::Node(node), Disk::UnsyncedLost);
     rig.heal(Process::Node(node));
     rig.run(SECOND);
 }
 
 /// It hears and acts, but nothing that it says arrives.
-fn mute(rig: &mut Rig, node: usize) {
+pub fn mute(rig: &mut Rig, node: usize) {
     rig.mesh.set_condition(Process::Node(node), Condition { mute: true, ..Condition::default() });
 }
 
@@ -127,7 +127,7 @@ fn a_clients_late_packet_stays_reserved_until_the_operator_settles_it() {
 }
 
 /// Node 0's customer has just `whole` units, and node 1 is its cheaper way to node 3.
-fn with_only(whole: u64, retry_allowance: Total) -> Rig {
+pub fn with_only(whole: u64, retry_allowance: Total) -> Rig {
     let mut layout = Rig::diamond();
     layout.settings[2].fee_ppm = Ppm(1_000);
     let terms = Account { retry_allowance, ..layout.settings[0].accounts[&customer()].clone() };

@@ -20,6 +20,7 @@ const MUST_HAPPEN: &[&str] = &[
     "packets paid by the operator",
     "doubts charged",
     "payments in crowds",
+    "second copies",
     "payments of invoices over STREAM",
     "keys used",
     "atomic payments gathered",

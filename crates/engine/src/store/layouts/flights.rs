@@ -28,6 +28,7 @@ layout!(
         covered: Total,
         lost: Total,
         unanswered: Total,
+        advanced: Option<(NodeId, Total)>,
     }
 );
 layout!(enum FlightRecord {
@@ -37,4 +38,6 @@ layout!(enum FlightRecord {
     3 => Blamed(pair: Pair, taken: Total),
     4 => Lost(account: Name, method: Method, taken: Total),
     5 => Claim(payment: EntryKey, account: Name, method: Method, claim: Claim),
+    16 => Overtaken(id: BundleId, receiver: NodeId),
+    17 => TakesBoth(receiver: NodeId),
 });

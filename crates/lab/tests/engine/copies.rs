@@ -1,0 +1,109 @@
+//! A late piece gets a second copy on another route, while the account has the money for both.
+
+use std::sync::Arc;
+
+use tallow_engine::frame::Frame;
+use tallow_engine::{Minimum, Mode, Order, PaymentState};
+use tallow_lab::hostile::{Denier, Part};
+use tallow_lab::plan::Process;
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::{Amount, Ppm, Total};
+
+use crate::overdue::{mute, reserved, restart, with_only};
+use crate::support::*;
+
+/// Node 1 is node 0's cheaper way to node 3.
+fn start(mut layout: Layout) -> Rig {
+    layout.settings[2].fee_ppm = Ppm(1_000);
+    layout.start(1)
+}
+
+fn whole(rig: &mut Rig) -> Order {
+    Order { mode: Mode::Whole, ..rig.order(3, units(100)) }
+}
+
+/// Node 1 passes the piece on, and is then not heard. Gives whether the payment is complete a second later.
+fn pay_past_mute_relay(rig: &mut Rig, order: Order) -> bool {
+    let (before, ticket) = (rig.tally(1, 3).heard, rig.begin(0, order));
+    rig.run_until(|rig| rig.tally(1, 3).heard > before);
+    mute(rig, 1);
+    rig.run(SECOND);
+    rig.reply(ticket).is_some() && rig.payment(ticket).state == PaymentState::Complete
+}
+
+fn assert_at_rest(rig: &mut Rig) {
+    assert_eq!(reserved(rig), [0; 3]);
+    for relay in [1, 2] {
+        assert_eq!([drift(rig, 0, relay), rig.lane(relay, 3).loss], [Total::ZERO; 2]);
+    }
+    assert_eq!(rig.halts, []);
+}
+
+#[test]
+fn a_relay_that_stalls_only_money_holds_one_payment_up_for_under_a_second_and_no_other() {
+    let stalls = || Tamper(|frame| !matches!(frame, Frame::Prepare(it) if it.value() != Ok(Amount::ZERO)));
+    let mut rig = start(Rig::diamond().layer(1, stalls));
+    let began = rig.mesh.now();
+    let attempts = [0; 3].map(|_| rig.pay(0, 3, units(100)).attempts);
+    assert!(rig.mesh.now().since(began) < SECOND);
+    assert_eq!((attempts, reserved(&mut rig)), ([2, 1, 1], [100, 100, 0]));
+    rig.run(SECOND * 10);
+    assert_eq!(gain(&mut rig, 0), -i128::from(units(300).0));
+    assert_at_rest(&mut rig);
+}
+
+#[test]
+fn a_copy_needs_the_balance_for_both() {
+    for (funds, allowance, is_copied) in [(199, 0, false), (100, 100, false), (200, 0, true)] {
+        let mut rig = with_only(funds, Total::whole(allowance));
+        pause(&mut rig, 1);
+        let order = whole(&mut rig);
+        let ticket = rig.begin(0, order);
+        rig.run(SECOND * 3);
+        assert_eq!(rig.reply(ticket).is_some(), is_copied, "{funds}, {allowance}");
+    }
+}
+
+#[test]
+fn a_first_copy_that_did_arrive_is_paid_for_once_and_costs_no_lane_anything() {
+    for restarts in [false, true] {
+        let mut rig = start(Rig::diamond());
+        let order = whole(&mut rig);
+        assert!(pay_past_mute_relay(&mut rig, order));
+        if restarts {
+            restart(&mut rig, 0);
+        }
+        rig.heal(Process::Node(1));
+        rig.run(SECOND * 10);
+        restart(&mut rig, 0);
+        assert_eq!(
+            (gain(&mut rig, 0), rig.lane(0, 1).counters.owed),
+            (-i128::from(units(100).0), Total::whole(100))
+        );
+        assert!(gain(&mut rig, 3) <= units(100).0.into());
+        assert_at_rest(&mut rig);
+    }
+}
+
+#[test]
+fn a_receiver_that_fulfils_both_costs_the_node_nothing_and_gets_no_copy_again() {
+    let layout = Rig::diamond();
+    let (key, settings) = (Rig::secret_key(Process::Node(3)), layout.settings[3].clone());
+    let mut rig = start(layout.layer(3, move || {
+        let (brief, notes) = Default::default();
+        Denier::new(&Part { key: &key, settings: &settings, brief: &brief, cue: Arc::new(|_| true), notes })
+    }));
+    for is_copied in [true, false] {
+        let order = Order { minimum: Minimum::Exact(Total::whole(40)), ..whole(&mut rig) };
+        let before = rig.balance(0);
+        assert_eq!(pay_past_mute_relay(&mut rig, order), is_copied);
+        rig.heal(Process::Node(1));
+        rig.run(SECOND * 10);
+        restart(&mut rig, 0);
+        rig.run(SECOND * 60);
+        assert_eq!((before - rig.balance(0)).0 / Total::whole(40).0, 1 + u128::from(is_copied));
+        let owed = rig.lane(0, 1).counters.owed + rig.lane(0, 2).counters.owed;
+        assert_eq!(Rig::FUNDS - rig.balance(0), owed, "every Fulfill is charged");
+        assert_at_rest(&mut rig);
+    }
+}
