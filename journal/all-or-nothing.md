@@ -79,3 +79,21 @@ These are three seeds of the simulator, with every link, mirror and hub 10 to 20
 | 50,000 | 12.2 to 12.7 s | 12.4 to 12.6 s | 34.2 to 34.3 s | 12.7 to 13.0 s |
 
 The 34 s were past the default timeout, so a payment that was going well would have come back at the operator's cost. An atomic payment's timeout now counts from its last piece.
+
+## What plain payments pay for it
+
+`valgrind --tool=cachegrind` counted the instructions of `tallow sim scenarios/one-sender.toml` for 4 s at 4,000 payments a second, in `release` builds. That is the whole network and the simulator, and one run each, since a run replays exactly.
+
+| Build | Instructions | More for each payment, over all nodes |
+|---|---|---|
+| With notes and origins only | 21,326 million | |
+| With atomic payments and firm quotes | 21,388 million | 3,900 |
+| Without a look at their timers while there are none | 21,375 million | 3,000 |
+
+That is 0.23%, or 1.4% of what the engine's own functions take. A plain payment sends no more bytes and makes no more records. Its rows are a few bytes longer.
+
+## What is left
+
+- Each payment checks the makers' room by itself. Several large ones that begin together can all fall short, and each then costs a round trip.
+- A return states its minimum, so a relay or maker on its way can take up to the cover. The budget bounds that.
+- A customer can use up the budget for nothing, by cancelling large payments midway. The notice `budget_low` tells the operator.
