@@ -50,7 +50,7 @@ pub struct Shape {
     #[arg(long, default_value_t = 6)]
     packets: u64,
     /// Small enough that no customer needs more money, and too large for the receivers to ration as dust
-    #[arg(long, default_value_t = 0.001)]
+    #[arg(long, default_value_t = 0.002)]
     packet_usd: f64,
     /// Payments in flight from each sender
     #[arg(long, default_value_t = 24)]
