@@ -14,6 +14,27 @@
 | Can a sender cancel what screening holds? | No. It could otherwise take back what the operator must freeze | |
 | How is a payment's route stored? | Times as differences, and methods only where they change: about 14 bytes, and 17 for each relay | The layout of refused tries, with full dates and methods |
 
+## Cost
+
+`one-eighth.toml` was cut to 117 nodes and 8 s, on 10 cores of a busy machine. A remittance's latency includes its check and its quote.
+
+| Traffic | Packets a second | Complete | p50 | p99 | CPU of the mesh for a payment |
+|---|---|---|---|---|---|
+| Plain | 30,000 | 100% | 49 ms | 110 ms | 2,209 µs |
+| Plain | 100,000 | 100% | 45 ms | 88 ms | 833 µs |
+| Plain | 340,000 | 100% | 58 ms | 168 ms | 405 µs |
+| Plain | 440,000 | 99.65% | 86 ms | 315 ms | 312 µs |
+| Remittances | 15,000 | 100% | 121 ms | 328 ms | 5,420 µs |
+| Remittances | 48,000 | 100% | 118 ms | 279 ms | 2,647 µs |
+| Remittances | 80,000 | 100% | 311 ms | 2,015 ms | 1,878 µs |
+| Remittances | 110,000 | 100% | 373 ms | 3,342 ms | 1,357 µs |
+
+**The goal, 70% of the highest passing rate, is missed.** No rate met the scenario's p99 of 250 ms. Two runs at 30,000 had a p99 of 2.4 s, which is not explained.
+The profile is flat, and led by the kernel's wake-ups. A remittance crosses the mesh three times, and takes three HTTP requests of its own, each with a commit.
+Batches of quotes and of payouts are the next thing to try.
+
+Plain payments at 160,000 packets a second cost 633, 648 and 647 µs before any of this work, and 689, 637 and 616 µs after it, in alternating runs.
+
 ## What failed
 
 - To save a record, a status that changed within a second kept its journalled date, but not its date in memory. The world's replay check stopped 48 of 140 seeds.
