@@ -109,6 +109,9 @@ impl Node {
             self.gate.hold(durable_at, Held::Announcement(Box::new((sequence, profile))));
         }
         self.routes.poll(cx.now, &mut |peer, bytes| self.links.send_to(cx, peer, &Frame::Gossip(bytes)));
+        for node in self.routes.take_answered() {
+            self.with_payments(|payments, host| payments.on_fetched(cx, host, node, true));
+        }
     }
 
     pub(super) fn poll_prices(&mut self, cx: &mut Context<'_>) {

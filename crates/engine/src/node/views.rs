@@ -19,6 +19,11 @@ const ACCOUNTS_PAGE: usize = 1_000;
 const FETCHED_MAKERS: usize = 3;
 
 impl Node {
+    /// What its searches for routes have cost so far.
+    pub fn edges_searched(&self) -> u64 {
+        self.routes.edges_searched()
+    }
+
     /// It may show what is not yet durable.
     /// The hubs of which one must answer before customers are served, since the books may have gone back.
     pub fn awaited_hubs(&self) -> Vec<Name> {

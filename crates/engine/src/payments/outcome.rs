@@ -233,7 +233,10 @@ impl Sending {
 
     /// Any hop may be lying, so no Reject is final: each only steers the next attempt.
     fn refused(&mut self, now: Time, attempt: &Attempt, path: Option<Path>, rejection: &Rejection) {
-        self.set_back(now, path, rejection);
+        // A full lane soon has room again, and a far detour is mostly thinner still. So at first only its toll steers.
+        let is_full = matches!(lesson(rejection), routes::Outcome::Refused { kind: Refusal::Full, .. });
+        self.log_attempt(now, path.as_ref(), Some(rejection));
+        self.set_back_unlogged(now, path.filter(|_| !is_full || self.setbacks > PROMPT_RETRIES), rejection);
         if attempt.value == Amount::ZERO {
             return;
         }

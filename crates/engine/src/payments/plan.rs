@@ -17,7 +17,7 @@ use crate::books::{Books, Full, Lane, LaneId, Load};
 use crate::frame::{MAX_PARTS, Rejection};
 use crate::link::Links;
 use crate::prices::{self, Prices, QuoteError, Quoted};
-use crate::routes::{Demand, NoRoute, Outcome, Path, Reach, Refusal, Routes, Step, Want};
+use crate::routes::{Demand, Fit, NoRoute, Outcome, Path, Reach, Refusal, Routes, Step, Want};
 use crate::settings::{Limits, Settings};
 use crate::store::Party;
 use crate::switch::{Parts, Switch, largest_bundle, lesson};
@@ -100,7 +100,7 @@ pub(super) struct Plan {
 }
 
 pub(super) enum Stuck {
-    /// This maker's snapshot has been asked for.
+    /// This maker's snapshot has been asked for. Without a path, it is the receiver, and the way to it has.
     Unpriced(NodeId, Path),
     /// It is worth trying again.
     ForNow(Rejection),
@@ -201,20 +201,19 @@ impl Host<'_> {
         }
         let (version, boards) = surveyor.prices.recent_boards(cx.now);
         routes.rank_makers(cx.now, version, boards);
-        // That may have rebuilt the graph.
-        (surveyor.reach, surveyor.usable_makers) = (routes.reach(), BTreeMap::new());
         let demand = shipment.demand();
         let (mut best, mut best_path): (Option<Result<Plan, Stuck>>, _) = (None, Path::default());
-        let found = routes.find_for(cx.now, &shipment.want, demand, &mut |path| {
+        let found = routes.find_fitting(cx.now, &shipment.want, demand, &mut |path| {
             let fitted = surveyor.fit(path, shipment);
             let settles = matches!(fitted, Ok(_) | Err(Stuck::Unpriced(..)));
             // The cheapest path's reason is the one to give, unless another path is only busy.
             let busy =
                 matches!(best, Some(Err(Stuck::ForGood(_)))) && !matches!(fitted, Err(Stuck::ForGood(_)));
+            let is_full = matches!(fitted, Err(Stuck::AtFirstLane(_, Some(_), _)));
             if settles || busy || best.is_none() {
                 (best, best_path) = (Some(fitted), path.clone());
             }
-            settles
+            if is_full { Fit::FirstLaneFull } else { settles.into() }
         });
         if let Some(Err(Stuck::AtFirstLane(value, Some(full), _))) = &best
             && let Some(plan) = surveyor.cut_to_room(&best_path, shipment, *value, **full)
@@ -246,11 +245,15 @@ impl Host<'_> {
         for (path, by) in surveyor.off_market {
             routes.report_bundle(cx.now, &path, Outcome::Refused { by, kind: Refusal::Price });
         }
-        best.unwrap_or_else(|| Err(self.no_route(cx, found.err().unwrap_or(NoRoute::Refused))))
+        best.unwrap_or_else(|| {
+            Err(self.no_route(cx, shipment.want.to, found.err().unwrap_or(NoRoute::Refused)))
+        })
     }
 
-    fn no_route(&self, cx: &Context<'_>, why: NoRoute) -> Stuck {
-        if self.switch.is_final(cx, &self.parts, why) {
+    fn no_route(&self, cx: &Context<'_>, to: NodeId, why: NoRoute) -> Stuck {
+        if why == NoRoute::Asked {
+            Stuck::Unpriced(to, Path::default())
+        } else if self.switch.is_final(cx, &self.parts, why) {
             Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))
         } else if self.parts.settings.relays.allows_all() {
             Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, why.to_string()))

@@ -3,14 +3,14 @@
 //! The signature is checked when something first depends on it, not on arrival. A node uses a small part
 //! of its table, and checking all of it would be most of the cost of a start.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tallow_wire::{
     ExchangeKey, Malformed, NodeId, PublicKey, SecretKey, Signature, decode, encode_into, sha256,
 };
 
-use super::terms::Terms;
+use super::terms::{Lanes, Terms};
 use super::{NodeInfo, Profile};
 
 const VERSION: u8 = 2;
@@ -45,8 +45,9 @@ struct Body<'a> {
 pub(super) struct Announcement {
     pub node: NodeId,
     pub hash: [u8; 16],
+    pub methods: u8,
     sequence: u64,
-    bytes: Box<[u8]>,
+    bytes: Arc<[u8]>,
     genuine: OnceLock<bool>,
 }
 
@@ -75,6 +76,7 @@ impl Announcement {
         Ok(Self {
             node: body.key.node_id(),
             hash: *sha256(bytes).first_chunk().expect("SHA-256 is 32 bytes"),
+            methods: body.terms.methods.len() as u8,
             sequence: body.sequence,
             bytes: bytes.into(),
             genuine: OnceLock::new(),
@@ -91,6 +93,12 @@ impl Announcement {
 
     pub fn terms(&self) -> Terms<'_> {
         self.body().terms
+    }
+
+    pub fn terms_and_lanes(&self) -> (Terms<'_>, Lanes) {
+        let terms = self.terms();
+        let lanes = Lanes::within(&self.bytes, &terms);
+        (terms, lanes)
     }
 
     /// The hash decides between twins, so that every node keeps the same one.

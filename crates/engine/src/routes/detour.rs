@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashSet;
 
 use super::Path;
+use super::cost::{Cost, HOP_PRICE};
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
 use super::room::NO_FIT;
-use super::tree::{Cost, HOP_PRICE};
 
 /// A path goes this far out of its way to keep off one node or lane that was tried.
 const DETOUR: Cost = 3 * HOP_PRICE;
@@ -30,6 +30,8 @@ pub(super) struct Detour {
     edges: FxHashSet<(VertexIndex, VertexIndex)>,
     /// Where the first lanes lead that are kept off before all else.
     pub barred: Vec<VertexIndex>,
+    /// Where those lead that have no room.
+    full: Vec<VertexIndex>,
     /// The nodes that converted on the paths tried.
     makers: BTreeSet<NodeIndex>,
     /// For each turn so far, those of them whose conversions were kept off. The last holds.
@@ -46,6 +48,7 @@ impl Detour {
         self.first_lanes.clear();
         self.edges.clear();
         self.barred.clear();
+        self.full.clear();
         self.makers.clear();
         self.maker_turns.clear();
         (self.ends, self.is_wide) = (ends, false);
@@ -69,6 +72,19 @@ impl Detour {
             self.visits[node as usize] = self.visits[node as usize].saturating_add(1);
             self.visited.push(node);
         }
+    }
+
+    /// The first lane of `hops` has no room. Returns whether the source has another.
+    pub fn close_first_lane(&mut self, graph: &Graph, hops: &[Hop]) -> bool {
+        self.full.extend(hops.first().map(|first| first.to));
+        let ports = graph.conversions(self.ends[0]).chain([self.ends[0]]);
+        ports
+            .flat_map(|port| graph.hops_from(port))
+            .any(|hop| graph.is_lane(hop) && !self.full.contains(&hop.to))
+    }
+
+    pub fn begins_full(&self, hops: &[Hop]) -> bool {
+        hops.first().is_some_and(|first| self.full.contains(&first.to))
     }
 
     fn note_conversion(&mut self, graph: &Graph, from: VertexIndex, to: VertexIndex) {
@@ -97,6 +113,9 @@ impl Detour {
     }
 
     pub fn toll(&self, graph: &Graph, home: NodeIndex, hop: Hop) -> Cost {
+        if graph.owner(hop.from) == home && self.full.contains(&hop.to) {
+            return 2 * LAST_RESORT;
+        }
         if graph.owner(hop.from) == home && self.barred.contains(&hop.to) {
             return LAST_RESORT;
         }

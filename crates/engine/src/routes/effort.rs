@@ -1,8 +1,8 @@
 //! How much searching a node may do, counted in edges looked at.
 //!
-//! When an outage leaves no path, or every hop is busy, every node's every retry would search the whole graph, just
-//! when the machines have least to spare. So a node gets under a hundredth of a core for nothing, and earns the rest
-//! by delivering. While its tries meet busy hops it gets far less. Beyond that it offers only its trees' branches.
+//! When an outage leaves no path, or every hop is busy, every node's every retry would search again, just when the
+//! machines have least to spare. So a node gets under a hundredth of a core for nothing, and earns the rest by
+//! delivering. While its tries meet busy hops it gets far less. Beyond that it offers only the paths that it remembers.
 
 use tallow_wire::{Budget, Time};
 
@@ -10,28 +10,39 @@ use crate::allowance::Allowance;
 
 /// A payment that has tried more paths than this is probably hopeless, and each of its searches costs more.
 const FEW_PATHS: usize = 2;
-const FREE_AT_ONCE: u32 = 250_000;
 const MAX_EARNED: u32 = 2_000_000;
-/// By [`Need`]: the edges that are free each second, and those that a delivery earns. A second choice takes about
-/// a thousand among 3,000 nodes.
-const RATES: [(u32, u32); 3] = [(5_000, 100), (100_000, 300), (10_000, 50)];
+/// By [`Need`]: the edges that are free each second and at once, and those that a delivery earns. A search takes
+/// about a thousand among 3,000 nodes.
+const RATES: [(u32, u32, u32); 5] = [
+    (5_000, 250_000, 100),
+    (100_000, 250_000, 600),
+    (10_000, 250_000, 50),
+    (2_000_000, 16_000_000, 1_000),
+    (1_000_000, 250_000, 1_000),
+];
 /// While every try meets a busy hop, an edge counts this many times.
 const BUSY_PRICE: u32 = 64;
 /// About how many of the last tries that is judged by.
 const RECENT: u32 = 16;
 
-/// Why a tree's branch will not do. Each has a quota of its own, so that hopeless payments and bargain hunting
+/// Why no remembered path will do. Each has a quota of its own, so that hopeless payments and bargain hunting
 /// leave the others able to go round what is broken.
 #[derive(Clone, Copy)]
 pub(super) enum Need {
-    /// It would do, but another path may be a little better.
+    /// One would do, but another path may be a little better.
     Improve,
     Reroute,
     Persist,
+    /// None is known. It happens once for each receiver, so only a flood of invented ones uses this up.
+    Begin,
+    /// It is no search, but a look at the other paths that are remembered.
+    Recall,
 }
 
 pub(super) struct Effort {
-    quotas: [Quota; 3],
+    quotas: [Quota; 5],
+    /// All the edges looked at so far.
+    pub spent: u64,
     /// What an edge counts beyond once, in parts of [`RECENT`].
     surcharge: u32,
 }
@@ -50,15 +61,15 @@ impl Need {
 
 impl Effort {
     pub fn new() -> Self {
-        let quota = |(free, _)| Quota {
-            edges: Allowance::new(Budget::new(free, FREE_AT_ONCE), 1, MAX_EARNED),
+        let quota = |(free, at_once, _)| Quota {
+            edges: Allowance::new(Budget::new(free, at_once), 1, MAX_EARNED),
             unpaid: 0,
         };
-        Self { quotas: RATES.map(quota), surcharge: 0 }
+        Self { quotas: RATES.map(quota), spent: 0, surcharge: 0 }
     }
 
     pub fn earn(&mut self) {
-        self.quotas.iter_mut().zip(RATES).for_each(|(quota, (_, earned))| quota.edges.earn(earned));
+        self.quotas.iter_mut().zip(RATES).for_each(|(quota, (.., earned))| quota.edges.earn(earned));
     }
 
     /// A try has ended, and did or did not meet a busy hop.
@@ -73,8 +84,10 @@ impl Effort {
     }
 
     pub fn spend(&mut self, need: Need, edges: usize) {
-        let counted = edges * (RECENT + self.surcharge) as usize / RECENT as usize;
-        self.quotas[need as usize].unpaid = counted.min(FREE_AT_ONCE as usize) as u32;
+        let surcharge = if matches!(need, Need::Begin | Need::Recall) { 0 } else { self.surcharge };
+        let counted = edges * (RECENT + surcharge) as usize / RECENT as usize;
+        self.quotas[need as usize].unpaid = counted.min(RATES[need as usize].1 as usize) as u32;
+        self.spent += edges as u64;
     }
 }
 

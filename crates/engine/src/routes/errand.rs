@@ -1,8 +1,8 @@
 //! The way for a bundle that is worth nothing. Any node passes one from any lane to any other, so it needs no maker.
 
 use super::MAX_PATH_STEPS;
+use super::cost::{HOP_PRICE, Queue, Tolls, UNREACHED, add};
 use super::graph::{Graph, Hop, NodeIndex};
-use super::tree::{HOP_PRICE, Queue, Tolls, UNREACHED, add};
 
 /// Dijkstra's search over nodes. Returns the lanes, and the number of edges looked at.
 pub(super) fn cheapest(

@@ -1,23 +1,24 @@
 //! Offers paths to a payment, within a bounded share of the node's time.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallow_money::Amount;
 use tallow_wire::{Budget, NodeId, Time};
 
+use super::cost::{Cost, HOP_PRICE, Journey, UNREACHED, add};
 use super::detour::{Detour, LAST_RESORT};
 use super::effort::{Effort, Need};
-use super::forest::{Age, Forest, SizeClass};
-use super::graph::{Hop, NodeIndex, VertexIndex};
+use super::graph::{Graph, Hop, NodeIndex};
+use super::memory::Memory;
 use super::room::{self, Demand};
 use super::search::Search;
 use super::shunned::Shunned;
-use super::survey::Survey;
+use super::survey::{SLICE, Survey};
 use super::table::Table;
-use super::tree::{Cost, HOP_PRICE, add};
 use super::view::View;
-use super::{NoRoute, Outcome, Path, Reach, Refusal, Want, errand, makers};
+use super::{Fit, NoRoute, Outcome, Path, Reach, Refusal, Want, errand, makers};
 use crate::prices::Board;
 
 /// The most paths that one call offers to its caller.
@@ -26,15 +27,9 @@ const MAX_OFFERS: usize = 8;
 const WIDENINGS: usize = 2;
 /// A payment that has failed on this many paths has nothing more to hope for nearby.
 const MANY_PATHS: usize = 8;
-/// While paths are being found, a table that keeps changing is rebuilt into a graph only this often.
-const REBUILD_GAP_S: u32 = 4;
-const PROMPT_REBUILDS: u32 = 3;
-/// When an old graph has no path it is rebuilt sooner, at up to this many nodes a second.
-const REBUILT_PER_SECOND: u32 = 4_096;
-const REBUILT_AT_ONCE: u32 = 16_384;
-/// A tree's branch is taken without a search if it has become no dearer than this.
+/// A remembered path is taken without a search if it costs no more than this above the least that any could.
 const SLACK: Cost = HOP_PRICE;
-/// A branch that has become dearer by less than this is only worth a search if there is time to spare.
+/// One that costs less than this above the usual is only worth a search if there is time to spare.
 const TOLERABLE: Cost = 4 * HOP_PRICE;
 /// In boards read. A node that uses every maker gets news of them far more often than it is worth ranking them.
 const RANKED_AT_ONCE: u32 = 200;
@@ -44,11 +39,11 @@ pub(super) struct Finder {
     home: NodeId,
     linked: BTreeSet<NodeId>,
     view: View,
-    /// The next view, while it is being built.
-    survey: Option<Survey>,
-    routine_rebuilds: Budget,
-    urgent_rebuilds: Budget,
-    forest: Forest,
+    /// The next graph, while it is being built. Only a pruned table or a wasteful graph needs one.
+    survey: Option<(Survey, Graph)>,
+    /// The lanes that this round may still put into a graph.
+    work: usize,
+    memory: Memory,
     search: Search,
     effort: Effort,
     detour: Detour,
@@ -65,8 +60,7 @@ pub(super) struct Finder {
 /// What one call looks for.
 #[derive(Clone, Copy)]
 struct Goal {
-    source: VertexIndex,
-    target: VertexIndex,
+    journey: Journey,
     amount: f32,
     divisible: bool,
     /// It is for a probe, a closing or a client's packet.
@@ -75,18 +69,15 @@ struct Goal {
 
 impl Finder {
     pub fn new(home: NodeId) -> Self {
-        let (linked, view, survey, forest, search, detour) = Default::default();
-        let routine_rebuilds = Budget::new(1, PROMPT_REBUILDS * REBUILD_GAP_S);
-        let urgent_rebuilds = Budget::new(REBUILT_PER_SECOND, REBUILT_AT_ONCE);
+        let (linked, view, survey, memory, search, detour) = Default::default();
         let effort = Effort::new();
         Self {
             home,
             linked,
             view,
             survey,
-            routine_rebuilds,
-            urgent_rebuilds,
-            forest,
+            work: SLICE,
+            memory,
             search,
             effort,
             detour,
@@ -199,7 +190,7 @@ impl Finder {
         version: u64,
         boards: impl Iterator<Item = (NodeId, &'a Board)>,
     ) {
-        self.refresh(now, table);
+        self.follow(table);
         if self.ranked_by == Some(version) || !self.ranking.take(now, self.boards_read) {
             return;
         }
@@ -223,33 +214,20 @@ impl Finder {
         }
     }
 
-    /// A table that `is_filling` is not worth a graph yet, beyond the routine ones.
     pub fn find(
         &mut self,
         now: Time,
         table: &Table,
-        is_filling: bool,
         want: &Want<'_>,
         demand: Demand,
-        usable: &mut dyn FnMut(&Path) -> bool,
+        fit: &mut dyn FnMut(&Path) -> Fit,
     ) -> Result<Path, NoRoute> {
         if want.to == self.home && want.from == want.to_method {
-            return Some(Path::default()).filter(|path| usable(path)).ok_or(NoRoute::Refused);
+            return Some(Path::default()).filter(|path| fit(path) == Fit::Taken).ok_or(NoRoute::Refused);
         }
-        self.refresh(now, table);
-        let found = self.offer(now, want, demand, usable);
-        if found.is_ok() || self.view.head == table.head() {
-            return found;
-        }
-        let nodes = REBUILT_AT_ONCE.min(table.len() as u32);
-        if !is_filling && self.survey.is_none() && self.urgent_rebuilds.take(now, nodes) {
-            self.rebuild(table);
-        }
-        if self.view.head == table.head() {
-            self.offer(now, want, demand, usable)
-        } else {
-            Err(NoRoute::Unexplored)
-        }
+        self.follow(table);
+        let found = self.offer(now, want, demand, fit);
+        found.map_err(|why| if self.is_behind(table) { NoRoute::Unexplored } else { why })
     }
 
     pub fn may_find_later(
@@ -262,14 +240,14 @@ impl Finder {
         if want.to == self.home && want.from == want.to_method {
             return false;
         }
-        if self.view.graph.unheard.has_relay {
+        if self.view.graph.gaps().has_unheard_relay {
             return true;
         }
         if !self.view.graph.node_index(self.home).is_some_and(|home| self.view.has_link_down(home)) {
             return false;
         }
         self.view.is_hopeful = true;
-        let found = self.offer(now, &Want { avoid: &[], ..*want }, demand, usable);
+        let found = self.offer(now, &Want { avoid: &[], ..*want }, demand, &mut |path| usable(path).into());
         self.view.is_hopeful = false;
         matches!(found, Ok(_) | Err(NoRoute::Unexplored))
     }
@@ -300,16 +278,39 @@ impl Finder {
         Reach { graph: self.view.graph.clone(), home: self.home }
     }
 
-    pub fn is_rebuilding(&self) -> bool {
-        self.survey.is_some()
+    pub fn graph(&self) -> &Arc<Graph> {
+        &self.view.graph
     }
 
-    /// The old graph stays in use until the new one is whole.
-    pub fn go_on_rebuilding(&mut self) {
-        if let Some(graph) = self.survey.as_mut().and_then(Survey::step)
-            && let Some(survey) = self.survey.take()
-        {
-            (self.forest, self.ranked_by, self.boards_read) = (Forest::default(), None, 0);
+    pub fn edges_searched(&self) -> u64 {
+        self.effort.spent
+    }
+
+    pub fn is_behind(&self, table: &Table) -> bool {
+        self.view.survey.head != table.head()
+    }
+
+    pub fn begin_round(&mut self, table: &Table) {
+        self.work = SLICE;
+        self.follow(table);
+    }
+
+    /// Brings the graph up to date, as far as the round allows. An old one stays in use until the new one is whole.
+    pub fn follow(&mut self, table: &Table) {
+        if !self.is_behind(table) {
+            return;
+        }
+        if self.view.survey.prunings == table.prunings() && !self.view.graph.is_wasteful() {
+            if self.view.follow(table, &mut self.work, &self.linked) {
+                self.ranked_by = None;
+            }
+            return;
+        }
+        self.survey.take_if(|(survey, _)| survey.prunings != table.prunings());
+        let (survey, graph) = self.survey.get_or_insert_with(|| (Survey::new(table), Graph::default()));
+        survey.step(graph, table, &mut self.work);
+        if let Some((survey, graph)) = self.survey.take_if(|(survey, _)| survey.head == table.head()) {
+            (self.memory, self.ranked_by, self.boards_read) = (Memory::default(), None, 0);
             self.view = std::mem::take(&mut self.view).rebuild(survey, graph, &self.linked);
         }
     }
@@ -320,22 +321,19 @@ impl Finder {
         now: Time,
         want: &Want<'_>,
         demand: Demand,
-        usable: &mut dyn FnMut(&Path) -> bool,
+        fit: &mut dyn FnMut(&Path) -> Fit,
     ) -> Result<Path, NoRoute> {
         let source = self.view.graph.port(self.home, want.from).ok_or(NoRoute::Unknown)?;
         let graph = &self.view.graph;
-        let unknown = if graph.unheard.is_empty() { NoRoute::Unknown } else { NoRoute::Unexplored };
-        let node = graph.node_index(want.to).ok_or(unknown)?;
+        let unheard = || if graph.gaps().has_unheard { NoRoute::Unexplored } else { NoRoute::Unknown };
+        let node = graph.node_index(want.to).ok_or_else(unheard)?;
         let Some(target) = graph.port_of(node, want.to_method) else {
-            let may_open = graph.half_open.ports.contains(&(node, want.to_method));
+            let may_open = graph.gaps().closed_ports.contains(&(node, want.to_method));
             return Err(if may_open { NoRoute::Refused } else { NoRoute::Unknown });
         };
-        let may_open = unknown == NoRoute::Unknown && graph.half_open.joins_ports;
-        let unknown = if may_open { NoRoute::Refused } else { unknown };
         let home = graph.owner(source);
         let mut goal = Goal {
-            source,
-            target,
+            journey: Journey::new(graph, source, target),
             amount: self.view.bundle_size(source, target, demand),
             divisible: demand.divisible,
             shuns: demand.amount == Amount::ZERO && !self.shunned.is_empty(),
@@ -358,10 +356,10 @@ impl Finder {
                 if std::mem::take(&mut goal.amount) > 0.0 {
                     continue;
                 }
-                why = if refused.is_empty() { unknown } else { why };
+                why = if refused.is_empty() { self.why_no_path() } else { why };
                 break;
             };
-            if hops.iter().any(|hop| self.view.is_closed(home, *hop)) {
+            if hops.iter().any(|hop| self.view.is_closed(home, *hop)) || self.detour.begins_full(&hops) {
                 break;
             }
             if refused.contains(&hops) {
@@ -393,50 +391,59 @@ impl Finder {
                 }
                 (hops, path) = failed.take().unwrap_or((hops, path));
             }
-            if usable(&path) {
-                return Ok(path);
+            match fit(&path) {
+                Fit::Taken => return Ok(path),
+                Fit::FirstLaneFull if !self.detour.close_first_lane(&self.view.graph, &hops) => break,
+                Fit::FirstLaneFull => {}
+                Fit::Refused => {
+                    self.detour.avoid(&self.view.graph, &path);
+                    refused.push(hops);
+                }
             }
-            self.detour.avoid(&self.view.graph, &path);
-            refused.push(hops);
         }
-        let last = failed.map(|(_, path)| path).filter(|path| usable(path));
+        let last = failed.map(|(_, path)| path).filter(|path| fit(path) == Fit::Taken);
         last.ok_or(if self.is_cut_short { NoRoute::Unexplored } else { why })
     }
 
     pub fn nearest_makers(
         &mut self,
-        now: Time,
         table: &Table,
         count: usize,
         route: &[NodeId],
         trusted: &BTreeSet<NodeId>,
     ) -> Vec<Vec<NodeId>> {
-        self.refresh(now, table);
+        self.follow(table);
         let Some(home) = self.view.graph.node_index(self.home) else { return Vec::new() };
         makers::nearest(&self.view.graph, home, |peer| self.linked.contains(&peer), count, route, trusted)
     }
 
-    fn refresh(&mut self, now: Time, table: &Table) {
-        if self.view.head != table.head()
-            && self.survey.is_none()
-            && self.routine_rebuilds.take(now, REBUILD_GAP_S)
-        {
-            self.rebuild(table);
+    fn why_no_path(&self) -> NoRoute {
+        match self.view.graph.gaps() {
+            gaps if gaps.has_unheard => NoRoute::Unexplored,
+            gaps if gaps.has_half_open => NoRoute::Refused,
+            _ => NoRoute::Unknown,
         }
     }
 
-    fn rebuild(&mut self, table: &Table) {
-        self.survey = Some(Survey::new(table));
-        self.go_on_rebuilding();
+    /// Sees to it that the journey's first choice is known. After a change of the graph, the old one does while time is short.
+    fn seek_first(&mut self, now: Time, journey: Journey) {
+        let (graph, known) = (&self.view.graph, self.memory.of(&self.view.graph, journey));
+        let need = if known.first.is_some() { Need::Improve } else { Need::Begin };
+        if !known.is_current && self.effort.allows_search(now, need) {
+            let (first, edges) = self.search.cheapest(graph, journey, &|_| 0);
+            self.effort.spend(need, edges);
+            self.memory.make_room();
+            let known = self.memory.of(graph, journey);
+            (known.is_current, known.is_sure, known.first) = (true, !self.search.gave_up, first);
+        }
     }
 
     /// It is an error if there was no time to look.
     fn cheapest(&mut self, now: Time, goal: Goal, paths_tried: usize) -> Result<Option<Vec<Hop>>, NoRoute> {
-        let Self { view, forest, search, detour, shunned, .. } = self;
-        let Goal { source, target, amount, divisible, shuns } = goal;
-        let (graph, home, size) = (&view.graph, view.graph.owner(source), SizeClass::of(amount, divisible));
-        let of_size = view.tolls(now, source, size.amount(), divisible);
-        let (tree, age, work) = forest.tree(now, graph, source, size, (!view.is_hopeful).then_some(&of_size));
+        let Goal { journey: journey @ Journey { source, target, .. }, amount, divisible, shuns } = goal;
+        self.seek_first(now, journey);
+        let Self { view, memory, search, detour, shunned, .. } = self;
+        let (graph, home, known) = (&view.graph, view.graph.owner(source), memory.of(&view.graph, journey));
         let live = view.tolls(now, source, amount, divisible);
         let shun = |hop| match shuns {
             true => shunned.toll(now, graph, hop),
@@ -449,23 +456,52 @@ impl Finder {
         };
         let tolls = |hop| add(live(hop), detour.toll(graph, home, hop) + shun(hop));
 
-        // A plain tree knows nothing of the toll that even the widest last lane has.
-        let unavoidable =
-            if age == Age::Plain { view.last_toll(source, target, amount, divisible) } else { 0 };
-        let tolerable = if age == Age::Young { room::NO_FIT } else { unavoidable + TOLERABLE };
-        let (branch, need) = match tree.branch(graph, target, &tolls) {
-            Some((hops, extra)) if extra <= unavoidable + SLACK => return Ok(Some(hops)),
-            Some((hops, extra)) if extra < tolerable && paths_tried == 0 => (Some(hops), Need::Improve),
-            branch => (branch.map(|(hops, _)| hops), Need::after(paths_tried)),
+        let (price, first) = match &known.first {
+            Some(first) => (first.price, Some((first.cost(&tolls), first.lanes(graph)))),
+            None if known.is_current && known.is_sure => return Ok(None),
+            None => (0, None),
+        };
+        let cost_of = |path: &Option<(Cost, _)>| path.as_ref().map_or(UNREACHED, |(cost, _)| *cost);
+        let hops_of = |path: Option<(Cost, _)>| path.map(|(_, hops)| hops);
+        // Even the widest last lane has a toll.
+        let least = || add(price, view.last_toll(source, target, amount, divisible));
+        if cost_of(&first) <= price + SLACK || cost_of(&first) <= least() + SLACK {
+            return Ok(hops_of(first));
+        }
+        let may_recall = self.effort.allows_search(now, Need::Recall);
+        let other = may_recall.then(|| {
+            self.effort.spend(Need::Recall, known.edges());
+            known.other_under(cost_of(&first), &tolls).map(|(cost, walk)| (cost, walk.lanes(graph)))
+        });
+        let (best, least) = (other.flatten().or(first), least());
+        let tolerable = if known.is_well_known() { 4 * TOLERABLE } else { TOLERABLE };
+        let is_shut_in = best.as_ref().is_some_and(|(_, hops)| detour.begins_full(hops));
+        let is_retry = usize::from(paths_tried > 0);
+        let need = match cost_of(&best) {
+            cost if cost <= least + SLACK => return Ok(hops_of(best)),
+            cost if cost < least.max(known.usual[is_retry]) + tolerable
+                && (paths_tried == 0 || known.usual[is_retry] > 0) =>
+            {
+                Need::Improve
+            }
+            _ if is_shut_in && !known.has_no_way_out => Need::Begin,
+            _ => Need::after(paths_tried),
         };
         if !self.effort.allows_search(now, need) {
             self.is_cut_short = true;
-            return branch.map(Some).ok_or(NoRoute::Unexplored);
+            return hops_of(best).map(Some).ok_or(NoRoute::Unexplored);
         }
-        let (found, edges) = search.cheapest(graph, tree, target, &tolls);
-        *work += edges;
+        let (found, edges) = search.cheapest(graph, journey, &tolls);
         self.effort.spend(need, edges);
         self.is_cut_short |= found.is_none() && search.gave_up;
-        Ok(found.or(branch))
+        let Some(found) = found else { return Ok(hops_of(best)) };
+        let (cost, hops) = (found.cost(&tolls), found.lanes(graph));
+        if cost < room::NO_FIT {
+            known.note_cost(is_retry, cost);
+        }
+        known.has_no_way_out |= detour.begins_full(&hops);
+        known.add(graph, found);
+        memory.make_room();
+        Ok(Some(hops))
     }
 }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use tallow_money::{Name, Ppm};
 use tallow_wire::{NodeId, Time};
 
+use super::cost::Cost;
 use super::graph::{Graph, Hop, MethodIndex, NodeIndex, VertexIndex};
 use super::room::{self, NO_FIT};
-use super::tree::Cost;
 use crate::prices::{Board, Price, RUNGS};
 
 const MILLION: f32 = Ppm::WHOLE.0 as f32;
@@ -74,8 +74,20 @@ struct Entry {
 
 impl Market {
     pub fn new(graph: &Graph) -> Self {
-        let makers = graph.nodes().iter().map(|_| None).collect();
-        Self { standards: vec![Standard::default(); graph.method_count()], makers, ..Self::default() }
+        let mut market = Self::default();
+        market.extend(graph);
+        market
+    }
+
+    /// Makes places for the nodes and methods that the graph has gained.
+    pub fn extend(&mut self, graph: &Graph) {
+        self.makers.resize_with(graph.nodes().len(), || None);
+        self.standards.resize(graph.method_count(), Standard::default());
+    }
+
+    /// The node's ports have changed.
+    pub fn forget(&mut self, node: NodeIndex) {
+        self.makers[node as usize] = None;
     }
 
     /// What one unit of the method is worth, or zero if that is not known.

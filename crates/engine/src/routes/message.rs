@@ -5,6 +5,8 @@ use serde_bytes::Bytes;
 use tallow_wire::{Malformed, encode_into, take};
 
 use super::announcement::{Fingerprint, MAX_ANNOUNCEMENT_BYTES};
+use super::guidance::Guidance;
+use super::lookup::Question;
 use super::table::Position;
 
 const VERSION: u8 = 2;
@@ -28,7 +30,7 @@ pub(super) struct Summary {
 /// An answer repeats its request's `tag`, so that a late one is not taken for the next.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message<'a> {
-    /// Sent when the link comes up and when the table has changed. Nothing else is sent unasked.
+    /// Sent when the link comes up and when the table has changed.
     Summary(Summary),
     List {
         tag: u32,
@@ -52,10 +54,24 @@ pub(super) enum Message<'a> {
         announcements: Vec<&'a Bytes>,
         dealt_with: Option<u16>,
     },
+    /// The sender's own announcement, when it has changed. Release 0873548 ignores this kind and those below.
+    Own(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// It is answered in kind, the first time.
+    Guidance(Guidance),
+    Ask {
+        tag: u32,
+        question: Question,
+    },
+    Answer {
+        tag: u32,
+        #[serde(borrow)]
+        announcements: Vec<&'a Bytes>,
+        is_last: bool,
+    },
 }
 
 impl<'a> Message<'a> {
-    const KINDS: u32 = 5;
+    const KINDS: u32 = 9;
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![VERSION];

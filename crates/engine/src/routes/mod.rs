@@ -5,20 +5,24 @@
 //! to avoid. No path or key is handed out until the signatures behind it have been checked.
 
 mod announcement;
+mod cost;
 mod detour;
 mod effort;
 mod errand;
 mod finder;
-mod forest;
 mod gossip;
 mod graph;
+mod guidance;
 mod lateness;
 mod listing;
+mod lookup;
 mod makers;
 mod market;
+mod memory;
 mod message;
 mod misquotes;
 mod neighbour;
+mod pace;
 mod path;
 mod planner;
 mod profile;
@@ -36,7 +40,6 @@ mod table;
 mod terms;
 #[cfg(test)]
 mod tests;
-mod tree;
 mod view;
 
 use std::collections::BTreeSet;
@@ -47,22 +50,23 @@ use tallow_wire::{Malformed, NodeId, Now, SecretKey, Time};
 
 use announcement::Announcement;
 pub(crate) use announcement::MARKS;
+pub use cost::{HOP_PRICE, TIE_SPREAD};
 use finder::Finder;
 use gossip::Gossip;
 pub use lateness::Trip;
 pub use listing::{KnownNode, NodePage};
+use lookup::Question;
 pub use message::MAX_GOSSIP_BYTES;
 use misquotes::Misquotes;
-pub use path::{MAX_PATH_STEPS, NoRoute, Outcome, Path, Refusal, Step, Want};
+pub use path::{Fit, MAX_PATH_STEPS, NoRoute, Outcome, Path, Refusal, Step, Want};
 pub use planner::{Choices, Planner};
 pub use profile::{Conversions, NodeInfo, Offer, Profile};
 pub use reach::Reach;
 pub use relays::Relays;
 pub use room::Demand;
-pub use table::TABLE_BYTES;
 use table::Table;
+pub use table::{GUIDE_PEERS, TABLE_BYTES};
 pub use terms::{MAX_LANES, MAX_METHODS};
-pub use tree::{HOP_PRICE, TIE_SPREAD};
 
 use crate::prices::Board;
 
@@ -102,7 +106,9 @@ impl Routes {
 
     /// A changed profile needs a higher sequence than any before it. The same pair again causes no gossip.
     pub fn announce(&mut self, now: Now, sequence: u64, profile: Profile) {
-        self.table.set_own(Announcement::sign(&self.key, sequence, &profile));
+        if self.table.set_own(Announcement::sign(&self.key, sequence, &profile)) {
+            self.gossip.note_own_change(&self.table);
+        }
         self.gossip.wake(now.time);
         if !profile.lanes.is_empty() {
             self.joined.get_or_insert(now.time);
@@ -143,12 +149,27 @@ impl Routes {
     /// Call it every round: it returns at once when nothing is due. Payloads must arrive in order, and may be
     /// lost only with their link.
     pub fn poll(&mut self, now: Now, send: &mut dyn FnMut(NodeId, &[u8])) {
-        self.finder.go_on_rebuilding();
-        self.gossip.poll(now.time, &mut self.table, send);
+        self.finder.begin_round(&self.table);
+        let graph = (self.finder.graph(), !self.finder.is_behind(&self.table));
+        self.gossip.poll(now.time, &mut self.table, graph, send);
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        if self.finder.is_rebuilding() { Some(Time(0)) } else { self.gossip.deadline }
+        if self.finder.is_behind(&self.table) { Some(Time(0)) } else { self.gossip.deadline }
+    }
+
+    /// The nodes for which [`NoRoute::Asked`] was given, and which are worth another search.
+    pub fn take_answered(&mut self) -> Vec<NodeId> {
+        if self.finder.is_behind(&self.table) {
+            Vec::new()
+        } else {
+            std::mem::take(&mut self.gossip.lookups.news)
+        }
+    }
+
+    /// What all its searches have cost.
+    pub fn edges_searched(&self) -> u64 {
+        self.finder.edges_searched()
     }
 
     /// This node included.
@@ -186,7 +207,22 @@ impl Routes {
         demand: Demand,
         usable: &mut dyn FnMut(&Path) -> bool,
     ) -> Result<Path, NoRoute> {
-        self.finder.find(now.time, &self.table, self.gossip.is_filling, want, demand, usable)
+        self.find_fitting(now, want, demand, &mut |path| usable(path).into())
+    }
+
+    /// As [`Routes::find_for`], for a caller that can tell when only its own lane is at fault.
+    pub fn find_fitting(
+        &mut self,
+        now: Now,
+        want: &Want<'_>,
+        demand: Demand,
+        fit: &mut dyn FnMut(&Path) -> Fit,
+    ) -> Result<Path, NoRoute> {
+        let found = self.finder.find(now.time, &self.table, want, demand, fit);
+        let question =
+            Question { from: self.table.home, to: want.to, methods: Some((want.from, want.to_method)) };
+        let is_asked = self.gossip.want(now.time, question, found.is_err() || !want.avoid.is_empty());
+        found.map_err(|why| if is_asked { NoRoute::Asked } else { why })
     }
 
     /// Whether a path that `usable` might accept could be found once the links that are down, and the relays that have
@@ -201,7 +237,9 @@ impl Routes {
         !self.settled(now) || self.finder.may_find_later(now.time, want, demand, usable)
     }
 
-    pub fn reach(&self) -> Reach {
+    /// The graph takes in no news while this is held.
+    pub fn reach(&mut self) -> Reach {
+        self.finder.follow(&self.table);
         self.finder.reach()
     }
 
@@ -240,7 +278,10 @@ impl Routes {
         route: &[NodeId],
         trusted: &BTreeSet<NodeId>,
     ) -> Vec<Vec<NodeId>> {
-        self.finder.nearest_makers(now.time, &self.table, count, route, trusted)
+        for to in trusted {
+            self.gossip.want(now.time, Question { from: self.table.home, to: *to, methods: None }, false);
+        }
+        self.finder.nearest_makers(&self.table, count, route, trusted)
     }
 
     /// Later paths keep off the nodes through which money is late.

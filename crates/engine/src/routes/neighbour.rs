@@ -1,12 +1,13 @@
 //! Gossip with one peer, and the budgets that bound what it can cost.
 
 use serde_bytes::Bytes;
-use tallow_wire::{Budget, Malformed, Time};
+use tallow_wire::{Budget, Malformed, NodeId, Time};
 
-use super::announcement::Announcement;
+use super::announcement::{Announcement, Fingerprint};
+use super::guidance::Guidance;
 use super::message::{MAX_FETCHED, MAX_LISTED, Message, Summary, read_fingerprints};
 use super::pull::{Progress, Pull};
-use super::serve::Request;
+use super::serve::{Request, directions};
 use super::table::{Admission, Position, TABLE_BYTES, Table};
 
 /// Each way on each link: one whole table at once, then 256 KiB a second.
@@ -22,12 +23,15 @@ const CONTEST_BYTES: usize = 2_500;
 const MESSAGE_BYTES: usize = 1_000;
 /// What a request must find left in the budget before any work is done for it.
 const REQUEST_BYTES: usize = 16 << 10;
+/// A peer's own announcements, which come unasked. Any that are dropped come with a later pull.
+const PUSHES: Budget = Budget::new(4, 8);
 
 pub(super) struct Neighbour {
     /// The budgets outlive a connection, or reconnecting would refill them.
     taken: Budget,
     served: Budget,
     fresh_starts: Budget,
+    pushes: Budget,
     /// Pulls are numbered, and the peer whose last one is oldest is next.
     pub last_pull: u32,
     /// Whether our table has at some time held all of this peer's.
@@ -38,9 +42,17 @@ pub(super) struct Neighbour {
 /// What lasts as long as one connection.
 #[derive(Default)]
 pub(super) struct Connection {
-    /// The head of our table when we last sent a summary.
-    pub told: Option<Position>,
+    /// The last summary that we sent.
+    pub told: Option<Summary>,
+    /// The peer has listed our table since then.
+    has_listed: bool,
     heard: Option<Summary>,
+    /// The size of the peer's table when we last pulled from it.
+    nodes_pulled: u32,
+    pub lacks_own: bool,
+    pub guidance: Option<Guidance>,
+    /// The last that we sent, and when we sent the first.
+    pub guided: Option<(Guidance, Time)>,
     /// We hold all that the peer had up to here.
     cursor: Position,
     pub pull: Option<Pull>,
@@ -56,6 +68,7 @@ impl Neighbour {
             taken: BYTES,
             served: BYTES,
             fresh_starts: FRESH_STARTS,
+            pushes: PUSHES,
             last_pull: 0,
             caught_up: false,
             connection: None,
@@ -63,10 +76,14 @@ impl Neighbour {
     }
 
     /// Returns whether the message brought a node that the table did not know.
-    pub fn receive(&mut self, now: Time, bytes: &[u8], table: &mut Table) -> Result<bool, Malformed> {
-        let (Some(message), Some(connection)) = (Message::decode(bytes)?, &mut self.connection) else {
-            return Ok(false);
-        };
+    pub fn receive(
+        &mut self,
+        now: Time,
+        peer: NodeId,
+        (message, bytes): (Message<'_>, usize),
+        table: &mut Table,
+    ) -> Result<bool, Malformed> {
+        let Some(connection) = &mut self.connection else { return Ok(false) };
         match message {
             Message::Summary(summary) => connection.heard = Some(summary),
             Message::List { tag, after } => connection.request = Some(Request::List { tag, after }),
@@ -76,17 +93,23 @@ impl Neighbour {
             }
             Message::Listing { tag, through, fingerprints } => {
                 let listed = read_fingerprints(fingerprints, MAX_LISTED)?;
-                if let Some(pull) = self.answered(now, tag, bytes.len()) {
+                if let Some(pull) = self.answered(now, tag, bytes) {
                     pull.on_listing(through, listed);
                 }
             }
             Message::Fetched { tag, announcements, dealt_with } => {
-                let Some(pull) = self.answered(now, tag, bytes.len()) else { return Ok(false) };
+                let Some(pull) = self.answered(now, tag, bytes) else { return Ok(false) };
                 if !pull.on_fetched(announcements.len(), dealt_with.map(usize::from)) {
                     return Err(Malformed("more announcements came than were asked for".into()));
                 }
-                return self.admit(now, &announcements, table).inspect_err(|_| self.abandon_pull());
+                return self.admit(now, &announcements, table, |_| {}).inspect_err(|_| self.abandon_pull());
             }
+            Message::Own(own) if self.pushes.take(now, 1) && charge(&mut self.taken, now, bytes) => {
+                let own = Announcement::parse(own)?;
+                return Ok(own.node == peer && table.admit(own) == Admission::New);
+            }
+            Message::Guidance(guidance) => connection.guidance = Some(guidance),
+            Message::Own(_) | Message::Ask { .. } | Message::Answer { .. } => {}
         }
         Ok(false)
     }
@@ -101,10 +124,34 @@ impl Neighbour {
         pull.as_mut()
     }
 
-    fn admit(&mut self, now: Time, announcements: &[&Bytes], table: &mut Table) -> Result<bool, Malformed> {
+    /// Takes the answer to a lookup, and notes what it has `found`.
+    pub fn take_answer(
+        &mut self,
+        now: Time,
+        announcements: &[&Bytes],
+        table: &mut Table,
+        found: &mut Vec<Fingerprint>,
+    ) -> Result<(), Malformed> {
+        if charge(&mut self.taken, now, announcements.iter().map(|bytes| bytes.len()).sum()) {
+            let note = |new| found.extend(Some(new).filter(|new| !found.contains(new)));
+            self.admit(now, announcements, table, note)?;
+            found.iter().for_each(|fingerprint| table.note_asked_for(*fingerprint));
+        }
+        Ok(())
+    }
+
+    fn admit(
+        &mut self,
+        now: Time,
+        announcements: &[&Bytes],
+        table: &mut Table,
+        mut note: impl FnMut(Fingerprint),
+    ) -> Result<bool, Malformed> {
         let mut learnt = false;
         for bytes in announcements {
-            match table.admit(Announcement::parse(bytes)?) {
+            let announcement = Announcement::parse(bytes)?;
+            note(announcement.fingerprint());
+            match table.admit(announcement) {
                 Admission::New => learnt = true,
                 Admission::Contested if !charge(&mut self.taken, now, CONTEST_BYTES) => {
                     self.abandon_pull();
@@ -133,10 +180,29 @@ impl Neighbour {
         {
             self.served = FRESH_START;
         }
-        if !charge(&mut self.served, now, REQUEST_BYTES) {
-            return 0;
+        connection.has_listed |= matches!(request, Request::List { .. });
+        if self.affords_request(now) { self.send_affordable(now, &request.answer(table), send) } else { 0 }
+    }
+
+    pub fn affords_request(&mut self, now: Time) -> bool {
+        charge(&mut self.served, now, REQUEST_BYTES)
+    }
+
+    /// Answers a question with what was `found`. Each edge of the `work` counts as a byte.
+    pub fn answer(
+        &mut self,
+        now: Time,
+        table: &Table,
+        (tag, found): (u32, &[Fingerprint]),
+        work: usize,
+        send: &mut dyn FnMut(&[u8]),
+    ) {
+        if self.connection.is_some() && (0..work / REQUEST_BYTES).all(|_| self.affords_request(now)) {
+            self.send_affordable(now, &directions(table, tag, found), send);
         }
-        let messages = request.answer(table);
+    }
+
+    fn send_affordable(&mut self, now: Time, messages: &[Vec<u8>], send: &mut dyn FnMut(&[u8])) -> usize {
         let affordable = messages.iter().take_while(|message| charge(&mut self.served, now, message.len()));
         affordable.inspect(|message| send(message)).map(Vec::len).sum()
     }
@@ -144,15 +210,21 @@ impl Neighbour {
     /// Takes the pull a step further, and sees whether any is still needed.
     pub fn advance(&mut self, now: Time, table: &Table, send: &mut dyn FnMut(&[u8])) {
         let Some(connection) = &mut self.connection else { return };
-        connection.pull.take_if(|pull| pull.expires() <= now);
+        connection.pull.take_if(|pull| pull.expires <= now);
         match connection.pull.as_mut().map(|pull| pull.advance(table)) {
             Some(Progress::Ask(request)) => send(&request),
-            Some(Progress::Done(through)) => (connection.cursor, connection.pull) = (through, None),
+            Some(Progress::Done(through)) => {
+                connection.cursor = through;
+                match connection.pull.as_mut().and_then(|pull| pull.turn_page(now, through)) {
+                    Some(request) => send(&request),
+                    None => connection.pull = None,
+                }
+            }
             Some(Progress::Waiting) | None => {}
         }
         let Some(heard) = connection.heard else { return };
         if heard.digest == table.digest() {
-            connection.cursor = connection.cursor.max(heard.head);
+            (connection.cursor, connection.nodes_pulled) = (connection.cursor.max(heard.head), heard.nodes);
         }
         self.caught_up |= connection.cursor >= heard.head;
     }
@@ -164,13 +236,31 @@ impl Connection {
         self.heard.filter(|heard| self.cursor < heard.head && self.pull.is_none()).map(|heard| heard.nodes)
     }
 
+    /// Whether the peer may know nodes that a table of `nodes` lacks. One that knows fewer will first pull ours.
+    pub fn has_new_nodes(&self, nodes: u32) -> bool {
+        self.nodes_pulled == 0
+            || self.heard.is_some_and(|heard| {
+                heard.nodes > nodes || (heard.nodes == nodes && nodes != self.nodes_pulled)
+            })
+    }
+
+    /// Whether the peer has acted on our last summary, and so takes us to have no news.
+    pub fn is_waiting(&self) -> bool {
+        self.has_listed || self.told.zip(self.heard).is_some_and(|(told, heard)| told.digest == heard.digest)
+    }
+
+    pub fn tell(&mut self, summary: Summary) -> Vec<u8> {
+        (self.told, self.has_listed) = (Some(summary), false);
+        Message::Summary(summary).encode()
+    }
+
     pub fn has_work(&self) -> bool {
         self.request.is_some() || self.pull.as_ref().is_some_and(Pull::is_ready)
     }
 
     pub fn start_pull(&mut self, now: Time, tag: u32, backwards: bool) -> Vec<u8> {
         let (pull, request) = Pull::start(now, tag, self.cursor, backwards);
-        self.pull = Some(pull);
+        (self.pull, self.nodes_pulled) = (Some(pull), self.heard.map_or(0, |heard| heard.nodes));
         request
     }
 

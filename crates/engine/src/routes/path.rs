@@ -50,6 +50,21 @@ impl Step {
     }
 }
 
+/// What a payment makes of a path that it is offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit {
+    Taken,
+    Refused,
+    /// No other path by this node's own lane is worth offering.
+    FirstLaneFull,
+}
+
+impl From<bool> for Fit {
+    fn from(is_usable: bool) -> Self {
+        if is_usable { Self::Taken } else { Self::Refused }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NoRoute {
     /// Final, once [`super::Routes::settled`] holds.
@@ -60,6 +75,9 @@ pub enum NoRoute {
     /// There may be paths that the search did not see.
     #[error("no route to that node is known yet")]
     Unexplored,
+    /// The node's peers are being asked the way. [`super::Routes::take_answered`] says when to try again.
+    #[error("the way to that node is being looked up")]
+    Asked,
 }
 
 /// How one try on a path ended. In `by`, 0 is this node and `i` is `steps[i - 1].node`. It is hearsay.

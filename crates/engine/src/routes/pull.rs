@@ -5,15 +5,20 @@ use std::time::Duration;
 use tallow_wire::Time;
 
 use super::announcement::Fingerprint;
-use super::message::{MAX_FETCHED, Message};
+use super::message::{MAX_FETCHED, MAX_LISTED, Message};
 use super::table::{Position, Table};
 
-/// A pull that takes longer is given up. What it brought is kept.
+/// A pull is given up if one page of its listing takes longer. What it brought is kept.
 const PULL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A pull goes on while its listings are full, for at most so many.
+const MAX_PAGES: u32 = 16;
 
 pub(super) struct Pull {
     pub tag: u32,
     pub started: Time,
+    pub expires: Time,
+    pages: u32,
+    has_more: bool,
     /// A pull that runs beside another works from the far end, so that few announcements come twice.
     backwards: bool,
     /// How many more announcements the open fetch may bring. It bounds the signatures checked in a round.
@@ -42,13 +47,24 @@ impl Pull {
     /// Returns the pull and its first request.
     pub fn start(now: Time, tag: u32, after: Position, backwards: bool) -> (Self, Vec<u8>) {
         (
-            Self { tag, started: now, backwards, room: 0, stage: Stage::Listing },
+            Self {
+                tag,
+                started: now,
+                expires: now + PULL_TIMEOUT,
+                pages: 0,
+                has_more: false,
+                backwards,
+                room: 0,
+                stage: Stage::Listing,
+            },
             Message::List { tag, after }.encode(),
         )
     }
 
-    pub fn expires(&self) -> Time {
-        self.started + PULL_TIMEOUT
+    /// After [`Progress::Done`]: the request for the next page, if there is one.
+    pub fn turn_page(&mut self, now: Time, after: Position) -> Option<Vec<u8>> {
+        (self.stage, self.expires, self.pages) = (Stage::Listing, now + PULL_TIMEOUT, self.pages + 1);
+        (self.has_more && self.pages < MAX_PAGES).then(|| Message::List { tag: self.tag, after }.encode())
     }
 
     /// Whether an answer has come, so that [`Pull::advance`] has something to do.
@@ -58,6 +74,7 @@ impl Pull {
 
     pub fn on_listing(&mut self, through: Position, listed: &[Fingerprint]) {
         if matches!(self.stage, Stage::Listing) {
+            self.has_more = listed.len() == MAX_LISTED;
             let mut missing = listed.to_vec();
             if self.backwards {
                 missing.reverse();

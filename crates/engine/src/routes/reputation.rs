@@ -12,9 +12,9 @@ use std::time::Duration;
 use tallow_money::Ppm;
 use tallow_wire::Time;
 
+use super::cost::{Cost, HOP_PRICE};
 use super::graph::{Graph, NodeIndex};
 use super::lateness::{Lateness, Usual};
-use super::tree::{Cost, HOP_PRICE};
 use super::{Outcome, Refusal, Trip};
 
 /// The toll on a node that is said to be dead, busy or unable to convert.
@@ -154,6 +154,11 @@ impl Record {
 }
 
 impl Reputation {
+    /// Makes places for the nodes that the graph has gained.
+    pub fn extend(&mut self, graph: &Graph) {
+        self.records.resize_with(graph.nodes().len(), || None);
+    }
+
     /// Moves the records to their nodes' places in a new graph. Tolls on links are brief, and are dropped.
     pub fn carry_over(mut self, old: &Graph, new: &Graph) -> Self {
         let mut take = |id| self.records[old.node_index(id)? as usize].take();

@@ -6,8 +6,8 @@
 use rustc_hash::FxHashMap;
 use tallow_money::Amount;
 
+use super::cost::Cost;
 use super::graph::{Graph, Hop, VertexIndex};
-use super::tree::Cost;
 
 /// A bundle that needs no more of a lane's cap than this is all but sure to fit.
 const SAFE_LOAD: f32 = 0.125;
@@ -17,6 +17,8 @@ const COUNTED_PART: u64 = 256;
 const DOUBT: f32 = 1_000.0;
 /// The toll for each further bundle.
 const EXTRA_BUNDLE: f32 = 2_000.0;
+/// The toll where this node's own bundles leave too little room, so that a refusal is all but sure.
+const TAKEN: Cost = 8_000;
 /// The toll on a hop that will refuse the bundle. It is above any fee, and still leaves the only path on offer.
 pub(super) const NO_FIT: Cost = 1 << 20;
 
@@ -44,7 +46,8 @@ pub(super) fn toll(amount: f32, used: f32, limit: f32, divisible: bool) -> Cost 
     }
     let load = (amount + used) / limit;
     let toll = DOUBT * (load.clamp(SAFE_LOAD, 1.0) - SAFE_LOAD) + EXTRA_BUNDLE * (load - 1.0).max(0.0);
-    (toll as Cost).min(NO_FIT)
+    let is_taken = used > 0.0 && load > 1.0;
+    (toll as Cost).saturating_add(if is_taken { TAKEN } else { 0 }).min(NO_FIT)
 }
 
 pub(super) fn is_worth_counting(amount: Amount, limit: Amount) -> bool {

@@ -20,7 +20,11 @@ impl Request {
     pub fn answer(&self, table: &Table) -> Vec<Vec<u8>> {
         match self {
             Self::List { tag, after } => vec![listing(table, *tag, *after)],
-            Self::Fetch { tag, fingerprints } => fetched(table, *tag, fingerprints),
+            Self::Fetch { tag, fingerprints } => {
+                in_messages(table, fingerprints, |announcements, dealt_with| {
+                    Message::Fetched { tag: *tag, announcements, dealt_with }.encode()
+                })
+            }
         }
     }
 }
@@ -32,7 +36,19 @@ fn listing(table: &Table, tag: u32, after: Position) -> Vec<u8> {
     Message::Listing { tag, through, fingerprints: listed.as_flattened() }.encode()
 }
 
-fn fetched(table: &Table, tag: u32, fingerprints: &[Fingerprint]) -> Vec<Vec<u8>> {
+/// The answer to a peer that asked the way.
+pub(super) fn directions(table: &Table, tag: u32, found: &[Fingerprint]) -> Vec<Vec<u8>> {
+    in_messages(table, found, |announcements, dealt_with| {
+        Message::Answer { tag, announcements, is_last: dealt_with.is_some() }.encode()
+    })
+}
+
+/// `message` is told, for the last one, how many of the fingerprints have been dealt with.
+fn in_messages(
+    table: &Table,
+    fingerprints: &[Fingerprint],
+    message: impl Fn(Vec<&Bytes>, Option<u16>) -> Vec<u8>,
+) -> Vec<Vec<u8>> {
     let (mut messages, mut announcements, mut bytes, mut dealt_with) = (Vec::new(), Vec::new(), 0, 0);
     for fingerprint in fingerprints {
         if let Some(held) = table.find(fingerprint) {
@@ -41,7 +57,7 @@ fn fetched(table: &Table, tag: u32, fingerprints: &[Fingerprint]) -> Vec<Vec<u8>
                 if messages.len() + 1 == MAX_MESSAGES {
                     break;
                 }
-                messages.push(Message::Fetched { tag, announcements, dealt_with: None }.encode());
+                messages.push(message(announcements, None));
                 (announcements, bytes) = (Vec::new(), 0);
             }
             announcements.push(Bytes::new(held.bytes()));
@@ -49,6 +65,6 @@ fn fetched(table: &Table, tag: u32, fingerprints: &[Fingerprint]) -> Vec<Vec<u8>
         }
         dealt_with += 1;
     }
-    messages.push(Message::Fetched { tag, announcements, dealt_with: Some(dealt_with) }.encode());
+    messages.push(message(announcements, Some(dealt_with)));
     messages
 }

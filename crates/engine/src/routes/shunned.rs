@@ -8,9 +8,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tallow_wire::{NodeId, Time};
 
+use super::cost::Cost;
 use super::graph::{Graph, Hop};
 use super::room::NO_FIT;
-use super::tree::Cost;
 
 /// The time doubles, from the first to the second, while each next try is refused too.
 const SPANS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));

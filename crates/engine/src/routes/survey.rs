@@ -1,52 +1,48 @@
-//! Turns the table as it stood at one moment into a graph.
-//!
-//! Invented nodes can fill any table, and a full one takes a fifth of a second. So a large one is done a slice in
-//! each round, and packets go on between the slices.
+//! Keeps a graph in step with the table, one announcement at a time.
 
 use std::sync::Arc;
 
-use tallow_money::Method;
-
 use super::announcement::Announcement;
-use super::graph::{Builder, Graph};
+use super::graph::{Graph, NodeIndex};
 use super::table::{Position, Table};
-use super::terms::Terms;
 
-/// A table of up to this many bytes, which is about 4,500 nodes, is done in one step.
-const SMALL_TABLE: usize = 4 << 20;
-/// In lanes. It takes a few milliseconds.
-const SLICE: usize = 32_768;
+/// The lanes that one round may look at. It takes a few milliseconds, and packets go on between the slices.
+pub(super) const SLICE: usize = 24_576;
+/// What a node costs beside its lanes and methods, counted in lanes.
+const NODE_WORK: usize = 8;
 
+#[derive(Default)]
 pub(super) struct Survey {
-    /// The table's, when the survey began.
+    /// The graph has all that the table got up to here.
     pub head: Position,
+    /// How often the table had been pruned when the graph was begun. A graph cannot drop nodes.
+    pub prunings: u32,
     /// The announcement behind each node of the graph.
     pub sources: Vec<Arc<Announcement>>,
-    /// How many lanes one step may look at.
-    pub slice: usize,
-    builder: Builder,
 }
 
 impl Survey {
     pub fn new(table: &Table) -> Self {
-        let mut sources: Vec<_> = table.announcements().cloned().collect();
-        sources.sort_by_cached_key(|held| held.node);
-        let slice = if table.bytes() <= SMALL_TABLE { usize::MAX } else { SLICE };
-        Self { head: table.head(), sources, slice, builder: Builder::default() }
+        Self { prunings: table.prunings(), ..Self::default() }
     }
 
-    pub fn step(&mut self) -> Option<Graph> {
-        self.step_with(|terms| terms)
-    }
-
-    /// For a graph that says only who is whose peer. It takes far less time, if the table has many methods.
-    pub fn step_without_methods(&mut self) -> Option<Graph> {
-        let one = Method::new("any", "any").expect("it is a method");
-        self.step_with(|terms| terms.in_one_method(one))
-    }
-
-    fn step_with(&mut self, edit: impl Fn(Terms<'_>) -> Terms<'_>) -> Option<Graph> {
-        let announced = |node: usize| (self.sources[node].node, edit(self.sources[node].terms()));
-        self.builder.step(self.sources.len(), announced, self.slice)
+    /// Goes on while there is `work` left. Returns what [`Graph::put`] did.
+    pub fn step(&mut self, graph: &mut Graph, table: &Table, work: &mut usize) -> Vec<(NodeIndex, bool)> {
+        let mut changed = Vec::new();
+        for (position, announcement) in table.arrivals_after(self.head) {
+            if *work == 0 {
+                return changed;
+            }
+            let (terms, lanes) = announcement.terms_and_lanes();
+            let (node, _) = *changed.push_mut(graph.put(announcement.node, &terms, lanes));
+            match self.sources.get_mut(node as usize) {
+                Some(source) => *source = announcement.clone(),
+                None => self.sources.push(announcement.clone()),
+            }
+            self.head = position;
+            *work = work.saturating_sub(NODE_WORK + terms.lanes().len() + terms.methods.len());
+        }
+        self.head = table.head();
+        changed
     }
 }

@@ -3,16 +3,21 @@
 //! A node's first announcement is taken on trust. When two disagree the signature decides, so a forgery
 //! never displaces the real one, and gives way to it on sight.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use tallow_wire::NodeId;
 
 use super::announcement::{Announcement, Fingerprint};
 
 /// The bytes that a table may hold: room for about 40,000 nodes of 25 lanes.
 pub const TABLE_BYTES: usize = 32 << 20;
+/// A node with this many peers is a guide.
+pub const GUIDE_PEERS: usize = 32;
+/// How many times as much a guide may hold: always, and once it has seen that the real network needs it.
+const GUIDE_FACTORS: (usize, usize) = (2, 8);
 /// What an entry costs beside its announcement.
 const ENTRY_BYTES: usize = 192;
 /// A method takes a few bytes to announce, and far more in a graph. So each beyond the usual few counts as this much.
@@ -37,16 +42,42 @@ pub(super) struct Table {
     log: BTreeMap<Position, (Fingerprint, Arc<Announcement>)>,
     by_node: HashMap<NodeId, Position>,
     by_fingerprint: HashMap<Fingerprint, Position>,
+    /// Those that lookups have brought, numbered by when they last did.
+    asked_for: HashMap<Fingerprint, u64>,
+    answers: u64,
     head: Position,
     digest: u128,
     bytes: usize,
+    /// Of a small node that follows its peers' tables.
     capacity: usize,
+    /// How many this node announces.
+    pub peers: usize,
+    /// It keeps only what it has asked for.
+    pub rests: bool,
+    is_vast: bool,
+    prunings: u32,
 }
 
 impl Table {
     pub fn new(home: NodeId, capacity: usize) -> Self {
-        let (log, by_node, by_fingerprint) = Default::default();
-        Self { home, log, by_node, by_fingerprint, head: 0, digest: 0, bytes: 0, capacity }
+        let (log, by_node, by_fingerprint, asked_for, answers) = Default::default();
+        let (head, digest, bytes, peers, rests, is_vast, prunings) = Default::default();
+        Self {
+            home,
+            log,
+            by_node,
+            by_fingerprint,
+            asked_for,
+            answers,
+            head,
+            digest,
+            bytes,
+            capacity,
+            peers,
+            rests,
+            is_vast,
+            prunings,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -82,23 +113,58 @@ impl Table {
         later.map(|(position, (fingerprint, _))| (*position, *fingerprint))
     }
 
+    pub fn arrivals_after(&self, position: Position) -> impl Iterator<Item = (Position, &Arc<Announcement>)> {
+        self.log.range(position + 1..).map(|(position, (_, held))| (*position, held))
+    }
+
     /// All but the known forgeries.
     pub fn announcements(&self) -> impl Iterator<Item = &Arc<Announcement>> {
         self.log.values().map(|(_, held)| held).filter(|held| !held.is_known_forged())
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
     pub fn is_overfull(&self) -> bool {
-        self.bytes > self.capacity
+        self.bytes > self.bound()
     }
 
-    pub fn set_own(&mut self, own: Announcement) {
-        if !self.holds(&own.fingerprint()) {
+    fn bound(&self) -> usize {
+        match self.is_guide() {
+            true => self.capacity * if self.is_vast { GUIDE_FACTORS.1 } else { GUIDE_FACTORS.0 },
+            // With its graph it then takes no more than a table alone may.
+            false if self.rests => self.capacity / 8 * 3,
+            false => self.capacity,
+        }
+    }
+
+    pub fn is_guide(&self) -> bool {
+        self.peers >= GUIDE_PEERS
+    }
+
+    pub fn is_beyond_small_nodes(&self) -> bool {
+        self.is_guide() && self.bytes > self.capacity
+    }
+
+    pub fn is_vast(&self) -> bool {
+        self.is_vast
+    }
+
+    /// Returns whether that has made room.
+    pub fn grow_vast(&mut self) -> bool {
+        self.is_vast = self.is_guide();
+        !self.is_overfull()
+    }
+
+    pub fn prunings(&self) -> u32 {
+        self.prunings
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_own(&mut self, own: Announcement) -> bool {
+        let is_new = !self.holds(&own.fingerprint());
+        if is_new {
+            self.peers = BTreeSet::from_iter(own.terms().lanes().map(|lane| lane.peer)).len();
             self.put(own);
         }
+        is_new
     }
 
     pub fn admit(&mut self, offered: Announcement) -> Admission {
@@ -116,19 +182,41 @@ impl Table {
         Admission::Contested
     }
 
+    pub fn note_asked_for(&mut self, fingerprint: Fingerprint) {
+        if self.holds(&fingerprint) {
+            self.answers += 1;
+            self.asked_for.insert(fingerprint, self.answers);
+        }
+    }
+
+    /// The nodes that lookups have brought last. They are far away, and so have little standing.
+    fn lately_asked_for(&self) -> BTreeSet<NodeId> {
+        let by_age =
+            BTreeMap::from_iter(self.asked_for.iter().map(|(fingerprint, number)| (number, fingerprint)));
+        let share = self.bound() / if self.rests { 2 } else { 4 };
+        let latest = by_age.into_values().rev().filter_map(|fingerprint| self.find(fingerprint));
+        let within_share = latest.scan(share, |left, held| {
+            *left = left.checked_sub(size(held))?;
+            Some(held.node)
+        });
+        within_share.collect()
+    }
+
     /// Drops the nodes of least standing for their size, until there is room. Else a few large ones could fill it.
     pub fn prune(&mut self, standing: impl Fn(NodeId) -> u64) {
-        let others = self.log.values().filter(|(_, held)| held.node != self.home);
+        let kept = self.lately_asked_for();
+        let others =
+            self.log.values().filter(|(_, held)| held.node != self.home && !kept.contains(&held.node));
         // Among equals the newest go first, so that a flood does not wash out what was here before it.
         let mut order: Vec<_> = others.rev().map(|(_, held)| (held.node, size(held))).collect();
         order.sort_by_cached_key(|(node, bytes)| standing(*node) / *bytes as u64);
         for (node, _) in order {
-            if self.bytes <= self.capacity / 8 * 7 {
+            if self.bytes <= self.bound() / 8 * 7 {
                 break;
             }
             self.remove(node);
         }
-        self.head += 1;
+        (self.head, self.prunings) = (self.head + 1, self.prunings + 1);
     }
 
     fn put(&mut self, announcement: Announcement) {
@@ -155,5 +243,5 @@ impl Table {
 fn size(announcement: &Announcement) -> usize {
     announcement.bytes().len()
         + ENTRY_BYTES
-        + announcement.terms().methods.len().saturating_sub(USUAL_METHODS) * METHOD_BYTES
+        + usize::from(announcement.methods).saturating_sub(USUAL_METHODS) * METHOD_BYTES
 }

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Ppm};
@@ -106,6 +108,52 @@ impl Lane {
     }
 }
 
+/// The lanes of some terms, which can outlive them without a copy.
+#[derive(Default)]
+pub(super) struct Lanes {
+    bytes: Arc<[u8]>,
+    part: Range<u32>,
+}
+
+impl Lanes {
+    /// `terms` must have been read from `bytes`.
+    pub fn within(bytes: &Arc<[u8]>, terms: &Terms<'_>) -> Self {
+        let start = terms.lanes.first().map(|first| bytes.element_offset(first).expect("they are borrowed"));
+        let start = start.unwrap_or_default() as u32;
+        Self { bytes: bytes.clone(), part: start..start + terms.lanes.len() as u32 }
+    }
+
+    pub fn copied(terms: &Terms<'_>) -> Self {
+        Self { bytes: terms.lanes[..].into(), part: 0..terms.lanes.len() as u32 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.part.len() / LANE_BYTES
+    }
+
+    pub fn get(&self, number: usize) -> Lane {
+        Lane::unpack(&self.packed()[number])
+    }
+
+    /// The lane to `peer` in the method at this place, and its number, if that is `among` these.
+    pub fn find(&self, among: Range<usize>, method: u8, peer: NodeId) -> Option<(usize, Lane)> {
+        let (near, order) =
+            (&self.packed()[among.start..among.end.min(self.len())], (method, u128::from_be_bytes(peer.0)));
+        let place = near.binary_search_by_key(&order, |lane| Lane::unpack(lane).order()).ok()?;
+        Some((among.start + place, Lane::unpack(&near[place])))
+    }
+
+    fn packed(&self) -> &[[u8; LANE_BYTES]] {
+        self.bytes[self.part.start as usize..self.part.end as usize].as_chunks().0
+    }
+}
+
+impl PartialEq for Lanes {
+    fn eq(&self, other: &Self) -> bool {
+        self.packed() == other.packed()
+    }
+}
+
 impl Terms<'_> {
     /// Leaves out whatever is over [`MAX_LANES`] and [`MAX_METHODS`].
     pub fn pack(profile: &Profile) -> Self {
@@ -135,12 +183,6 @@ impl Terms<'_> {
             methods,
             lanes: lanes.into_iter().flat_map(Lane::pack).collect(),
         }
-    }
-
-    /// The same lanes, as if all were in the method `one`.
-    pub fn in_one_method(self, one: Method) -> Self {
-        let lanes = self.lanes().flat_map(|lane| Lane { method: 0, ..lane }.pack()).collect();
-        Self { methods: vec![Held { method: one, converted: false }], lanes, ..self }
     }
 
     pub fn lanes(&self) -> impl ExactSizeIterator<Item = Lane> {

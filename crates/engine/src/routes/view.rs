@@ -6,23 +6,21 @@ use std::sync::Arc;
 
 use tallow_wire::{NodeId, Time};
 
-use super::announcement::Announcement;
+use super::cost::{Cost, Tolls};
 use super::graph::{Graph, Hop, NodeIndex, VertexIndex};
 use super::market::Market;
 use super::relays::Relays;
 use super::reputation::Reputation;
 use super::room::{self, Demand, InFlight};
 use super::survey::Survey;
-use super::table::Position;
-use super::tree::{Cost, Tolls};
+use super::table::Table;
 
 /// The toll on a hop that cannot be used at all. It is above the announced cost of any path.
 const CLOSED: Cost = 1 << 26;
 
 #[derive(Default)]
 pub(super) struct View {
-    /// The head of the table that the graph was built from.
-    pub head: Position,
+    pub survey: Survey,
     pub graph: Arc<Graph>,
     pub reputation: Reputation,
     pub market: Market,
@@ -30,7 +28,6 @@ pub(super) struct View {
     pub relays: Relays,
     /// While this is set, links that are down count as up.
     pub is_hopeful: bool,
-    announcements: Vec<Arc<Announcement>>,
     linked: Vec<bool>,
     forged: Vec<bool>,
 }
@@ -38,7 +35,6 @@ pub(super) struct View {
 impl View {
     pub fn rebuild(self, survey: Survey, graph: Graph, linked: &BTreeSet<NodeId>) -> Self {
         Self {
-            head: survey.head,
             linked: graph.nodes().iter().map(|node| linked.contains(&node.id)).collect(),
             forged: vec![false; graph.nodes().len()],
             reputation: self.reputation.carry_over(&self.graph, &graph),
@@ -47,8 +43,29 @@ impl View {
             graph: graph.into(),
             relays: self.relays,
             is_hopeful: false,
-            announcements: survey.sources,
+            survey,
         }
+    }
+
+    /// Takes in what the table has got since, unless somebody holds the graph. Returns whether a maker is among that.
+    pub fn follow(&mut self, table: &Table, work: &mut usize, linked: &BTreeSet<NodeId>) -> bool {
+        let Some(graph) = Arc::get_mut(&mut self.graph) else { return false };
+        let changed = self.survey.step(graph, table, work);
+        let added = &graph.nodes()[self.linked.len()..];
+        self.linked.extend(added.iter().map(|node| linked.contains(&node.id)));
+        self.forged.resize(self.linked.len(), false);
+        self.reputation.extend(graph);
+        self.market.extend(graph);
+        for &(node, has_moved) in &changed {
+            self.forged[node as usize] = false;
+            if has_moved {
+                self.market.forget(node);
+            }
+        }
+        if changed.iter().any(|(_, has_moved)| *has_moved) {
+            self.in_flight = std::mem::take(&mut self.in_flight).carry_over(graph, graph);
+        }
+        changed.iter().any(|(node, _)| graph.is_maker(*node))
     }
 
     pub fn set_link(&mut self, peer: NodeId, up: bool) {
@@ -115,7 +132,7 @@ impl View {
     /// Whether every node on the path really announced it. One that did not is closed.
     pub fn verify(&mut self, hops: &[Hop]) -> bool {
         let mut nodes = hops.iter().map(|hop| self.graph.owner(hop.to) as usize);
-        let forged = nodes.find(|node| !self.announcements[*node].is_genuine());
+        let forged = nodes.find(|node| !self.survey.sources[*node].is_genuine());
         forged.inspect(|node| self.forged[*node] = true).is_none()
     }
 }

@@ -141,6 +141,16 @@ impl PlannedNode {
 impl Plan {
     /// `hosts` decides only where processes run, and how many mirrors there are.
     pub fn new(scenario: Scenario, hosts: usize) -> Self {
+        let mut plan = Self::outline(scenario);
+        flows::estimate(&mut plan);
+        plan.placement = Placement::new(&plan, hosts, 1);
+        plan.schedule = Schedule::new(&plan);
+        capital::size_holds(&mut plan);
+        plan
+    }
+
+    /// Only who is there, with which lanes, and who pays whom. Nothing is sized, placed or scheduled.
+    pub fn outline(scenario: Scenario) -> Self {
         let methods = world::methods(&scenario.network);
         let mut nodes = world::nodes(&scenario);
         match scenario.network.topology {
@@ -159,10 +169,6 @@ impl Plan {
             lanes,
         };
         world::choose_followers(&mut plan);
-        flows::estimate(&mut plan);
-        plan.placement = Placement::new(&plan, hosts, 1);
-        plan.schedule = Schedule::new(&plan);
-        capital::size_holds(&mut plan);
         plan
     }
 

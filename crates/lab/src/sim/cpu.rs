@@ -22,6 +22,8 @@ pub struct Costs {
     pub frame: Duration,
     pub kib: Duration,
     pub request: Duration,
+    /// Each edge that a search for a route looks at.
+    pub edge: Duration,
     /// These two take a core, but not the thread that runs the rounds: serving and making a request, and a sync.
     pub api: Duration,
     pub sync: Duration,
@@ -35,6 +37,7 @@ impl Costs {
         frame: Duration::from_micros(8),
         kib: Duration::from_micros(20),
         request: Duration::from_micros(60),
+        edge: Duration::from_nanos(50),
         api: Duration::from_micros(100),
         sync: Duration::from_micros(130),
     };

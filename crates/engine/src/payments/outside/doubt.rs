@@ -125,6 +125,10 @@ impl Sending {
             return;
         };
         attempts.retain(|attempt| attempt.value > Amount::ZERO);
+        // What this node's own receiver has not taken cannot arrive later.
+        if !outside.has_carrier() && attempts.first().is_some_and(|attempt| attempt.route.is_empty()) {
+            self.packet_expires = now;
+        }
         if is_probing {
             *reached = payment.sent;
             return;

@@ -1,19 +1,22 @@
 //! The lanes that both ends announce, laid out for searching.
 //!
 //! A vertex is a *port*, one method at one node, or a maker's *converter*. Lanes join ports of the same method,
-//! and a converter joins the ports that its maker converts. Every edge has its reverse. Nodes are in order of id,
-//! so the same announcements give the same graph wherever it is built.
+//! and a converter joins the ports that its maker converts. Every edge has its reverse.
+//!
+//! The graph is changed in place. A node keeps its number for as long as the graph lasts, and a vertex its meaning.
 
-mod build;
+mod gaps;
+mod patch;
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tallow_money::{Method, Ppm};
 use tallow_wire::NodeId;
 
-pub(super) use self::build::Builder;
-use super::terms::Hint;
+use self::gaps::Gaps;
+use super::terms::{Hint, Lanes};
 use super::{Path, Step};
 
 pub(super) type NodeIndex = u32;
@@ -22,6 +25,8 @@ pub(super) type MethodIndex = u32;
 
 /// Stands for the method of a converter.
 const CONVERTER: u32 = u32::MAX;
+/// Where an edge leads whose lane the other end does not announce.
+const LOOSE: VertexIndex = VertexIndex::MAX;
 
 #[derive(Default)]
 pub(super) struct Graph {
@@ -30,61 +35,50 @@ pub(super) struct Graph {
     methods: Vec<Method>,
     method_index: HashMap<Method, MethodIndex>,
     vertices: Vec<Vertex>,
-    edges: Adjacency,
-    pub unheard: Unheard,
-    pub half_open: HalfOpen,
+    edges: Vec<Edge>,
+    /// By node.
+    claims: Vec<Claim>,
+    loose: usize,
+    /// The edges and vertices that changes have left behind.
+    waste: usize,
+    version: u64,
+    gaps: OnceLock<Gaps>,
 }
 
-/// Lanes between known nodes that only one end announces. That is how a freeze looks, which may have ended already.
+/// What a node announces. Each of its lanes has an edge, in the same order.
 #[derive(Default)]
-pub(super) struct HalfOpen {
-    /// One of them joins two ports.
-    pub joins_ports: bool,
-    /// The ports that the others would add.
-    pub ports: HashSet<(NodeIndex, Method)>,
-}
-
-/// Nodes that a peer announces a lane with, and whose own announcement has not come. Tables are not journalled, so
-/// that is how a node looks that has been down since the others restarted, and all that lies behind it is unknown.
-#[derive(Default)]
-pub(super) struct Unheard {
-    /// With the first node that named each.
-    named_by: HashMap<NodeId, NodeId>,
-    /// One of them lies between two known nodes.
-    pub has_relay: bool,
-}
-
-impl Unheard {
-    fn note(&mut self, node: NodeId, by: NodeId) {
-        self.has_relay |= *self.named_by.entry(node).or_insert(by) != by;
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.named_by.is_empty()
-    }
+struct Claim {
+    lanes: Lanes,
+    /// The node's place among the edges.
+    room: Range<u32>,
+    loose: u16,
 }
 
 pub(super) struct Node {
     pub id: NodeId,
     pub fee: Ppm,
     pub spread: Ppm,
+    is_maker: bool,
     /// Its ports in order of method, then its converter if it has one.
     pub vertices: Range<VertexIndex>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Vertex {
     node: NodeIndex,
     method: MethodIndex,
-    /// The largest bundle that any of its lanes sends, and that any takes in.
-    widest: [Hint; 2],
+    first_edge: u32,
+    /// A port's lanes come first, and then its way into the converter.
+    edges: u16,
+    /// Among the lanes that its node announces.
+    first_lane: u16,
 }
 
 /// Packed, because edges are most of a graph.
 #[derive(Clone, Copy, Default)]
 #[repr(Rust, packed(2))]
-pub(super) struct Edge {
-    pub to: VertexIndex,
+struct Edge {
+    to: VertexIndex,
     largest_packet: Hint,
     /// Towards `to`, and back from there.
     largest_bundle: Hint,
@@ -99,26 +93,15 @@ pub(super) struct Hop {
     pub largest_bundle: Hint,
 }
 
-/// The edges of each vertex in turn, in order of where they lead.
-#[derive(Default)]
-struct Adjacency {
-    edges: Vec<Edge>,
-    ends: Vec<u32>,
+impl Vertex {
+    fn places(self) -> Range<usize> {
+        self.first_edge as usize..self.first_edge as usize + usize::from(self.edges)
+    }
 }
 
-impl Adjacency {
-    fn places(&self, vertex: VertexIndex) -> Range<usize> {
-        let start = vertex.checked_sub(1).map_or(0, |before| self.ends[before as usize]);
-        start as usize..self.ends[vertex as usize] as usize
-    }
-
-    fn of(&self, vertex: VertexIndex) -> &[Edge] {
-        &self.edges[self.places(vertex)]
-    }
-
-    fn between(&self, from: VertexIndex, to: VertexIndex) -> Option<&Edge> {
-        let edges = self.of(from);
-        edges.binary_search_by_key(&to, |edge| edge.to).ok().map(|at| &edges[at])
+impl Edge {
+    fn reversed(self, to: VertexIndex) -> Self {
+        Self { to, largest_bundle: self.largest_bundle_in, largest_bundle_in: self.largest_bundle, ..self }
     }
 }
 
@@ -139,8 +122,9 @@ impl Graph {
         self.vertices.len()
     }
 
-    pub fn edge_count(&self) -> usize {
-        self.edges.edges.len()
+    /// Moves with every change.
+    pub fn version(&self) -> u64 {
+        self.version
     }
 
     pub fn owner(&self, vertex: VertexIndex) -> NodeIndex {
@@ -152,7 +136,7 @@ impl Graph {
     }
 
     pub fn is_maker(&self, node: NodeIndex) -> bool {
-        self.node(node).vertices.clone().next_back().is_some_and(|last| self.is_converter(last))
+        self.node(node).is_maker
     }
 
     /// Whether the edge joins two nodes, and not a port and a converter.
@@ -160,32 +144,41 @@ impl Graph {
         self.owner(edge.from) != self.owner(edge.to)
     }
 
-    pub fn edges(&self, vertex: VertexIndex) -> &[Edge] {
-        self.edges.of(vertex)
+    /// The edges that a search looks at, loose ones included.
+    pub fn degree(&self, vertex: VertexIndex) -> usize {
+        self.vertices[vertex as usize].edges.into()
+    }
+
+    /// How many of a node's lanes the other end announces too, and how many it does not.
+    pub fn lane_counts(&self, node: NodeIndex) -> (u64, u64) {
+        let Claim { lanes, loose, .. } = &self.claims[node as usize];
+        (lanes.len() as u64 - u64::from(*loose), (*loose).into())
+    }
+
+    fn edges(&self, vertex: VertexIndex) -> impl DoubleEndedIterator<Item = Edge> {
+        self.edges[self.vertices[vertex as usize].places()].iter().copied().filter(|edge| edge.to != LOOSE)
+    }
+
+    /// Each edge from the vertex, and its reverse.
+    pub fn both_ways(&self, from: VertexIndex) -> impl Iterator<Item = [Hop; 2]> {
+        self.edges(from).map(move |Edge { to, largest_bundle, largest_bundle_in, .. }| {
+            [Hop { from, to, largest_bundle }, Hop { from: to, to: from, largest_bundle: largest_bundle_in }]
+        })
     }
 
     pub fn hops_from(&self, from: VertexIndex) -> impl Iterator<Item = Hop> {
-        self.edges(from).iter().map(move |edge| Hop {
-            from,
-            to: edge.to,
-            largest_bundle: edge.largest_bundle,
-        })
+        self.both_ways(from).map(|[hop, _]| hop)
     }
 
-    pub fn hops_into(&self, to: VertexIndex) -> impl Iterator<Item = Hop> {
-        self.edges(to).iter().map(move |edge| Hop {
-            from: edge.to,
-            to,
-            largest_bundle: edge.largest_bundle_in,
-        })
+    pub fn hop(&self, from: VertexIndex, to: VertexIndex) -> Option<Hop> {
+        self.between(from, to).map(|Edge { largest_bundle, .. }| Hop { from, to, largest_bundle })
     }
 
-    /// There must be such an edge.
-    pub fn hop(&self, from: VertexIndex, to: VertexIndex) -> Hop {
-        Hop {
-            from,
-            to,
-            largest_bundle: self.edges.between(from, to).expect("a hop is an edge").largest_bundle,
+    fn between(&self, from: VertexIndex, to: VertexIndex) -> Option<Edge> {
+        let find = |from, to: VertexIndex| self.edges(from).find(|edge| { edge.to } == to);
+        match self.degree(from) <= self.degree(to) {
+            true => find(from, to),
+            false => find(to, from).map(|back| back.reversed(to)),
         }
     }
 
@@ -195,7 +188,9 @@ impl Graph {
         if self.is_maker(self.owner(port)) {
             [f32::INFINITY; 2]
         } else {
-            self.vertices[port as usize].widest.map(Hint::float)
+            let wider =
+                |most: [Hint; 2], hops: [Hop; 2]| [0, 1].map(|way| most[way].max(hops[way].largest_bundle));
+            self.both_ways(port).fold(Default::default(), wider).map(Hint::float)
         }
     }
 
@@ -220,17 +215,24 @@ impl Graph {
     }
 
     fn vertex(&self, node: NodeIndex, method: u32) -> Option<VertexIndex> {
+        self.node(node).vertices.clone().find(|vertex| self.method_index(*vertex) == method)
+    }
+
+    pub fn ports(&self, node: NodeIndex) -> Range<VertexIndex> {
         let Range { start, end } = self.node(node).vertices;
-        let own = &self.vertices[start as usize..end as usize];
-        own.binary_search_by_key(&method, |vertex| vertex.method).ok().map(|place| start + place as u32)
+        start..end - u32::from(self.is_maker(node))
+    }
+
+    pub fn is_converted(&self, port: VertexIndex) -> bool {
+        let last = self.node(self.owner(port)).vertices.end - 1;
+        self.edges[self.vertices[port as usize].places()].last().is_some_and(|edge| { edge.to } == last)
     }
 
     /// The other ports that the owner of `port` converts it to and from.
     pub fn conversions(&self, port: VertexIndex) -> impl Iterator<Item = VertexIndex> {
-        let converter = self.node(self.owner(port)).vertices.end - 1;
-        let converted = self.is_converter(converter) && self.edges.between(converter, port).is_some();
-        let ports = if converted { self.edges(converter) } else { &[] };
-        ports.iter().map(|edge| edge.to).filter(move |other| *other != port)
+        let converter = self.is_converted(port).then(|| self.node(self.owner(port)).vertices.end - 1);
+        let ports = converter.into_iter().flat_map(|converter| self.edges(converter));
+        ports.map(|edge| edge.to).filter(move |other| *other != port)
     }
 
     /// If the hops come to some node twice, the ports by which they first enter it and last leave it.
@@ -244,7 +246,7 @@ impl Graph {
 
     pub fn path(&self, hops: &[Hop]) -> Path {
         let steps = hops.iter().map(|hop| {
-            let edge = self.edges.between(hop.from, hop.to).expect("a hop is an edge");
+            let edge = self.between(hop.from, hop.to).expect("a hop is an edge");
             let Vertex { node, method, .. } = self.vertices[hop.to as usize];
             Step {
                 node: self.node(node).id,

@@ -5,6 +5,7 @@ mod gossip;
 mod learning;
 mod parsing;
 mod paths;
+mod size;
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;

@@ -115,7 +115,7 @@ fn ties_spread_over_senders_and_not_over_one_senders_payments() {
     assert_eq!((4..64).flat_map(relays).collect::<BTreeSet<_>>().len(), 4);
 }
 
-fn random_market(seed: u64) -> Map {
+pub(super) fn random_market(seed: u64) -> Map {
     let (mut map, mut rng) = (Map::new(40), ChaCha8Rng::seed_from_u64(seed));
     for node in 0..40 {
         map.profiles[node].fee = Ppm(rng.random_range(0..3_000));

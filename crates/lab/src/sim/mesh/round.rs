@@ -36,6 +36,8 @@ pub(super) struct Rounds {
     has_paused: bool,
     /// How long its last piece of work waited for a core.
     queued: Duration,
+    /// Of its searches, those that have been paid for.
+    edges_searched: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +58,7 @@ impl Rounds {
         let (requests, intake, is_busy, wants_another, rested_at, has_paused, queued) = Default::default();
         let (pace, is_under_way, awaits_commit_round) = (Pace::new(longest), false, false);
         Self {
+            edges_searched: 0,
             requests,
             pace,
             intake,
@@ -254,7 +257,16 @@ impl Mesh {
         self.post_notices(id);
         let writes = self.net.flush(id, Conns::All);
         self.schedule_writes(id);
-        self.hardware.costs.write * writes
+        self.hardware.costs.write * writes + self.cost_of_searches(id)
+    }
+
+    fn cost_of_searches(&mut self, id: HostId) -> Duration {
+        let Host { running: Running::Node(process), life: Some(life), .. } = &mut self.hosts[id] else {
+            return Duration::ZERO;
+        };
+        let edges = process.machine().node().edges_searched();
+        self.hardware.costs.edge
+            * edges.saturating_sub(std::mem::replace(&mut life.rounds.edges_searched, edges)) as u32
     }
 
     fn rest(&mut self, id: HostId) {
