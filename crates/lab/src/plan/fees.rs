@@ -5,7 +5,7 @@ use tallow_money::Ppm;
 use super::PlannedNode;
 
 pub(super) const SPREAD: Ppm = Ppm(500);
-pub(super) const SWAP_COST: Ppm = Ppm(2 * SPREAD.0);
+pub const SWAP_COST: Ppm = Ppm(2 * SPREAD.0);
 /// On the last rung of both ladders, which by default lies 600 ppm beyond the first.
 pub const DEAREST_SWAP: Ppm = Ppm(2 * (SPREAD.0 + 600));
 pub const RELAY_FEE: Ppm = Ppm(200);

@@ -28,7 +28,7 @@ use std::time::Duration;
 pub use churn::Churn;
 pub use demand::Demand;
 pub use episode::{Condition, Episode, Target};
-pub use fees::{DEAREST_SWAP, RELAY_FEE};
+pub use fees::{DEAREST_SWAP, RELAY_FEE, SWAP_COST};
 pub use flows::{Flow, Flows, profile};
 pub use instances::Instance;
 pub use lanes::Lane;

@@ -22,7 +22,7 @@ use super::mesh::{FIRST_WALL, Mesh};
 use super::world::{Counts, Troupe, World};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
-use crate::plan::{HEALING, Lane, Plan, Process, WARM_UP};
+use crate::plan::{HEALING, Lane, Plan, Process, SWAP_COST, WARM_UP};
 use crate::report::{Gauges, Report, judge_takeovers};
 use crate::scenario::Act;
 use crate::traffic::{Payment, Traffic};
@@ -216,7 +216,12 @@ impl<'a> Run<'a> {
             plan.schedule.ever_performs(node, Act::PumpAndCapture)
                 && left.is_some_and(|left| left.to_f64() * usd(lane.method) < needed_usd)
         };
-        !has_way(plan, payment, |node, lane| !is_spent(node, lane))
+        let [from, to] = [payment.sender, payment.receiver].map(|node| plan.nodes[node].home);
+        // Where a payment needs no swap, two of them are no way round if they cost more than its slippage.
+        let keeps_method = from == to
+            && plan.scenario.traffic.slippage_ppm < 2 * SWAP_COST.0
+            && has_way(plan, payment, |_, lane| lane.method == from);
+        !has_way(plan, payment, |node, lane| !is_spent(node, lane) && (lane.method == from || !keeps_method))
     }
 
     fn settle(&mut self) {
