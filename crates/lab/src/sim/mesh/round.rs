@@ -19,6 +19,8 @@ use crate::sim::program::Running;
 
 /// The server steps through what it has read, and takes the time, after this many bytes.
 const BATCH_BYTES: usize = 32 * 1024;
+/// The cost of a request was measured on small networks, with about this much searching in it.
+const EDGES_PER_REQUEST: u64 = 300;
 
 pub(super) struct Rounds {
     pub requests: VecDeque<(Ticket, Request)>,
@@ -37,7 +39,7 @@ pub(super) struct Rounds {
     /// How long its last piece of work waited for a core.
     queued: Duration,
     /// Of its searches, those that have been paid for.
-    edges_searched: u64,
+    edges_paid: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +60,7 @@ impl Rounds {
         let (requests, intake, is_busy, wants_another, rested_at, has_paused, queued) = Default::default();
         let (pace, is_under_way, awaits_commit_round) = (Pace::new(longest), false, false);
         Self {
-            edges_searched: 0,
+            edges_paid: 0,
             requests,
             pace,
             intake,
@@ -234,7 +236,7 @@ impl Mesh {
         let Host { running: Running::Node(process), disk, life: Some(life), .. } = &mut self.hosts[id] else {
             return cost;
         };
-        let Rounds { requests, intake, pace, .. } = &mut life.rounds;
+        let Rounds { requests, intake, pace, edges_paid, .. } = &mut life.rounds;
         process.machine_mut().set_starved(pace.is_starved());
         let allowance = intake.allowance(now.time);
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
@@ -242,6 +244,7 @@ impl Mesh {
             process.call(io, |node, cx| node.request(cx, ticket, request));
             pace.count_inputs(1);
             cost += self.hardware.costs.request;
+            *edges_paid += EDGES_PER_REQUEST;
         }
         intake.end(now.time + cost, !requests.is_empty());
         cost
@@ -264,9 +267,9 @@ impl Mesh {
         let Host { running: Running::Node(process), life: Some(life), .. } = &mut self.hosts[id] else {
             return Duration::ZERO;
         };
-        let edges = process.machine().node().edges_searched();
-        self.hardware.costs.edge
-            * edges.saturating_sub(std::mem::replace(&mut life.rounds.edges_searched, edges)) as u32
+        let edges = process.machine().node().edges_searched().saturating_sub(life.rounds.edges_paid);
+        life.rounds.edges_paid += edges;
+        self.hardware.costs.edge * edges as u32
     }
 
     fn rest(&mut self, id: HostId) {
