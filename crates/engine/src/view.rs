@@ -172,7 +172,7 @@ pub struct LaneView {
     pub limits: Option<Limits>,
     /// The peer is connected, and has said that it has the lane open at the same hub. Only then is it funded.
     pub agreed: bool,
-    /// The most that the peer can cost: the hold limit plus the larger cap. What was funded under a higher limit
+    /// The most that the peer can cost: the hold limit plus `cap_in`. What was funded under a higher limit
     /// stays exposed until it is spent or released, and the bound shows that too.
     pub bound: Total,
     /// What the peer could take beyond what it is owed, with any top-up that the hub has yet to answer.

@@ -223,7 +223,7 @@ function changeLimits(nameAndMethod) {
     { name: "cap", label: "Cap: the most in flight to the peer", value: limits.cap },
     { name: "largest_packet", label: "Largest packet", value: limits.largest_packet },
   ];
-  const text = `In ${assetOf(method)}. The most that the peer can cost is the hold limit plus the cap.`;
+  const text = `In ${assetOf(method)}. The most that the peer can cost is the hold limit plus the cap, or plus cap_in if that is set.`;
   ask({ title: `Limits of ${name} in ${method}`, text, verb: "Save", fields }, async (edits) => {
     // The request sets every limit, and must not undo what someone else has changed meanwhile.
     const latest = limitsIn(await readPeers());

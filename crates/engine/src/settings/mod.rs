@@ -83,15 +83,15 @@ pub struct Peer {
     pub lanes: BTreeMap<Method, Limits>,
 }
 
-/// The most that the peer can cost on this lane is `hold + cap`.
+/// The most that the peer can cost on this lane is `hold + cap_in`. What is in flight to the peer lies within its hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     /// `H`: how far the peer's hold is funded beyond what the peer is owed.
     pub hold: Total,
-    /// `C`: the value in flight to the peer.
+    /// The value in flight to the peer.
     pub cap: Total,
-    /// The value in flight from the peer, which has prepaid it. Defaults to `cap`.
+    /// `C`: the value in flight from the peer, which has prepaid it. Defaults to `cap`.
     pub cap_in: Option<Total>,
     /// The packets in flight, each way.
     #[serde(default = "default_count")]
@@ -240,7 +240,7 @@ impl Limits {
     }
 
     pub fn bound(&self) -> Total {
-        self.hold + self.cap.max(self.cap_in())
+        self.hold + self.cap_in()
     }
 
     pub fn cap_in(&self) -> Total {

@@ -136,7 +136,7 @@ impl Flow<'_> {
 
     fn add_stake(&self, (loss_usd, bound_usd): &mut (f64, f64)) {
         *loss_usd += self.method.in_usd(self.loss());
-        *bound_usd += self.method.in_usd(self.hold_limit + self.cap);
+        *bound_usd += self.method.in_usd(self.bound.min(self.hold_limit + self.cap));
     }
 
     fn check_payer(&self, found: &mut Findings) {

@@ -199,13 +199,15 @@ impl Plan {
     /// The limits that `node` sets on one of its lanes.
     pub fn limits(&self, lane: &Lane, node: usize) -> Limits {
         let (method, side) = (&self.methods[lane.method], lane.side(node));
-        let cap =
-            |hold: Total| Total((hold.0 as f64 * self.scenario.limits.cap_share) as u128).min(Total::MAX);
+        let part = |hold: Total, share: f64| Total((hold.0 as f64 * share) as u128).min(Total::MAX);
+        let cap = |hold| part(hold, self.scenario.limits.cap_share);
+        let cap_in = |hold| self.scenario.limits.cap_in_share.map(|share| part(hold, share));
         let usual = Limits::for_hold(lane.hold[side]);
         if self.scenario.limits.sizing == Sizing::Operator {
             let cap = cap(usual.hold);
             return Limits {
                 cap,
+                cap_in: cap_in(usual.hold),
                 largest_packet: usual.largest_packet.min(cap.saturating_amount()),
                 ..usual
             };
@@ -215,7 +217,7 @@ impl Plan {
         let packets = lane.flows.iter().map(|flows| flows.at_most().packets).fold(0.0, f64::max);
         Limits {
             cap: cap(usual.hold),
-            cap_in: Some(cap(lane.hold[1 - side])),
+            cap_in: cap_in(lane.hold[1 - side]).or(Some(cap(lane.hold[1 - side]))),
             count: usual.count.max((packets * self.foreseen_surge() * COUNT_S) as u32),
             largest_packet: needed.max(usual.largest_packet.total()).min(cap(usual.hold)).saturating_amount(),
             ..usual

@@ -126,6 +126,7 @@ pub struct Limits {
     pub hold_s: f64,
     pub hold_floor_usd: f64,
     pub cap_share: f64,
+    pub cap_in_share: Option<f64>,
 }
 
 impl Default for Limits {
@@ -136,6 +137,7 @@ impl Default for Limits {
             hold_s: 20.0,
             hold_floor_usd: 1000.0,
             cap_share: 0.5,
+            cap_in_share: None,
         }
     }
 }
@@ -244,6 +246,7 @@ impl Scenario {
         within("hold_s", self.limits.hold_s, 0.0..=MAX_SECONDS)?;
         within("hold_floor_usd", self.limits.hold_floor_usd, 0.0..=1e12)?;
         within("cap_share", self.limits.cap_share, 0.0..=1e3)?;
+        within("cap_in_share", self.limits.cap_in_share.unwrap_or_default(), 0.0..=1e3)?;
         within("reprice_ms", self.prices.reprice_ms.into(), 1.0..=MAX_SECONDS * 1e3)?;
         within("valid_ms", self.prices.valid_ms.into(), 1.0..=MAX_SECONDS * 1e3)?;
         within("volatility_ppm", self.prices.volatility_ppm, 0.0..=1e6)?;

@@ -58,3 +58,23 @@ fn status_names_the_limit_that_binds_and_its_value_does() {
         assert_eq!((offer(&mut rig), status(&mut rig, node).binding_limits), (0, Vec::new()), "{named:?}");
     }
 }
+
+#[test]
+fn a_far_sender_can_have_its_hold_in_flight_with_no_higher_bound() {
+    let usual = Limits::for_hold(Rig::HOLD);
+    for (cap, flying) in [(usual.cap, 400), (usual.hold, 800)] {
+        let mut layout = Rig::line(2);
+        layout.hardware.delay = SECOND / 40;
+        *limits(&mut layout, 0, 1) = Limits { cap, cap_in: Some(usual.cap), ..usual };
+        let mut rig = layout.start(1);
+        rig.pay(0, 1, units(1));
+        for _ in 0..8 {
+            let order = rig.order(1, units(100));
+            rig.begin(0, order);
+        }
+        let lane = rig.lane(0, 1);
+        assert_eq!((lane.flying_out.value, lane.bound), (Total::whole(flying), Total::whole(1_500)));
+        rig.run(SECOND * 2);
+        assert_eq!(gain(&mut rig, 1), units(801).0.into());
+    }
+}

@@ -1,4 +1,4 @@
-//! Distance, and a busiest maker that limps, freezes or stalls only money, on limits that operators chose without foresight.
+//! A busiest maker that limps, freezes or stalls only money, on limits that operators chose without foresight.
 
 use tallow_lab::plan::Plan;
 use tallow_lab::report::Report;

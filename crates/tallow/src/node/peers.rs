@@ -65,6 +65,9 @@ pub struct LaneLimits {
     /// The value in flight to the peer
     #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>)]
     cap: Option<Total>,
+    /// The value in flight from the peer, which counts towards what it can cost [default: the cap]
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>)]
+    cap_in: Option<Total>,
     /// The packets in flight, each way
     #[arg(long)]
     count: Option<u32>,
@@ -148,10 +151,8 @@ impl NewPeer {
 
 /// The other limits shrink with the hold, and never grow with it.
 fn with_hold(old: Limits, hold: Total) -> Limits {
-    with_cap(
-        Limits { hold, ..old },
-        if hold < old.hold { old.cap.min(Limits::for_hold(hold).cap) } else { old.cap },
-    )
+    let shrunk = |cap: Total| if hold < old.hold { cap.min(Limits::for_hold(hold).cap) } else { cap };
+    with_cap(Limits { hold, cap_in: old.cap_in.map(shrunk), ..old }, shrunk(old.cap))
 }
 
 fn with_cap(old: Limits, cap: Total) -> Limits {
@@ -174,7 +175,8 @@ impl LaneLimits {
         let hold = self.hold.unwrap_or(old.hold);
         let cap = self.cap.unwrap_or(with_hold(old, hold).cap);
         let largest_packet = self.largest_packet.unwrap_or(with_cap(old, cap).largest_packet);
-        let limits = Limits { hold, cap, largest_packet, count: self.count.unwrap_or(old.count), ..old };
+        let cap_in = self.cap_in.or(with_hold(old, hold).cap_in);
+        let limits = Limits { hold, cap, cap_in, largest_packet, count: self.count.unwrap_or(old.count) };
         let done = format!("{method} with {peer}: hold {hold}, cap {cap}, largest packet {largest_packet}");
         node.put(&format!("/v1/peers/{peer}/lanes/{method}"), &limits, done).await
     }

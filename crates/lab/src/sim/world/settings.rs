@@ -94,7 +94,8 @@ fn draw(stage: &Stage, settings: &mut Settings) -> Option<[Change; 2]> {
             let cap = part(limits.cap);
             let (hold, largest_packet) =
                 (part(limits.hold), part(limits.largest_packet.total()).min(cap).saturating_amount());
-            let lower = Limits { hold, cap, largest_packet, count: stage.within(1..=limits.count), ..limits };
+            let cap_in = if kind == 4 { Some(part(limits.cap_in())) } else { limits.cap_in };
+            let lower = Limits { hold, cap, cap_in, largest_packet, count: stage.within(1..=limits.count) };
             settings.peers.get_mut(&name)?.lanes.insert(method, lower);
             [lower, limits].map(|it| Change::Lane(name, method, Some(it)))
         }
