@@ -34,3 +34,7 @@ Commit 66569e07 has this lab and the logic of 0873548. Its product differs only 
 
 We had expected thousands. At this size the release already meets the target, so this form can catch a regression but cannot show a gain. Ten minutes hold one lost machine and a sixth of the restarts.
 The whole hour, 375 nodes and the full size have not been run.
+
+## Steadiness
+
+The report now compares the last tenth's p99, memory and used bounds with the second's. The scenario was to stay as it is, so a run of 600 s or more misses by itself if one has grown by over 10%.
