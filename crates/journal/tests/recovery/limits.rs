@@ -160,6 +160,10 @@ fn a_standby_fences_no_primary_while_a_mirror_has_no_room_for_its_log() {
     (0..3).for_each(|mirror| world.cut(0, mirror));
     world.run(3 * SECOND);
     let waiting_for = world.status(1).waiting_for;
+    // The primary's links first. With mirror 2 the standby has room, and may replace a primary that is still silent.
+    world.cuts.clear();
+    world.cut(1, 2);
+    world.run(SECOND);
     world.cuts.clear();
     world.run(SECOND);
     let confirmed = world.confirmed();
