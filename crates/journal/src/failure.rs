@@ -75,6 +75,11 @@ pub enum Failure {
     )]
     BackupAhead,
     #[error(
+        "these books began empty, and the store has a backup of earlier ones; to take those, empty the data folder \
+         and every mirror, and run `tallow restore`; to keep these, set another store"
+    )]
+    BackupOfEarlierBooks,
+    #[error(
         "two copies of the journal are lost, old or no longer listed, and the last may lack confirmed \
          records; bring one back, or run `tallow restore`"
     )]

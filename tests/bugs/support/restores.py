@@ -11,7 +11,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from operators import Hub, Node, need, within
+from operators import Hub, Node, Operator, need, within
 
 
 def copies(hub: Hub) -> list[Path]:
@@ -120,3 +120,29 @@ def pays_every_way(a: Node, b: Node, c: Node) -> tuple[bool, str]:
     return all(payment.complete for payment in paid), (
         f"expected all to complete on the holds; saw a to b {paid[0]}; a over b to c {paid[1]}; b to c {paid[2]}"
     )
+
+
+def destroy(owner: Operator) -> None:
+    """Every machine is lost. The keys go in an empty folder, and `init` is run again."""
+    owner.stop()
+    owner.stop_mirrors()
+    for folder in copies(owner):
+        shutil.rmtree(folder)
+    lost = owner.folder.rename(owner.net.folder / uuid.uuid4().hex)
+    owner.folder.mkdir()
+    for key in lost.glob("*.key"):
+        shutil.copy(key, owner.folder)
+    owner.init()
+
+
+def back_up_once(owner: Operator) -> None:
+    """What happens from now on is in the lost window."""
+    owner.must("backup", "set", owner.net.folder / "store")
+    owner.must("backup", "off")
+
+
+def restore_site(owner: Operator) -> None:
+    destroy(owner)
+    owner.must("backup", "set", owner.net.folder / "store")
+    owner.must("restore")
+    owner.start()

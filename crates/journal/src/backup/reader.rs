@@ -11,6 +11,7 @@ use super::objects::{Anchor, Point, Segment, Slice, digest};
 use super::shelf::Shelf;
 use super::{BackupError, Bucket, Reach};
 use crate::epoch::Epoch;
+use crate::failure::Failure;
 use crate::log::{Log, Tail};
 use crate::memory::MemoryDisk;
 use crate::process::read_log;
@@ -253,6 +254,9 @@ impl Backup {
         };
         let read = read_log(&Sealer::new(&self.key, own.epoch), own, None, |_, _| Ok(())).map_err(failed)?;
         let reach = Reach { mark: self.log.mark(), restored_in: self.point.restored_in };
+        if read.roster.began_after(reach) {
+            return Err(BackupError::Unusable(Failure::BackupOfEarlierBooks.to_string()));
+        }
         Ok(if read.roster.lacks(reach, None) { Folder::HasParted } else { Folder::HasAll })
     }
 

@@ -72,6 +72,7 @@ impl Watch {
         match self.latest {
             Some(latest) if latest.mark.epoch > start.0 => Err(Failure::FencedByBackup),
             Some(latest) if roster.lacks(latest, Some(start)) => Err(Failure::BackupAhead),
+            Some(latest) if roster.began_after(latest) => Err(Failure::BackupOfEarlierBooks),
             _ => Ok(()),
         }
     }
@@ -129,6 +130,11 @@ impl Roster {
     /// The number of the last epoch that accepted a loss, or zero.
     fn restored_in(&self) -> u64 {
         self.cuts().last().map_or(0, |cut| cut.epoch.number)
+    }
+
+    /// Whether these books began empty after the point was stored. They never replace it, whatever loss was accepted.
+    pub(crate) fn began_after(&self, Reach { mark, .. }: Reach) -> bool {
+        mark.tip > 0 && Some(mark.epoch) < self.began_in
     }
 
     /// Whether this log lacks some of a stored point, and no operator has accepted that.

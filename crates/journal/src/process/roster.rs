@@ -34,6 +34,8 @@ pub struct Roster {
     pub restore: Option<LostWindow>,
     /// An instance has stored a backup, so one whose config names none has a problem.
     pub is_backed_up: bool,
+    /// The run that began these books empty. Release 0873548 did not record it.
+    pub began_in: Option<Epoch>,
 }
 
 /// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
@@ -71,8 +73,9 @@ impl Roster {
         let cuts = if bytes.is_empty() { Vec::new() } else { take(&mut bytes)? };
         let (found_old, doubts) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
         let (folder, lists) = if bytes.is_empty() { (None, None) } else { take(&mut bytes)? };
-        let (restore, is_backed_up) = if bytes.is_empty() { (None, false) } else { decode(bytes)? };
-        Ok(Self { members, cuts, found_old, doubts, folder, lists, restore, is_backed_up })
+        let (restore, is_backed_up) = if bytes.is_empty() { (None, false) } else { take(&mut bytes)? };
+        let began_in = if bytes.is_empty() { None } else { decode(bytes)? };
+        Ok(Self { members, cuts, found_old, doubts, folder, lists, restore, is_backed_up, began_in })
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -80,7 +83,7 @@ impl Roster {
             &(&self.members, &self.cuts, self.found_old, &self.doubts, self.folder, &self.lists),
             out,
         );
-        encode_into(&(self.restore, self.is_backed_up), out);
+        encode_into(&(self.restore, self.is_backed_up, self.began_in), out);
     }
 
     pub fn doubts(&self) -> &[Doubt] {

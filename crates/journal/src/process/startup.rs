@@ -186,6 +186,9 @@ impl<M: Machine> Startup<'_, M> {
             let from = unfinished.map_or(settings.lost_from, |earlier| earlier.from.min(settings.lost_from));
             *unfinished = Some(LostWindow { from, until: io.now.wall });
         }
+        if log.adopted.is_none_or(|adopted| adopted.tip == 0) {
+            copies.mirrors.roster.began_in = Some(log.epoch);
+        }
         if let Some(watch) = &copies.backup {
             watch.check(&copies.mirrors.roster, (log.epoch, log.adopted))?;
         }
