@@ -1,10 +1,10 @@
 //! The commands that set a backup up, check it and restore it, and what `status` says of those.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tallow_engine::Node;
@@ -81,7 +81,9 @@ impl Backup {
         let config = match self.action {
             Action::Verify => return block_on(verify(path, &process, format)),
             Action::Off => None,
-            Action::Set { store, endpoint, region } => Some(tried_out(&process, store, endpoint, region)?),
+            Action::Set { store, endpoint, region } => {
+                Some(tried_out(&process, store.trim().into(), endpoint, region)?)
+            }
         };
         let table = config.as_ref().map(toml::to_string).transpose()?;
         let table = table.map(|text| text.parse::<toml_edit::DocumentMut>()).transpose()?;
@@ -117,11 +119,23 @@ fn tried_out(
         bail!("the {key} is wrong: {cause}");
     }
     if config.s3().is_none() {
-        let folder = fs::create_dir_all(&config.store).and_then(|()| fs::canonicalize(&config.store));
-        config.store = folder.with_context(|| format!("cannot make {}", config.store))?.display().to_string();
+        config.store = make_folder(&config.store, &process.data)?.display().to_string();
     }
     block_on(Store::new(&config, read_key(&process.key_file)?.public())?.try_out())?;
     Ok(config)
+}
+
+/// A slip such as `s3:/bucket` or `host:/path` must not become a folder on the machine that the backup is to outlive.
+fn make_folder(store: &str, data: &Path) -> anyhow::Result<PathBuf> {
+    ensure!(
+        Path::new(store).is_absolute(),
+        "the store is wrong: it is s3://BUCKET/PREFIX, or a folder's full path"
+    );
+    let folder = fs::create_dir_all(store).and_then(|()| fs::canonicalize(store));
+    let folder = folder.with_context(|| format!("cannot make {store}"))?;
+    let is_in_data = fs::canonicalize(data).is_ok_and(|data| folder.starts_with(data));
+    ensure!(!is_in_data, "the store is wrong: it lies in the data folder, and would be lost with that");
+    Ok(folder)
 }
 
 /// Returns what to tell the operator.
@@ -134,7 +148,8 @@ fn put_in_force(
     if !DataFolder::is_locked(&process.data) {
         return Ok("The config is changed, and no process runs from it".into());
     }
-    send::<()>(process, &Order::Backup(config))?;
+    send::<()>(process, &Order::Backup(config))
+        .context("the config is changed, but the process has not confirmed that")?;
     if !is_on {
         return await_commit(process).map(|()| "This instance stores no more backups".into());
     }
