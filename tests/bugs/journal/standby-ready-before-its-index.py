@@ -1,6 +1,7 @@
 """A standby says that a takeover is possible while it is still building its index of history.
 
-The upgrade from 0873548 (TALLOW_PREVIOUS) makes it build the index again. `status` says "possible" after a quarter of a second,
+It is upgraded from 0873548 (TALLOW_PREVIOUS) with its index marked as version 1, so it builds that again.
+`status` says "possible" after a quarter of a second,
 so the guide's handover, or a crash, leaves the node down until the index is whole: about 10 s for each million payments.
 With --deleted there is no upgrade, and `history/` is deleted. With --control the operator waits 20 s more.
 """
@@ -41,8 +42,12 @@ def main(control: bool) -> bool:
 
         pair.stop(other, signal.SIGTERM)
         need("the standby to be missed", lambda: not pair.journal()["standby"]["can_take_over"])
+        manifest = pair.configs[other].parent / "data" / "history" / "manifest"
         if "--deleted" in sys.argv:
-            shutil.rmtree(pair.configs[other].parent / "data" / "history")
+            shutil.rmtree(manifest.parent)
+        else:
+            # The releases that wrote version 1 cannot stand by for one that this release talks to.
+            manifest.write_bytes(b"\1" + manifest.read_bytes()[1:])
         net.binary = new
         pair.start(other)
         pair.await_standby()
