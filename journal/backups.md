@@ -65,10 +65,42 @@ They are refused as `busy`, and not queued, since a queued withdrawal would take
 
 Three nodes in a line lost 5.4 s, or 53,000 payments, on a lane with a hold of 5,000. That lane carries nothing until its loss is written off, so the guide does that first. All 54,000 repeats then completed in 6 s, the receiver got only the 1,000 that it lacked, and the sender's equity was whole.
 
+## Independent testing
+
+A model that wrote none of this ran it on real processes, against the guide's promises. Three nodes in a line took payments in three modes, payouts and withdrawals, and every answer was recorded.
+Then the sender, the relay, the receiver, the hub, the hub with the sender, or all four were destroyed and restored, and every key was sent again.
+
+| Promise | Verdict |
+|---|---|
+| At most 15 s are lost, and nothing before the window | Held in all seven runs: 3.5 to 3.9 s. Of 194 to 321 payments in each, the sender lacked none from before it |
+| A repeated key arrives once, and is charged once | Held while the receiver could be reached. **Failed** when it could not, and for a lost firm quote |
+| A payout or withdrawal is made once | Held, unless the hub was restored too. Then 14 withdrawals came again, which nothing is left to know. The guide now says so |
+| Nothing that could be paid twice goes before `--finish` | **Failed** for clients' packets, and afterwards for pending outside payments |
+| A restore lasts until it is finished | Held through kills, an emptied data folder, two takeovers and a second restore, whose window covers both |
+| `restore` takes the furthest copy | Held with one mirror left. **Failed** after a start between `init` and `restore` |
+| A wrong key, another's objects or a wrong folder restore nothing | Held |
+| Damage shows | Held for each of six objects, cut short or deleted, and for a store that was put back under a running node. If only the last point is gone, the window begins earlier |
+| A restore that is cut short can be run again | Held after 30 kills |
+| The old site stops | Held, but it confirmed requests for a second past the window. The guide now warns of that |
+| `set` tries the store out | Held for nine ways to write a bucket and its endpoint. **Failed** for slips that read as a folder |
+| No payment waits for the store | Held: with SeaweedFS paused for 28 s and then killed, all 1,697 completed, the slowest in 0.12 s. A start took 2.3 s |
+| A backup can begin on a journal of 0873548 | Held. The restored node needs `token reset`, as the guide says |
+| Events keep their ids | Held: no new event got a lost one's id. A cursor from the window is refused |
+
+| Bug | Fix | Not chosen |
+|---|---|---|
+| [Empty books replaced the backup](bugs/empty-books-replace-the-backup.md) | The journal records the run that began it | One more doubt in the roster: those are forgotten after 16 starts, and an acceptance overrides them |
+| [A payment that had arrived failed](bugs/restored-payment-fails-though-it-arrived.md) | Until `--finish`, all of each payment may have arrived | Refusing it as `busy`: that leaves out those that were pending |
+| [So did an outside one](bugs/restored-outside-payment-fails-though-paid.md) | The rest is in doubt | Asking for the receiver's total: Rafiki keeps none |
+| [A lost firm quote](bugs/restore-loses-paid-firm-quote.md) | The repeat only asks the receiver | Honouring the id: a firm one has no seal |
+| [Clients' packets](bugs/restored-client-spends-balance-again.md) | They wait | |
+| [Mistyped stores](bugs/mistyped-store-becomes-local-folder.md) | A folder needs its full path | |
+
 ## Limits
 
-- A lost payment to a receiver outside Tallow leaves no trace but a lane's loss. One that was pending in the backup ends by what the backup knew.
+- A lost payment to a receiver outside Tallow leaves no trace but a lane's loss.
 - A lost receipt is known only to its payer and to whoever had the event.
-- ILP clients' plain packets do not wait for `--finish`.
+- A repeat of an atomic payment that came back within the window waits for that return again. This was not run.
+- A repeat after `--finish` is taken for a new payment. It cannot arrive twice, but it can fail without asking the receiver.
 - A kill in the middle of a write to a folder leaves a file whose name ends in `#1`. Nothing reads or deletes it.
 - S3 takes only a fixed access key. Roles would have the node ask a metadata service, which is a second way to be configured wrongly.

@@ -70,3 +70,16 @@ Killed at 31 million, the node answered again in 273 ms. A billion payments need
 **Left.** A repeat of an old key, and the one new key in several hundred that passes a filter, still read the disk on the logic's thread.
 
 **A wrong start.** The first long run used the example's default amount, which receivers ration as dust after 250,000 payments. It measured nothing.
+
+## Independent testing
+
+Release 0873548 made 300,000 payments on real processes, and this one went on to 1.2 million on the same index. It was killed 15 times, timed by new files in `history/`,
+and every batch without an answer was sent again. In both of two runs:
+
+| Promise | Verdict |
+|---|---|
+| A used key pays nothing again | Held for 60,000 old keys after the kills, and again with the old index's files copied over the new. In one run also with two runs' filters swapped, and after a restore |
+| Pages, statements and events have each row once | Held: 1,200,000 in each |
+| Going back harms nothing | Held. The old program refuses the config or, on a smaller node, the journal, and the new one then goes on |
+
+On a machine with far more work than cores, the restored node served after about 40 s.

@@ -56,7 +56,7 @@ impl Node {
     }
 
     pub(super) fn memory(&self, cx: &Context<'_>) -> Memory {
-        match (self.payments.is_held, cx.journal.has_accepted_loss()) {
+        match (self.payments.is_held, cx.journal.has_accepted_loss() || cx.journal.is_restoring()) {
             (true, _) => Memory::MayBeOld,
             (_, true) => Memory::Lost,
             _ => Memory::Whole,

@@ -27,11 +27,12 @@ impl Payments {
         is_remainder: bool,
     ) -> Result<(), Refusal> {
         let order = &progress.payment.order;
-        let firm = self.honour_firm(cx.now.wall, order)?;
+        let only_asks = self.may_only_ask(cx, order);
+        let firm = if only_asks { None } else { self.honour_firm(cx.now.wall, order)? };
         let honour = |quote: &QuoteId| {
             firm.map_or_else(|| self.seals.honour(cx.now.wall, order, quote), |_| Ok(quote.tariff))
         };
-        let quoted = order.quote.as_deref().map(honour).transpose()?;
+        let quoted = order.quote.as_deref().filter(|_| !only_asks).map(honour).transpose()?;
         let Some(schedule) = host.parts.accounts.policies.fee(order.account) else { return Ok(()) };
         let tariff = quoted.unwrap_or_else(|| schedule.tariff(order.from));
         let tariff = if is_remainder { Tariff { fixed: Total::ZERO, ..tariff } } else { tariff };

@@ -140,7 +140,7 @@ impl Payments {
         if !self.remittances.recourses.has_place(Party::Account(account, from)) {
             return Err(Refusal::Busy("too many of the account's payments may yet come back"));
         }
-        let cover = match order.firm_quote().and_then(|key| self.remittances.quotes.get(&key)) {
+        let cover = match self.remittances.quote_of(order).and_then(|key| self.remittances.quotes.get(&key)) {
             // The market may have moved past the quote's own cover.
             Some(quote) => {
                 progress.max_fee = Some(combined([quote.route_fee, DEFAULT_SLIPPAGE]));
@@ -166,7 +166,7 @@ impl Payments {
         if payment.sent == Total::ZERO && payment.state == PaymentState::Failed {
             return;
         }
-        if let Some(quote) = payment.order.firm_quote() {
+        if let Some(quote) = self.remittances.quote_of(&payment.order) {
             self.remittances.quotes.remove(cx, host.parts.accounts, quote);
         }
         let (is_awaited, gain) =

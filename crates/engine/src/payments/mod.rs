@@ -24,6 +24,7 @@ mod host;
 mod inquiries;
 mod lag;
 mod line;
+mod lost_books;
 mod lowest_fees;
 mod node_window;
 mod notes;

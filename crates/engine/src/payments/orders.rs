@@ -75,6 +75,10 @@ impl Payments {
         self.join_connection(cx, &mut sending.progress)?;
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
+        self.allow_for_lost_books(cx, host, &mut sending);
+        if self.may_only_ask(cx, &sending.progress.payment.order) {
+            sending.ask_only(cx);
+        }
         self.sealing = sealing.map(|sealing| (key, sealing));
         self.advance(cx, host, key, sending);
         self.sealing = None;
@@ -101,7 +105,9 @@ impl Payments {
             host.parts.account(order.account)?;
         }
         host.parts.accounts.policies.check_not_frozen(order.account)?;
-        if self.honour_firm(cx.now.wall, order)?.is_none_or(|quote| quote.unfunded) {
+        if self.may_only_ask(cx, order)
+            || self.honour_firm(cx.now.wall, order)?.is_none_or(|quote| quote.unfunded)
+        {
             host.parts.accounts.check_available(order.account, order.from, order.amount)?;
         }
         self.check_capacity(host, order.account)
@@ -146,7 +152,7 @@ impl Payments {
     }
 
     /// Carries on with the payments that the journal left unfinished.
-    pub(crate) fn resume(&mut self, cx: &Context<'_>, host: &mut Host<'_>) {
+    pub(crate) fn resume(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         self.remittances.start(cx.now, host.parts.accounts);
         let keys: Vec<_> = self.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
         let flights = BTreeMap::from_iter(host.switch.payments_flights());
@@ -155,6 +161,7 @@ impl Payments {
             sending.recover_outside(cx.now.time);
             self.rejoin(cx.now.time, key, &mut sending, &flights);
             self.take_on(cx, host, key, &mut sending);
+            self.allow_for_lost_books(cx, host, &mut sending);
             let expires = sending.progress.has_packet_out().then_some(sending.packet_expires);
             let look_at = if sending.is_flying() { expires } else { Some(cx.now.time) };
             self.park(key, sending, look_at);

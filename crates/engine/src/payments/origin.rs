@@ -71,12 +71,16 @@ impl Host<'_> {
     }
 
     /// A receiver of 0873548 would take the money, and never see whom it is for.
-    pub(super) fn check_takes_payee(&mut self, progress: &Progress) -> Result<(), Stuck> {
+    pub(super) fn check_takes_payee(&mut self, progress: &mut Progress) -> Result<(), Stuck> {
         if progress.is_remittance || progress.payment.order.payee.is_none() {
             return Ok(());
         }
         Err(match self.knows_remittances(progress.exit().0) {
-            Some(false) => Stuck::ForGood(Rejection::new(Code::F07_CANNOT_RECEIVE, TAKES_NO_PAYEE)),
+            Some(false) => {
+                // Nor can lost books have sent it, so there is nothing to close.
+                progress.reached = progress.payment.sent;
+                Stuck::ForGood(Rejection::new(Code::F07_CANNOT_RECEIVE, TAKES_NO_PAYEE))
+            }
             _ => Stuck::ForNow(Rejection::new(
                 Code::T01_PEER_UNREACHABLE,
                 "the receiver has not announced itself",

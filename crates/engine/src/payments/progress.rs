@@ -139,6 +139,11 @@ impl Progress {
         self.payment.state == PaymentState::Abandoned
     }
 
+    /// Whatever the time is.
+    pub(super) fn sends_no_more(&self) -> bool {
+        self.payment.cancelled || self.is_stopped || self.is_abandoned() || self.remaining() == Total::ZERO
+    }
+
     /// What the payment may still cost its account.
     pub(super) fn reserved(&self) -> Total {
         let unspent = self.net_amount().saturating_sub(self.payment.sent);

@@ -10,6 +10,7 @@ use super::table::Table;
 use super::{Payments, Progress};
 use crate::accounts::Accounts;
 use crate::business::FirmQuote;
+use crate::order::Order;
 use crate::recount::Recount;
 use crate::store::{Gathering, Record, Recourse, Return};
 use crate::timers::DUE_PER_ROUND;
@@ -68,11 +69,16 @@ impl Remittances {
         self.quotes.recount(sums);
     }
 
+    /// The key of the order's firm quote, if the node has that. After a restore, another may have the key.
+    pub(super) fn quote_of(&self, order: &Order) -> Option<EntryKey> {
+        order.firm_quote().filter(|key| self.quotes.get(key).map(|it| &it.id) == order.quote.as_deref())
+    }
+
     /// While it is pending, a payment stands for its quote or its return.
     pub(super) fn take_on(&mut self, accounts: &mut Accounts, progress: &Progress) {
         let order = &progress.payment.order;
         if let Some(cover) = &progress.cover {
-            order.firm_quote().inspect(|quote| self.quotes.lend(accounts, *quote));
+            self.quote_of(order).inspect(|quote| self.quotes.lend(accounts, *quote));
             accounts.budgets.reserve((order.account, order.from), cover.amount, Signed::ZERO);
         }
         if let Some(id) = progress.recall.as_ref().map(|recall| recall.id.bytes) {
@@ -86,7 +92,7 @@ impl Remittances {
         let order = &progress.payment.order;
         if let Some(cover) = &progress.cover {
             accounts.budgets.release((order.account, order.from), cover.amount, Signed::ZERO);
-            order.firm_quote().inspect(|quote| self.quotes.take_back(now, accounts, *quote));
+            self.quote_of(order).inspect(|quote| self.quotes.take_back(now, accounts, *quote));
         }
         if let Some(recall) = &progress.recall {
             self.tries.remove(&recall.id.bytes);

@@ -375,11 +375,7 @@ impl Sending {
     }
 
     pub fn is_closing(&self, now: Time) -> bool {
-        now >= self.give_up_at
-            || self.progress.payment.cancelled
-            || self.progress.is_stopped
-            || self.progress.is_abandoned()
-            || self.progress.remaining() == Total::ZERO
+        now >= self.give_up_at || self.progress.sends_no_more()
     }
 
     /// How the payment has ended, if its account is exact. It has not fallen short while a flight may yet be fulfilled,
@@ -399,7 +395,7 @@ impl Sending {
         }
         // If nothing of an abandoned payment can have arrived, the receiver has no receipt to close.
         let is_void = self.progress.is_abandoned() && *reached == Total::ZERO;
-        let needs_closing = payment.attempts > 0 && outside.is_none() && !is_void;
+        let needs_closing = (payment.attempts > 0 || *reached > Total::ZERO) && outside.is_none() && !is_void;
         let is_short =
             self.progress.is_disputed || (outside.is_some() && Some(payment.delivered) < payment.minimum);
         if self.progress.remaining() == Total::ZERO && (*told == payment.sent || self.closed) && !is_short {

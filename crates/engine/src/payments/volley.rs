@@ -51,7 +51,7 @@ impl Payments {
         let (proven, plan) =
             (sending.proven.take(), planned.map_err(|stuck| sending.progress.explain(stuck))?);
         host.check_exit(&sending.progress)?;
-        host.check_takes_payee(&sending.progress)?;
+        host.check_takes_payee(&mut sending.progress)?;
         if host.set_fair_limit(cx, &mut sending.progress, &plan)? {
             return self.send_volley(cx, host, key, sending);
         }

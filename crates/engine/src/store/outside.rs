@@ -62,4 +62,6 @@ pub(crate) enum Stage {
     Reimbursing(u64),
     Closing,
     Closed,
+    /// A restore has lost the books that went on with it. They may have paid all the rest, and its carrier.
+    Forgotten,
 }

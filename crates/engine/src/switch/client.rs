@@ -52,6 +52,10 @@ impl Switch {
         // These get T04, since a STREAM receiver probes back, and a final code would end its connection.
         let (available, lack) = match parts.accounts.policies.fee(name) {
             _ if parts.accounts.policies.is_frozen(name) => (Total::ZERO, "the account is frozen"),
+            // The lost books may have spent the balance, and a packet has no key by which to know its repeat.
+            _ if cx.journal.is_restoring() => {
+                (Total::ZERO, "the node has been restored, and packets wait for its operator")
+            }
             // Its packets would avoid the fee.
             Some(_) => (Total::ZERO, "an account with a fee sends money in payments, and not in packets"),
             None => (

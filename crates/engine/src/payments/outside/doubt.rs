@@ -43,6 +43,7 @@ const RECEIVER_SILENT: &str =
     "the answer to a packet was lost, and the receiver has not said whether it arrived";
 const NEXT_HOP_SILENT: &str =
     "the answer to a packet was lost, and the next hop has not said whether it arrived";
+const FORGOTTEN: &str = "the node was restored while it was pending, and the lost books may have paid it";
 const CLEARED: &str = "the answer to a packet was lost, and the payment stopped while that was in doubt";
 
 /// The payments that have not ended, by the hash of their receiver's address.
@@ -129,6 +130,9 @@ impl Sending {
         if !outside.has_carrier() && attempts.first().is_some_and(|attempt| attempt.route.is_empty()) {
             self.packet_expires = now;
         }
+        if outside.stage == Stage::Forgotten {
+            return;
+        }
         if is_probing {
             *reached = payment.sent;
             return;
@@ -206,6 +210,17 @@ impl Payments {
         Ok(())
     }
 
+    /// Such a receiver cannot be asked what the lost books paid.
+    pub(in crate::payments) fn report_forgotten(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+    ) {
+        sending.outside().stage = Stage::Forgotten;
+        self.report_doubt(cx, host, sending.key, sending, FORGOTTEN);
+    }
+
     /// Comes before each step. Returns false if only the operator can end the payment.
     pub(in crate::payments) fn review_outside(
         &mut self,
@@ -241,6 +256,7 @@ impl Payments {
             }
             Stage::Reimbursing(_) if is_stuck => self.report_doubt(cx, host, key, sending, CARRIER_UNPAID),
             Stage::Reimbursing(_) => {}
+            Stage::Forgotten => return false,
             Stage::Checking | Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 if is_unanswerable || is_overdue {
                     self.report_doubt(cx, host, key, sending, RECEIVER_SILENT);
@@ -413,7 +429,8 @@ impl Progress {
 impl Sending {
     /// The operator says that the packet in doubt arrived. Returns whether its carrier is now to be offered the money.
     pub(in crate::payments) fn begin_reimbursing(&mut self) -> bool {
-        let is_owed = |it: &Outside| it.has_carrier() && !matches!(it.stage, Stage::Reimbursing(_));
+        let is_owed =
+            |it: &Outside| it.has_carrier() && !matches!(it.stage, Stage::Reimbursing(_) | Stage::Forgotten);
         let begins =
             self.progress.doubt() > Total::ZERO && self.progress.outside.as_deref().is_some_and(is_owed);
         if begins {

@@ -101,6 +101,8 @@ impl Payments {
                 sending.paid(now, attempt, reply.as_ref());
                 sending.record(cx);
             }
+            // The lost books would have tried again.
+            _ if stage == Stage::Forgotten => _ = sending.record(cx),
             _ if was_skimmed => {
                 let short = Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, SHORT);
                 sending.set_back(now, plan.as_ref().map(|plan| plan.path.clone()), &short);
@@ -220,10 +222,12 @@ impl Sending {
     /// The packet that has just been charged brought `amount`, and the receiver's total is now `total`.
     pub(super) fn count_packet(&mut self, now: Time, amount: Option<u64>, total: Option<u64>) {
         let least = self.progress.least_to_reach(self.progress.payment.sent);
+        let is_forgotten = self.outside().stage == Stage::Forgotten && self.progress.doubt() > Total::ZERO;
+        let stage = if is_forgotten { Stage::Forgotten } else { Stage::Paying };
         let outside = self.outside();
         // A total that has once not added up cannot settle a doubt.
         let expected = outside.total.zip(amount).and_then(|(known, amount)| known.checked_add(amount));
-        (outside.stage, outside.total) = (Stage::Paying, total.filter(|_| total == expected));
+        (outside.stage, outside.total) = (stage, total.filter(|_| total == expected));
         // Whatever the reply says, and even if a hop has stripped it, the receiver has accepted the minimum.
         let arrived = amount.map_or(least, |amount| outside.in_billionths(amount));
         let Progress { payment, told, .. } = &mut self.progress;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::{join, join_all};
-use tallow_engine::{Mode, Order, Request};
+use tallow_engine::{Doubt, Invitations, Mode, Order, Payee, PaymentState, Reply, Request};
 use tallow_money::{Round, Total};
 
 use super::backups::Vault;
@@ -47,7 +47,15 @@ async fn trade(stage: &Stage, node: usize) {
         } else {
             let order = Order::new(account, key, home.name, plan.address(to), amount);
             let minimum = stage.minimum(node, to, amount).unwrap_or(order.minimum);
-            Request::Pay { order: Order { mode: Mode::Auto, minimum, timeout_s: 5, ..order }, wait: SECOND }
+            let order = Order { mode: Mode::Auto, minimum, timeout_s: 5, ..order };
+            if stage.act.put_back.contains(&Process::Node(node)) && stage.once_in(2) {
+                let details = Invitations::new(&plan.secret_key(Process::Node(to)))
+                    .invite(&plan.address(to), stage.bytes());
+                let order = Order { to: Payee::Outside("$wallet.example".into()), ..order };
+                Request::PayOutside { order, details: details.into(), wait: SECOND }
+            } else {
+                Request::Pay { order, wait: SECOND }
+            }
         };
         stage.ask_once(node, request).await;
         stage.sleep(stage.millis(&[50, 500, 2_000])).await;
@@ -159,6 +167,7 @@ async fn accept_loss(stage: &Stage, process: Process, vault: Option<&Vault<'_>>)
                 "{process} has captured more than it has earned: {lane:?}"
             );
         }
+        settle_outside(stage, node).await?;
     }
     stage
         .until(&format!("{process} had finished its restore"), async || {
@@ -172,6 +181,26 @@ async fn accept_loss(stage: &Stage, process: Process, vault: Option<&Vault<'_>>)
             Ok(is_finished.then_some(()))
         })
         .await
+}
+
+/// The lost books may have paid what these have pending, so it is in doubt.
+async fn settle_outside(stage: &Stage, node: usize) -> Result<()> {
+    let (account, limit) = (customer(), usize::MAX);
+    let Reply::Pending(payments, _) =
+        stage.must(node, Request::Pending { account: Some(account), after: None, limit }).await?
+    else {
+        unreachable!("it lists payments");
+    };
+    for payment in payments.into_iter().filter(|it| it.order.to.address().is_none()) {
+        let may_go_on = payment.failure.is_none() && payment.sent + payment.fee < payment.order.amount;
+        ensure!(!may_go_on, "a restored node goes on with {payment:?}");
+        if payment.state == PaymentState::Abandoned {
+            stage.count("outside payments in doubt after a restore");
+            let doubt = stage.one_of(&[Doubt::Charge, Doubt::WriteOff]);
+            _ = stage.ask(node, Request::Abandon { account, key: payment.order.key, doubt }).await;
+        }
+    }
+    Ok(())
 }
 
 /// Makes history, which its hubs hear of within half a second if they are up.
