@@ -56,25 +56,30 @@ fn a_crash_anywhere_on_the_way_pays_no_packet_twice() {
 }
 
 #[test]
-fn after_a_restore_it_neither_goes_on_nor_fails_until_the_operator_finishes() {
-    let (mut rig, payer) = (Rig::line(3).start(1), Process::Node(0));
-    begin(&mut rig, invitation(2));
-    rig.run_until(|rig| rig.tally(0, 1).acknowledged > Total::ZERO);
-    rig.kill(payer, Disk::Kept);
-    rig.mesh.accept_loss(payer.into());
-    rig.heal(payer);
-    rig.run(SECOND);
-    // The restore outlasts a restart.
-    rig.kill(payer, Disk::Kept);
-    rig.heal(payer);
-    rig.run(SECOND);
-    let (arrived, again) = (gain(&mut rig, 2), begin(&mut rig, invitation(2)));
-    assert_eq!((rig.payment(again).state, gain(&mut rig, 2)), (PaymentState::Pending, arrived));
-
-    rig.mesh.finish_restore(payer.into());
-    let again = begin(&mut rig, invitation(2));
-    let payment = rig.payment(again);
-    assert_eq!((payment.state, payment.delivered.0 as i128), (PaymentState::Partial, gain(&mut rig, 2)));
+fn after_a_restore_it_sends_no_more_and_the_rest_is_in_doubt() {
+    for moment in 0..24 {
+        let (mut rig, payer) = (Rig::line(3).start(1), Process::Node(0));
+        begin(&mut rig, invitation(2));
+        rig.run_until(|rig| rig.tally(0, 1).acknowledged > Total::ZERO);
+        rig.run(Duration::from_micros(moment * 300));
+        rig.kill(payer, Disk::Kept);
+        rig.run(SECOND);
+        let arrived = gain(&mut rig, 2);
+        rig.mesh.accept_loss(payer.into());
+        rig.heal(payer);
+        rig.run(SECOND);
+        // The restore outlasts a restart.
+        rig.kill(payer, Disk::Kept);
+        rig.heal(payer);
+        for _before_and_after_the_finish in 0..2 {
+            rig.run(SECOND * 60);
+            let again = begin(&mut rig, invitation(2));
+            let Payment { state, sent, in_doubt, delivered, .. } = rig.payment(again);
+            assert_eq!((state, sent + in_doubt), (PaymentState::Abandoned, units(100).total()), "{moment}");
+            assert_eq!((delivered.0 as i128, gain(&mut rig, 2)), (arrived, arrived), "{moment}");
+            rig.mesh.finish_restore(payer.into());
+        }
+    }
 }
 
 #[test]
