@@ -68,9 +68,12 @@ class Processes:
         self._running[process] = self._spawn(process, self._variant(process, "backup"))
 
     def start_accepting_loss(self, process: Process) -> None:
-        restore = ["restore", "--without-backup", "--config", str(self.root / process.name / "tallow.toml")]
-        subprocess.run([self._programs.of(process), *restore], check=True, stdout=subprocess.DEVNULL)
+        self.restore(process, "--without-backup")
         self._running[process] = self._spawn(process, "tallow.toml")
+
+    def restore(self, process: Process, option: str) -> None:
+        restore = ["restore", option, "--config", str(self.root / process.name / "tallow.toml")]
+        subprocess.run([self._programs.of(process), *restore], check=True, stdout=subprocess.DEVNULL)
 
     def _variant(self, process: Process, disk: str, listen: str | None = None) -> str:
         """Writes a config that names another data folder, and gives the file's name."""

@@ -142,6 +142,7 @@ class Trials:
         if code is not None:
             processes.start_accepting_loss(node)
         kept = sum(Decimal(row["balance"]) for row in (await get(node, CUSTOMER))["balances"])
+        await asyncio.to_thread(processes.restore, node, "--finish")
         self._machine.record.add("old copies", exit=code, confirmed=confirmed, kept=kept)
 
     async def _stall(self) -> None:
