@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::{Bundle, Proof};
 use tallow_engine::{LONGEST_EXPIRY, MARGIN};
-use tallow_money::{Amount, Method};
+use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{NodeId, Time, sha256};
 
 use super::flights::Source;
@@ -55,6 +55,8 @@ pub struct Trail {
 pub struct Waiting {
     pub source: Source,
     pub had_stale_prices: bool,
+    /// The last that had been ordered when it came. It may wait for the disk while later bundles leave.
+    pub fee: Ppm,
     pub deadline: Time,
 }
 
@@ -108,7 +110,7 @@ impl Arrivals {
         at: Time,
         source: Source,
         bundle: &Bundle<'_>,
-        is_stale: bool,
+        (is_stale, fee): (bool, Ppm),
         record: &mut Record,
     ) {
         let (Source { key, lane, value, .. }, conditions) = (source, Conditions::of(bundle));
@@ -123,6 +125,7 @@ impl Arrivals {
             self.waiting.entry(trail).or_default().push(Waiting {
                 source,
                 had_stale_prices: is_stale,
+                fee,
                 deadline: bundle.deadline.min(at + LONGEST_EXPIRY + MARGIN),
             });
         }

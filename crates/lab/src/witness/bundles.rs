@@ -73,7 +73,8 @@ impl Bundles {
         if let Some(value) = money_in(bundle) {
             let (source, is_stale) =
                 (Source { key, lane, value, is_certain: true }, self.prices.is_stale(now));
-            self.arrivals.receive(now, source, bundle, is_stale, &mut self.record);
+            let fee = *fees(&self.record, &self.first_fee).last().expect("there is always one");
+            self.arrivals.receive(now, source, bundle, (is_stale, fee), &mut self.record);
             self.unmarked
                 .extend((bundle.timing == Timing::Early && self.lanes[lane].is_honest).then_some(key));
         }
@@ -83,17 +84,18 @@ impl Bundles {
         let Some(value) = money_in(bundle) else { return };
         let Self { lanes, record, first_fee, arrivals, .. } = self;
         let is_swap = |source: Source| lanes[source.lane].method != lanes[lane].method;
-        let fee_kept = |source: Source| {
-            fees(record, first_fee).iter().position(|it| it.take_from(source.value) == value)
+        let fee_kept = |it: &Waiting| {
+            let was_kept = |fee: &Ppm| fee.take_from(it.source.value) == value;
+            fees(record, first_fee).iter().position(was_kept).or(was_kept(&it.fee).then_some(0))
         };
         let is_wrong = |it: &Waiting| {
-            if is_swap(it.source) { it.had_stale_prices } else { fee_kept(it.source).is_none() }
+            if is_swap(it.source) { it.had_stale_prices } else { fee_kept(it).is_none() }
         };
         // One whose Reject a broken link has swallowed still seems to wait. It is older than its like.
         let misfit =
             |it: &Waiting| (is_wrong(it), it.deadline + GRACE < expiry.earliest + MARGIN, is_swap(it.source));
         let waiting = arrivals.take(Trail::of_forward(bundle, lanes[lane].peer.node_id()), misfit);
-        match waiting.map(|it| (is_swap(it.source), it.had_stale_prices, fee_kept(it.source))) {
+        match waiting.map(|it| (is_swap(it.source), it.had_stale_prices, fee_kept(&it))) {
             Some((true, true, _)) => record.count_prices(|tally| tally.stale_swaps += 1),
             Some((false, _, None)) => record.tally_mut(lane).wrong_fee += 1,
             // Once it has kept a newer fee, it may not go back to an older one.
