@@ -53,7 +53,8 @@ impl Day<'_> {
         Ok(())
     }
 
-    /// Leaves no more than part of a cent in any account. If all has been calm, it leaves no review either.
+    /// Leaves no more than part of a cent in any account, beyond what a next hop has not answered for. If all has been
+    /// calm, it leaves no review either.
     async fn get_all_money_out(&mut self) -> Result<()> {
         let stage = self.stage;
         for who in self.people.clone() {
@@ -77,7 +78,9 @@ impl Day<'_> {
         }
         let pay_out = async |(who @ (node, account), balance): (Who, Total)| {
             let (home, key) = (stage.plan().home(node), stage.plan().nodes[node].key);
-            let (method, amount) = (home.name, balance.round_to(home.decimals, Round::Down));
+            let shown = stage.balance(who).await?;
+            let free = balance.saturating_sub(shown.overdue + shown.lost);
+            let (method, amount) = (home.name, free.round_to(home.decimals, Round::Down));
             let request =
                 Request::Payout { account, key: "all".into(), method, amount, to: None, memo: None };
             let is_paid = async || {
