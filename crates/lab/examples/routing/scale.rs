@@ -12,6 +12,7 @@ use crate::world::{World, at};
 
 const NODES_MEASURED: u32 = 16;
 const NEW_RECEIVERS: u32 = 32;
+const CROWD: usize = 100;
 const CHANGES: usize = 400;
 const FINDS: u32 = 60_000;
 /// The busiest node's pace at the target load.
@@ -42,7 +43,9 @@ pub fn run(plan: &Plan) {
     let edges =
         nodes.iter().map(Routes::edges_searched).sum::<u64>() / u64::from(NODES_MEASURED * NEW_RECEIVERS);
     println!("find for a new receiver   {:.1?}, {edges} edges", building / NODES_MEASURED / NEW_RECEIVERS);
-    time_changes(&world, &mut nodes[0]);
+    if plan.nodes.len() > CROWD {
+        time_changes(&world, &mut nodes[0]);
+    }
 
     let sends = &plan.demand.sends;
     let sender = (0..sends.len()).max_by(|a, b| sends[*a].total_cmp(&sends[*b])).expect("a plan has nodes");
@@ -73,6 +76,8 @@ pub fn run(plan: &Plan) {
 /// Other nodes change a fee or close a lane, and the last node pays after each change.
 fn time_changes(world: &World<'_>, routes: &mut Routes) {
     let (home, mut times) = (world.profiles.len() - 1, Vec::new());
+    // In a table as small as its own, a node would wait to be pulled from.
+    let crowd = Vec::from_iter((0..CROWD).map(|node| world.start(node).routes));
     for (count, node) in (0..home).step_by(home.div_ceil(CHANGES)).enumerate() {
         let (now, mut changed) = (at(Duration::from_secs(count as u64)), world.start(node).routes);
         let mut profile = world.profiles[node].clone();
@@ -81,13 +86,16 @@ fn time_changes(world: &World<'_>, routes: &mut Routes) {
             _ => profile.fee.0 /= 2,
         }
         let (source, mut sent) = (world.plan.nodes[node].id, Vec::new());
+        crowd.iter().for_each(|other| changed.adopt(now, other));
         changed.link_up(now, world.plan.nodes[home].id);
         changed.poll(now, &mut |_, _| {});
         changed.announce(now, 2, profile);
         changed.poll(now, &mut |_, bytes| sent.push(bytes.to_vec()));
         routes.link_up(now, source);
         let started = Instant::now();
-        routes.receive(now, source, &sent[0]).expect("honest gossip is well formed");
+        for bytes in sent.iter().take(1) {
+            routes.receive(now, source, bytes).expect("honest gossip is well formed");
+        }
         routes.poll(now, &mut |_, _| {});
         let taken_in = started.elapsed();
         _ = black_box(routes.find(now, &world.want(home, home / 2, &[]), &mut |_| true));
