@@ -93,6 +93,8 @@ pub struct Plan {
     pub demand: Demand,
     pub placement: Placement,
     pub schedule: Schedule,
+    /// What a world's scripts may move beside the traffic. Each node has that much more money, and each maker room.
+    pub scripts_usd: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -163,6 +165,7 @@ impl Plan {
             demand: Demand::new(&scenario, &nodes),
             placement: Placement::default(),
             schedule: Schedule::default(),
+            scripts_usd: 0.0,
             scenario,
             methods,
             nodes,

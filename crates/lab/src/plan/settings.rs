@@ -248,7 +248,10 @@ impl Plan {
         let depth_usd = least_usd + busiest_usd * DEPTH_SLACK * f64::from(prices.reprice_ms) / 1e3;
         let loss_usd = LOSS_SHARE * traded.iter().map(|&method| position_usd(method)).fold(0.0, f64::max);
         let limit = |&method: &usize| {
-            (self.methods[method].name.asset(), self.methods[method].worth(position_usd(method)))
+            (
+                self.methods[method].name.asset(),
+                self.methods[method].worth(position_usd(method) + self.scripts_usd),
+            )
         };
 
         let valid_ms = prices.valid_ms.clamp(MIN_REPRICE_MS + 1, MAX_VALIDITY.as_millis() as u32);

@@ -8,16 +8,12 @@ use crate::sim::world::{AT_REST, Act, Findings, Script, Troupe, World};
 
 /// Each of their own waits is shorter, and says more.
 const LONGEST_ACT: Duration = Duration::from_secs(1_500);
-/// What each node has in each method beyond the scenario's money, in hold limits. Scripts move more than the traffic.
-const RESERVE: f64 = 50.0;
 
 pub fn run_world(world: &World) -> Result<Outcome, String> {
     let (plan, market) = (&world.plan, Market::new(&world.plan));
     let mut run = Run::new(plan, &market, world.draw.options, Some(world))?;
     if plan.scenario.network.funding >= 1.0 {
-        run.treasuries
-            .iter_mut()
-            .for_each(|it| it.add_reserve(plan, RESERVE * plan.scenario.limits.hold_floor_usd));
+        run.treasuries.iter_mut().for_each(|it| it.add_reserve(plan, plan.scripts_usd));
     }
     let origin = run.start_up();
     run.troupe = Some(Troupe::new(world, origin, !run.prepared.contains(&false)));

@@ -84,6 +84,8 @@ const MILD: Shape = Shape {
 };
 /// With many more, a connection to another country breaks about as often as it opens.
 const MILD_RESETS_PER_S: f64 = 2.0;
+/// What the scripts may move, in hold limits.
+const VOLUME: f64 = 50.0;
 const SECOND_ACT: Duration = Duration::from_secs(30);
 
 /// The first act keeps to the fault model, and ends with the audit. Some worlds have a second, in which books go back.
@@ -106,6 +108,7 @@ impl World {
             draw.options.resets_per_s = draw.options.resets_per_s.min(MILD_RESETS_PER_S);
         }
         let mut world = Self { plan: draw.plan(), draw, is_mild, put_back: Vec::new() };
+        world.plan.scripts_usd = VOLUME * world.plan.scenario.limits.hold_floor_usd;
         let (plan, mut dice) = (&world.plan, world.plan.rng("rollbacks", 0));
         if let Some(&node) = world.honest_nodes().choose(&mut dice).filter(|_| dice.random_ratio(1, 3)) {
             let hub = *plan.hubs_of(node).choose(&mut dice).expect("a node has a hub");
