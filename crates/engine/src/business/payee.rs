@@ -1,5 +1,6 @@
 //! Whom a remittance is for, and whether that name is the one on record.
 
+use any_ascii::any_ascii_char;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
@@ -144,6 +145,12 @@ fn words(name: &str) -> Vec<String> {
     // Only the accents of alphabets: in other scripts a combining mark may be a vowel.
     let is_silent = |letter: &char| matches!(letter, '\u{300}'..='\u{36f}' | '\'' | '’');
     let plain = name.nfkd().filter(|letter| !is_silent(letter)).collect::<String>().to_lowercase();
+    // Latin letters such as ł and ß do not decompose, and documents have their own dashes and quotes.
+    let in_ascii = |letter| match letter {
+        '\u{a0}'..='\u{2af}' | '\u{2010}'..='\u{2027}' => any_ascii_char(letter).to_lowercase(),
+        _ => String::from(letter),
+    };
+    let plain: String = plain.chars().map(in_ascii).collect();
     let words = plain.split(|letter: char| letter.is_whitespace() || letter.is_ascii_punctuation());
     words.filter(|word| !word.is_empty()).map(String::from).collect()
 }
@@ -158,6 +165,9 @@ mod tests {
         for (given, on_record, result) in [
             ("OTIENO, bruno", "Bruno Otieno", Match),
             ("Jose O'Neil-Diaz ", "José ONeil Díaz", Match),
+            ("Lukasz Ore STRAUSS", "Łukasz Øre Strauß", Match),
+            ("DANG YILDIZ", "Đặng Yıldız", Match),
+            ("Ana Silva–Costa", "Ana Silva-Costa", Match),
             ("李明", "李明", Match),
             ("Bruno Oteino", "Bruno Otieno", Close),
             ("Bruno Otieno", "Bruno Ouma Otieno", Close),
