@@ -92,8 +92,38 @@ The 34 s were past the default timeout, so a payment that was going well would h
 
 That is 0.23%, or 1.4% of what the engine's own functions take. A plain payment sends no more bytes and makes no more records. Its rows are a few bytes longer.
 
+## An independent test
+
+It used the manual and real processes: a sender and a receiver with standbys, a maker and a hub. In each run of 60 s, twelve clients sent firm and atomic remittances of 2 to 1,500 USD and cancelled two in five, while two clerks raced for each.
+Either end was killed, paused or taken over, the maker killed, stopped or paused, the hub killed, and accounts frozen. Two runs made 1,813 payments: 593 were paid out or credited, 226 came back, and 994 failed with nothing sent.
+
+| Promise | Verdict |
+|---|---|
+| No payee sees a part, nothing is both paid out and returned, and no status goes backwards | Held under those faults |
+| A firm quote pays once, and just its sums | Held. If the account's fee is removed meanwhile, the payment shows no fee, and that sum is `underwriting` |
+| Balances, statements, fees, `income` and the books agree, and every reserve is freed | Held, to the last decimal |
+| An account that is closed, filled or screened midway, a voided invoice, or a market that runs away | All or nothing each time |
+| Other customers' tokens, repeats with other fields, odd decimals, and names in CSV and the terminal | Held |
+| Relays and receivers of 0873548 | Held. A large firm quote was refused with the wrong cause, which is mended |
+| A restore at the receiver, and a payout that is recorded | **Broken,** and [mended](payees.md#what-an-independent-test-found) |
+| A `covered` payment comes back whole | **Broken:** one without a payee said so after its cover had ended, and 19.96 of 20.00 came back. It no longer says so |
+| A return that cannot go is listed | **Broken** for an abandoned payment that was charged for more than had arrived. It is now listed once the receiver asks for its minimum |
+
+## Who pays for a cancellation
+
+A customer could use up the budget for nothing, by cancelling large payments: each cost the operator 0.22% of what had left.
+
+| Option | |
+|---|---|
+| **The account bears it, unless the operator says `cover`** | Chosen. The margin or subsidy of a firm quote is undone too, so the operator ends at zero |
+| The token decides | A backend that cancels with the operator's token would be as open as before |
+| No cancellation is ever covered | Some firms owe a full refund of what is cancelled in time |
+| An account's losses count as its share of the budget | It would also bound a receiver in league with a customer. But a firm with one account could use only half its budget, and would never get `budget_low` |
+
+The sender records the waiver before it asks. The receiver's word `cancelled` would not do, since a liar could then take a customer's cover.
+
 ## What is left
 
 - Each payment checks the makers' room by itself. Several large ones that begin together can all fall short, and each then costs a round trip.
 - A return states its minimum, so a relay or maker on its way can take up to the cover. The budget bounds that.
-- A customer can use up the budget for nothing, by cancelling large payments midway. The notice `budget_low` tells the operator.
+- A customer whose receiver returns all that it is sent can still use up the budget. The notice `budget_low` tells the operator.

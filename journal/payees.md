@@ -40,3 +40,15 @@ Plain payments at 160,000 packets a second cost 633, 648 and 647 µs before any 
 - To save a record, a status that changed within a second kept its journalled date, but not its date in memory. The world's replay check stopped 48 of 140 seeds.
 - A note's answer is an F99, so each quote's check showed among the node's rejects. Answers are no longer counted.
 - The check for a repeated payment took two payees at one firm's address for the same receiver.
+
+## What an independent test found
+
+[Its verdicts](all-or-nothing.md#an-independent-test) cover the whole remittance. These three were here.
+
+| Found | Now |
+|---|---|
+| After the receiver's restore, what had been cancelled, returned or paid out in the lost window was `waiting` again, and a clerk could take it. The backend has no request to repeat for a cancellation, and could repeat no payout until senders could cancel again | The sender holds the receiver's own signed status, so the receiver asks for it and repeats the decision. Nobody takes a restored remittance before that answer. `paid-out` is accepted during the restore |
+| `paid-out` was refused if the account had been closed or its ceiling lowered since `take`, while `returned` was accepted | It records a fact, so no term refuses it |
+| Lukasz was `none` for Łukasz, and STRAUSS for Strauß | Latin letters that do not decompose are compared as ASCII |
+
+A sender that hides a `cancelled` after such a restore can still have it paid out. That is a loss of the lost window, as a lost receipt is.

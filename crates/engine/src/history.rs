@@ -92,7 +92,7 @@ pub struct Payment {
     pub status: Option<Box<PaymentStatus>>,
     #[serde(skip)]
     pub news: News,
-    /// If it comes back within a day, the operator bears the cost of the round trip.
+    /// If it comes back within a day, the operator bears the cost of the round trip. A cancellation gives that up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub covered: bool,
     /// Present once an atomic payment has fallen short, or money has come back.

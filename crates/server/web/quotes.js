@@ -26,7 +26,7 @@ function caveat({ mode }, { cover_ppm: cover, covered }) {
     return `Both amounts are fixed. If the market moves by over ${percent(cover / 1e6, 1)}, it may fail, at no cost.`;
   if (mode === "auto")
     return "It may go in pieces. If the network runs out of room, only part arrives, and you pay only for that part.";
-  return `All of it arrives, or none. If it comes back${covered ? " within a day, you get all that you paid" : ", you bear the cost of both ways"}.`;
+  return `All of it arrives, or none. If it comes back${covered ? " within a day, you get all that you paid, unless you cancelled it" : ", you bear the cost of both ways"}.`;
 }
 
 /** @param {string} name The account's. @param {Api.NewPayment} order @param {Api.Quote} quote */

@@ -28,7 +28,8 @@ export const RECOURSE = {
   refresh: (payment) => post(payment, "refresh").then(refreshNow, refreshNow),
   cancel(payment) {
     const { amount, from, payee } = payment.order;
-    const text = "It comes back to the account, unless the receiver has already taken it to pay it out.";
+    const text =
+      "It comes back to the account, less the cost of both ways, unless the receiver has already taken it to pay it out.";
     const question = {
       title: `Cancel ${inFull(amount, from)}`,
       subject: [facts([["Payee", payeeOf(payee)]])],

@@ -41,8 +41,8 @@ pub(crate) enum Cause<'a> {
     Underwriting(Signed),
     /// Money enters or leaves screening, and this is its review now.
     Review(&'a Review),
-    /// The same when the account gets it, with the row that its statement shows.
-    Release(&'a Review, &'a Activity, &'a Account),
+    /// The same when the account gets it, with the row that its statement shows, and any terms that must allow it.
+    Release(&'a Review, &'a Activity, Option<&'a Account>),
     /// A deposit that cannot be credited is to go back. Its row comes when it does.
     Refund,
     /// A line of the hub's statement that is for no customer.
@@ -195,7 +195,7 @@ impl Accounts {
                     return invalid(format!("the account's ceiling leaves room for only {room}"));
                 }
             }
-            (Cause::Release(_, _, terms), _, Side::Customer(account))
+            (Cause::Release(_, _, Some(terms)), _, Side::Customer(account))
                 if !self.has_room_to_release(account, terms, method, amount) =>
             {
                 return invalid("the account's ceiling leaves no room for it".into());

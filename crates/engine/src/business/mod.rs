@@ -251,6 +251,8 @@ pub enum Request {
     Cancel {
         account: Name,
         key: String,
+        /// The operator will bear the cost of its return, as if it had failed.
+        keeps_cover: bool,
         wait: Duration,
     },
     /// Pays a receipt back, and answers as [`crate::Request::Pay`] does.

@@ -188,9 +188,9 @@ impl Node {
             Request::Accept { account, key, minimum } => self
                 .with_payments(|payments, host| payments.accept(cx, host, (account, &key), minimum))
                 .map(Reply::Payment),
-            Request::Cancel { account, key, wait } => {
+            Request::Cancel { account, key, keeps_cover, wait } => {
                 self.with_payments(|payments, host| {
-                    payments.cancel(cx, host, ticket, (account, &key), wait)
+                    payments.cancel(cx, host, ticket, (account, &key), keeps_cover, wait)
                 })?;
                 return Ok(None);
             }

@@ -457,6 +457,7 @@ impl Machine for Node {
         self.take_seed(cx);
         self.review_memory(cx);
         self.with_payments(|payments, host| payments.resume(cx, host));
+        self.doubt_restored_statuses(cx);
         for (account, cause) in barred {
             self.payments.stop_all(cx, account, cause);
             self.payments.finish_stopping(cx, account);
@@ -496,6 +497,7 @@ impl Machine for Node {
         self.with_payments(|payments, host| payments.step(cx, host));
         self.poll_prices(cx);
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
+        self.repeat_lost_decisions(cx);
         self.with_payments(|payments, host| payments.note_statuses(cx, host));
         self.poll_routes(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));

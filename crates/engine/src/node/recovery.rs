@@ -50,7 +50,7 @@ impl Node {
             Record::AccountArchived(account) => self.accounts.forget(account),
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
-            Record::Untold(id, until) => self.payments.untold.replay(id, until),
+            Record::Untold(id, until, may_be_old) => self.payments.untold.replay(id, until, may_be_old),
             Record::Periods(periods) => self.periods = Some(periods),
             Record::Token(name, token) => self.tokens.replay(name, token),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),

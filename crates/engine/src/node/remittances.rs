@@ -7,7 +7,9 @@ use tallow_money::{Name, Total};
 
 use super::Node;
 use super::screening::{check_amount, stop_arrivals};
-use crate::business::{Disbursement, Id, Remit, RemittanceState, Review, WayBack, check_name};
+use crate::business::{
+    Disbursement, Id, Remit, RemittanceState, Review, ReviewState, SignedStatus, WayBack, check_name,
+};
 use crate::request::{LONGEST_MEMO, Refusal, Reply, Ticket, check_key};
 
 impl Node {
@@ -76,7 +78,7 @@ impl Node {
             state => return Err(too_late(state)),
         }
         self.account(account)?;
-        self.check_may_decide(cx, account)?;
+        self.check_may_decide(cx, account, id)?;
         if review.short && amount.is_none() {
             return Err(Refusal::Invalid(
                 "only a part of the payment has come: to take that, name its amount".into(),
@@ -96,12 +98,16 @@ impl Node {
         reference: String,
     ) -> Result<Review, Refusal> {
         check_note("reference", &reference)?;
-        let (review, mut payout) = find(cx, account, id)?;
+        let (mut review, mut payout) = find(cx, account, id)?;
         match payout.state {
-            RemittanceState::Taken => payout.advance(RemittanceState::PaidOut, reference, cx.now.wall),
             RemittanceState::PaidOut if payout.note == reference => return Ok(review),
-            RemittanceState::Waiting => {
+            // A restore may have lost its taking.
+            RemittanceState::Waiting if !cx.journal.is_restoring() => {
                 return Err(Refusal::Invalid("take it first: until then its sender can cancel it".into()));
+            }
+            RemittanceState::Waiting | RemittanceState::Taken => {
+                stop_arrivals(cx, &mut review)?;
+                payout.advance(RemittanceState::PaidOut, reference, cx.now.wall);
             }
             state => return Err(too_late(state)),
         }
@@ -123,7 +129,7 @@ impl Node {
             state if state.goes_back() => {}
             _ => payout.advance(RemittanceState::Returned, reason, cx.now.wall),
         }
-        self.check_may_decide(cx, account)?;
+        self.check_may_decide(cx, account, id)?;
         self.send_review_back(
             cx,
             ticket,
@@ -133,7 +139,42 @@ impl Node {
         )
     }
 
-    fn check_may_decide(&self, cx: &Context<'_>, account: Name) -> Result<(), Refusal> {
+    pub(super) fn doubt_restored_statuses(&mut self, cx: &mut Context<'_>) {
+        if cx.journal.is_restoring() {
+            for review in self.accounts.reviews.all_held().filter(|it| it.payee.is_some()) {
+                self.payments.untold.doubt(cx, review.id);
+            }
+        }
+    }
+
+    /// A return goes again under the keys of the lost one, so it arrives only once.
+    pub(super) fn repeat_lost_decisions(&mut self, cx: &mut Context<'_>) {
+        while let Some(SignedStatus { to, id, state, note, at, .. }) = self.payments.untold.recovered.pop() {
+            let Ok(mut review @ Review { state: ReviewState::Held, .. }) = Review::find(cx, to.account, id)
+            else {
+                continue;
+            };
+            if let Some(payout) = review.payout.as_mut().filter(|it| it.state.number() < state.number()) {
+                payout.advance(state, note, at);
+                payout.screened &= state == RemittanceState::Returned;
+            }
+            if state.goes_back() {
+                self.with_payments(|payments, host| payments.return_to_origin(cx, host, &review));
+            } else if state.is_decided() {
+                // A release that is refused is tried again at the sender's next answer.
+                _ = self.credit_review(cx, review);
+            } else {
+                self.accounts.reviews.amend(cx, &review);
+            }
+        }
+    }
+
+    fn check_may_decide(&self, cx: &Context<'_>, account: Name, id: Id) -> Result<(), Refusal> {
+        if self.payments.untold.may_be_old(id) {
+            return Err(Refusal::Busy(
+                "a restore may have lost a decision on it: its sender's node has yet to say",
+            ));
+        }
         if self.payments.may_have_old_books(cx) {
             return Err(Refusal::Busy("the node's books may be old, and later ones may have decided on it"));
         }

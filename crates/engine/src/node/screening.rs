@@ -62,7 +62,9 @@ impl Node {
             None => Activity::Received(Receipt { withheld: Total::ZERO, ..closed_receipt(cx, id) }),
         };
         review.state = ReviewState::Released;
-        let terms = self.settings.accounts.get(&account).ok_or_else(|| Refusal::no_account(account))?;
+        // A payee already has what is paid out, so no term of the account can refuse that.
+        let terms = || self.settings.accounts.get(&account).ok_or_else(|| Refusal::no_account(account));
+        let terms = review.payout.is_none().then(terms).transpose()?;
         let cause = Cause::Release(&review, &activity, terms);
         self.accounts.try_post(cx, Side::Held(account), Side::Customer(account), (method, amount), cause)?;
         if review.deposit.is_some() {

@@ -12,6 +12,7 @@ use tallow_wire::{Time, WallTime};
 use super::Payments;
 use super::host::Host;
 use super::sending::Phase;
+use crate::business::RemittanceState;
 use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::history::PaymentState;
@@ -27,11 +28,18 @@ impl Payments {
         host: &mut Host<'_>,
         ticket: Ticket,
         (account, key): (Name, &str),
+        keeps_cover: bool,
         wait: Duration,
     ) -> Result<(), Refusal> {
         let Reply::Payment(payment) = self.find(cx, account, key)? else { unreachable!("it finds payments") };
         let is_in_pieces = payment.order.mode == Mode::Atomic && payment.state != PaymentState::Complete;
+        let entry = payment.order.entry_key();
         if payment.state == PaymentState::Complete && payment.order.payee.is_some() {
+            if payment.status.as_ref().is_none_or(|it| it.state == RemittanceState::Waiting)
+                && payment.returned.is_none()
+            {
+                self.waive_cover(cx, host, entry, !keeps_cover);
+            }
             return self.ask_status(cx, host, ticket, payment, true);
         }
         if payment.sent > Total::ZERO && !payment.cancelled && !is_in_pieces {
@@ -40,8 +48,9 @@ impl Payments {
                     .into(),
             ));
         }
-        let entry = payment.order.entry_key();
         if let Some(sending) = self.sending.get_mut(&entry).filter(|_| !payment.cancelled) {
+            // One that had already given up would have come back anyway.
+            sending.progress.payment.covered &= keeps_cover || sending.is_closing(cx.now.time);
             (sending.progress.payment.cancelled, sending.progress.payment.failure) =
                 (true, Some(Failure::cancelled()));
             sending.give_up(cx.now.time);

@@ -37,11 +37,12 @@ impl Entry for Recourse {
 
 impl Recourse {
     pub(super) fn uncovered(order: &Order, now: WallTime) -> Self {
-        let (cover, gain, is_awaited, waiting, accepted) = Default::default();
+        let (cover, is_waived, gain, is_awaited, waiting, accepted) = Default::default();
         Self {
             account: order.account,
             method: order.from,
             cover,
+            is_waived,
             until: now + LIFETIME,
             gain,
             is_awaited,
@@ -177,18 +178,34 @@ impl Payments {
             let needed = spent.max(share_of(payment.sent - payment.fee + spent, share));
             Cover { amount: amount.min(needed), share }
         });
-        let recourse =
-            Recourse { cover: kept, gain, is_awaited, ..Recourse::uncovered(&payment.order, cx.now.wall) };
+        let is_complete = payment.state == PaymentState::Complete;
+        let stays = cover.is_some() && (!is_complete || payment.order.may_come_back());
+        // A cancellation that came too late has waived nothing.
+        payment.covered = stays && (is_complete || payment.covered);
+        let blank = Recourse::uncovered(&payment.order, cx.now.wall);
+        let recourse = Recourse { cover: kept, is_waived: !payment.covered, gain, is_awaited, ..blank };
         if is_awaited {
             payment.show_return(&recourse);
             payment.delivered = Total::ZERO;
         }
-        if is_awaited
-            || cover.is_some() && (payment.state != PaymentState::Complete || payment.order.may_come_back())
-        {
+        if is_awaited || stays {
             self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
         } else if cover.is_some() {
             host.parts.accounts.budgets.count(cx, payment.order.from, gain);
+        }
+    }
+
+    /// Whether the customer bears the cost of a return, or with `false` the operator again.
+    pub(super) fn waive_cover(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        is_waived: bool,
+    ) {
+        let recourses = &mut self.remittances.recourses;
+        if let Some(&recourse) = recourses.get(&key).filter(|it| it.is_waived != is_waived) {
+            recourses.put(cx, host.parts.accounts, key, Recourse { is_waived, ..recourse });
         }
     }
 

@@ -15,11 +15,12 @@ use super::host::Host;
 use super::plan::Shipment;
 use super::progress::expiry;
 use super::quotes::Enquiry;
+use super::statuses::Heard;
 use crate::address::Address;
 use crate::business::{Check, PayeeDetails, SignedStatus};
 use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
 use crate::gate::Held;
-use crate::history::own_account;
+use crate::history::{PaymentState, own_account};
 use crate::origin::Recall;
 use crate::request::Ticket;
 use crate::routes::{self, Path, Want};
@@ -50,8 +51,8 @@ pub(super) enum Answer {
     /// With the decimals, which a firm quote would otherwise ask for next.
     Check(Check, Option<u8>),
     Status(Box<SignedStatus>),
-    /// For each status, whether it need not come again.
-    Recorded(Vec<bool>),
+    /// For each status in turn.
+    Recorded(Vec<Heard>),
 }
 
 /// What waits for an answer.
@@ -96,9 +97,16 @@ impl Payments {
             }
             Note::Status { recall, cancels } => self.answer_status(cx, host, recall, cancels),
             Note::Statuses(statuses) => self.hear_statuses(cx, host, from, statuses),
-            Note::Minimum(recall) => self
-                .returnable(cx, (&from, &delivery.to), &recall)
-                .map_or(Answer::Unknown, |(key, payment)| Answer::Minimum(self.lacking(cx, &key, payment))),
+            Note::Minimum(recall) => {
+                let Some((key, payment)) = self.returnable(cx, (&from, &delivery.to), &recall) else {
+                    return Answer::Unknown;
+                };
+                // It ended without the receiver's word, so this is the first news that it fell short.
+                if payment.state == PaymentState::Abandoned {
+                    self.expect_return(cx, host, key, &payment);
+                }
+                Answer::Minimum(self.lacking(cx, &key, payment))
+            }
             Note::Decimals => decimals.map_or(Answer::Unknown, Answer::Decimals),
         }
     }
@@ -151,8 +159,8 @@ impl Payments {
             let upstream = Upstream::Payment { account: own_account(), method: from, key, number: 0 };
             match host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()? {
                 Some(delivery) => _ = self.deliver(cx, host, &delivery).ok()?,
-                // A crash must not take back what this node has signed.
-                None if matches!(note, Note::Statuses(_)) => {
+                // A crash must not take back what this node has signed, or forget who has cancelled.
+                None if matches!(note, Note::Statuses(_) | Note::Status { cancels: true, .. }) => {
                     host.parts.gate.hold(cx.journal.flush(), Held::Launch(id))
                 }
                 None => host.switch.let_leave(cx, &mut host.parts, id),

@@ -161,19 +161,18 @@ impl Payments {
         let Enquiry { ticket, from, to, tariff, amount, .. } = enquiry;
         let own = host.funding.decimals_of(to.method).ok().flatten();
         let unreachable = |cause: &str| Err(Refusal::Unreachable(cause.into()));
-        let quote = if host.knows_remittances(to.node) != Some(true) {
-            unreachable("the receiver runs an earlier release, which takes no firm quotes")
-        } else if let Some(decimals) = own.or(self.remittances.decimals.get(&(to.node, to.method)).copied()) {
-            self.issue(cx, host, (*enquiry.firm.expect("it is firm"), tariff), (plan, amount), decimals)
-        } else {
-            enquiry.notes += 1;
-            if enquiry.notes <= MAX_NOTES
-                && self.send_note(cx, host, from, &to, Note::Decimals, Asker::Quote(enquiry.into()))
-            {
-                return;
-            }
-            unreachable("the receiver has not said to how many decimals its hub keeps the asset")
-        };
+        let quote =
+            if let Some(decimals) = own.or(self.remittances.decimals.get(&(to.node, to.method)).copied()) {
+                self.issue(cx, host, (*enquiry.firm.expect("it is firm"), tariff), (plan, amount), decimals)
+            } else {
+                enquiry.notes += 1;
+                if enquiry.notes <= MAX_NOTES
+                    && self.send_note(cx, host, from, &to, Note::Decimals, Asker::Quote(enquiry.into()))
+                {
+                    return;
+                }
+                unreachable("the receiver has not said to how many decimals its hub keeps the asset")
+            };
         host.parts.gate.reply(cx, ticket, quote.map(Reply::FirmQuote));
     }
 
@@ -247,6 +246,11 @@ impl Payments {
             },
         };
         let refusal = match planned {
+            _ if enquiry.firm.is_some() && host.knows_remittances(to.node) == Some(false) => {
+                Refusal::Unreachable(
+                    "the receiver runs an earlier release, which takes no firm quotes".into(),
+                )
+            }
             Ok(plan) => {
                 // Or each quote would hold the next to a fee that nobody honours.
                 if host.parts.routes.misquotes.of(cx.now.time, &want, plan.value).is_empty() {

@@ -34,6 +34,7 @@ impl Payment {
 
     /// Adds what has happened since its row was written.
     pub(super) fn show_return(&mut self, recourse: &Recourse) -> &mut Returned {
+        self.covered = recourse.cover.is_some() && !recourse.is_waived;
         let (reached, whole) = (self.delivered, self.whole_return(recourse));
         let blank = Returned { reached, minimum: whole, came_back: Total::ZERO, restored: None };
         let returned = self.returned.get_or_insert_with(|| blank.into());
@@ -86,8 +87,9 @@ impl Payments {
         key: EntryKey,
         payment: &Payment,
     ) {
-        if !payment.is_restored() && self.has_place_for_recourse(&key, payment) {
-            let recourse = Recourse { is_awaited: true, ..self.recourse_of(cx, &key, payment) };
+        let before = self.recourse_of(cx, &key, payment);
+        if !before.is_awaited && !payment.is_restored() && self.has_place_for_recourse(&key, payment) {
+            let recourse = Recourse { is_awaited: true, ..before };
             self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
         }
     }
@@ -194,8 +196,12 @@ impl Payments {
         let earned = |all: Total| all.share(returned.came_back.min(whole), whole, Round::Down);
         let (principal, fee) = match returned.restored {
             Some(restored) => (waiting.min(payment.sent - restored), Total::ZERO),
-            None if recourse.cover.is_some() => (earned(net), earned(payment.fee)),
-            None => (waiting.min(net), earned(payment.fee)),
+            None if payment.covered => (earned(net), earned(payment.fee)),
+            // What the operator gained or added on the way out is undone too.
+            None => {
+                let at_cost = Total((recourse.gain + waiting).0.max(0).cast_unsigned());
+                (at_cost.min(earned(net)), earned(payment.fee))
+            }
         };
         let gain = Signed::from(waiting) - principal;
         if recourse.cover.is_some() {

@@ -1,5 +1,6 @@
 //! A remittance's status: what its receiver says, and what its sender makes of that. A status moves no money.
 
+use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
 use tallow_wire::{ExchangeKey, SecretKey, Signature, sha256};
@@ -96,8 +97,8 @@ impl Payments {
         // Each costs a look-up or a signature's check, so a false one ends the note. The rest come again.
         let mut recorded = Vec::new();
         for heard in statuses.into_iter().take(PER_NOTE).map(hear) {
-            recorded.push(heard != Heard::Early);
-            if heard == Heard::False {
+            recorded.push(heard);
+            if recorded.last() == Some(&Heard::False) {
                 break;
             }
         }
@@ -115,10 +116,13 @@ impl Payments {
             return Heard::Early;
         }
         let state = status.state;
-        let is_stale = payment.status.as_ref().is_some_and(|known| known.receipt.number >= status.number);
+        let known = payment.status.as_ref().map(|it| &it.receipt).filter(|it| it.number >= status.number);
+        if let Some(later) = known.filter(|it| it.number > status.number) {
+            return Heard::Later(later.clone().into());
+        }
         let is_coming_back = payment.returned.is_some()
             || self.remittances.recourses.get(&key).is_some_and(|it| it.is_awaited);
-        if is_stale || (is_coming_back && !state.goes_back()) {
+        if known.is_some() || (is_coming_back && !state.goes_back()) {
             return Heard::Known;
         }
         let order = &payment.order;
@@ -133,6 +137,9 @@ impl Payments {
         payment.status = Some(PaymentStatus { state, receipt: status }.into());
         payment.settle_status();
         payment.news = News::Status;
+        if matches!(state, RemittanceState::Taken | RemittanceState::Returned) {
+            self.waive_cover(cx, host, key, false);
+        }
         if state.goes_back() {
             self.expect_return(cx, host, key, &payment);
         } else if state.is_decided() {
@@ -143,10 +150,12 @@ impl Payments {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A variant's place is its number on the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Heard {
-    /// It is recorded, or something later is.
     Known,
+    /// The receiver has signed this since, which it may have lost in a restore.
+    Later(Box<SignedStatus>),
     /// Its payment has yet to end.
     Early,
     False,

@@ -1,5 +1,7 @@
 //! The statuses that their senders have yet to record. Only the payment's id is kept: its status is read and signed
 //! when it leaves, so a later one takes an earlier one's place.
+//!
+//! After a restore, all that are open are told again. A sender answers with any later status that it holds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +12,8 @@ use tallow_wire::{SecretKey, Time, WallTime};
 use super::Payments;
 use super::host::Host;
 use super::notes::{Answer, Asker, Note};
-use super::statuses::status_of;
+use super::statuses::{Heard, status_of};
+use crate::business::{Id, SignedStatus};
 use crate::store::Record;
 
 const MAX_UNTOLD: usize = 131_072;
@@ -33,6 +36,8 @@ pub(crate) struct Untold {
     entries: BTreeMap<EntryKey, Entry>,
     due: BTreeSet<(Time, EntryKey)>,
     changes: u64,
+    /// What lost books have signed, as senders have shown in this round.
+    pub recovered: Vec<SignedStatus>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,19 +47,47 @@ struct Entry {
     tries: u32,
     /// Tells the answer to this status from that to an earlier one.
     change: u64,
+    /// It is from before a restore, and its sender has yet to say that it holds no later one.
+    may_be_old: bool,
 }
 
 impl Untold {
     pub fn new(key: &SecretKey) -> Self {
-        Self { key: key.clone(), entries: BTreeMap::new(), due: BTreeSet::new(), changes: 0 }
+        Self {
+            key: key.clone(),
+            entries: BTreeMap::new(),
+            due: BTreeSet::new(),
+            changes: 0,
+            recovered: Vec::new(),
+        }
     }
 
-    pub fn replay(&mut self, id: EntryKey, until: Option<WallTime>) {
-        self.set(id, until.map(|until| Entry { until, due: Time(0), tries: 0, change: 0 }));
+    pub fn replay(&mut self, id: EntryKey, until: Option<WallTime>, may_be_old: bool) {
+        self.set(id, until.map(|until| Entry { until, due: Time(0), tries: 0, change: 0, may_be_old }));
     }
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
-        self.entries.iter().map(|(id, entry)| Record::Untold(*id, Some(entry.until)))
+        self.entries.iter().map(|(id, entry)| Record::Untold(*id, Some(entry.until), entry.may_be_old))
+    }
+
+    pub fn may_be_old(&self, id: Id) -> bool {
+        self.entries.get(&id.bytes).is_some_and(|entry| entry.may_be_old)
+    }
+
+    /// For a remittance that a restore has brought back.
+    pub fn doubt(&mut self, cx: &mut Context<'_>, id: Id) {
+        self.add(cx, id.bytes, Duration::ZERO, true);
+    }
+
+    fn add(&mut self, cx: &mut Context<'_>, id: EntryKey, delay: Duration, may_be_old: bool) {
+        let (until, due) = (cx.now.wall + TRIED_FOR, tick_after(cx.now.time + delay));
+        Record::Untold(id, Some(until), may_be_old).append(cx, Urgency::Now);
+        self.changes += 1;
+        self.set(id, Some(Entry { until, due, tries: 0, change: self.changes, may_be_old }));
+        // A sender that has long been silent makes way. It can still ask.
+        if let Some(&(_, last)) = self.due.last().filter(|_| self.entries.len() > MAX_UNTOLD) {
+            self.end(cx, last);
+        }
     }
 
     pub(super) fn deadline(&self) -> Option<Time> {
@@ -71,7 +104,7 @@ impl Untold {
 
     fn end(&mut self, cx: &mut Context<'_>, id: EntryKey) {
         self.set(id, None);
-        Record::Untold(id, None).append(cx, Urgency::Soon);
+        Record::Untold(id, None, false).append(cx, Urgency::Soon);
     }
 }
 
@@ -80,15 +113,7 @@ impl Payments {
     pub(crate) fn note_statuses(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         let untold = &mut self.untold;
         for (id, is_decided) in std::mem::take(&mut host.parts.accounts.reviews.news) {
-            let (id, until) = (id.bytes, cx.now.wall + TRIED_FOR);
-            Record::Untold(id, Some(until)).append(cx, Urgency::Now);
-            untold.changes += 1;
-            let due = tick_after(cx.now.time + if is_decided { Duration::ZERO } else { LINGER });
-            untold.set(id, Some(Entry { until, due, tries: 0, change: untold.changes }));
-            // A sender that has long been silent makes way. It can still ask.
-            if let Some(&(_, last)) = untold.due.last().filter(|_| untold.entries.len() > MAX_UNTOLD) {
-                untold.end(cx, last);
-            }
+            untold.add(cx, id.bytes, if is_decided { Duration::ZERO } else { LINGER }, untold.may_be_old(id));
         }
     }
 
@@ -97,7 +122,7 @@ impl Payments {
         for _ in 0..PER_ROUND {
             let Some(&(_, id)) = self.untold.due.first().filter(|(at, _)| *at <= now) else { break };
             let entry = self.untold.entries[&id];
-            if self.may_have_old_books(cx) || host.parts.is_draining {
+            if (self.may_have_old_books(cx) && !entry.may_be_old) || self.is_held || host.parts.is_draining {
                 self.untold.set(id, Some(Entry { due: tick_after(now + FIRST_PAUSE), ..entry }));
                 continue;
             }
@@ -140,9 +165,18 @@ impl Payments {
         answer: Option<Answer>,
     ) {
         let Some(Answer::Recorded(recorded)) = answer else { return };
-        for ((id, change), is_recorded) in sent.into_iter().zip(recorded) {
-            if is_recorded && self.untold.entries.get(&id).is_some_and(|entry| entry.change == change) {
-                self.untold.end(cx, id);
+        let untold = &mut self.untold;
+        for ((id, change), heard) in sent.into_iter().zip(recorded) {
+            let Some(entry) = untold.entries.get(&id).filter(|entry| entry.change == change) else {
+                continue;
+            };
+            let is_own =
+                |it: &SignedStatus| (it.id.bytes, it.key) == (id, untold.key.public()) && it.is_genuine();
+            match heard {
+                Heard::Early => {}
+                // The entry stays, so nobody decides on it before that has been applied.
+                Heard::Later(status) if entry.may_be_old && is_own(&status) => untold.recovered.push(*status),
+                _ => untold.end(cx, id),
             }
         }
     }

@@ -67,7 +67,8 @@ pub(crate) enum Record<'a> {
     Periods(Periods),
     Review(Review),
     /// This receipt's status is to be sent until then. `None` once its sender has recorded it.
-    Untold(EntryKey, Option<WallTime>),
+    /// With whether a restore may have lost a later one.
+    Untold(EntryKey, Option<WallTime>, bool),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     /// In these four, `None` ends the entry.

@@ -14,7 +14,8 @@ use crate::support::*;
 use crate::swaps::{euros, in_euros, market_layout, price_the_euro};
 
 fn cancel(key: &str) -> Request {
-    business::Request::Cancel { account: customer(), key: key.into(), wait: SECOND * 60 }.into()
+    business::Request::Cancel { account: customer(), key: key.into(), keeps_cover: false, wait: SECOND * 60 }
+        .into()
 }
 
 fn look_up(rig: &mut Rig, key: &str) -> Payment {

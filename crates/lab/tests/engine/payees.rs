@@ -95,7 +95,7 @@ fn give_back(id: Id) -> Remit {
 }
 
 fn cancel(key: &str) -> Request {
-    Business::Cancel { account: customer(), key: key.into(), wait: SECOND }.into()
+    Business::Cancel { account: customer(), key: key.into(), keeps_cover: false, wait: SECOND }.into()
 }
 
 #[test]

@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 
 use super::auth::{Customer, Operator, Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
-use super::{ApiError, Destination, NewPayment, Routes, Shared, ask};
+use super::{ApiError, Cause, Destination, NewPayment, Routes, Shared, ask};
 
 const USUAL_WAIT_S: u32 = 40;
 const MAX_WAIT_S: u32 = 3660;
@@ -39,6 +39,17 @@ pub fn routes() -> Routes {
 pub struct Wait {
     /// How long to wait for the end before answering with a pending payment. Defaults to 40.
     pub wait_s: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Cancelling {
+    /// Only for the operator: its budget bears the cost of the return, and not the account.
+    #[serde(default)]
+    cover: bool,
+    /// As for a payment.
+    wait_s: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize, IntoParams)]
@@ -161,19 +172,26 @@ async fn payment(
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/payments/{key}/cancel",
-    params(Wait),
+    params(Cancelling),
     responses(
         (status = OK, body = Payment, description = "The payment has ended. It is `failed` if it was stopped in time."),
         (status = ACCEPTED, body = Payment, description = "It sends nothing more, and waits for the receiver's word."),
     ),
 )]
 async fn cancel(
-    _: Viewer,
+    viewer: Viewer,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
-    Query(wait): Query<Wait>,
+    Query(Cancelling { cover, wait_s }): Query<Cancelling>,
 ) -> Result<(StatusCode, Json<Payment>), ApiError> {
-    let request = business::Request::Cancel { account, key, wait: wait.duration()? };
+    if cover && viewer.is_owner {
+        return Err(ApiError::new(
+            Cause::Forbidden,
+            "only the operator can have its budget cover a cancellation",
+        ));
+    }
+    let request =
+        business::Request::Cancel { account, key, keeps_cover: cover, wait: Wait { wait_s }.duration()? };
     let payment = *ask!(api, request.into() => Payment);
     let still_waits = payment.status.as_ref().is_none_or(|status| status.state == RemittanceState::Waiting);
     if payment.state == PaymentState::Complete && payment.order.payee.is_some() && still_waits {

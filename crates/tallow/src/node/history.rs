@@ -43,6 +43,9 @@ pub struct OnePayment {
     /// Stop it, if nothing has arrived, or if it names a payee and its receiver has not taken it
     #[arg(long, conflicts_with = "abandon")]
     cancel: bool,
+    /// Have the operator's budget bear the cost of the return, and not the account
+    #[arg(long, requires = "cancel")]
+    cover: bool,
     /// Ask the receiver what became of it, if it names a payee
     #[arg(long, conflicts_with_all = ["abandon", "cancel"])]
     refresh: bool,
@@ -99,7 +102,9 @@ impl OnePayment {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let key = key_query(&self.key);
         if self.cancel {
-            let payment = node.client.post(&node.account_path(&format!("/payments/cancel?{key}")), &()).await;
+            let cover = if self.cover { "&cover=true" } else { "" };
+            let payment =
+                node.client.post(&node.account_path(&format!("/payments/cancel?{key}{cover}")), &()).await;
             return report_cancelling(node, &payment.map_err(explain)?);
         }
         let payment = if let Some(minimum) = self.accept {

@@ -162,7 +162,7 @@ impl Quote {
             };
             let caveat = caveat
                 + match quote.terms.covered {
-                    Some(true) => "\nIf it falls short, you get all of it back",
+                    Some(true) => "\nIf it falls short, you get all of it back, unless you cancel it",
                     Some(false) => "\nIf it falls short, you bear the cost of its return",
                     None => "",
                 };

@@ -86,7 +86,7 @@ layout!(enum<'a> Record<'a> {
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
-    110 => Untold(id: EntryKey, until: Option<WallTime>),
+    110 => Untold(id: EntryKey, until: Option<WallTime>, may_be_old: bool),
     85 => Posting { from: Side, to: Side, method: Method, amount: Total },
     86 => Sums(sums: BTreeMap<Method, Sums>),
     95 => Gathering(id: EntryKey, gathering: Option<Gathering>),

@@ -42,6 +42,7 @@ layout!(
         account: Name,
         method: Method,
         cover: Option<Cover>,
+        is_waived: bool,
         until: WallTime,
         gain: Signed,
         is_awaited: bool,

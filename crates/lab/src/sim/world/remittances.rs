@@ -149,7 +149,17 @@ impl Remittance<'_> {
         let Self { stage, firm: Firm { from: (node, account), .. }, key, .. } = *self;
         for _ in 0..stage.within(0..3) {
             stage.sleep(stage.millis(&[0, 0, 600])).await;
-            stage.must(node, Business::Cancel { account, key: key.into(), wait: SECOND }).await?;
+            stage
+                .must(
+                    node,
+                    Business::Cancel {
+                        account,
+                        key: key.into(),
+                        keeps_cover: stage.once_in(2),
+                        wait: SECOND,
+                    },
+                )
+                .await?;
         }
         Ok(())
     }

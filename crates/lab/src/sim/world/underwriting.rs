@@ -124,8 +124,18 @@ async fn remit(
     let (mut is_cancelled, mut is_spent) = (false, false);
     if begun.is_ok() {
         if stage.once_in(2) {
-            is_cancelled =
-                stage.ask(node, Business::Cancel { account, key: key.clone(), wait: SECOND }).await.is_ok();
+            is_cancelled = stage
+                .ask(
+                    node,
+                    Business::Cancel {
+                        account,
+                        key: key.clone(),
+                        keeps_cover: stage.once_in(2),
+                        wait: SECOND,
+                    },
+                )
+                .await
+                .is_ok();
         }
         let payment = follow(stage, firm, &key).await?;
         let is_excused =

@@ -313,8 +313,12 @@ fn a_cancelled_payment_says_so_once_its_doubt_has_cleared() {
     world.assert_paid_once("first");
     world.pay("key");
     world.hold_money();
-    let cancel =
-        tallow_engine::business::Request::Cancel { account: customer(), key: "key".into(), wait: SECOND };
+    let cancel = tallow_engine::business::Request::Cancel {
+        account: customer(),
+        key: "key".into(),
+        keeps_cover: false,
+        wait: SECOND,
+    };
     world.rig.ask(0, cancel.into()).unwrap();
     world.rig.kill(Process::Node(2), Disk::Kept);
     world.rig.run(SECOND * 90);
