@@ -62,7 +62,7 @@ def stop_at(sender: Node, maker: Node, receiver: Node, to: str, sent: int) -> st
     time.sleep(0.3)
     if receiver.balance("juma"):
         return f"the payee has {receiver.balance('juma')} of {sender.get(path)}"
-    payment = must(sender, "POST", f"{path}/cancel")
+    payment = must(sender, "POST", f"{path}/cancel?cover=true")
     if payment["state"] != "returning" or new["key"] not in sender.must("returns").out:
         return f"it is not listed as returning: {payment}"
     must(maker, "POST", "/v1/maker/adjustments", "resume")
@@ -76,8 +76,9 @@ def case(net: Network) -> tuple[bool, str, str]:
     to = receiver.open_account("juma", "KES")
     if OLD_RECEIVER:
         small, large = (must(sender, "POST", PAYMENTS, order(sender, it, to, it)) for it in ("200", AMOUNT))
-        status, _ = sender.api("POST", "/v1/accounts/amina/quotes", {"key": "q", "to": to, "amount": "200"})
-        seen = (small["state"], large["state"], large["attempts"], status >= 400, sender.balance("amina"))
+        quotes = [{"key": "q", "to": to, "amount": it} for it in ("200", AMOUNT)]
+        says_why = all("earlier release" in str(sender.api("POST", "/v1/accounts/amina/quotes", it)) for it in quotes)
+        seen = (small["state"], large["state"], large["attempts"], says_why, sender.balance("amina"))
         return seen == ("complete", "failed", 0, True, FUNDS - 200), "only what fits one bundle to move", str(seen)
 
     expected = "all or nothing, and every cent back"
