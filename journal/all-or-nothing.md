@@ -95,7 +95,7 @@ That is 0.23%, or 1.4% of what the engine's own functions take. A plain payment 
 ## An independent test
 
 It used the manual and real processes: a sender and a receiver with standbys, a maker and a hub. In each run of 60 s, twelve clients sent firm and atomic remittances of 2 to 1,500 USD and cancelled two in five, while two clerks raced for each.
-Either end was killed, paused or taken over, the maker killed, stopped or paused, the hub killed, and accounts frozen. Two runs made 1,813 payments: 593 were paid out or credited, 226 came back, and 994 failed with nothing sent.
+Either end was killed, paused or taken over, the maker killed, stopped or paused, the hub killed, and accounts frozen. Two runs before the fixes and two after made 3,622 payments: 1,285 were paid out or credited, 476 came back, and 1,861 failed and cost nothing.
 
 | Promise | Verdict |
 |---|---|
