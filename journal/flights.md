@@ -43,7 +43,7 @@ Each figure is the median and range of three alternating runs of 15 s.
 
 - **(a) is built.** Over *h* hops it waits for 2*h* + 1 commits in turn, where 0873548 waited for *h* + 2. The table's figures are the patch's, and not this code's.
 - **(b), journalling only swaps,** deletes no ceilings, and was as slow: a simulated p50 at two hops of 12.0 ms, against 12.2 for (a) and 10.5 before.
-- **(c)** wins the wait back, and is not built. A bundle would wait at each hop in the state that a revived flight has now, until its source's mark came. The IV of a payment's parts
+- **(c)** wins the wait back, and was [built later](marks.md). A bundle waits at each hop in the state that a revived flight has now, until its source's mark came. The IV of a payment's parts
   now comes from their contents, and ids are fresh, because with marks an attempt leaves before its number is durable.
 - **Passing a Fulfill on before its commit** gave 10.1 ms, and can lose what was confirmed.
 - **Journalling alone,** with flights still ending at their deadlines, removes the ceilings and leaves the trials. The model breaks the bound with it.

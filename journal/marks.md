@@ -32,3 +32,5 @@ A bundle goes to a relay at once. A mark follows when the node's record is durab
 | **After 2** | 0 | 1,077 to 1,248 |
 
 Signs of congestion all come too late, since the harm is done in the surge's first second. In every row a round's marks share one frame, which also carries the `Forget`.
+
+On real processes marks [took 9 to 15% off the median](notices.md#what-each-step-gains), for the same CPU.

@@ -20,3 +20,5 @@ At first the sender did not look at its own link for that, and was refused there
 
 **These parts are no longer packets.** Nodes count the bundle as one, and a report gives both figures. An order that names no `packet`, and fits the route's largest, had one part already and gains nothing.
 Sealing later parts on the HTTP thread is gone, since few bundles have any.
+
+On real processes it [saved 0 to 3% of the CPU](notices.md#what-each-step-gains).

@@ -248,13 +248,13 @@ impl Lane {
 
     /// What the peer has taken beyond its due, or keeps though it was asked to release it.
     pub fn stranded(&self) -> Total {
-        let most = self.committed();
+        let most = self.committed().saturating_sub(self.counters.due);
         if self.limits.is_none() { most } else { (self.loss() + self.counters.withheld).min(most) }
     }
 
     /// What the peer is owed beyond its hold, because it has released what it had earned.
     pub fn debt(&self) -> Total {
-        self.counters.owed.saturating_sub(self.counters.hold_out.credit())
+        self.counters.owed.saturating_sub(self.counters.hold_out.credit()) + self.counters.due
     }
 
     /// Earned from the peer, and still in its hold.
@@ -391,6 +391,17 @@ impl Books {
         *owed += amount;
         *withheld = withheld.saturating_sub(amount.total());
         self.count_net(id, -amount.total());
+        self.touch(id);
+    }
+
+    pub(crate) fn count_due(&mut self, id: LaneId, amount: Amount) {
+        self[id].counters.due += amount;
+        self.count_net(id, -amount.total());
+    }
+
+    pub(crate) fn end_due(&mut self, id: LaneId, amount: Amount) {
+        self[id].counters.due -= amount.total();
+        self.count_net(id, amount.total().into());
         self.touch(id);
     }
 

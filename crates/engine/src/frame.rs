@@ -52,6 +52,8 @@ pub enum Frame<'a> {
     Open(Open),
     /// With a `Forget`, so that marks add no frame to a busy link.
     Marks(Vec<Mark>, Vec<BundleId>),
+    /// A relay's Fulfill, ahead of its commit. The Fulfill follows.
+    Notice(BundleId, #[serde(borrow)] Vec<Proof<'a>>),
 }
 
 /// What a node can do on a link, as bits.
@@ -65,8 +67,9 @@ impl Features {
     pub const MARKS: Self = Self(1 << 1);
     /// It knows [`Handover::OneSeal`].
     pub const ONE_SEAL: Self = Self(1 << 2);
+    pub const NOTICES: Self = Self(1 << 3);
     /// All that this release has.
-    pub const OWN: Self = Self(Self::OPEN.0 | Self::MARKS.0 | Self::ONE_SEAL.0);
+    pub const OWN: Self = Self(Self::OPEN.0 | Self::MARKS.0 | Self::ONE_SEAL.0 | Self::NOTICES.0);
 
     pub fn has(self, feature: Self) -> bool {
         self.0 & feature.0 == feature.0
@@ -207,7 +210,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 16;
+    const KINDS: u32 = 17;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

@@ -13,6 +13,7 @@ pub enum Kind {
     Hello = 13,
     Open = 14,
     Marks = 15,
+    Notice = 16,
 }
 
 impl Kind {

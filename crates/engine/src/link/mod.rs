@@ -94,6 +94,8 @@ pub(crate) struct Links {
     pub turned: Vec<LinkId>,
     /// Those whose windows have gained room in this round.
     freed: Vec<LinkId>,
+    /// The process waits for a core. Marks and notices spend CPU to save time, so it then sends none.
+    pub is_starved: bool,
     /// Those that have marks to send.
     marking: Vec<LinkId>,
     sweep_at: Option<Time>,
@@ -194,6 +196,14 @@ impl Link {
             || (!self.is_crowded(cx)
                 && !self.replies.is_full()
                 && self.bulky_bytes.take(cx.now.time, bytes.try_into().unwrap_or(u32::MAX)))
+    }
+
+    /// For an answer with this many bytes of data, which would cross the line twice.
+    pub fn takes_notice(&self, cx: &Context<'_>, gate: &Gate, bytes: usize) -> bool {
+        bytes <= ORDINARY_ANSWER
+            && self.has(Features::NOTICES)
+            && !self.is_crowded(cx)
+            && self.unproven_until(gate).is_none()
     }
 
     /// Whether the link takes a new bundle.

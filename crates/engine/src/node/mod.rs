@@ -191,6 +191,9 @@ impl Node {
                 self.with_switch(|switch, parts| switch.on_marks(cx, parts, link, marks));
                 forgotten.into_iter().for_each(|id| self.links[link].replies.forget(id));
             }
+            Frame::Notice(id, proofs) => {
+                self.with_switch(|switch, parts| switch.on_notice(cx, parts, link, id, proofs))
+            }
             Frame::Open(open) => {
                 let memory = self.memory(cx);
                 self.with_switch(|switch, parts| switch.on_open(cx, parts, (link, conn), open, memory))?
@@ -275,6 +278,7 @@ impl Node {
 impl Engine for Node {
     fn set_starved(&mut self, is_starved: bool) {
         self.payments.set_starved(is_starved);
+        self.links.is_starved = is_starved;
     }
 
     fn node(&self) -> &Node {

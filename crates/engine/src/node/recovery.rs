@@ -4,26 +4,16 @@ use std::borrow::Cow;
 
 use tallow_journal::Checkpoint;
 
+use crate::frame::BundleId;
 use crate::node::Node;
 use crate::settings::{Account, Change, OpenAccounts, Settings};
-use crate::store::{FlightRecord, Party, Record, pack_accounts};
+use crate::store::{FlightRecord, KeptAnswer, Party, Record, Transfer, pack_accounts};
 
 impl Node {
     pub(super) fn replay_record(&mut self, record: Record<'_>) {
         match record {
-            Record::Fulfilled(transfer, kept, flight) => {
-                let payer = flight.and_then(|id| self.switch.replayed_payer(id));
-                if let Some(id) = flight {
-                    self.switch.replay(&mut self.books, FlightRecord::Ended(id));
-                }
-                self.with_switch(|switch, parts| switch.count_from(parts, &transfer, payer));
-                if let Some(fill) = transfer.fill {
-                    self.prices.replay_fill(fill);
-                }
-                if let (Party::Lane(lane), Some(kept)) = (transfer.from, kept) {
-                    self.replay_record(Record::Kept(self.books[lane].peer, kept));
-                }
-            }
+            Record::Fulfilled(transfer, kept, flight) => self.replay_fulfill(transfer, kept, flight, false),
+            Record::Proved(transfer, kept, id) => self.replay_fulfill(transfer, kept, Some(id), true),
             Record::Kept(peer, kept) => {
                 let link = self.links.find_or_add(peer);
                 self.links[link].replies.replay(kept);
@@ -83,6 +73,26 @@ impl Node {
             }
             Record::Prices(record) => self.prices.replay(record),
             Record::Funding(record) => self.funding.replay(record),
+        }
+    }
+
+    fn replay_fulfill(
+        &mut self,
+        transfer: Transfer,
+        kept: Option<KeptAnswer<'_>>,
+        flight: Option<BundleId>,
+        is_due: bool,
+    ) {
+        let payer = flight.and_then(|id| self.switch.replayed_payer(id));
+        if let Some(id) = flight {
+            self.switch.replay(&mut self.books, FlightRecord::Ended(id));
+        }
+        self.with_switch(|switch, parts| switch.count(parts, &transfer, payer, flight.filter(|_| is_due)));
+        if let Some(fill) = transfer.fill {
+            self.prices.replay_fill(fill);
+        }
+        if let (Party::Lane(lane), Some(kept)) = (transfer.from, kept) {
+            self.replay_record(Record::Kept(self.books[lane].peer, kept));
         }
     }
 

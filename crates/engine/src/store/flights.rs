@@ -53,6 +53,10 @@ pub(crate) enum FlightRecord {
     Left(BundleId, Departure),
     Overdue(BundleId),
     Ended(BundleId),
+    /// In a checkpoint: a flight that [`Record::Proved`] has left due.
+    Due(BundleId, LaneId, Amount),
+    /// The next hop has answered a due flight, and whether with a Fulfill.
+    Answered(BundleId, bool),
     /// What the pair's lost flights would have earned, less write-offs.
     Blamed(Pair, Total),
     /// What an account's lost flights have cost, until the operator settles it.

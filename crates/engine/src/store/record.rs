@@ -30,6 +30,8 @@ use crate::settings::{Account, Change, Versions};
 pub(crate) enum Record<'a> {
     /// Rule 4: one record counts both sides of a bundle, keeps the answer for a peer that asks again, and ends the flight.
     Fulfilled(Transfer, Option<KeptAnswer<'a>>, Option<BundleId>),
+    /// The same on a notice, which leaves the flight due.
+    Proved(Transfer, Option<KeptAnswer<'a>>, BundleId),
     /// An answer that moves no counter: a Reject, or in a checkpoint a Fulfill.
     Kept(PublicKey, KeptAnswer<'a>),
     /// Only in checkpoints, where it fixes the lane's number. Without one, the lane takes the next.
@@ -141,6 +143,9 @@ pub struct LaneId(pub(crate) u32);
 pub struct Counters {
     /// Fulfilled packets that this node sent, and what its operator has written off.
     pub owed: Total,
+    /// What it has been paid for on the peer's notice, and will owe once the peer answers.
+    #[serde(default)]
+    pub due: Total,
     pub written_off: Total,
     /// Fulfilled packets that this node received.
     pub earned: Total,
@@ -319,7 +324,7 @@ pub(crate) struct DoubtedLines {
 impl Counters {
     /// What the lane has brought the node, less what it has cost.
     pub(crate) fn net(&self) -> Signed {
-        Signed::from(self.earned) - self.owed
+        Signed::from(self.earned) - self.owed - self.due
     }
 }
 

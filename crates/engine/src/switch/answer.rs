@@ -37,6 +37,8 @@ impl Switch {
                 let (conditions, count) = (overdue.conditions, overdue.passage.parts);
                 let proofs = answer.ok().filter(|proofs| self.conditions.are_met(conditions, count, proofs));
                 self.hear_late(cx, parts, id, proofs.map(|proofs| proofs[0].data));
+            } else {
+                self.answer_due(cx, parts, link, id, answer.is_ok());
             }
             return;
         };
@@ -107,7 +109,7 @@ impl Switch {
     ) {
         let (downstream, has_money) = (flight.downstream, flight.has_money());
         match answer {
-            Ok(proofs) => self.count_flight(cx, parts, id, flight, proofs),
+            Ok(proofs) => self.count_flight(cx, parts, id, flight, proofs, false),
             Err(rejection) => self.fail(cx, parts, id, flight, rejection),
         }
         if let (Downstream::Peer { link, .. }, true) = (downstream, has_money) {
@@ -116,13 +118,14 @@ impl Switch {
     }
 
     /// Only the amounts that were recorded count, whatever the Fulfill says.
-    fn count_flight(
+    pub(super) fn count_flight(
         &mut self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         id: BundleId,
         flight: Flight,
         proofs: Vec<Proof<'_>>,
+        is_due: bool,
     ) {
         let passage = flight.passage;
         self.land(parts, cx.now.time, &flight);
@@ -135,7 +138,7 @@ impl Switch {
             }
             Downstream::Peer { lane, .. } => parts.books[lane].packets_sent += packets,
         }
-        let recorded = flight.next_lane().filter(|_| flight.has_money()).map(|_| id);
+        let recorded = flight.next_lane().filter(|_| flight.has_money()).map(|_| (id, is_due));
         match flight.overtaken {
             Some(receiver) => self.count_overtaken(cx, parts, (id, &flight), (receiver, proofs[0].data)),
             None => self.fulfill(cx, parts, passage, (flight.downstream.party(), recorded), proofs),
@@ -200,7 +203,7 @@ impl Switch {
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         passage: Passage,
-        (to, flight): (Party, Option<BundleId>),
+        (to, flight): (Party, Option<(BundleId, bool)>),
         proofs: Vec<Proof<'_>>,
     ) {
         let transfer = passage.transfer(to);
@@ -208,7 +211,8 @@ impl Switch {
             transfer.fill.is_some() || transfer.given <= transfer.taken,
             "only a conversion gives more than it takes"
         );
-        self.count(parts, &transfer);
+        let due = flight.and_then(|(id, is_due)| is_due.then_some(id));
+        self.count(parts, &transfer, None, due);
         parts.accounts.book_bundle(
             cx.now.time,
             &transfer,
@@ -218,7 +222,10 @@ impl Switch {
             parts.prices.settle(fill);
         }
         let record = |cx: &mut Context<'_>, kept: Option<KeptAnswer<'_>>| {
-            let record = Record::Fulfilled(transfer, kept, flight);
+            let record = match due {
+                Some(id) => Record::Proved(transfer, kept, id),
+                None => Record::Fulfilled(transfer, kept, flight.map(|(id, _)| id)),
+            };
             // A payment's progress, or a receipt, must commit with the money that it moved.
             match (transfer.from, transfer.to) {
                 (Party::Lane(_), Party::Lane(_)) => record.append_alone(cx, Urgency::Now),
@@ -233,6 +240,15 @@ impl Switch {
                 let bare = || encoded(proofs.iter().map(|proof| Proof { data: &[], ..*proof }).collect());
                 let bytes = proofs.iter().map(|proof| proof.data.len()).sum();
                 let kept = parts.links[link].replies.is_half_full().then(bare);
+                let is_relayed = has_money && matches!(to, Party::Lane(_));
+                if is_relayed
+                    && !parts.links.is_starved
+                    && parts.links[link].takes_notice(cx, parts.gate, bytes)
+                {
+                    with_encoded(&Frame::Notice(id, proofs.clone()), |notice| {
+                        parts.links[link].send_alone(cx, notice)
+                    });
+                }
                 let frame =
                     if parts.links[link].affords_answer(cx, bytes) { encoded(proofs) } else { bare() };
                 if has_money {
@@ -263,19 +279,25 @@ impl Switch {
         }
     }
 
-    /// Moves the counters. Replay comes here too.
-    pub(crate) fn count(&mut self, parts: &mut Parts<'_>, transfer: &Transfer) {
-        self.count_from(parts, transfer, None);
-    }
-
-    /// The same with a `payer` in the place of the transfer's own.
-    pub(crate) fn count_from(&mut self, parts: &mut Parts<'_>, transfer: &Transfer, payer: Option<Side>) {
+    /// Moves the counters, with any `payer` in the place of the transfer's own. Replay comes here too.
+    pub(crate) fn count(
+        &mut self,
+        parts: &mut Parts<'_>,
+        transfer: &Transfer,
+        payer: Option<Side>,
+        due: Option<BundleId>,
+    ) {
         parts.books.count_earnings(transfer);
         if let Party::Lane(lane) = transfer.from {
             parts.books.count_earned(lane, transfer.taken);
         }
-        if let Party::Lane(lane) = transfer.to {
-            parts.books.count_owed(lane, transfer.given);
+        match (transfer.to, due) {
+            (Party::Lane(lane), Some(id)) => {
+                parts.books.count_due(lane, transfer.given);
+                self.add_due(parts.books, id, lane, transfer.given);
+            }
+            (Party::Lane(lane), None) => parts.books.count_owed(lane, transfer.given),
+            (Party::Account(..), _) => {}
         }
         parts.accounts.post_bundle(parts.books, transfer, payer);
     }

@@ -7,7 +7,7 @@ use tallow_journal::{Context, Position};
 use tallow_wire::{Conn, Malformed, Time, encode};
 
 use super::flights::State;
-use super::{Flight, Parts, Switch, previous};
+use super::{Flight, LONGEST_EXPIRY, Parts, Switch, previous};
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
 use crate::link::LinkId;
@@ -74,7 +74,10 @@ impl Switch {
                 _ if flight.is_unmarked() && link.has(Features::MARKS) => Wait::Unmarked,
                 until => until.map(on_peer_clock).map_or(Wait::Overdue, Wait::Until),
             };
-            let mut pages = Vec::from_iter(flights.map(|(id, flight)| (id, wait(flight))))
+            let dues = self
+                .dues_on(parts.books, link)
+                .map(|id| (id, Wait::Until(on_peer_clock(now + LONGEST_EXPIRY))));
+            let mut pages = Vec::from_iter(flights.map(|(id, flight)| (id, wait(flight))).chain(dues))
                 .chunks(IDS_PER_PAGE)
                 .map(|page| Open { flights: page.to_vec(), is_last: false })
                 .collect::<Vec<_>>();

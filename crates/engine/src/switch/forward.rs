@@ -164,6 +164,7 @@ impl Switch {
         let durable_at = match downstream {
             Downstream::Peer { link, lane } => {
                 self.check_lane_out(cx, parts, &passage, (link, lane), &bundle)?;
+                let is_prompt = !parts.links.is_starved && cx.journal.lag(now) <= MAX_LAG;
                 let link = &mut parts.links[link];
                 flight.is_packet = match passage.upstream {
                     Upstream::Peer { .. } => false,
@@ -176,7 +177,7 @@ impl Switch {
                 bundle.deadline = link.on_peer_clock(deadline).expect("the link is alive");
                 let (came_early, leaves_early) = (
                     bundle.timing == Timing::Early,
-                    bundle.may_be_early() && link.takes_early() && cx.journal.lag(now) <= MAX_LAG,
+                    bundle.may_be_early() && link.takes_early() && is_prompt,
                 );
                 bundle.timing = if leaves_early { Timing::Early } else { Timing::Durable };
                 flight.frame = encode(&Frame::Prepare(bundle));

@@ -20,6 +20,7 @@ mod late;
 mod listing;
 mod looks;
 mod marks;
+mod notices;
 mod outcome;
 mod overdue;
 mod overtaken;
@@ -54,6 +55,7 @@ use self::handed::HandedPackets;
 use self::late::Late;
 use self::listing::Listing;
 use self::looks::Looks;
+use self::notices::Dues;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::owed::owed_data;
 pub(crate) use self::parts::Parts;
@@ -126,6 +128,7 @@ pub(crate) struct Switch {
     flights: Flights,
     /// The outgoing id of each flight that a peer waits for, by the id that the peer gave it.
     sources: HashMap<(LinkId, BundleId), BundleId>,
+    dues: Dues,
     pub claims: Claims,
     replayed: BTreeMap<BundleId, Replayed>,
     old_charges: OldCharges,
@@ -154,6 +157,7 @@ impl Switch {
         Self {
             flights: Flights::default(),
             sources: HashMap::default(),
+            dues: Dues::new(),
             claims: Claims::default(),
             replayed: BTreeMap::new(),
             old_charges: OldCharges::default(),

@@ -46,7 +46,7 @@ impl Switch {
         let (passage, transfer) = (flight.passage, flight.passage.transfer(flight.downstream.party()));
         let Party::Account(_, method) = transfer.from else { unreachable!("only a payment overtakes") };
         let taken = passage.taken.total();
-        self.count_from(parts, &transfer, Some(Side::Equity));
+        self.count(parts, &transfer, Some(Side::Equity), None);
         transfer.fill.into_iter().for_each(|fill| parts.prices.settle(fill));
         Record::Fulfilled(transfer, None, Some(id)).append(cx, Urgency::Now);
         parts.books.earn(cx, method, Earnings { recovered: -taken, ..Earnings::default() });

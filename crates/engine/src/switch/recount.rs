@@ -22,6 +22,7 @@ impl Switch {
             };
             (*value, *count) = (*value + load.value, *count + load.count);
         };
+        self.dues.values().for_each(|&(lane, given)| add(Party::Lane(lane), 1, Load::of(given, 1)));
         let (mut delivered, mut of_clients, mut of_payments) = (0, Vec::new(), BTreeMap::<_, Total>::new());
         for (id, flight) in self.flights.iter() {
             let passage = &flight.passage;

@@ -87,6 +87,8 @@ impl Switch {
             }
             FlightRecord::TakesBoth(receiver) => self.claims.note_takes_both(receiver),
             FlightRecord::Ended(id) => _ = self.replayed.remove(&id),
+            FlightRecord::Due(id, lane, given) => self.add_due(books, id, lane, given),
+            FlightRecord::Answered(id, is_owed) => self.end_due(books, id, is_owed),
             FlightRecord::Blamed(pair, taken) => books.replay_blame(pair, taken),
             FlightRecord::Lost(account, method, taken) => self.claims.replay_lost((account, method), taken),
             FlightRecord::Claim(key, account, method, claim) => {
@@ -118,7 +120,8 @@ impl Switch {
                 .chain(is_overdue.then_some(FlightRecord::Overdue(id)))
                 .chain(overtaken.map(|receiver| FlightRecord::Overtaken(id, receiver)))
         });
-        flights.chain(self.claims.checkpoint())
+        let dues = self.dues.iter().map(|(&id, &(lane, given))| FlightRecord::Due(id, lane, given));
+        flights.chain(dues).chain(self.claims.checkpoint())
     }
 
     /// Comes before anything else can use the credit, the caps and the positions that the last run's flights hold.
@@ -155,6 +158,10 @@ impl Switch {
             } else {
                 self.take_off(parts, id, flight);
             }
+        }
+        for (lane, _) in self.dues.values() {
+            let link = parts.links.find_or_add(parts.books[*lane].peer);
+            parts.links.expect_answer(link, now);
         }
         self.revive_handed(cx, parts);
     }

@@ -228,7 +228,7 @@ impl Evidence {
         let ends = ends_of(plan, node);
         for (peer, method, counters) in lanes {
             let claim = Claim {
-                owed: counters.owed - counters.written_off,
+                owed: counters.owed + counters.due - counters.written_off,
                 earned: counters.earned,
                 lost: counters.lost,
             };

@@ -102,6 +102,9 @@ impl Layer for Asker {
                     sent.truncate(STOCK);
                 }
             }
+            Act::Recant if self.takes(wire, conn, frame, &[Kind::Notice]) && self.rng.random() => {
+                return Verdict::Drop;
+            }
             // Its node has counted the bundle, and captures for it. Half of the denials come too late to be believed.
             Act::Recant if self.takes(wire, conn, frame, &[Kind::Fulfill]) => {
                 if let Ok(Frame::Fulfill(id, ..)) = decode(frame) {

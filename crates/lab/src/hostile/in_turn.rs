@@ -13,7 +13,7 @@ pub struct InTurn {
 
 impl Default for InTurn {
     fn default() -> Self {
-        let lesser = Features(Features::OWN.0 & !Features::MARKS.0);
+        let lesser = Features(Features::OWN.0 & !Features::MARKS.0 & !Features::NOTICES.0);
         Self { hello: encode(&Frame::Hello(Features::OWN)), lesser_hello: encode(&Frame::Hello(lesser)) }
     }
 }

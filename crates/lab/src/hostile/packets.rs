@@ -108,6 +108,11 @@ impl Layer for Meddler {
     }
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
+        if matches!(self.act, Act::FulfilLate | Act::BadPreimage)
+            && self.read(wire, conn, frame, &[Kind::Notice]).is_some()
+        {
+            return Verdict::Drop;
+        }
         let kinds: &[_] = match self.act {
             Act::FulfilLate => &[Kind::Fulfill, Kind::Reject],
             Act::FulfilTwice | Act::BadPreimage => &[Kind::Fulfill],

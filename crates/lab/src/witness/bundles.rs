@@ -108,8 +108,19 @@ impl Bundles {
         self.vouch_for(source.filter(|_| !is_early));
         let (conditions, life) = (Conditions::of(bundle), expiry.earliest.since(now));
         let (stage, is_heard, is_forgotten) = (Stage::Flying, false, false);
-        let flight =
-            Flight { lane, value, conditions, source, expiry, life, stage, is_heard, is_forgotten, is_early };
+        let flight = Flight {
+            lane,
+            value,
+            conditions,
+            source,
+            expiry,
+            life,
+            stage,
+            is_heard,
+            is_forgotten,
+            is_early,
+            is_noticed: false,
+        };
         let (flights, books) = &mut self.split();
         flights.send(now, key, flight, books);
     }
@@ -145,10 +156,10 @@ impl Bundles {
         self.record.set_fees([fees(&self.record, &self.first_fee), &[fee]].concat());
     }
 
-    pub fn hear_fulfill(&mut self, now: Now, key: Key, proofs: &[Proof<'_>]) {
+    pub fn hear_fulfill(&mut self, now: Now, key: Key, proofs: &[Proof<'_>], is_notice: bool) {
         let (flights, books) = &mut self.split();
         if let Some(Flight { lane, value, source: Some(source), .. }) =
-            flights.fulfil(now.time, key, proofs, books)
+            flights.fulfil(now.time, key, proofs, is_notice, books)
             && self.lanes[source.lane].method != self.lanes[lane].method
         {
             self.record.swap(now.wall, source.lane, source.value.0.into());
@@ -327,9 +338,9 @@ mod tests {
     fn a_flight_is_followed_across_a_crash_and_counted_once() {
         let mut relay = Relay::new(["USD@hub"; 2]);
         relay.forward(1, 1, 100, 100);
-        relay.0.hear_fulfill(at(2), key(1, !1), &PROOFS);
+        relay.0.hear_fulfill(at(2), key(1, !1), &PROOFS, false);
         relay.crash(3);
-        relay.0.hear_fulfill(at(3), key(1, !1), &PROOFS);
+        relay.0.hear_fulfill(at(3), key(1, !1), &PROOFS, false);
         (0..2).for_each(|_| relay.0.fulfil(at(3).time, key(0, 1), Amount(100), &PROOFS));
         let (from, to) = (relay.tally(0), relay.tally(1));
         assert_eq!([from.answered, to.heard, to.acknowledged], [Total(100); 3]);
@@ -344,7 +355,7 @@ mod tests {
         relay.0.end_round(at(500));
         relay.crash(600);
         relay.0.connect(1);
-        relay.0.hear_fulfill(at(600), key(1, !1), &PROOFS);
+        relay.0.hear_fulfill(at(600), key(1, !1), &PROOFS, false);
         assert_eq!(relay.tally(1).heard, Total(100));
     }
 
@@ -380,7 +391,7 @@ mod tests {
         relay.forward(1, 1, 100, 100);
         relay.0.end_round(at(7));
         relay.forward(7, 2, 100, 100);
-        relay.0.hear_fulfill(at(7), key(1, !1), &PROOFS);
+        relay.0.hear_fulfill(at(7), key(1, !1), &PROOFS, false);
         relay.0.forget(key(1, !1));
         let LaneTally { over_credit, heard, acknowledged, .. } = relay.tally(1);
         assert_eq!((over_credit, heard, acknowledged), (1, Total::ZERO, Total::ZERO));

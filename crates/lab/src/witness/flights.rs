@@ -42,6 +42,8 @@ pub struct Flight {
     pub is_heard: bool,
     /// It has left ahead of its record, and the node has not shown since that this is durable.
     pub is_early: bool,
+    /// Only a notice has come, so the next hop may still reject it.
+    pub is_noticed: bool,
     /// The node has shown that its end is durable. Until then a crash can bring it back, however old it is.
     pub is_forgotten: bool,
 }
@@ -70,6 +72,8 @@ pub enum Stage {
     Unsure,
     /// It was early when the node crashed, so there may be no record of it.
     Unrecorded,
+    /// The node has acknowledged it on a notice.
+    Due,
 }
 
 #[derive(Default)]
@@ -120,7 +124,7 @@ impl Books<'_> {
 
     /// A flight may cost the node its value unless it is rejected or counted. That is put down to a hostile source.
     fn stake(&mut self, flight: &Flight, step: fn(&mut Total, Amount)) {
-        if matches!(flight.stage, Stage::Rejected | Stage::Unsure | Stage::Unrecorded) {
+        if matches!(flight.stage, Stage::Rejected | Stage::Unsure | Stage::Unrecorded | Stage::Due) {
             return;
         }
         match flight.source.filter(|source| !self.lanes[source.lane].is_honest) {
@@ -154,9 +158,11 @@ impl Books<'_> {
 
     /// The node has shown that it counted the flight's Fulfill.
     fn acknowledge(&mut self, key: Key) {
-        if let Some(flight) = self.record.flight(&key).filter(|flight| flight.is_heard) {
+        if let Some(flight) =
+            self.record.flight(&key).filter(|flight| flight.is_heard && flight.stage != Stage::Due)
+        {
             self.record.tally_mut(flight.lane).acknowledged += flight.value;
-            self.put(key, None);
+            self.put(key, flight.is_noticed.then_some(Flight { stage: Stage::Due, ..flight }));
         }
     }
 
@@ -251,12 +257,18 @@ impl Flights {
         now: Time,
         key: Key,
         proofs: &[Proof<'_>],
+        is_notice: bool,
         books: &mut Books<'_>,
     ) -> Option<Flight> {
         let flight = books.record.flight(&key).filter(|flight| flight.stage != Stage::Rejected)?;
+        let flight = Flight { is_noticed: is_notice && (flight.is_noticed || !flight.is_heard), ..flight };
+        if flight.stage == Stage::Due {
+            books.put(key, is_notice.then_some(flight));
+            return None;
+        }
         if Conditions::met_by(proofs) != flight.conditions {
             // The node takes it for a Reject, but the next hop may have been paid all the same.
-            if flight.is_unanswered() {
+            if flight.is_unanswered() && !is_notice {
                 books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false });
             }
             return None;
@@ -288,6 +300,15 @@ impl Flights {
     }
 
     pub fn reject(&mut self, key: Key, books: &mut Books<'_>) {
+        // The next hop takes its notice back.
+        if let Some(flight) = books.record.flight(&key).filter(|it| it.is_noticed && it.is_heard) {
+            let tally = books.record.tally_mut(flight.lane);
+            tally.acknowledged -= if flight.stage == Stage::Due { flight.value } else { Amount::ZERO };
+            return books.put(
+                key,
+                Some(Flight { stage: Stage::Rejected, is_heard: false, is_noticed: false, ..flight }),
+            );
+        }
         if let Some(flight) =
             books.record.flight(&key).filter(|it| !matches!(it.stage, Stage::Fulfilled { .. }))
         {
@@ -302,7 +323,7 @@ impl Flights {
         match flight.stage {
             Stage::Fulfilled { surely_counts: true } => books.acknowledge(key),
             Stage::Fulfilled { surely_counts: false } => books.put(key, Some(flight)),
-            Stage::Rejected | Stage::Unsure | Stage::Unrecorded => books.put(key, None),
+            Stage::Rejected | Stage::Unsure | Stage::Unrecorded | Stage::Due => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
                 let tally = books.record.tally_mut(flight.lane);
                 tally.dropped += u32::from(!tally.was_cleared);
@@ -343,6 +364,7 @@ impl Flights {
                 is_heard,
                 is_forgotten,
                 is_early: false,
+                is_noticed: false,
             };
             books.put(key, Some(flight));
         }

@@ -199,7 +199,7 @@ impl Witness {
     }
 
     fn on_heard(&mut self, now: Now, peer: usize, frame: &[u8]) {
-        if self.ignores_sent && Kind::is_among(&[Kind::Fulfill, Kind::Reject], frame) {
+        if self.ignores_sent && Kind::is_among(&[Kind::Fulfill, Kind::Reject, Kind::Notice], frame) {
             return;
         }
         let Ok(Some(frame)) = Frame::read(frame) else { return };
@@ -226,7 +226,8 @@ impl Witness {
                 marks.iter().for_each(|it| bundles.hear_mark(now.time, key(it.id), it.deadline));
                 forgotten.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest));
             }
-            Frame::Fulfill(id, _, proofs) => bundles.hear_fulfill(now, key(id), &proofs),
+            Frame::Fulfill(id, _, proofs) => bundles.hear_fulfill(now, key(id), &proofs, false),
+            Frame::Notice(id, proofs) => bundles.hear_fulfill(now, key(id), &proofs, true),
             Frame::Reject(id, _) => bundles.hear_reject(key(id)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
             Frame::Prices(message) => bundles.prices.offer(message, !*honest),

@@ -23,6 +23,7 @@ mod makers;
 mod marks;
 mod minimums;
 mod newer_peers;
+mod notices;
 mod one_seal;
 mod operator;
 mod outages;

@@ -31,6 +31,8 @@ layout!(
         lost_in: Total,
         #[since(4, Total::ZERO)]
         lost: Total,
+        #[since(4, Total::ZERO)]
+        due: Total,
     }
 );
 layout!(

@@ -35,6 +35,8 @@ layout!(enum FlightRecord {
     0 => Left(id: BundleId, departure: Departure),
     1 => Overdue(id: BundleId),
     2 => Ended(id: BundleId),
+    8 => Due(id: BundleId, lane: LaneId, given: Amount),
+    9 => Answered(id: BundleId, is_owed: bool),
     3 => Blamed(pair: Pair, taken: Total),
     4 => Lost(account: Name, method: Method, taken: Total),
     5 => Claim(payment: EntryKey, account: Name, method: Method, claim: Claim),

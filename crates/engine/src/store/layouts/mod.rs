@@ -51,6 +51,7 @@ impl Stored<'_> for Total {
 
 layout!(enum<'a> Record<'a> {
     0 => Fulfilled(transfer: Transfer, kept: Option<KeptAnswer<'a>>, #[since(4, None)] flight: Option<BundleId>),
+    120 => Proved(transfer: Transfer, kept: Option<KeptAnswer<'a>>, flight: BundleId),
     1 => Kept(peer: PublicKey, kept: KeptAnswer<'a>),
     2 => Lane(peer: PublicKey, method: Method, #[since(2, None)] number: Option<LaneId>),
     3 => Counters(lane: LaneId, counters: Counters),
