@@ -184,8 +184,7 @@ fn a_payment_whose_fulfill_is_late_is_charged_once_and_never_held_twice() {
         let mut rig = with_only(100, Total::ZERO);
         let (order, before) = (whole_balance(&mut rig), rig.lane(0, 1).counters.owed);
         rig.begin(0, order.clone());
-        rig.run_until(|rig| rig.lane(1, 3).flying_out.count > 0);
-        rig.run(SECOND / 1_000);
+        rig.run_until(|rig| rig.tally(3, 1).unanswered > Total::ZERO);
         mute(&mut rig, 1);
         for _ in 0..silent_s {
             rig.run(SECOND);
