@@ -24,8 +24,9 @@ fn whole(rig: &mut Rig) -> Order {
 
 /// Node 1 passes the piece on, and is then not heard. Gives whether the payment is complete a second later.
 fn pay_past_mute_relay(rig: &mut Rig, order: Order) -> bool {
-    let (before, ticket) = (rig.tally(1, 3).heard, rig.begin(0, order));
-    rig.run_until(|rig| rig.tally(1, 3).heard > before);
+    let passed = |rig: &Rig| rig.tally(3, 1).answered + rig.tally(3, 1).unanswered;
+    let (before, ticket) = (passed(rig), rig.begin(0, order));
+    rig.run_until(|rig| passed(rig) > before);
     mute(rig, 1);
     rig.run(SECOND);
     rig.reply(ticket).is_some() && rig.payment(ticket).state == PaymentState::Complete

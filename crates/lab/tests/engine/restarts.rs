@@ -33,10 +33,10 @@ fn crash_at_every_moment(victims: &[usize], disk: Disk, mode: Mode) {
         assert_eq!(payment.state, PaymentState::Complete, "at moment {moment}");
         (sent, delivered) = (sent + payment.sent.0 as i128, delivered + payment.delivered.0 as i128);
         assert_eq!((gain(&mut rig, 0), gain(&mut rig, 3)), (-sent, delivered), "at moment {moment}");
+        rig.run(SECOND * 2);
         for payer in 0..3 {
             assert_eq!(drift(&mut rig, payer, payer + 1), Total::ZERO, "lane {payer} at moment {moment}");
         }
-        rig.run(SECOND * 2);
     }
 }
 

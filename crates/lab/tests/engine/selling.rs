@@ -104,8 +104,8 @@ fn an_invoice_is_paid_once_and_its_fee_taken_once_whoever_crashes() {
             assert_eq!(held(&mut rig, 0, customer(), Rig::method()), Rig::FUNDS - sent);
             assert_eq!(held(&mut rig, 0, till(), Rig::method()), fees);
             assert_eq!(rig.balance(2), Rig::FUNDS + Total::whole(20 * u64::from(moment + 1)));
-            assert_eq!(rig.lane(0, 1).counters.owed, sent - fees);
             rig.run(SECOND * 2);
+            assert_eq!(rig.lane(0, 1).counters.owed, sent - fees);
         }
     }
 }
