@@ -154,7 +154,9 @@ impl Sending {
     fn read_total(&mut self, asked_at: Time, reply: &Packet) -> Finding {
         let (least, most) =
             (self.progress.least_to_reach(self.progress.reached), self.progress.most_in_doubt());
-        let may_yet_arrive = asked_at < self.packet_expires;
+        // This node's own receiver takes a packet in the round that sends it, or never.
+        let has_left = self.progress.payment.hops > 0 || self.outside().has_carrier();
+        let may_yet_arrive = has_left && asked_at < self.packet_expires;
         let outside = self.outside();
         // Somebody else pays on this connection too.
         if let (Some(known), Some(total)) = (outside.total, packets::total(reply))

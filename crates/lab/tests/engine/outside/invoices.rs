@@ -455,3 +455,21 @@ fn a_sender_whose_second_packet_is_smaller_or_was_overtaken_is_declined_again() 
     assert_eq!(taken, [false, false, true, false, true]);
     assert_eq!(read(&mut rig, &name).unwrap().received, Total::whole(50));
 }
+
+#[test]
+fn a_restart_does_not_wait_out_a_packet_that_the_nodes_own_invoice_declined() {
+    for moment in 0..20 {
+        let (mut rig, (_, name)) = (Rig::line(3).start(1), opened(Some(25), 1));
+        // It would leave a crumb, so it is declined twice.
+        let minimum = Minimum::Exact(Total::whole(25) - Total(71));
+        let usual =
+            Order::new(customer(), "key", Rig::method(), Payee::Outside("$a.example".into()), units(30));
+        let (order, wait) = (Order { mode: Mode::Auto, minimum, ..usual }, SECOND * 5);
+        let details = invitations().invite_to_invoice(&Rig::address(PAYEE), [1; 16], &name).into();
+        let request = Request::PayOutside { order, details, wait };
+        rig.send(PAYEE, request.clone());
+        crate::selling::crash(&mut rig, PAYEE, moment * 2);
+        let ticket = rig.send(PAYEE, request);
+        assert_eq!(rig.payment(ticket).state, PaymentState::Complete, "{moment}");
+    }
+}
