@@ -50,7 +50,8 @@ class Ring:
             for mirror in far.mirrors:
                 mirror.send_signal(signal.SIGSTOP)
             it = held.pop()
-            back.send(fulfill_frame(it.id, it.value, [(it.parts[0][2], b"")]))
+            # With this much data far sends no notice, so the relay hears nothing until far commits.
+            back.send(fulfill_frame(it.id, it.value, [(it.parts[0][2], bytes(300))]))
             time.sleep(stall)
             for mirror in far.mirrors:
                 mirror.send_signal(signal.SIGCONT)
