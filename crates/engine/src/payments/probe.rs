@@ -112,7 +112,9 @@ impl Payments {
         let Some(Probe { corridor, path, since, overdue, waiter }) = self.probes.remove(key) else { return };
         self.retries.cancel(overdue, *key);
         let now = cx.now.time;
-        match outcome.rejection() {
+        // The exit of an outside payment need not have the account that was named, so its F07 is the answer.
+        let is_outside = self.sending.get(&waiter).is_some_and(|it| it.progress.outside.is_some());
+        match outcome.rejection().filter(|it| !is_outside || it.reject.code != Code::F07_CANNOT_RECEIVE) {
             None => host.parts.routes.report(
                 cx.now,
                 &path,
