@@ -16,6 +16,21 @@ A bundle goes to a relay at once. A mark follows when the node's record is durab
 | A mark that never comes | T03 after 1 s | T01 would blame the last lane for a slow commit at the first hop |
 | A restart or a broken link before the mark | The bundle is refused, and its sender tries again | Journalling the 8 bytes, to save one retry for each crash |
 
+## A second reading
+
+It covered marks, one seal, notices and second copies. The runs on real processes had all four.
+
+| Suspicion | Tried by | Verdict |
+|---|---|---|
+| Honest faults leave drift | World seed 734 at 36cdb849 | **True, and fixed.** A relay that restarts together with a mirror sends its last `Open` on a link in use. That named a bundle which still waited for its mark. The next hop denied it, then got it and fulfilled it, and the relay lost 7.72. Such a bundle is now refused. Leaving it unnamed would not do: it could overtake the last page, which drops its answer |
+| A mark that is withheld, repeated, ahead of its bundle, on another link, without its bytes or with an absurd deadline | A Python neighbour at both ends of two relays, 3 runs of 80 bundles with 7 kills each | No bundle arrived unmarked, and the honest lane did not drift |
+| A notice that is false, repeated, or followed by a Reject or by silence | The same runs | The neighbour was owed no more than its true Fulfills |
+| A source that says nothing after its relay's restart | One such run | Two bundles drifted, as the protocol allows under rule 6. The run did not look at who was charged |
+| A neighbour fulfils its own early bundles, and never marks them | 4 runs, with 45 to 50 fulfilled against a bound of 20 | It is owed nothing, and the first relay loses nothing |
+| One seal passes a lane's limits | Reading | Caps and credit count the whole value, and a client still gets only packets |
+| A payment is charged twice | Reading, and the test in `copies.rs` | **True by design.** A receiver that holds a piece and answers the probe draws a [second copy](late-pieces.md), and can take both. A new key lets it do so again |
+| Any other promise | The checker for 100 s each: plain, with standbys, and from 0873548 (seeds 811 to 813, 217 faults) | All held. They did not show the first row's bug |
+
 ## What went wrong
 
 - **An early bundle overtook the last page of `Open`,** which then ended it as unnamed. The first test was whether the page's commit had passed, and the page could still be in the gate. The witness saw it in the first seeds. The gate now records that the page has left.

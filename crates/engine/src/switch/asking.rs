@@ -7,6 +7,7 @@ use tallow_journal::{Context, Position};
 use tallow_wire::{Conn, Malformed, Time, encode};
 
 use super::flights::State;
+use super::marks::unmarked;
 use super::{Flight, LONGEST_EXPIRY, Parts, Switch, previous};
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
@@ -64,6 +65,7 @@ impl Switch {
 
     /// It waits for the disk, since the peer forgets every answer that it does not name.
     fn ask(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: LinkId, memory: Memory) {
+        self.refuse_early(cx, parts, id);
         let (link, now) = (&parts.links[id], cx.now.time);
         let Some(conn) = link.conn() else { return };
         let ids = self.flights.ids(|flight| flight.is_bound_for(id) && flight.has_money());
@@ -94,6 +96,16 @@ impl Switch {
         frames.into_iter().for_each(|frame| parts.gate.hold(barrier, Held::Question(id, conn, frame.into())));
         if memory != Memory::MayBeOld {
             parts.gate.hold(barrier, Held::LastPage(id, conn));
+        }
+    }
+
+    /// No bundle may leave after the question about it, since the peer would deny it and then take it. One that waits
+    /// for its record is ahead of the question in the gate, but a mark can come at any time.
+    fn refuse_early(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
+        for id in self.flights.ids(|it| it.is_bound_for(link) && matches!(it.state, State::Early(_))) {
+            let flight = self.flights.remove_if(id, |_| true).expect("it was just found");
+            let rejection = self.counted(unmarked());
+            self.fail(cx, parts, id, flight, rejection);
         }
     }
 

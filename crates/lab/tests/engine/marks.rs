@@ -113,3 +113,39 @@ fn a_crash_at_any_moment_of_a_long_route_loses_nothing() {
         }
     }
 }
+
+/// A node that has restarted with a mirror asks again once its hub answers, on links that already carry bundles.
+#[test]
+fn a_bundle_does_not_leave_after_the_question_about_it() {
+    (10..60).for_each(|tenths| pay_as_the_hub_returns(SECOND * tenths / 10));
+}
+
+fn pay_as_the_hub_returns(outage: Duration) {
+    let mut layout = Rig::line(3);
+    layout.apart = Some(0);
+    let mut rig = layout.start(1);
+    pause_process(&mut rig, Process::Hub(0));
+    for process in [Process::Mirror(1), Process::Node(1)] {
+        rig.kill(process, Disk::Kept);
+        rig.heal(process);
+    }
+    rig.run(outage);
+    OWN_MIRRORS.iter().for_each(|mirror| pause_process(&mut rig, *mirror));
+    let order = rig.order(2, units(5));
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND / 20);
+    assert!(rig.tally(1, 0).unanswered > Total::ZERO);
+
+    // The question and the mark both pass before the last node can answer.
+    pause(&mut rig, 2);
+    rig.heal(Process::Hub(0));
+    rig.run(SECOND / 10);
+    OWN_MIRRORS.iter().for_each(|mirror| rig.heal(*mirror));
+    rig.run(SECOND / 10);
+    rig.heal(Process::Node(2));
+
+    let payment = rig.payment(ticket);
+    rig.run(SECOND);
+    assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
+    assert_eq!((payment.state, payment.delivered.0 as i128), (PaymentState::Complete, gain(&mut rig, 2)));
+}
