@@ -38,3 +38,11 @@ The whole hour, 375 nodes and the full size have not been run.
 ## Steadiness
 
 The report now compares the last tenth's p99, memory and used bounds with the second's. The scenario was to stay as it is, so a run of 600 s or more misses by itself if one has grown by over 10%.
+
+## An audit of moving money
+
+A minute on 256 cores collapsed, and its audit found three nodes' books one payment behind their witnesses and hubs. The drill had waited 30 s for rest, and then read the books whether or not it had come.
+
+`drill-audits-moving-money.py` gives the same violations with six nodes, by payments that outlast the traffic. Now every customer is frozen, and all machines meet twice, before any books are read. A node that does not stop fails the audit.
+
+Starvation alone did not provoke it (100 nodes on one core; 200 on three, as two machines), and the large run's records are gone. So that run must be repeated. A freeze does not stop a node's own returns.

@@ -14,11 +14,11 @@ use tallow_lab::plan::{PlannedMethod, Process, customer};
 use tallow_lab::treasury::surplus;
 use tallow_lab::witness::Witness;
 use tallow_money::{Round, Total};
-use tallow_server::api::NewPayout;
+use tallow_server::api::{Freeze, NewPayout};
 use tokio::time::sleep;
 
 use super::cast::{split_file, witness_file};
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, Stage};
 
 const AT_ONCE: usize = 16;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -122,11 +122,44 @@ async fn is_at_rest(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
+async fn freeze(mesh: &Mesh, node: usize, frozen: bool) -> anyhow::Result<()> {
+    let (path, freeze) = (format!("/v1/accounts/{}/freeze", customer()), Freeze { frozen });
+    mesh.ask(node, |api| api.put(&path, &freeze)).await
+}
+
+async fn has_landed(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+    let peers = books(mesh, node).await?;
+    let mut lanes = peers.iter().flat_map(|peer| &peer.lanes);
+    ensure!(lanes.all(|lane| lane.flying_out.value == Total::ZERO), "it still has money in flight");
+    Ok(())
+}
+
+/// Books are read one by one, and witnesses and hubs later still, so they agree only if no money moves meanwhile. But
+/// payments that the drill has given up on go on. A freeze stops those for good. Gives the nodes that did not stop.
+async fn stop_payments(mesh: &Mesh) -> BTreeMap<usize, anyhow::Error> {
+    let (frozen, mut failed) = on_each(mesh.nodes().collect(), async |node| {
+        freeze(mesh, node, true).await?;
+        has_landed(mesh, node).await
+    })
+    .await;
+    mesh.roll.meet(Stage::Frozen).await;
+    // Until now, a node may have been relaying for others.
+    let (_, flying) = on_each(frozen.into_keys().collect(), async |node| {
+        has_landed(mesh, node).await?;
+        freeze(mesh, node, false).await
+    })
+    .await;
+    mesh.roll.meet(Stage::Landed).await;
+    failed.extend(flying);
+    failed
+}
+
 /// Empties every customer's account into its wallet, waits for the nodes to come to rest,
 /// and takes down their books and balances. Gives the honest nodes that did not get that far, and why.
 pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
-    let (paid, mut failed) =
-        on_each(mesh.nodes().collect(), async |node| is_paid_out(mesh, node).await).await;
+    let mut failed = stop_payments(mesh).await;
+    let (paid, unpaid) = on_each(mesh.nodes().collect(), async |node| is_paid_out(mesh, node).await).await;
+    failed.extend(unpaid);
     let nodes = Vec::from_iter(paid.into_keys());
     on_each(nodes.clone(), async |node| is_at_rest(mesh, node).await).await;
     let (statements, silent) = on_each(nodes, async |node| {

@@ -18,7 +18,7 @@ use tallow_wire::{WallTime, decode, encode, sha256};
 
 use super::{RunClock, Site, wall_time};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const PERIOD: Duration = Duration::from_millis(200);
 /// For a machine that is going to be lost, since its last beacon dates the loss.
 const SHORT_PERIOD: Duration = Duration::from_millis(25);
@@ -38,6 +38,10 @@ pub enum Stage {
     /// To start at this time.
     Ready(WallTime),
     Drained,
+    /// Its customers can send nothing more, and nothing that they sent is in flight.
+    Frozen,
+    /// Its nodes have had no flight since all machines were frozen.
+    Landed,
     Settled,
     /// Its nodes are.
     Stopped,
