@@ -19,6 +19,7 @@ const MUST_HAPPEN: &[&str] = &[
     "packets dismissed",
     "packets paid by the operator",
     "doubts charged",
+    "lost packets charged",
     "payments in crowds",
     "second copies",
     "payments of invoices over STREAM",

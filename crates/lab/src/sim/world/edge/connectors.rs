@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use futures_util::StreamExt;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 use tallow_engine::frame::BundleId;
-use tallow_engine::{Change, Gateway, Output, Request};
+use tallow_engine::{Change, Gateway, LONGEST_EXPIRY, Output, Request};
 use tallow_ilp::{Answer, Code, Prepare, Reject};
 use tallow_money::Name;
 
@@ -26,8 +26,10 @@ impl Edge<'_> {
                     self.strikes.update(|left| left - 1);
                     strikes.push(self.strike());
                 }
+                let strands = !strikes.is_empty() && prepare.destination == self.plain_address();
+                let stranding = join_all(strands.then(|| self.strand_client()));
                 self.carrying.update(|count| count + 1);
-                join(self.carry(id, account, prepare), join_all(strikes)).await;
+                join3(self.carry(id, account, prepare), join_all(strikes), stranding).await;
                 self.carrying.update(|count| count - 1);
             }
             Output::Deliver { account, prepare, .. } if account == self.stranger => {
@@ -111,6 +113,12 @@ impl Edge<'_> {
             self.stage.stall();
             self.stage.within(0..4)
         })
+    }
+
+    /// Keeps the answer from the client's node until the packet has expired.
+    async fn strand_client(&self) {
+        let instance = self.stage.mesh().primary(Process::Node(self.client.0));
+        self.stage.strike(&[instance], Fault::Cut { one_way: false }, LONGEST_EXPIRY).await;
     }
 
     async fn strike(&self) {
