@@ -144,7 +144,11 @@ test("a press that began on Freeze does not end on Unfreeze", async (t) => {
 test("a double click on Dismiss does not send the payment below", async (t) => {
   const page = await pageOf(t, west, "Pay");
   await page.route("**/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  // A look-up that overtook the lost answer would leave nothing to dismiss.
+  await page.route("**/payments/*", (route) => route.abort());
   await pay(page, { account: "amina", to: payer.address, amount: "1" });
+  await shown(page, "#outbox", "The outcome is unknown");
+  await page.unroute("**/payments/*");
   await shown(page, "#outbox button", "Dismiss");
   let sent = 0;
   await page.route("**/payments", (route) => route.fulfill({ status: 502 }).then(() => sent++));
