@@ -160,6 +160,14 @@ impl Stage {
         self.mesh().jump(span);
     }
 
+    pub fn note_closed_lane(&self, node: usize) {
+        self.shared.state.borrow_mut().closers.push(node);
+    }
+
+    pub fn has_closed_a_lane(&self, node: usize) -> bool {
+        self.shared.state.borrow().closers.contains(&node)
+    }
+
     /// Notes what is no fault of a machine's, and may yet make the process fail a payment or drop a link.
     pub fn touch(&self, process: Process) {
         self.trouble();

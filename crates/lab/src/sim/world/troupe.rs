@@ -51,6 +51,8 @@ pub(super) struct Shared {
 #[derive(Default)]
 pub(super) struct State {
     running: Vec<&'static str>,
+    /// The nodes whose operators have closed a lane.
+    pub closers: Vec<usize>,
     pub timers: Agenda<oneshot::Sender<()>>,
     asked: BTreeMap<Ticket, Asked>,
     issued: u64,

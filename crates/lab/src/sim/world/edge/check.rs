@@ -184,8 +184,11 @@ impl Edge<'_> {
             }
         }
         let lost = stage.charge_lost(self.client).await?;
+        // Closing a lane judges its overdue packets by the hub, which shows only whole units.
+        let unit = Total::unit(stage.plan().home(self.client.0).decimals);
+        let beyond = lost + if stage.has_closed_a_lane(self.client.0) { unit } else { Total(1) };
         ensure!(
-            losses.contains(&lost.saturating_amount().0),
+            losses.iter().any(|sum| (lost..beyond).contains(&Amount(*sum).total())),
             "the client has lost {lost}, and not one of {losses:?}"
         );
         let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance - lost;
