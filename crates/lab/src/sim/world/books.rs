@@ -66,6 +66,8 @@ fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerVi
         if lane.method == sheet.method {
             let [out, into] =
                 [(own, peer), (peer, own)].map(|(payer, payee)| ledger.hold(&HoldId { payer, payee, asset }));
+            let is_answered = lane.counters.due == Total::ZERO;
+            ensure!(is_answered || !stage.is_calm(), "node{node} still awaits an answer: {lane:?}");
             (credit, owed) = (credit + out.credit(), owed + lane.counters.owed + lane.counters.due);
             // Otherwise it could never capture what it earns next.
             ensure!(into.captured <= lane.counters.earned, "node{node} has captured {into:?} on {lane:?}");
