@@ -40,7 +40,9 @@ pub async fn play(stage: Stage) -> Result<()> {
             let is_complete = payment.state == PaymentState::Complete;
             ensure!(is_complete || !stage.must_pass(payer.0, to), "nothing was in the way of {payment:?}");
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
-            let is_told = before + payment.delivered == invoice.received;
+            let (told, gifts) =
+                (before + payment.delivered, Total(wanted.0 * hostile_rejects(&stage, &payment)));
+            let is_told = (told..=told + gifts).contains(&invoice.received);
             ensure!(is_paid && is_told, "{payment:?} was for {invoice:?}");
             *spent += payment.sent;
             stage.book(payer.0, payment.sent, Total::ZERO);
@@ -56,6 +58,15 @@ pub async fn play(stage: Stage) -> Result<()> {
     ensure!(got.balance == received, "{received} came to {got:?}");
     stage.book(to, Total::ZERO, received);
     Ok(())
+}
+
+/// A hostile hop can keep a packet that it has rejected, and deliver it later with its own money.
+fn hostile_rejects(stage: &Stage, payment: &Payment) -> u128 {
+    let plan = stage.plan();
+    let is_hostile =
+        |id| (0..plan.nodes.len()).any(|it| plan.nodes[it].id == id && plan.schedule.is_hostile(it));
+    let rejected = payment.attempt_log.iter().filter(|it| it.code.is_some());
+    rejected.filter(|it| it.route.iter().any(|hop| is_hostile(hop.node))).map(|it| u128::from(it.count)).sum()
 }
 
 async fn pay(
