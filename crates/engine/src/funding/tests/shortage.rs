@@ -257,3 +257,21 @@ fn f1_weights_count_when_the_income_cannot_keep_every_lane_alive() {
     press(&mut world, 20, "8", 40);
     assert!(core(&world) - before > 0.85 * 3200.0, "{} of 3200", core(&world) - before);
 }
+
+#[test]
+fn f1_idle_lanes_that_gave_all_to_a_payout_get_their_share_back_beside_busy_ones() {
+    let (mut world, all) = (World::new(30, "300"), Vec::from_iter(0..30));
+    world.peer_funds(0, "9000");
+    world.run(1.0);
+    assert!(world.send(1, "10"));
+    world.credit_customer("290");
+    world.payout("takes all", "290", None).unwrap();
+    world.run_with(20, &all);
+    assert_eq!(world.lane(20).sendable(), Total::ZERO);
+    circulate(&mut world, 1..4, 30, "1", 1);
+    world.deposit(NODE, usd("150"));
+    circulate(&mut world, 1..4, 30, "1", 3);
+    let least = (4..30).map(|peer| world.lane(peer).sendable()).min();
+    assert!(least >= Some(usd("1")), "{least:?}");
+    assert_eq!(circulate(&mut world, 1..4, 30, "1", 10), 1.0);
+}
