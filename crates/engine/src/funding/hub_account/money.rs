@@ -136,8 +136,9 @@ impl HubAccount {
             let alive = if stalls_at.is_some_and(|at| at <= now) { packets.large } else { Total::ZERO };
             // An idle lane that is crowded out claims no income, so only this brings back a floor that it has given up.
             let floor = floor(&books[*id], usage);
-            let is_stripped =
-                is_crowded_out(&books[*id], usage) && !usage.refused && usage.credit + usage.credit < floor;
+            let is_stripped = is_crowded_out(&books[*id], usage)
+                && self.allocator.is_behind(Claimant::Lane(*id))
+                && usage.credit + usage.credit < floor;
             let alive = if is_stripped { floor } else { alive };
             let most = fair[place].saturating_sub(usage.credit).round_to(decimals, Round::Down);
             let lack = alive.max(bundle).saturating_sub(usage.credit).round_to(decimals, Round::Up);
