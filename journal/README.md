@@ -17,6 +17,17 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Corrected payrolls](corrected-payrolls.md) | A changed amount in a file with no keys |
 | [The random world](random-world.md) | All features and faults in one simulation, and which old fixes it catches |
 | [A bad hour](bad-hour.md) | Measuring bad payments, and what the third release scores |
+| [Marks](marks.md) | The commits of the way out, side by side |
+| [One seal](one-seal.md) | One seal for what shares a route and a fate |
+| [Notices](notices.md) | The commits of the way back, and what each of the three gains |
+| [Distance](distance.md) | Limits for far peers, and finding the one that binds |
+| [Lateness](lateness.md) | Routing round slow nodes, and why short pauses cost so much |
+| [Late pieces](late-pieces.md) | A second copy against shorter deadlines |
+| [Size](size.md) | Routing among 10,000 and 100,000 nodes |
+| [Runs at full size](full-size-runs.md) | What 256 cores showed |
+| [All or nothing](all-or-nothing.md) | Returns against held Fulfills, their model, and firm quotes |
+| [Payees](payees.md) | Checks, payouts and signed statuses |
+| [Backups](backups.md) | Who stores, and what a restore holds back |
 | [Quick CI](quick-ci.md) | Stages side by side, and the order of the engine's imports |
 | [Connections](connections.md) | Keeping one connection for each key when both ends dial |
 | [Strangers](strangers.md) | Keeping sockets and open files for members, when anyone can make a key |
@@ -33,7 +44,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Clocks](clocks.md) | What a clock may decide, and what a wrong one can still do |
 | [Records of deliveries](delivery-records.md) | Journalling each packet that a client is given, and paying only against that |
 | [Cost of the fixes](cost-of-fixes.md) | Speed and memory against the second release |
-| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md), [sixth](changed-checks-6.md) and [seventh](changed-checks-7.md) readings | Each check that a fix changed, and a second reader's verdict on it |
+| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md), [sixth](changed-checks-6.md) and [seventh](changed-checks-7.md), [eighth](changed-checks-8.md) readings | Each check that a fix changed, and a second reader's verdict on it |
 | [Strict checks](strict-checks.md) | Restoring the checks that were eased, and the allowances that stay |
 | [Formats](formats.md) | Changing what is stored and sent, while old folders still open |
 | [The config's baseline](config-baseline.md) | Telling an edit from a fresh or restored config |

@@ -7,3 +7,23 @@ One machine of 32 cores cannot hold 10,000 busy nodes: 3,500 collapsed on 14 cor
 1. Are 10,000 nodes ready in 30 s from a cold start, and what then limits `ten-thousand.toml`? The first seconds' p99 of 10 s on 0873548 was never reproduced on one machine.
 2. What is bad in `bad-hour.toml` at full size? Its form of 100 nodes passed even on 0873548's logic, so it shows nothing.
 3. Do marks and the quicker rounds halve the wait of `remittances-peak.toml` when commits cross a real network?
+
+## Runs
+
+One run each, of `release` builds, on two sets of machines. No run had 0873548 beside it, and sets differ by up to two times, so none of these is a comparison.
+
+| Scenario | Build | Ready, s | Delivered | p50, p99 | Mesh, µs a payment | Audit |
+|---|---|---|---|---|---|---|
+| `ten-thousand.toml`, 25 s | The [new routes](size.md), before marks | 54 | 92.6% | 336 ms, 4.7 s | 7,036 | Clean |
+| `bad-hour.toml`, 60 s | Those with marks and second copies | 88 | 16% | 7.0 s, 98 s | 54,267 | **Failed** |
+| `bad-hour.toml`, 40 s | 36b49651 | 94 | 51% | 4.1 s, 58 s | 15,486 | Clean, of 98% of the witnesses |
+| `remittances-peak.toml`, 20 s | 36b49651 | 13 | 96.5% | 141 ms, 1.8 s | 1,441 | Clean |
+
+All four miss. 0873548 once took 140 s to start 10,000 nodes, and once carried the peak whole with a p99 of 283 ms, as a `dist` build on other machines. **So the peak may have become worse.**
+
+- In the first run every refusal was `busy`, mostly at senders on five of the machines.
+- The bad hour had 902,898 and 689,952 bad payments in a million. Its first run collapsed in the first second of traffic.
+  The one machine that was sampled ran 650 processes, had 6% of its CPU idle, and took 100,000 TCP segments a second. Its virtual network used 1.5 of the 8 cores.
+  The cost of light nodes and their standbys must fall before any fault can be studied at this size.
+- The failed audit showed books one payment behind their witnesses. The drill read books after 30 s whether or not money still moved.
+  `scale/drill-audits-moving-money` gives the same violations, and the drill now stops payments first. That run's records were not kept, so the match is by kind.

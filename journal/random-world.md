@@ -89,3 +89,6 @@ Seeds 50,001 to 53,000 ran at 3c0053a3, and 15 failed. The 20,000 clean seeds th
 | 52125 | A frozen peer is not named as hung | The check was wrong. `edge` had reset that connection, and the peer rightly showed as down. The check now asks the network which connections were reset |
 | 52149 | A row of unpaid packets has twice a packet's amount | A hostile hop replayed the packet, and copies share a row. The node had died with two of them out, and the connector took both. The check now takes a sum of copies |
 | 52716 | The world's own receiver panicked at a hostile hop's data | It now refuses such a packet |
+
+At c5f90245, 6 of seeds 60,001 to 64,000 failed. Three looked like kinds above. In 60262 a maker had no money left to reimburse a connector, which is a stated wait.
+In 60874 a hostile hop that posed as the previous release swallowed a bundle, and the payment stayed in doubt where the script expects an end. 63207 looks the same, and was not traced to its end.
