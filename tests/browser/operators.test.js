@@ -31,7 +31,7 @@ async function pageOf(t, node, name, token = node.token, options = {}) {
 const firstCells = (page, id) => page.locator(`${id} td:first-child`).allTextContents();
 const makersPeer = async (name) => (await maker.call("GET", "/v1/peers")).find((peer) => peer.name === name);
 
-test("a changed limit keeps the others, and a lane at 97% comes before those at 67%", async (t) => {
+test("a changed limit keeps the others, and a lane at 98% comes before those at 67%", async (t) => {
   const page = await pageOf(t, maker, "Peers");
   await shown(page, "#lanes tr", /east.*6\d%/);
   await press(page, "Limits of west");
@@ -46,7 +46,7 @@ test("a changed limit keeps the others, and a lane at 97% comes before those at 
   await shown(page, "dialog", "may have a thousands separator");
   await fill(page, { cap: "300" });
   await page.keyboard.press("Enter");
-  await shown(page, "#lanes tr:first-child", /west.*97%/);
+  await shown(page, "#lanes tr:first-child", /west.*98%/);
   assert.deepEqual((await makersPeer("west")).lanes[0].limits, { ...meanwhile, cap: "300.00" });
   await page.locator("dialog").waitFor({ state: "hidden" });
 
@@ -58,7 +58,7 @@ test("a changed limit keeps the others, and a lane at 97% comes before those at 
   await page.locator("#lanes").getByRole("button", { name: "Bound", exact: true }).click();
   assert.deepEqual(await firstCells(page, "#lanes"), ["east", "west"]);
   await goTo(page, "Overview");
-  await shown(page, "#exposures tr:first-child", /west.*97%/);
+  await shown(page, "#exposures tr:first-child", /west.*98%/);
 });
 
 test("a peer is frozen by keyboard, which stays on its row when the rows move", async (t) => {
