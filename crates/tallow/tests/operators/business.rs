@@ -34,7 +34,7 @@ fn sheets(world: &World, operator: &str) -> Vec<Value> {
     for sheet in &sheets {
         let sum = |fields: &[&str]| fields.iter().map(|field| total(&sheet[field])).sum::<Total>();
         assert_eq!(
-            sum(&["owed_to_customers", "owed_in_payouts", "equity"]),
+            sum(&["owed_to_customers", "owed_in_payouts", "owed_to_peers", "equity"]),
             sum(&["at_hub", "in_holds", "uncaptured", "unbacked"])
         );
     }
