@@ -47,8 +47,8 @@ test("a changed limit keeps the others, and a lane at 98% comes before those at 
   await fill(page, { cap: "300" });
   await page.keyboard.press("Enter");
   await shown(page, "#lanes tr:first-child", /west.*98%/);
-  assert.deepEqual((await makersPeer("west")).lanes[0].limits, { ...meanwhile, cap: "300.00" });
   await page.locator("dialog").waitFor({ state: "hidden" });
+  assert.deepEqual((await makersPeer("west")).lanes[0].limits, { ...meanwhile, cap: "300.00" });
 
   const byPeer = page.locator("#lanes").getByRole("button", { name: "Peer", exact: true });
   await byPeer.press("Enter");
