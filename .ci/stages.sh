@@ -63,7 +63,7 @@ bugs() { alone tests/bugs/run.py --size usual --jobs 48; }
 drills_and_large_bugs() {
   each "nextest 'binary_id(tallow::lab) | package(tallow-net)'" "alone tests/bugs/run.py --size large"
 }
-promises() { nextest 'binary_id(tallow::promises)'; }
+promises_and_timed_bugs() { each "nextest 'binary_id(tallow::promises)'" "alone tests/bugs/run.py --size timed"; }
 upgrade() {
   local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $TALLOW_PREVIOUS"
   check+=" --rate 25 --seconds 30 --gap 0.8 --nodes 6"

@@ -30,8 +30,12 @@ FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 60
 TIMES = HERE / "times.tsv"
 SLOW_S, HEAVY_CPU_S = 30, 8
 PATIENCE_S = 420
-# These run last, alone, with all the ports.
-LARGE = {"journal/standby-ready-before-its-index", "scale/idle-peers-of-200-starve-core"}
+# These run last, alone, with all the ports. A timed one compares two runs, so both need the same quiet cores.
+ALONE = {
+    "journal/standby-ready-before-its-index": "large",
+    "scale/idle-peers-of-200-starve-core": "large",
+    "peers/crashes-halve-a-lanes-room": "timed",
+}
 FORM = re.compile(r'"(--(?!control")[a-z-]+)" in sys\.argv')
 VERDICTS = {0: "holds", 1: "BUG"}
 # Python also exits with 1 on an uncaught error, which shows no bug.
@@ -113,7 +117,7 @@ def main() -> int:
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all must hold")
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--jobs", type=int, default=min(MOST_JOBS, 4 * cores), help="the most cases at a time")
-    parser.add_argument("--size", choices=["usual", "large"], help="only the cases that run side by side, or alone")
+    parser.add_argument("--size", choices=["usual", "large", "timed"], help="only one kind; the usual run side by side")
     parser.add_argument("--record", action="store_true", help="update the times by which cases are scheduled")
     arguments = parser.parse_args()
     if not 1 <= arguments.jobs <= MOST_JOBS:
@@ -128,7 +132,7 @@ def main() -> int:
 
     def judge(case: Case) -> str:
         own, began = free.get(), time.monotonic()
-        verdict, output, cpu = run(case, arguments.control, ports if case.script in LARGE else own)
+        verdict, output, cpu = run(case, arguments.control, ports if case.script in ALONE else own)
         free.put(own)
         times[str(case)] = (time.monotonic() - began, cpu)
         outcome = "open" if {case.script, str(case)} & excused else "passed" if verdict == "holds" else "FAILED"
@@ -137,7 +141,8 @@ def main() -> int:
         return outcome
 
     chosen = sorted(cases(set(arguments.names)), key=lambda case: times.get(str(case), (0, 0)), reverse=True)
-    usual = [case for case in chosen if case.script not in LARGE and arguments.size != "large"]
+    chosen = [case for case in chosen if arguments.size in (None, ALONE.get(case.script, "usual"))]
+    usual = [case for case in chosen if case.script not in ALONE]
     heavy = [case for case in usual if times.get(str(case), (0, 0))[1] >= HEAVY_CPU_S]
     # Most cases only wait. Each of those that compute has a core, and a third of the cores is left to the rest.
     workers = max(1, cores * 2 // 3)
@@ -145,7 +150,7 @@ def main() -> int:
     with ThreadPoolExecutor(workers) as computing, ThreadPoolExecutor(others) as waiting:
         outcomes = [computing.map(judge, heavy), waiting.map(judge, [case for case in usual if case not in heavy])]
     counts = Counter(chain(*outcomes))
-    counts.update(judge(case) for case in chosen if case.script in LARGE and arguments.size != "usual")
+    counts.update(judge(case) for case in chosen if case.script in ALONE)
     if arguments.record:
         kept = [(case, *times[case]) for case in map(str, cases(set())) if case in times]
         slow = [(case, wall, cpu) for case, wall, cpu in kept if wall >= SLOW_S or cpu >= HEAVY_CPU_S]
