@@ -115,7 +115,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will soon be full"
       - alert: TallowCommitsSlow
-        expr: tallow_commit_lag_seconds > 0.1
+        expr: tallow_commit_lag_seconds > 0.1 or histogram_quantile(0.9, rate(tallow_commit_seconds_bucket[5m])) > 0.1
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -140,6 +140,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over 5% of payments do not complete"
+      - alert: TallowBadPayments
+        expr: >
+          rate(tallow_payments_bad_total[1h]) / sum without (outcome) (rate(tallow_payments_total[1h])) > 0.001
+          and increase(tallow_payments_bad_total[5m]) > 5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over one payment in a thousand at {{ $labels.instance }} fails, or takes more than 5 s"
+      - alert: TallowBusy
+        expr: rate(tallow_busy_total[2m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests: {{ $labels.cause }}"
       - alert: TallowWebhookFailing
         expr: tallow_webhook_up == 0 or tallow_webhook_refused_events > 0
         for: 5m

@@ -1,5 +1,6 @@
 //! The one place where things wait for the disk.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tallow_journal::{Context, Position};
@@ -40,6 +41,8 @@ pub(crate) struct Gate {
     /// What was durable when the gate last opened.
     opened_at: Position,
     outputs: Vec<Output>,
+    /// How many requests each cause has turned away since the process started.
+    pub busy: BTreeMap<&'static str, u64>,
 }
 
 impl Gate {
@@ -58,6 +61,9 @@ impl Gate {
 
     /// For an output that depends on no record.
     pub fn pass(&mut self, output: Output) {
+        if let Output::Reply(_, Err(Refusal::Busy(cause))) = output {
+            *self.busy.entry(cause).or_default() += 1;
+        }
         self.outputs.push(output);
     }
 

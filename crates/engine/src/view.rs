@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Signed, Total};
-use tallow_wire::{NodeId, PublicKey};
+use tallow_wire::{NodeId, PublicKey, Timings};
 use utoipa::ToSchema;
 
 use crate::address::Address;
@@ -138,6 +138,15 @@ pub struct Traffic {
     pub payments_incomplete: u64,
     /// Why those payments stopped. One that found no route is here, though it sent no bundle.
     pub payment_failures: CodeCounts,
+    /// Payments that ended without arriving in full within 5 s.
+    #[serde(default)]
+    pub payments_bad: u64,
+    /// Requests that were refused as `busy`, by the message.
+    #[serde(default)]
+    pub busy: BTreeMap<String, u64>,
+    /// From each payment's order to its end. Only the metrics show it.
+    #[serde(skip)]
+    pub payment_times: Timings,
 }
 
 /// Counts by ILP code. Other nodes choose the codes, so those beyond the first 64 count as `other`.
@@ -162,6 +171,9 @@ pub struct PeerView {
     pub up: bool,
     pub frozen: bool,
     pub lanes: Vec<LaneView>,
+    /// How long bundles were out with it. Only the metrics show it.
+    #[serde(skip)]
+    pub answer_times: Timings,
 }
 
 /// One asset on one hub. The bound for a peer on a hub is the sum of its lanes there.

@@ -6,6 +6,7 @@ mod keys;
 mod network;
 mod redial;
 mod time;
+mod timings;
 
 pub use budget::Budget;
 pub use codec::{Malformed, decode, encode, encode_into, encoded_length, take, with_encoded, with_scratch};
@@ -13,3 +14,4 @@ pub use keys::{ExchangeKey, KeyError, NodeId, PublicKey, SecretKey, Signature, T
 pub use network::{Conn, Endpoint, Instance, LARGEST_FRAME, MAX_INSTANCES, NetEvent, Network};
 pub use redial::redial_pause;
 pub use time::{Now, Time, WallTime, earliest};
+pub use timings::Timings;

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tallow_ilp::Code;
 use tallow_journal::{Context, Position};
 use tallow_money::Method;
-use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, earliest, encode};
+use tallow_wire::{Budget, Conn, NodeId, PublicKey, Time, Timings, earliest, encode};
 
 use self::asking::Asking;
 use self::connection::{Connection, DEAD, Duty};
@@ -80,6 +80,7 @@ pub(crate) struct Link {
     unanswered: u32,
     /// The bytes of relayed bundles that wait for the disk. They have their room in the window already.
     pub promised: usize,
+    pub answer_times: Timings,
     to_forget: Vec<BundleId>,
     duty_at: Option<Time>,
 }
@@ -321,6 +322,7 @@ impl Links {
                     connection: None,
                     unanswered: 0,
                     promised: 0,
+                    answer_times: Timings::default(),
                     to_forget: Vec::new(),
                     duty_at: None,
                 },

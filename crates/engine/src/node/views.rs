@@ -65,6 +65,9 @@ impl Node {
                 payments_complete: self.payments.complete,
                 payments_incomplete: self.payments.incomplete,
                 payment_failures: self.payments.failures.clone(),
+                payments_bad: self.payments.bad,
+                busy: self.gate.busy.iter().map(|(cause, count)| (cause.to_string(), *count)).collect(),
+                payment_times: self.payments.times.clone(),
                 ..self.switch.traffic().clone()
             },
             hub_accounts: self.funding.view(&self.books),
@@ -119,6 +122,7 @@ impl Node {
             id: link.node,
             up: link.conn().is_some(),
             frozen: link.frozen,
+            answer_times: link.answer_times.clone(),
             lanes: link
                 .lanes
                 .iter()

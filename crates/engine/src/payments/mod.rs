@@ -86,7 +86,7 @@ use self::untold::Untold;
 use crate::allowance::Allowance;
 use tallow_journal::EntryKey;
 use tallow_money::Name;
-use tallow_wire::{Budget, NodeId, SecretKey, Time, earliest};
+use tallow_wire::{Budget, NodeId, SecretKey, Time, Timings, earliest};
 
 use crate::lazy_set::LazySet;
 use crate::request::{PendingCursor, Ticket};
@@ -102,6 +102,8 @@ pub(crate) struct Payments {
     /// Payments that have ended since the process started.
     pub complete: u64,
     pub incomplete: u64,
+    pub bad: u64,
+    pub times: Timings,
     pub failures: CodeCounts,
     pub dust: Dust,
     pub checks: Checks,
@@ -153,6 +155,8 @@ impl Payments {
         Self {
             complete: 0,
             incomplete: 0,
+            bad: 0,
+            times: Timings::default(),
             failures: CodeCounts::default(),
             pending_by_account: HashMap::new(),
             dust: Dust::new(),

@@ -28,6 +28,8 @@ const MAX_WAITERS: usize = 16;
 /// How long the operator's charge waits for the connector to be paid, or an abandoning for the receiver to close,
 /// before it shows the payment as it stands.
 const CHARGE_WAIT: Duration = Duration::from_secs(5);
+/// A payment is bad unless it has arrived in full this long after its order.
+const PROMPT: Duration = Duration::from_secs(5);
 pub(super) const KIND: &str = "sent";
 
 impl Payments {
@@ -348,6 +350,9 @@ impl Payments {
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
 
         (payment.state, payment.in_doubt) = (state, Total::ZERO);
+        let took = cx.now.wall.since(payment.at);
+        self.times.add(took);
+        self.bad += u64::from(state != PaymentState::Complete || took > PROMPT);
         if state == PaymentState::Complete {
             payment.failure = None;
             self.complete += 1;

@@ -313,6 +313,9 @@ impl Switch {
                 if flight.is_held() {
                     parts.links[link].promised -= flight.promised();
                 }
+                if !flight.is_of_last_run() {
+                    parts.links[link].answer_times.add(now.since(since));
+                }
                 parts.links.answered(link);
             }
             Downstream::Client { account, .. } => {

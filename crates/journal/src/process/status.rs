@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_wire::{PublicKey, Time};
+use tallow_wire::{PublicKey, Time, Timings};
 
 use super::backup::{BackupStatus, LostWindow};
 use super::connection::Connection;
@@ -22,6 +22,9 @@ pub struct JournalStatus {
     pub epoch: u64,
     /// Since the process started.
     pub commits: u64,
+    /// From the first urgent record of each commit until it was durable. Only the metrics show it.
+    #[serde(skip)]
+    pub commit_times: Box<Timings>,
     pub lag: Duration,
     /// Commits have stopped, so the process refuses new work.
     pub stalled: bool,
@@ -123,6 +126,7 @@ impl JournalStatus {
             waiting_for: stage.waiting_for(),
             epoch: mirrors.epoch.map_or(0, |epoch| epoch.number),
             commits: writer.commits as u64,
+            commit_times: Box::new(writer.commit_times.clone()),
             lag: writer.waited(now),
             stalled: writer.is_stalled(now),
             is_witnessed: mirrors.is_witnessed || mirrors.was_vouched,

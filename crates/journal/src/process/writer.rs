@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tallow_wire::Time;
+use tallow_wire::{Time, Timings};
 
 use super::batch::Records;
 use crate::failure::Failure;
@@ -48,6 +48,7 @@ pub struct Writer {
     pub awaits_round_end: bool,
     /// Since the process started.
     pub commits: usize,
+    pub commit_times: Timings,
     appended: Position,
     pub history_height: u64,
     committed: Position,
@@ -92,6 +93,7 @@ impl Writer {
             reading_since: None,
             awaits_round_end: false,
             commits: 0,
+            commit_times: Timings::default(),
             appended,
             history_height: 0,
             committed,
@@ -151,6 +153,7 @@ impl Writer {
             }
         }
         (self.committed, self.commits) = (commit.last, self.commits + 1);
+        commit.urgent_since.inspect(|since| self.commit_times.add(self.now.since(*since)));
         if !commit.entries.is_empty() {
             self.history.add(commit.entries, commit.archive_end).map_err(Failure::History)?;
         }

@@ -1,4 +1,4 @@
-//! Prometheus metrics. They are made from the node's views when someone asks, so no packet pays for them.
+//! Prometheus metrics. They are made from the node's views when someone asks.
 //!
 //! Every label's values come from the settings or from a fixed list. None comes from a peer or a customer.
 
@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -20,6 +20,7 @@ use tallow_engine::prices::PricesView;
 use tallow_engine::{LaneView, PeerView, Request, Status};
 use tallow_journal::JournalStatus;
 use tallow_money::{Name, Total};
+use tallow_wire::Timings;
 use utoipa_axum::routes;
 
 use super::auth::Operator;
@@ -108,6 +109,7 @@ impl Collector for Scrape {
 
 pub(super) fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
     out.one(Counter, "commits", "Commits of the journal", journal.commits as f64)?;
+    out.histograms("commit_seconds", "How long writes waited to be durable", [([], &*journal.commit_times)])?;
     out.one(
         Gauge,
         "commit_lag_seconds",
@@ -175,8 +177,18 @@ fn traffic(out: &mut Out, status: &Status) -> fmt::Result {
     let payments =
         by("outcome", [("complete", traffic.payments_complete), ("incomplete", traffic.payments_incomplete)]);
     out.each(Counter, "payments", "Customers' payments that have ended", payments)?;
+    out.one(
+        Counter,
+        "payments_bad",
+        "Those that did not arrive in full within 5 s",
+        traffic.payments_bad as f64,
+    )?;
+    out.histograms("payment_seconds", "From a payment's order to its end", [([], &traffic.payment_times)])?;
+    let busy = traffic.busy.iter().map(|(cause, count)| ([("cause", cause.clone())], *count as f64));
+    out.each(Counter, "busy", "Requests that were refused as busy", busy)?;
 
-    let mut rejected = BTreeMap::<_, u64>::new();
+    // One series is always there, so that no rejects reads as zero and not as no data.
+    let mut rejected = BTreeMap::from([("other", 0)]);
     for (code, count) in &traffic.rejected {
         let is_usual = matches!(
             code.as_bytes(),
@@ -266,6 +278,8 @@ fn links(out: &mut Out, peers: &[PeerView]) -> fmt::Result {
         "Whether the link is up",
         all().map(|(labels, peer)| (labels, flag(peer.up))),
     )?;
+    let times = all().map(|(labels, peer)| (labels, &peer.answer_times));
+    out.histograms("link_answer_seconds", "From sending a bundle to its answer or its deadline", times)?;
     let frozen = all().map(|(labels, peer)| (labels, flag(peer.frozen)));
     out.each(Gauge, "peer_frozen", "Whether the operator has frozen the peer", frozen)
 }
@@ -355,7 +369,8 @@ pub(super) fn flag(holds: bool) -> f64 {
     u8::from(holds).into()
 }
 
-type Sample<const N: usize> = ([(&'static str, String); N], f64);
+type Labels<const N: usize> = [(&'static str, String); N];
+type Sample<const N: usize> = (Labels<N>, f64);
 
 /// A reason has the name that it has in the API.
 fn by_reason(counts: &BTreeMap<impl Serialize, u64>) -> impl Iterator<Item = Sample<1>> {
@@ -369,6 +384,27 @@ pub(super) struct Out<'a>(pub DescriptorEncoder<'a>);
 impl Out<'_> {
     pub fn one(&mut self, kind: MetricType, name: &str, help: &str, value: f64) -> fmt::Result {
         self.each(kind, name, help, [([], value)])
+    }
+
+    fn histograms<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = (Labels<N>, &'a Timings)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        samples.into_iter().try_for_each(|(labels, timings)| {
+            let buckets = timings
+                .buckets()
+                .map(|(bound, count)| (bound.map_or(f64::INFINITY, |it| it.as_secs_f64()), count));
+            let (sum, buckets) = (timings.sum().as_secs_f64(), Vec::from_iter(buckets));
+            family.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                sum,
+                timings.count(),
+                &buckets,
+                None,
+            )
+        })
     }
 
     fn each<const N: usize>(

@@ -105,7 +105,13 @@ fn metrics_give_the_books_and_every_name_that_the_alert_rules_use() {
     for name in
         rules.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("tallow_"))
     {
-        assert!(metrics.contains(&format!("# TYPE {} ", name.trim_end_matches("_total"))), "{name}");
+        assert!(
+            metrics.contains(&format!(
+                "# TYPE {} ",
+                name.trim_end_matches("_total").trim_end_matches("_bucket")
+            )),
+            "{name}"
+        );
     }
 }
 
