@@ -61,6 +61,21 @@ Watching the mirror's own clock for a jump would have passed the test, which fre
 
 The file `not-restored` outlived its moment: a standby that was cut off kept it through a later restore. `tallow vouch` is refused unless it ends a wait there and then, and lapses when any mirror connects.
 
+## A folder that comes back
+
+A twin on an empty folder started 0.7 s after one mirror had restarted, so it had one witness, and recorded that it had heard "the folder". The fenced run then wrote a batch to the real folder alone,
+and the next start there waited for `tallow vouch`. A hub's roll call waited for that node. That is one bad voter and a restart, so it is inside the fault model. The checker's upgrade form met it in about one run of three.
+
+| Option | Why, or why not |
+|---|---|
+| Keep the wait, and have the checker vouch | One bad voter would cost an operator's word, not only time |
+| An empty folder does not count as heard | A confirmed last commit then passes for a tail, and a twin on a cloned disk still waits |
+| A fenced run notes what it had not confirmed | One that is killed or cut off writes nothing |
+| Write the folder only after a mirror | Two syncs in a row whenever the folder stands in for a mirror |
+| **Each write to the folder names the last committed batch** | Chosen. The wait and its stage are deleted. It costs one more sync when a journal falls idle with a batch in the folder that was written before its commit, and nothing waits for that |
+
+With two bad voters, a commit that was confirmed within one sync before a crash now passes for a tail. It is saved to a file.
+
 ## A hub's roll call
 
 One snapshot puts back all the voters of one machine, which is the default layout. Such a hub gave up on absent nodes after at most 34 s, and took orders on old data. It now waits for all, or for `vouch`.

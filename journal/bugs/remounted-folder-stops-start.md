@@ -1,6 +1,6 @@
 # A data folder that a start did without can stop the next start
 
-**How it ended:** Now [a wait](../voters.md) that `tallow vouch` ends. The folder's last write is saved to a file.
+**How it ended:** Fixed. [The folder records what was committed](../voters.md#a-folder-that-comes-back), so the two histories no longer look alike. An unconfirmed last write is saved to a file.
 
 - **Found by:** Independent testing of recent fixes.
 - **Shows as:** A node and its mirrors die with one unconfirmed batch on the node's disk. It runs once with its volume not mounted. With the volume back it exits, and says that the folder holds confirmed records.

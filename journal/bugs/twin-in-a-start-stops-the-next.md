@@ -9,4 +9,4 @@
 - **Fix:** Only a start without two witnesses records a doubt. What a start asks of hubs and members is unchanged.
 - **Test:** `a_twin_at_any_step_of_a_start_leaves_a_folder_that_starts_again` in `crates/journal/tests/recovery/forks.rs`.
 - **Cost:** The doubt could cover the latest books by chance: a start from a snapshot has a clock that is behind them, dies before its first batch, and the next has a clock that is ahead. Had it written that batch, no doubt would have covered them either.
-- **What is left:** A twin that finds a mirror just restarted has no two witnesses, and [can still stop the next start](remounted-folder-stops-start.md).
+- **What was left:** A twin that found a mirror just restarted had no two witnesses, and [could still stop the next start](remounted-folder-stops-start.md).

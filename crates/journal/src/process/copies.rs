@@ -93,7 +93,7 @@ impl Copies {
         if wanted && !self.store.is_writing() && own.summary() != own.durable {
             self.store.flush(io.disk);
             self.own_pace.wrote(now);
-        } else if self.awaits_next_block() {
+        } else if self.awaits_next_block() || (!committing && self.owes_note()) {
             self.store.change(self.key);
             self.store.flush(io.disk);
         }
@@ -102,6 +102,17 @@ impl Copies {
     /// With no other copy, a block counts only once another follows it.
     fn awaits_next_block(&self) -> bool {
         !self.mirrors.exist() && !self.store.is_writing() && self.own().followed != self.own().durable
+    }
+
+    /// Whether the data folder has batches that it does not yet show to be committed, though they are.
+    fn owes_note(&self) -> bool {
+        let held = self.own().durable.log.map(|log| log.tip);
+        !self.store.is_writing() && self.store.noted < self.store.committed.min(held)
+    }
+
+    /// With no other copy, no start can do without the folder.
+    pub fn note_committed(&mut self, batch: u64) {
+        self.store.committed = self.mirrors.exist().then_some(batch);
     }
 
     fn observe(&mut self, now: Time) {

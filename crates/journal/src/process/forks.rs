@@ -2,15 +2,15 @@
 //!
 //! A later epoch holds all that an earlier one committed, unless it began on copies that had all gone back. Its log is
 //! then the furthest, and would replace the right one when that is brought back. But a crash too leaves batches that
-//! a later log lacks. They count as committed if a start in doubt heard that very copy without them, if a run has
-//! learnt that its books are old, or if the copy's last batch says so of one of them. Otherwise they are saved to a
-//! file, and overwritten.
+//! a later log lacks. They count as committed if a run has learnt that its books are old, or if the copy says so of one
+//! of them: in its last batch, or in a data folder's note. A copy that keeps no such note is also believed if a start in
+//! doubt heard that very copy without them. Otherwise they are saved to a file, and overwritten.
 
 use tallow_wire::PublicKey;
 
 use super::batch::committed_in;
 use super::copies::Copies;
-use super::roster::{Cut, Roster};
+use super::roster::{Cut, Doubt, Roster};
 use super::running::Running;
 use super::tails::saving;
 use crate::Disk;
@@ -43,48 +43,41 @@ fn parting(log: &Log, roster: &Roster, cuts: &[Cut], copy: Mark) -> Option<u64> 
     (shared < copy.tip && cuts.iter().all(|cut| cut.epoch <= copy.epoch)).then_some(shared)
 }
 
-/// What is known of the batches that a copy has beyond the shared ones.
-#[derive(PartialEq, Eq)]
-pub enum Extra {
-    Unconfirmed,
-    /// A start without witnesses heard that copy, and it did not have them then. One of the two was old.
-    InDoubt,
-    Committed,
-}
-
-fn judge_extra(sealer: &Sealer, roster: &Roster, holder: PublicKey, tail: &Tail<'_>, shared: u64) -> Extra {
+/// Whether any of the batches that a copy has beyond the shared ones may have been confirmed.
+fn is_fork(
+    sealer: &Sealer,
+    roster: &Roster,
+    (holder, noted): (PublicKey, Option<u64>),
+    tail: &Tail<'_>,
+    shared: u64,
+) -> bool {
     let copy = tail.mark();
     let committed = tail.batches.last().and_then(|last| committed_in(sealer, copy.tip, last));
-    if Some(copy.epoch) < roster.found_old || committed > Some(shared) {
-        Extra::Committed
-    } else if roster.doubts().iter().any(|doubt| doubt.missed(copy) && doubt.heard.contains(&holder)) {
-        Extra::InDoubt
-    } else {
-        Extra::Unconfirmed
-    }
+    let was_heard_without = |doubt: &Doubt| doubt.missed(copy) && doubt.heard.contains(&holder);
+    Some(copy.epoch) < roster.found_old
+        || committed.max(noted) > Some(shared)
+        || (noted.is_none() && roster.doubts().iter().any(was_heard_without))
 }
 
 impl Copies {
-    /// Comes before `log` takes the own disk's place. Returns false while that needs the operator's word.
+    /// Comes before `log` takes the own disk's place.
     pub fn vet_own(
         &mut self,
         disk: &mut dyn Disk,
         sealer: &Sealer,
         (log, archive_end): (&Log, u64),
         instance: PublicKey,
-    ) -> Result<bool, Failure> {
+    ) -> Result<(), Failure> {
         let roster = &self.mirrors.roster;
-        let Some(own) = self.own().log() else { return Ok(true) };
-        let Some(shared) = parting(log, roster, roster.cuts(), own.mark()) else { return Ok(true) };
+        let Some(own) = self.own().log() else { return Ok(()) };
+        let Some(shared) = parting(log, roster, roster.cuts(), own.mark()) else { return Ok(()) };
         let tail = own.tail(Some(Mark { tip: shared, ..own.mark() }));
-        match judge_extra(sealer, roster, instance, &tail, shared) {
-            Extra::Committed => return Err(Failure::Forked("the data folder".into())),
-            Extra::InDoubt if !self.mirrors.is_vouched => return Ok(false),
-            Extra::InDoubt | Extra::Unconfirmed => {}
+        if is_fork(sealer, roster, (instance, self.store.noted), &tail, shared) {
+            return Err(Failure::Forked("the data folder".into()));
         }
         let write = saving(tail, log, archive_end);
         self.store.save_tail(disk, write);
-        Ok(true)
+        Ok(())
     }
 
     /// A start stops at a mirror that must not be written to. A process that serves goes on without it.
@@ -116,7 +109,7 @@ impl Copies {
                     else {
                         continue;
                     };
-                    if judge_extra(sealer, roster, to.mirror, &tail, shared) == Extra::Unconfirmed {
+                    if !is_fork(sealer, roster, (to.mirror, None), &tail, shared) {
                         let write = saving(tail, log, running.archive.end());
                         store.save_tail(disk, write);
                         to.vetting = Vetting::Saving;

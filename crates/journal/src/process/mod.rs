@@ -154,7 +154,7 @@ impl<M: Machine> Process<M> {
     pub fn vouch(&mut self, io: &mut Io<'_>) -> Result<(), String> {
         let has_ended_wait = self.call(io, M::vouch) == Some(true);
         let Live { copies: Copies { mirrors, .. }, stage } = self.live.as_mut().ok_or(STOPPED)?;
-        let is_needed = matches!(stage.lack(mirrors), Some(Lack::Proof(_) | Lack::Tail));
+        let is_needed = matches!(stage.lack(mirrors), Some(Lack::Proof(_)));
         if !is_needed && !has_ended_wait {
             let what = stage.waiting_for().map(|what| format!("it is waiting for {what}"));
             return Err(format!(
@@ -226,7 +226,7 @@ impl<M: Machine> Process<M> {
         }
         if let Stage::Ready(running) = &mut stage {
             copies.vet_mirrors(io.disk, running)?;
-            running.before_machine(io.now.time, &copies, &mut self.writer)?;
+            running.before_machine(io.now.time, &mut copies, &mut self.writer)?;
             self.machine.end_round(&mut context(io, &mut self.writer));
             self.writer.failure.take().map_or(Ok(()), Err)?;
             running.after_machine(io, &mut copies, &mut self.writer, &self.machine)?;

@@ -88,7 +88,12 @@ impl Running {
     }
 
     /// Takes in what the copies have made durable.
-    pub fn before_machine(&mut self, now: Time, copies: &Copies, writer: &mut Writer) -> Result<(), Failure> {
+    pub fn before_machine(
+        &mut self,
+        now: Time,
+        copies: &mut Copies,
+        writer: &mut Writer,
+    ) -> Result<(), Failure> {
         (writer.lacks_copies, writer.distance) = (copies.are_too_few(), copies.distance(now));
         self.marking = self.marking.filter(|(number, until)| {
             now < *until && copies.within_reach(|copy| self.tip_of(copy)) < Some(*number)
@@ -97,6 +102,7 @@ impl Running {
             && let Some(safe) = self.safe_tip(copies)
         {
             let safe = self.marking.map_or(safe, |(number, _)| safe.min(number - 1));
+            copies.note_committed(safe);
             while let Some(archive_end) = writer.end_commit(safe)? {
                 self.archive.committed = archive_end;
             }

@@ -24,8 +24,6 @@ pub enum Stage {
     StandingBy(Box<Hearing>, Box<Standby>),
     /// Hearing from the mirrors, and fetching the furthest log. A standby may yet go back to standing by.
     Choosing(Box<Hearing>, Option<Box<Standby>>),
-    /// The machine has replayed this log, which lacks the data folder's last write. Only the operator can say why.
-    Doubting(Box<(Log, Replayed)>),
     /// The machine has replayed this log; the archive and the history catch up with it.
     Restoring(Running, Box<Log>, Restore),
     /// Writing the log to the copies under the new epoch, which commits whatever tail it has.
@@ -42,7 +40,6 @@ impl Stage {
     pub fn lack(&self, mirrors: &Mirrors) -> Option<Lack> {
         match self {
             Self::StandingBy(hearing, _) | Self::Choosing(hearing, _) => hearing.lack,
-            Self::Doubting(_) => Some(Lack::Tail),
             Self::Restoring(..) | Self::Installing(_) | Self::Ready(_) => {
                 mirrors.awaited_by_poll().map(|link| Lack::Proof(link.endpoint.key))
             }
@@ -55,7 +52,6 @@ impl Stage {
                 hearing.lack.map_or("its primary to fail: it is a standby".into(), |lack| lack.to_string())
             }
             Self::Choosing(hearing, _) => hearing.lack.unwrap_or(Lack::Answers).to_string(),
-            Self::Doubting(_) => Lack::Tail.to_string(),
             Self::Restoring(..) => "the history to be restored".into(),
             Self::Installing(_) => "the journal to reach enough copies".into(),
             Self::Ready(_) => return None,
@@ -90,11 +86,6 @@ impl<M: Machine> Startup<'_, M> {
                 self.choose(io, hearing, Some(standby))
             }
             Stage::Choosing(hearing, standby) => self.choose(io, hearing, standby),
-            Stage::Doubting(adopted) if !self.copies.mirrors.is_vouched => Ok(Stage::Doubting(adopted)),
-            Stage::Doubting(adopted) => {
-                let stage = self.restore(io, adopted.0, adopted.1)?;
-                self.advance(io, stage)
-            }
             Stage::Restoring(running, log, mut restore) => {
                 if self.copies.store.is_saving_tail()
                     || !restore.step(
@@ -107,6 +98,7 @@ impl<M: Machine> Startup<'_, M> {
                     return Ok(Stage::Restoring(running, log, restore));
                 }
                 self.copies.store.change(self.copies.key).install(*log);
+                self.copies.note_committed(0);
                 self.advance(io, Stage::Installing(running))
             }
             Stage::Installing(running) => {
@@ -177,9 +169,7 @@ impl<M: Machine> Startup<'_, M> {
         let (copies, Reading { settings, history, .. }) = (&mut *self.copies, &mut self.reading);
         let (end, sealer) = (replayed.archive.end(), Sealer::new(&settings.key, log.epoch));
         let instance = copies.key.of_instance(settings.instance());
-        if !copies.vet_own(io.disk, &sealer, (&log, end), instance)? {
-            return Ok(Stage::Doubting(Box::new((log, replayed))));
-        }
+        copies.vet_own(io.disk, &sealer, (&log, end), instance)?;
         if settings.accept_loss {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
             let unfinished = &mut copies.mirrors.roster.restore;

@@ -34,11 +34,6 @@ pub enum Lack {
         "instance {0} to give up its data folder's vote; restart it with the config that names this standby"
     )]
     Folder(u8),
-    #[error(
-        "a word on the data folder, which has a last write that the mirrors lack. If they were put back, bring their \
-         latest data and start again; if no mirror was, the write was never confirmed: run `tallow vouch`"
-    )]
-    Tail,
     #[error("room for the journal at mirror {0}: free some of its disk, or give it more memory")]
     Room(PublicKey),
     #[error("a copy of the journal: none has been found, and this is not its first start")]

@@ -8,9 +8,11 @@ use std::io;
 use crate::failure::Failure;
 use crate::{Disk, FileId};
 
+/// Its payload ends with the last batch that was committed. Only a data folder has such blocks.
+pub const NOTED_VERSION: u8 = 3;
 pub const VERSION: u8 = 2;
 /// It had no zeros between its sectors.
-const UNMARKED_VERSION: u8 = 1;
+pub const UNMARKED_VERSION: u8 = 1;
 const MAGIC: &[u8; 3] = b"TLW";
 /// The version, the magic, a checksum of all else, then the turn, number, floor and length as little-endian `u64`s.
 /// Every version keeps this much, so that an older program knows a newer block from damage.
@@ -35,7 +37,7 @@ pub struct Block {
 }
 
 /// Makes a block of a payload that follows room for a header.
-pub fn encode(bytes: &mut Vec<u8>, Header { turn, number, floor }: Header, sector_bytes: usize) {
+pub fn encode(bytes: &mut Vec<u8>, version: u8, Header { turn, number, floor }: Header, sector_bytes: usize) {
     let (unmarked, step) = (bytes.len(), sector_bytes - MARKER_BYTES);
     let markers = unmarked.saturating_sub(sector_bytes).div_ceil(step);
     bytes.resize(unmarked + markers * MARKER_BYTES, 0);
@@ -45,7 +47,7 @@ pub fn encode(bytes: &mut Vec<u8>, Header { turn, number, floor }: Header, secto
         bytes[to..to + MARKER_BYTES].fill(0);
     }
     let fields = [turn, number, floor, (bytes.len() - HEADER_BYTES) as u64].map(u64::to_le_bytes);
-    bytes[0] = VERSION;
+    bytes[0] = version;
     bytes[1..4].copy_from_slice(MAGIC);
     bytes[8..HEADER_BYTES].copy_from_slice(fields.as_flattened());
     let checksum = checksum(bytes);
@@ -84,7 +86,7 @@ impl BlockReader {
             offset += block.as_ref().map_or(1, |block| block.length).next_multiple_of(self.sector_bytes);
             blocks.extend(block);
         }
-        match blocks.iter().find(|block| !matches!(block.version, UNMARKED_VERSION | VERSION)) {
+        match blocks.iter().find(|block| !matches!(block.version, UNMARKED_VERSION..=NOTED_VERSION)) {
             Some(newer) => Err(Failure::Version(newer.version)),
             None => Ok(blocks),
         }

@@ -39,6 +39,11 @@ pub struct Store {
     blocks_begun: u64,
     blocks_written: u64,
     pub archive_writes: ArchiveWrites,
+    /// For a data folder, the last batch that its run knows to be committed. Each block says so, which tells a tail
+    /// that was confirmed from one that was not. Release 0873548 wrote none.
+    pub committed: Option<u64>,
+    /// What the last block said of that.
+    pub noted: Option<u64>,
     /// The tails that are being saved.
     saving: BTreeSet<FileId>,
     /// Why the store started empty, if its ring was unreadable, or damaged before its tail.
@@ -57,9 +62,12 @@ pub struct Completed {
 impl Store {
     pub fn open(disk: &mut dyn Disk, sizes: Sizes) -> Result<Self, Failure> {
         let mut replicas = BTreeMap::<PublicKey, Replica>::new();
-        let opened = Ring::open(disk, sizes, |turn, payload| {
+        let mut noted = None;
+        let opened = Ring::open(disk, sizes, |turn, mut payload| {
             let updates: Vec<(PublicKey, Update<'_>)> =
-                tallow_wire::decode(payload).map_err(Failure::Replay)?;
+                tallow_wire::take(&mut payload).map_err(Failure::Replay)?;
+            let note = (!payload.is_empty()).then(|| tallow_wire::decode(payload));
+            noted = note.transpose().map_err(Failure::Replay)?;
             updates
                 .into_iter()
                 .for_each(|(key, update)| replicas.entry(key).or_default().replay(turn, update));
@@ -68,7 +76,7 @@ impl Store {
         let (ring, damage) = match opened {
             Ok(ring) => (ring, None),
             Err(failure) if matches!(failure, Failure::Damaged) || failure.is_damage() => {
-                replicas.clear();
+                (replicas, noted) = Default::default();
                 (Ring::after_damage(sizes), Some(failure))
             }
             Err(failure) => return Err(failure),
@@ -89,6 +97,8 @@ impl Store {
             blocks_begun,
             blocks_written,
             archive_writes,
+            committed: noted,
+            noted,
             saving: BTreeSet::new(),
             damage,
         })
@@ -185,8 +195,10 @@ impl Store {
             replica.write(turn, carried.contains(&key), &mut block);
             self.writing.get_or_insert_default().push((key, replica.summary()));
         }
+        self.noted = self.committed.inspect(|committed| tallow_wire::encode_into(committed, &mut block));
+        let version = if self.noted.is_some() { block::NOTED_VERSION } else { block::VERSION };
         let needs_other_file = self.ring.needs_other_file() && self.stragglers().next().is_some();
-        disk.write(self.ring.write(block, needs_other_file));
+        disk.write(self.ring.write(version, block, needs_other_file));
     }
 
     /// Once the turn is long enough, moves to the other file, or names some replicas that must first be written

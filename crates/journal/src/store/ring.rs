@@ -36,7 +36,7 @@ impl Ring {
             let mut reader = BlockReader::open(disk, file, sizes.sector_bytes)?;
             let found = reader.find_blocks(disk)?;
             // Half of an older block could pass for a whole one, so such a file is cut off and not overwritten.
-            if found.iter().all(|block| block.version == block::VERSION) {
+            if found.iter().all(|block| block.version != block::UNMARKED_VERSION) {
                 ring.file_bytes[file] = reader.size;
             }
             blocks.extend(found);
@@ -107,10 +107,10 @@ impl Ring {
         bytes
     }
 
-    pub fn write(&mut self, mut bytes: Vec<u8>, needs_other_file: bool) -> Write {
+    pub fn write(&mut self, version: u8, mut bytes: Vec<u8>, needs_other_file: bool) -> Write {
         let floor = self.turn - u64::from(needs_other_file);
         let header = Header { turn: self.turn, number: self.next_number, floor };
-        block::encode(&mut bytes, header, self.sizes.sector_bytes);
+        block::encode(&mut bytes, version, header, self.sizes.sector_bytes);
 
         let (file, offset) = (self.turn as usize % 2, self.offset);
         self.offset += bytes.len().next_multiple_of(self.sizes.sector_bytes);

@@ -218,7 +218,7 @@ fn a_file_of_version_1_opens_and_is_cut_off_before_its_remains_could_be_misread(
 #[test]
 fn a_block_of_a_newer_version_is_not_taken_for_damage() {
     let mut disk = MemoryDisk::default();
-    disk.files.insert(FileId::Log(0), forged_block(block::VERSION + 1, 0));
+    disk.files.insert(FileId::Log(0), forged_block(block::NOTED_VERSION + 1, 0));
     assert!(matches!(Store::open(&mut disk, Sizes::SMALL), Err(Failure::Version(_))));
 }
 

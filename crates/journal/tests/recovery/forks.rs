@@ -215,6 +215,30 @@ fn a_twin_at_any_step_of_a_start_leaves_a_folder_that_starts_again() {
     }
 }
 
+/// The twin has too few witnesses, so it records that it heard the folder.
+#[test]
+fn nor_does_a_twin_beside_restarted_mirrors_make_the_fenced_runs_tail_look_confirmed() {
+    for (restarted, is_clone) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut world = busy(2, Eager::Mirrors);
+        let twin = world.add_host(0);
+        world.hosts[twin].disk.files =
+            if is_clone { world.hosts[0].disk.files.clone() } else { Files::default() };
+        (0..2).for_each(|mirror| world.cut(0, mirror));
+        world.run(SECOND);
+        for mirror in 0..restarted {
+            world.kill_mirror(mirror);
+            world.boot_mirror(mirror);
+        }
+        world.boot(twin);
+        world.run(2 * SECOND);
+        assert!(world.is_ready(twin));
+        [0, twin].into_iter().for_each(|host| world.kill(host));
+        world.cuts.clear();
+        world.boot(0);
+        world.expect_progress();
+    }
+}
+
 #[test]
 fn books_that_were_once_marked_as_old_still_start_after_any_crash() {
     let (mut world, _, mut copies) = forked_with_a_mirror_down();
