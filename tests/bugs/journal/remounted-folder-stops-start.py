@@ -1,4 +1,4 @@
-"""A node whose only fault is an old data folder waits for its operator's word, and then repairs itself.
+"""A node whose only fault is an old data folder repairs itself.
 
 The mirrors die a moment before the node, so its disk has one batch that was never confirmed. It is started with its volume
 not mounted, repairs itself from the mirrors, and works. Then the volume is mounted again. With --control the node dies first.
@@ -33,10 +33,6 @@ def case(net):
     shutil.rmtree(data)
     volume.rename(data)
     a.process = net.spawn("node", a.config, a.log, {})
-    if not CONTROL:
-        if not within(10, lambda: "run `tallow vouch`" in a.log.read_text()) or a.ready():
-            return False, "a wait that says what ends it", a.log.read_text().splitlines()[-1]
-        a.must("vouch")
     held = within(10, lambda: a.balance() == 9970) and (CONTROL or any(data.glob("tail-*")))
     return (
         held,

@@ -278,7 +278,7 @@ fn nor_is_a_mirror_that_holds_the_latest_filled_as_a_spare() {
     assert!(world.mirrors[0].disk.files[&archive] == history);
 }
 
-/// The disks are just as they would be had that commit been a tail, and the folder's volume not mounted for one start.
+/// Only the folder's own note tells that commit from a tail.
 #[test]
 fn a_start_on_an_empty_folder_does_not_cost_the_real_one_its_last_commit() {
     let mut world = World::new(7, 1, 2, Eager::Mirrors);
@@ -295,15 +295,5 @@ fn a_start_on_an_empty_folder_does_not_cost_the_real_one_its_last_commit() {
     world.run(2 * SECOND);
     let [_, one, two] = stop(&mut world);
     start(&mut world, [latest, one, two]);
-    world.run(20 * SECOND);
-    assert!(world.waits_for(0, "a word on the data folder"));
-    // The same disks are left by a write that was never confirmed, so the operator's word ends the wait.
-    let tails = |world: &World| {
-        world.hosts[0].disk.files.keys().filter(|it| matches!(it, FileId::Tail { .. })).count()
-    };
-    assert_eq!(tails(&world), 0);
-    world.vouch(0).unwrap();
-    world.load = 0.2;
-    world.expect_progress();
-    assert_eq!(tails(&world), 1);
+    expect_halt(&mut world, 0, "the data folder holds confirmed records");
 }
