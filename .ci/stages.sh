@@ -68,7 +68,11 @@ promises_and_timed_bugs() { each "nextest 'binary_id(tallow::promises)'" "alone 
 upgrade() {
   local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $TALLOW_PREVIOUS"
   check+=" --rate 25 --seconds 30 --gap 0.8 --nodes 6"
-  each "$check" "$check --standbys"
+  local plain status=0
+  (set -o pipefail && $check 2>&1 | sed 's/^/plain: /') &
+  plain=$!
+  $check --standbys || status=1
+  wait $plain && return $status
 }
 operators_and_clients() { each "nextest 'binary_id(tallow::operators)' --test-threads 6" "alone tests/clients/run" deployment; }
 deployment() { PYTHONPATH=tests/bugs/support alone python3 tests/deploy/check.py; }
