@@ -100,7 +100,7 @@ Either end was killed, paused or taken over, the maker killed, stopped or paused
 | Promise | Verdict |
 |---|---|
 | No payee sees a part, nothing is both paid out and returned, and no status goes backwards | Held under those faults |
-| A firm quote pays once, and just its sums | Held. If the account's fee is removed meanwhile, the payment shows no fee, and that sum is `underwriting` |
+| A firm quote pays once, and just its sums | Held. But if the account's fee was removed meanwhile, the payment showed no fee. A quote now keeps its collector |
 | Balances, statements, fees, `income` and the books agree, and every reserve is freed | Held, to the last decimal |
 | An account that is closed, filled or screened midway, a voided invoice, or a market that runs away | All or nothing each time |
 | Other customers' tokens, repeats with other fields, odd decimals, and names in CSV and the terminal | Held |

@@ -78,6 +78,9 @@ pub struct FirmQuote {
     /// What the relays on the quoted route take together.
     #[serde(skip)]
     pub(crate) route_fee: Ppm,
+    /// The account that gets `fee`.
+    #[serde(skip)]
+    pub(crate) collector: Option<Name>,
 }
 
 impl BudgetTerms {

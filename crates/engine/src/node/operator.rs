@@ -80,7 +80,7 @@ impl Node {
             {
                 format!(
                     "account {name} collects the fees of {payer}, so it cannot be closed: \
-                     remove or redirect that fee, and let the payments that it was charged on end"
+                     remove or redirect that fee, and let the payments and firm quotes that it was charged on end"
                 )
             }
             Change::Maker(Some(maker)) if maker.follow.contains(&self.id) => {

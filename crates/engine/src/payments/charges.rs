@@ -12,11 +12,14 @@ use crate::request::Refusal;
 use crate::store::Side;
 
 impl Payments {
-    /// The accounts with a pending payment whose fee goes to `collector`.
+    /// The accounts with a pending payment or an open firm quote whose fee goes to `collector`.
     pub(crate) fn payers_to(&self, collector: Name) -> impl Iterator<Item = Name> {
+        let quotes =
+            self.remittances.quotes.after(None).filter(move |(_, it)| it.collector == Some(collector));
         (self.sending.values().map(|sending| &sending.progress))
             .filter(move |progress| progress.charge.as_ref().is_some_and(|charge| charge.1 == collector))
             .map(|progress| progress.payment.order.account)
+            .chain(quotes.map(|(_, quote)| quote.account))
     }
 
     pub(super) fn set_fee(
@@ -33,8 +36,13 @@ impl Payments {
             firm.map_or_else(|| self.seals.honour(cx.now.wall, order, quote), |_| Ok(quote.tariff))
         };
         let quoted = order.quote.as_deref().filter(|_| !only_asks).map(honour).transpose()?;
-        let Some(schedule) = host.parts.accounts.policies.fee(order.account) else { return Ok(()) };
-        let tariff = quoted.unwrap_or_else(|| schedule.tariff(order.from));
+        let in_force = || {
+            let schedule = host.parts.accounts.policies.fee(order.account)?;
+            Some((quoted.unwrap_or_else(|| schedule.tariff(order.from)), schedule.credit_to))
+        };
+        let Some((tariff, collector)) = quoted.zip(firm.and_then(|it| it.collector)).or_else(in_force) else {
+            return Ok(());
+        };
         let tariff = if is_remainder { Tariff { fixed: Total::ZERO, ..tariff } } else { tariff };
         let fee = firm
             .map_or_else(|| tariff.fee_within(order.amount), |it| Ok(it.fee))
@@ -43,7 +51,7 @@ impl Payments {
             return Err(Refusal::Invalid("it would come back to the same balance, less the fee".into()));
         }
         progress.payment.fee = fee;
-        progress.charge = Some(Box::new((tariff, schedule.credit_to)));
+        progress.charge = Some(Box::new((tariff, collector)));
         Ok(())
     }
 }

@@ -148,6 +148,10 @@ impl Payments {
                 to.method
             )));
         }
+        let collector = host.parts.accounts.policies.fee(account).map(|schedule| schedule.credit_to);
+        if collector.is_none() && fee > Total::ZERO {
+            return Err(Refusal::Busy("the account's fee was removed while the quote waited for a price"));
+        }
         if !unfunded {
             host.parts.accounts.check_available(account, from, amount)?;
         }
@@ -162,6 +166,7 @@ impl Payments {
             rate: delivered.scale(Total::whole(1), amount - fee, Round::Down).ok_or_else(too_much)?,
             cover_ppm: terms.cover_ppm,
             route_fee: fee_of(&plan.path),
+            collector,
             account,
             key,
             from,

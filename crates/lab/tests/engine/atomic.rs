@@ -439,6 +439,18 @@ fn a_firm_quote_holds_through_a_crash_while_the_market_moves_within_two_covers()
 }
 
 #[test]
+fn a_firm_quote_keeps_its_fee_and_its_collector_when_the_accounts_fee_is_removed() {
+    let mut corridor = Corridor::new(9, 1_000);
+    let quote = corridor.quote("q", Fixed::Paid(sum("200"))).unwrap();
+    corridor.ask(0, Business::SetFee { account: customer(), fee: None }).unwrap();
+    corridor.crash(0);
+    corridor.run(5);
+    assert!(corridor.rig.ask(0, Request::Change(Change::Account(till(), None))).is_err());
+    assert_eq!(corridor.pay(&paying("p", &quote)).fee, quote.fee);
+    assert_eq!(corridor.view(0, till(), Rig::method()).unwrap().balance, quote.fee);
+}
+
+#[test]
 fn past_its_cover_a_firm_quote_moves_nothing_and_stays_open_until_it_expires() {
     let mut corridor = Corridor::new(10, 1_000);
     let quote = corridor.quote("q", Fixed::Delivered(sum("2000"))).unwrap();

@@ -81,5 +81,6 @@ layout!(
         cover_ppm: Ppm,
         unfunded: bool,
         route_fee: Ppm,
+        collector: Option<Name>,
     }
 );
