@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::books::Counters;
-use tallow_engine::{Minimum, PaymentState, PeerView};
+use tallow_engine::{Minimum, Mode, PaymentState, PeerView};
 use tallow_ledger::Hold;
 use tallow_money::{Method, Round, Total};
 use tallow_wire::{PublicKey, WallTime};
@@ -129,17 +129,21 @@ impl Evidence {
     ) {
         use PaymentState::{Abandoned, Complete, Failed, Partial, Pending, Returned, Returning};
         let &tallow_engine::Payment { state, sent, delivered, minimum, .. } = told;
-        if matches!(state, Pending | Abandoned | Returning) {
+        let (amount, order) = (payment.amount().total(), payment.order(plan));
+        let restored = told.returned.as_ref().and_then(|it| it.restored);
+        let comes_back = (order.mode == Mode::Atomic || plan.scenario.traffic.remittances)
+            && state == if restored.is_some() { Returned } else { Returning }
+            && delivered == Total::ZERO
+            && (restored.unwrap_or_default().max(Total(1))..=amount).contains(&sent);
+        if matches!(state, Pending | Abandoned) || (state == Returning && comes_back) {
             return self.add_doubt(plan, payment);
         }
-        let restored = told.returned.as_ref().and_then(|it| it.restored).unwrap_or_default().min(sent);
-        self.customer(payment.sender).sent += sent - restored;
+        self.customer(payment.sender).sent += sent.saturating_sub(restored.unwrap_or_default());
         self.customer(payment.receiver).received += delivered;
-        if plan.schedule.is_hostile(payment.sender) || (state, delivered) == (Returned, Total::ZERO) {
+        if plan.schedule.is_hostile(payment.sender) || comes_back {
             return;
         }
 
-        let (amount, order) = (payment.amount().total(), payment.order(plan));
         let stated =
             minimum.map_or(Total::ZERO, |minimum| minimum.share(sent.min(amount), amount, Round::Down));
         let shortfall_usd = floor::shortfall_usd(plan, market, payment, at, [sent, delivered]);

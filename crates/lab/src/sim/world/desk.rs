@@ -163,7 +163,9 @@ pub fn check_ending(payment: &Payment, arrived: Total) -> Result<()> {
             minimum.is_none_or(|it| it <= delivered) && (order.exact().is_some() || sent == order.amount)
         }
         PaymentState::Partial => Total::ZERO < sent && !order.mode.is_all_or_nothing(),
-        PaymentState::Returning | PaymentState::Returned => Total::ZERO < sent && delivered == Total::ZERO,
+        PaymentState::Returning | PaymentState::Returned => {
+            order.mode == tallow_engine::Mode::Atomic && Total::ZERO < sent && delivered == Total::ZERO
+        }
         PaymentState::Failed => sent == Total::ZERO && delivered == Total::ZERO,
         PaymentState::Abandoned => payment.in_doubt == Total::ZERO,
         PaymentState::Pending => false,

@@ -2,7 +2,7 @@
 //!
 //! Nothing is both paid out and returned, and no status goes backwards, whatever a hostile receiver signs.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use anyhow::{Result, ensure};
 use futures_util::future::{try_join_all, try_join4};
@@ -24,14 +24,15 @@ const FUNDS: f64 = 4.0;
 /// One that has arrived.
 struct Remittance<'a> {
     stage: &'a Stage,
-    firm: Firm,
+    firm: Firm<'a>,
     key: &'a str,
     id: Id,
+    is_covered: Cell<bool>,
     last_status: RefCell<Option<SignedStatus>>,
 }
 
 /// Between new accounts at the nodes of `firm`, whose budget it shares.
-pub(super) async fn play(stage: &Stage, mut firm: Firm) -> Result<()> {
+pub(super) async fn play(stage: &Stage, mut firm: Firm<'_>) -> Result<()> {
     firm.from = stage.open_account(firm.from.0, "worker").await?;
     let funds = stage.of_hold(firm.from.0, FUNDS);
     stage.fund(firm.from, funds).await?;
@@ -58,7 +59,7 @@ pub(super) async fn play(stage: &Stage, mut firm: Firm) -> Result<()> {
     Ok(())
 }
 
-async fn check_sender(stage: &Stage, Firm { from, .. }: Firm, keys: &[&str], funds: Total) -> Result<()> {
+async fn check_sender(stage: &Stage, Firm { from, .. }: Firm<'_>, keys: &[&str], funds: Total) -> Result<()> {
     let mut left = Signed::from(funds);
     for key in keys {
         if let Ok(payment) = stage.read_payment(from.0, from.1, key).await {
@@ -73,7 +74,7 @@ async fn check_sender(stage: &Stage, Firm { from, .. }: Firm, keys: &[&str], fun
 /// Gives what was paid out.
 async fn remit(
     stage: &Stage,
-    firm @ Firm { from: (node, account), to, .. }: Firm,
+    firm @ Firm { from: (node, account), to, .. }: Firm<'_>,
     key: &str,
 ) -> Result<Total> {
     stage.sleep(stage.some_time() / 2).await;
@@ -102,13 +103,15 @@ async fn remit(
         payee: Some(payee.into()),
         ..order
     };
+    firm.ask_cover(amount);
     if stage.insist(node, Request::Pay { order, wait: SECOND }).await?.is_err() {
         ensure!(!stage.is_calm(), "a remittance was refused");
         return Ok(Total::ZERO);
     }
-    let payment = follow(stage, firm, key).await?;
+    let is_covered = firm.had_room();
+    let payment = follow(stage, firm, key, is_covered).await?;
     let (PaymentState::Complete, Some(id)) = (payment.state, payment.id) else { return Ok(Total::ZERO) };
-    let it = Remittance { stage, firm, key, id, last_status: None.into() };
+    let it = Remittance { stage, firm, key, id, is_covered: is_covered.into(), last_status: None.into() };
     let (first, second, (), ()) =
         try_join4(it.serve("first"), it.serve("second"), it.cancel(), it.watch()).await?;
     ensure!(first.is_none() || second.is_none(), "two clerks took {payment:?}");
@@ -149,16 +152,10 @@ impl Remittance<'_> {
         let Self { stage, firm: Firm { from: (node, account), .. }, key, .. } = *self;
         for _ in 0..stage.within(0..3) {
             stage.sleep(stage.millis(&[0, 0, 600])).await;
+            let keeps_cover = stage.once_in(2);
+            self.is_covered.set(self.is_covered.get() && keeps_cover);
             stage
-                .must(
-                    node,
-                    Business::Cancel {
-                        account,
-                        key: key.into(),
-                        keeps_cover: stage.once_in(2),
-                        wait: SECOND,
-                    },
-                )
+                .must(node, Business::Cancel { account, key: key.into(), keeps_cover, wait: SECOND })
                 .await?;
         }
         Ok(())
@@ -221,6 +218,9 @@ impl Remittance<'_> {
             return Ok(());
         }
         ensure!(state(&payment) == Some(truth), "{payment:?} is not {truth:?}");
+        if truth.goes_back() {
+            self.firm.check_whole(stage, &payment, self.is_covered.get())?;
+        }
         stage.count(match truth {
             RemittanceState::PaidOut => "remittances paid out",
             RemittanceState::Returned => "remittances returned",

@@ -2,6 +2,8 @@
 //!
 //! It cancels midway, accepts too little, holds quotes and pays them twice. The receiver may be hostile.
 
+use std::cell::Cell;
+
 use anyhow::{Result, ensure};
 use futures_util::future::{try_join, try_join_all};
 use tallow_engine::business::{
@@ -18,12 +20,36 @@ use crate::plan::customer;
 /// In hold limits.
 const FUNDS: f64 = 20.0;
 const BUDGET: f64 = 1.5;
+/// A cover is one such part of its payment.
+const COVER_PART: u32 = 10;
 
 #[derive(Clone, Copy)]
-pub(super) struct Firm {
+pub(super) struct Firm<'a> {
     pub from: Who,
     pub to: Who,
     pub is_to_liar: bool,
+    /// What the budget has free even if every cover that was asked for is reserved or lost.
+    room: &'a Cell<Total>,
+}
+
+impl Firm<'_> {
+    /// Before a request that may reserve a cover. An account holds no more than it leaves free, so it counts twice.
+    pub fn ask_cover(&self, amount: Total) {
+        self.room.set(self.room.get().saturating_sub(Total(2 * amount.0.div_ceil(COVER_PART.into()))));
+    }
+
+    /// Whether every payment so far must have got its cover.
+    pub fn had_room(&self) -> bool {
+        self.room.get() > Total::ZERO
+    }
+
+    /// A customer that kept its cover has every cent back.
+    pub fn check_whole(&self, stage: &Stage, payment: &Payment, is_covered: bool) -> Result<()> {
+        if (is_covered || payment.covered) && stage.wall(self.from.0).since(payment.at) < 3_600 * SECOND {
+            ensure!(restored(payment) == payment.sent, "its customer is short: {payment:?}");
+        }
+        Ok(())
+    }
 }
 
 pub async fn play(stage: Stage) -> Result<()> {
@@ -40,19 +66,21 @@ pub async fn play(stage: Stage) -> Result<()> {
     stage.fund(from, funds).await?;
     let fee = Some(FeeSchedule { fixed: [].into(), share_ppm: Ppm(10_000), credit_to: fees.1 });
     stage.must(node, Business::SetFee { account: from.1, fee }).await?;
-    let budget = stage.of_hold(node, BUDGET);
+    let (budget, room) = (stage.of_hold(node, BUDGET), &Cell::default());
     if !stage.once_in(4) {
         stage.bank(node, budget);
         stage.sleep(2 * SECOND).await;
         let terms = BudgetTerms {
             amount: budget,
-            cover_ppm: Ppm(100_000),
+            cover_ppm: Ppm(Ppm::WHOLE.0 / COVER_PART),
             margin_ppm: Ppm(stage.one_of(&[0, 5_000])),
         };
-        _ = stage.ask(node, Business::SetBudget(method, terms)).await;
+        if stage.ask(node, Business::SetBudget(method, terms)).await.is_ok() {
+            room.set(budget);
+        }
     }
 
-    let firm = Firm { from, to, is_to_liar: liar.is_some() };
+    let firm = Firm { from, to, is_to_liar: liar.is_some(), room };
     let payments =
         try_join_all((0..stage.within(2..6)).map(|number| remit(&stage, firm, number.to_string())));
     let (keys, ()) = try_join(payments, super::remittances::play(&stage, firm)).await?;
@@ -73,7 +101,7 @@ pub async fn play(stage: Stage) -> Result<()> {
 }
 
 /// A late return may come between two of its readings.
-async fn check_account(stage: &Stage, firm: Firm, keys: &[Option<String>], funds: Total) -> Result<()> {
+async fn check_account(stage: &Stage, firm: Firm<'_>, keys: &[Option<String>], funds: Total) -> Result<()> {
     let (mut left, mut delivered) = (Signed::from(funds), Total::ZERO);
     for key in keys.iter().flatten() {
         let payment = stage.read_payment(firm.from.0, firm.from.1, key).await?;
@@ -99,7 +127,7 @@ pub(super) fn restored(payment: &Payment) -> Total {
 /// Gives the key, if a payment was made under it.
 async fn remit(
     stage: &Stage,
-    firm @ Firm { from: (node, account), to, .. }: Firm,
+    firm @ Firm { from: (node, account), to, .. }: Firm<'_>,
     key: String,
 ) -> Result<Option<String>> {
     stage.sleep(stage.some_time() / 2).await;
@@ -119,25 +147,19 @@ async fn remit(
         };
     }
     let pay = |order| Request::Pay { order, wait: stage.millis(&[0, 30, 200, 600]) };
+    firm.ask_cover(order.amount);
     let begun = stage.insist(node, pay(order.clone())).await?;
     ensure!(begun.is_ok() || !stage.is_calm(), "{order:?} got {begun:?}");
     let (mut is_cancelled, mut is_spent) = (false, false);
     if begun.is_ok() {
+        let mut is_covered = quote.is_some() || firm.had_room();
         if stage.once_in(2) {
-            is_cancelled = stage
-                .ask(
-                    node,
-                    Business::Cancel {
-                        account,
-                        key: key.clone(),
-                        keeps_cover: stage.once_in(2),
-                        wait: SECOND,
-                    },
-                )
-                .await
-                .is_ok();
+            let keeps_cover = stage.once_in(2);
+            is_covered &= keeps_cover;
+            let cancel = Business::Cancel { account, key: key.clone(), keeps_cover, wait: SECOND };
+            is_cancelled = stage.ask(node, cancel).await.is_ok();
         }
-        let payment = follow(stage, firm, &key).await?;
+        let payment = follow(stage, firm, &key, is_covered).await?;
         let is_excused =
             is_cancelled || order.timeout_s < 30 || firm.is_to_liar || !stage.must_pass(node, to.0);
         ensure!(
@@ -160,7 +182,11 @@ async fn remit(
     Ok(begun.is_ok().then_some(key))
 }
 
-async fn quote(stage: &Stage, Firm { from, to, .. }: Firm, order: &Order) -> Option<Box<FirmQuote>> {
+async fn quote(
+    stage: &Stage,
+    firm @ Firm { from, to, .. }: Firm<'_>,
+    order: &Order,
+) -> Option<Box<FirmQuote>> {
     let worth = stage.worth(order.amount, from.0, to.0).round_to(stage.plan().home(to.0).decimals, Round::Up);
     let asked = FirmOrder {
         account: from.1,
@@ -171,6 +197,8 @@ async fn quote(stage: &Stage, Firm { from, to, .. }: Firm, order: &Order) -> Opt
         expires_in_s: 600,
         unfunded: stage.once_in(3),
     };
+    // One that fixes what arrives costs a little more than the order.
+    firm.ask_cover(order.amount + Total(order.amount.0 / 4));
     let Ok(Reply::FirmQuote(quote)) = stage.ask(from.0, Business::QuoteFirm(asked.into())).await else {
         return None;
     };
@@ -180,8 +208,9 @@ async fn quote(stage: &Stage, Firm { from, to, .. }: Firm, order: &Order) -> Opt
 /// Until it has ended, and its customer has been restored or has given up.
 pub(super) async fn follow(
     stage: &Stage,
-    Firm { from: (node, account), to, is_to_liar }: Firm,
+    firm @ Firm { from: (node, account), to, is_to_liar, .. }: Firm<'_>,
     key: &str,
+    is_covered: bool,
 ) -> Result<Payment> {
     let read = async || stage.read_payment(node, account, key).await;
     let has_ended = async || {
@@ -210,8 +239,9 @@ pub(super) async fn follow(
         stage.jump(4_000 * SECOND);
     }
     let is_patient = !stage.once_in(6);
-    let give_up = if is_patient { stage.now().max(stage.act.until) + 30 * SECOND } else { stage.now() };
-    while payment.state == PaymentState::Returning && stage.now() < give_up {
+    let give_up = stage.now().max(stage.act.until) + 30 * SECOND;
+    let must_come_back = || !is_to_liar && stage.must_pass(to.0, node);
+    while is_patient && payment.state == PaymentState::Returning && stage.now() < give_up {
         stage.sleep(SECOND).await;
         if !is_to_liar {
             decide(stage, to, &payment).await?;
@@ -219,10 +249,7 @@ pub(super) async fn follow(
         payment = read().await?;
     }
     if payment.state == PaymentState::Returning {
-        ensure!(
-            !is_patient || is_to_liar || !stage.must_pass(to.0, node),
-            "nothing kept {payment:?} from coming back"
-        );
+        ensure!(!is_patient || !must_come_back(), "nothing kept {payment:?} from coming back");
         let Reply::Awaited(listed, _) =
             stage.must(node, Business::Awaited { after: None, limit: 100 }).await?
         else {
@@ -234,12 +261,18 @@ pub(super) async fn follow(
         );
         stage.must(node, Business::Accept { account, key: key.into(), minimum: Total::ZERO }).await?;
         stage.count("returns given up");
+        // What comes later is still credited.
+        let due =
+            payment.returned.as_ref().map_or(Total::MAX, |it| it.minimum.min(payment.sent - payment.fee));
+        while let later = read().await?
+            && restored(&later) < due
+            && must_come_back()
+        {
+            ensure!(stage.now() < give_up, "nothing kept {later:?} from coming back");
+            stage.sleep(SECOND).await;
+        }
     } else if payment.state == PaymentState::Returned {
-        let is_fresh = stage.wall(node).since(payment.at) < 3_600 * SECOND;
-        ensure!(
-            restored(&payment) == payment.sent || !payment.covered || !is_fresh,
-            "its customer is short: {payment:?}"
-        );
+        firm.check_whole(stage, &payment, is_covered)?;
         stage.count("customers restored");
     }
     Ok(payment)
