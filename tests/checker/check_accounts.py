@@ -5,7 +5,7 @@ from decimal import Decimal
 
 from check_lanes import CLOCK_SLACK_S
 from evidence import Case, Evidence
-from plan import LEAVER, SCREENED
+from plan import BUREAU, LEAVER, SCREENED
 from record import Event
 
 
@@ -54,7 +54,7 @@ def only_a_returned_payout_is_held_without_screening(evidence: Evidence) -> Iter
     for node, account in evidence.accounts():
         reviews |= {(node, it["id"]): it for it in evidence.history(node, "review", account) if account != SCREENED}
     returned = [case for case in evidence.cases_of("payout") if "memo" in case.body and case.last_state == "returned"]
-    for (node, _), review in reviews.items():
+    for node, review in ((node, it) for (node, _), it in reviews.items() if it["account"] != BUREAU):
         held = node, review["account"], review["method"], Decimal(review["amount"])
         payouts = [
             case

@@ -11,6 +11,7 @@ from plan import (
     BILLER,
     CENT,
     CLIENTS,
+    FIRM,
     METHODS,
     STEADY,
     USD_PRICE,
@@ -132,16 +133,16 @@ def a_payout_with_a_memo_is_credited_or_returned(evidence: Evidence) -> Iterator
 
 
 def customers_have_what_they_are_due(evidence: Evidence) -> Iterator[str]:
-    """Each account's credits, fees and receipts, less what it was told it had sent, are paid out or in its balance."""
+    """Each account's credits, fees, returns and receipts, less what it has sent, are paid out or in its balance."""
     for node, method in _methods(evidence):
         payments = [(case, result) for case, result in evidence.payments() if (case.node, node.home) == (node, method)]
         for account in ACCOUNTS:
             sent = [result for case, result in payments if case.order["account"] == account]
-            if (account, method) == (BILLER, node.home):
-                sent = evidence.history(node.name, "sent", BILLER)
-            fees = [fee for fee in evidence.history(node.name, "fee", account) if fee["method"] == method]
+            if account in (BILLER, FIRM) and method == node.home:
+                sent = evidence.history(node.name, "sent", account)
+            gains = [it for kind in ("fee", "return") for it in evidence.history(node.name, kind, account)]
             received = [r for r in evidence.history(node.name, "received", account) if r["method"] == method]
-            due = total(_credits(evidence, node, method, account)) + total(fees)
+            due = total(_credits(evidence, node, method, account)) + total(it for it in gains if it["method"] == method)
             due += total(received, "delivered") - total(sent, "sent")
             if account in CLIENTS and method == node.home:
                 # Packets have no entries. The checks of Interledger hold these lines' sum to the client's own record.
@@ -176,12 +177,13 @@ def hubs_conserve_money(evidence: Evidence) -> Iterator[str]:
 
 
 def _margin(evidence: Evidence, node: Node, method: str) -> Decimal:
-    """What a node has gained, were each of its lanes settled for exactly what it counted."""
+    """What a node has gained, were each of its lanes settled for exactly what it counted. Underwriting is apart."""
     lanes = [lane for lane in evidence.books[node.name]["lanes"] if lane["method"] == method]
     customers = total(case.body for case in _paid_out(evidence, node, method))
     for account in ACCOUNTS:
         customers += balance(evidence, node, method, account) - total(_credits(evidence, node, method, account))
-    return total(lanes, "earned") - total(lanes, "owed") - customers
+    income = [row for row in evidence.books[node.name]["income"] if row["method"] == method]
+    return total(lanes, "earned") - total(lanes, "owed") - customers - total(income, "underwriting")
 
 
 def _price_risk(evidence: Evidence, maker: Node) -> Decimal:

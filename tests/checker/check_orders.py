@@ -8,7 +8,7 @@ from check_lanes import CLOCK_SLACK_S
 from customers import SHUT, error_code, is_final, is_unknown, state_of, stated
 from evidence import Case, Evidence
 from orders import BILLIONTH, NO_ACCOUNT, order_id
-from plan import BILLER, LEAVER, STORE, WALLET, hub_of
+from plan import BILLER, FIRM, LEAVER, STORE, WALLET, hub_of
 from record import Event
 from web import NO_ANSWER
 
@@ -96,8 +96,8 @@ def a_refusal_changes_nothing(evidence: Evidence) -> Iterator[str]:
         if not (case.accepted or unknown) and (case.entries or case.receipts):
             yield f"{case.label} was refused, and was made all the same"
     for name, account in evidence.accounts():
-        # The node chooses the keys of refunds.
-        sent = evidence.history(name, "sent", account) if account != BILLER else []
+        # The node chooses the keys of refunds, and remittances have checks of their own.
+        sent = evidence.history(name, "sent", account) if account not in (BILLER, FIRM) else []
         for entry in sent + evidence.history(name, "payout", account):
             if order_id(name, account, entry.get("order", entry)["key"]) not in evidence.cases:
                 yield f"{name} made {entry}, which nobody asked for"

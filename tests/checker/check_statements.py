@@ -21,7 +21,7 @@ def _due(evidence: Evidence, node: Node, account: str, method: str) -> Counter[L
         found = (entry.get("order", {}) | entry for entry in evidence.history(node.name, kind, account))
         return [entry for entry in found if entry.get("method", node.home) == method]
 
-    due = [(kind, entry["key"], Decimal(entry["amount"])) for kind in ("credit", "fee") for entry in entries(kind)]
+    due = [(kind, it["key"], Decimal(it["amount"])) for kind in ("credit", "fee", "return") for it in entries(kind)]
     due += [("received", it["id"], Decimal(it["delivered"])) for it in entries("received")]
     due += [("sent", payment["key"], -Decimal(payment["sent"])) for payment in entries("sent")]
     for payout in entries("payout"):
@@ -82,5 +82,5 @@ def income_has_every_fee(evidence: Evidence) -> Iterator[str]:
             yield f"{node.name} shows {shown} of customers' fees, and collected {fees}"
         for row in rows:
             gains = sum(Decimal(row[part]) for part in ("customer_fees", "forwarding_fees", "spread", "recovered"))
-            if Decimal(row["net_income"]) != gains - Decimal(row["losses"]):
+            if Decimal(row["net_income"]) != gains + Decimal(row["underwriting"]) - Decimal(row["losses"]):
                 yield f"the income of {node.name} does not add up: {row}"

@@ -15,10 +15,12 @@ import check_money
 import check_orders
 import check_outages
 import check_prices
+import check_remittances
 import check_statements
 import check_streams
 import check_trials
 from evidence import AFTERMATH_S, Case, Evidence
+from firms import status_of
 from hostile import SPEND_TWICE
 from ilp import FULFILLED
 from orders import BILLIONTH
@@ -718,6 +720,68 @@ def a_write_off_that_outlasted_the_standbys_return(evidence: Evidence) -> Check:
     return check_outages.a_standby_takes_over
 
 
+def _remittance(evidence: Evidence, status: str) -> Event:
+    """One that paid a firm quote."""
+    remittances = check_remittances.remittances(evidence).values()
+    return next(it for it in remittances if status_of(it) == status and "quote" in it["order"])
+
+
+def a_stranger_whose_name_matched(evidence: Evidence) -> Check:
+    event = evidence.of("firm quote")[0]
+    event["asked"]["payee"]["name"], event["quote"]["check"]["result"] = "Eve Mallory", "match"
+    return check_remittances.a_check_of_a_payee_is_true
+
+
+def a_firm_quote_that_delivered_a_billionth_less(evidence: Evidence) -> Check:
+    payment = _remittance(evidence, "paid_out")
+    payment["delivered"] = str(Decimal(payment["delivered"]) - BILLIONTH)
+    return check_remittances.a_firm_quote_is_paid_once_and_exactly
+
+
+def a_piece_that_a_clerk_was_offered(evidence: Evidence) -> Check:
+    offers = evidence.of("offered")
+    offers.append(offers[0] | {"amount": str(Decimal(offers[0]["amount"]) - BILLIONTH)})
+    return check_remittances.a_remittance_arrives_whole_or_not_at_all
+
+
+def a_remittance_that_was_handed_over_and_returned(evidence: Evidence) -> Check:
+    name = _remittance(evidence, "returned")["id"]
+    for event in (event for event in evidence.of("taken") if event["id"] == name):
+        event["decision"] = "paid-out"
+    return check_remittances.a_remittance_is_paid_out_or_comes_back
+
+
+def a_payout_that_its_sender_forgot(evidence: Evidence) -> Check:
+    seen = next(event for event in evidence.of("remittance seen") if status_of(event["payment"]) == "paid_out")
+    del check_remittances.remittances(evidence)[seen["id"]]["status"]
+    return check_remittances.no_status_goes_backwards
+
+
+def a_return_that_was_a_billionth_short(evidence: Evidence) -> Check:
+    payment = next(
+        it
+        for it in check_remittances.remittances(evidence).values()
+        if it["order"]["memo"] == "returned" and "return" in it
+    )
+    payment["sent"] = str(Decimal(payment["sent"]) + BILLIONTH)
+    return check_remittances.a_covered_customer_has_every_cent_back
+
+
+def a_cover_that_was_never_freed(evidence: Evidence) -> Check:
+    budget = evidence.of("books")[0]["budgets"][0]
+    budget["reserved"] = str(Decimal(budget["reserved"]) + CENT)
+    return check_remittances.an_operator_loses_at_most_its_covers
+
+
+OF_REMITTANCES: list[Callable[[Evidence], Check]] = [
+    a_stranger_whose_name_matched,
+    a_firm_quote_that_delivered_a_billionth_less,
+    a_piece_that_a_clerk_was_offered,
+    a_remittance_that_was_handed_over_and_returned,
+    a_payout_that_its_sender_forgot,
+    a_return_that_was_a_billionth_short,
+    a_cover_that_was_never_freed,
+]
 DOCTORS: list[Callable[[Evidence], Check]] = [
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
@@ -822,7 +886,7 @@ def catches_doctored_records(evidence: Evidence) -> bool:
     """Each doctor works in a fork, which is far quicker than a copy of a long record."""
     gc.disable()
     caught = []
-    for doctor in DOCTORS + OF_FORM[evidence.plan.form]:
+    for doctor in DOCTORS + OF_FORM[evidence.plan.form] + ([] if evidence.plan.is_upgraded else OF_REMITTANCES):
         child = multiprocessing.get_context("fork").Process(target=_exit_if_missed, args=(doctor, evidence))
         child.start()
         child.join()

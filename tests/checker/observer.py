@@ -143,6 +143,7 @@ async def read_books(machine: Machine, node: Node, webhooks: Webhooks) -> None:
     reports = {
         "hub_statements": {hub: await _hub_statement(node, hub) for hub in map(hub_of, node.methods)},
         "income": (await get(node, "/v1/income"))["methods"],
+        "budgets": await get(node, "/v1/budgets"),
         "unpaid": [it async for page in _pages(node, "/v1/unpaid-packets?", "after") for it in page["packets"]],
     }
     machine.record.add("books", node=node.name, accounts=accounts, rows=rows, lanes=lanes, **reports)

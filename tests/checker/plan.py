@@ -31,7 +31,9 @@ STORE = "store"
 SCREENED = "screened"
 # BTP clients: one sends ILP packets, one answers them, and one is a STREAM receiver.
 CLIENTS = ASKER, ANSWERER, WALLET = "asker", "answerer", "wallet"
-ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL, STORE, SCREENED, *CLIENTS)
+# One sends remittances, and the other pays them out.
+FIRM, BUREAU = "firm", "bureau"
+ACCOUNTS = (*STEADY, CAPPED, LEAVER, SHOP, BILLER, TILL, STORE, SCREENED, FIRM, BUREAU, *CLIENTS)
 SINK = "sink"
 NOBODY = "nobody"
 PLAIN, STANDBYS, DOOMED, TRIALS = "plain", "standbys", "doomed", "trials"
@@ -40,7 +42,8 @@ PLAIN, STANDBYS, DOOMED, TRIALS = "plain", "standbys", "doomed", "trials"
 HOLD, CAP, LARGEST_PACKET = 2_000, 500, 100
 HOSTILE_HOLD, HOSTILE_CAP = 300, 150
 CAPITAL = 1_000_000
-OPENING_BALANCES = {ACCOUNT: 200_000, SECOND: 50_000, LEAVER: 20_000, ASKER: 50_000}
+OPENING_BALANCES = {ACCOUNT: 200_000, SECOND: 50_000, LEAVER: 20_000, ASKER: 50_000, FIRM: 200_000}
+BUDGET = 100_000
 CEILING_STEP = 15
 FIXED_FEE, FEE_PPM = 0.02, 1_000
 # The share of its hold limits that a node with a capital may lock.

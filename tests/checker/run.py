@@ -16,6 +16,7 @@ from caps import overfill, serve_sink
 from connectors import Connectors
 from customers import Customers
 from faults import Faults
+from firms import Firms
 from machine import Machine
 from market import Market
 from merchants import Merchants, finish_refunds
@@ -52,6 +53,7 @@ class Run:
         self._market = Market(machine)
         self._orders = Orders(machine)
         self._customers = Customers(machine, self._orders)
+        self._firms = Firms(machine)
         self._steps = Steps(machine)
         self._connectors = Connectors(machine, dawdles=load.quiet)
         self._webhooks = Webhooks(machine)
@@ -74,6 +76,7 @@ class Run:
                     machine.processes.watch(),
                     observer.sample_own_lag(machine),
                     doomed.watch(machine),
+                    self._firms.serve(),
                     *(link.run() for link in self._connectors.links),
                     *(self._market.feed(node) for node in machine.nodes if node.maker),
                     *(observer.sample_node(machine, node) for node in machine.honest),
@@ -157,6 +160,7 @@ class Run:
         await _each(machine.honest, lambda n: observer.try_wrong_tokens(machine, n))
         await _each(machine.honest, lambda node: overfill(machine, node))
         await _each(machine.honest, screening.screen)
+        await self._firms.open()
 
     async def _traffic(self) -> None:
         machine, orders = self._machine, self._orders
@@ -182,7 +186,7 @@ class Run:
 
     async def _trade(self, merchants: Merchants, until: float) -> None:
         offer = self._customers.offer(self._load.rate, until)
-        await asyncio.gather(offer, merchants.trade(until), self._connectors.trade(until))
+        await asyncio.gather(offer, merchants.trade(until), self._connectors.trade(until), self._firms.trade(until))
 
     async def _changing_terms(self, work: Awaitable[object]) -> None:
         machine, changes = self._machine, (terms.raise_ceiling, terms.shut_and_reopen)
@@ -234,7 +238,7 @@ class Run:
             for away in (1, 2)
         ]
         await self._customers.place(probes)
-        await self._connectors.probe()
+        await asyncio.gather(self._connectors.probe(), self._firms.finish())
         await _each(self._machine.honest, finish_refunds)
         await _each(self._machine.honest, screening.wait_until_decided)
         await self._customers.finish()

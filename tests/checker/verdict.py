@@ -12,11 +12,13 @@ import check_money
 import check_orders
 import check_outages
 import check_prices
+import check_remittances
 import check_statements
 import check_streams
 import check_trials
 from customers import state_of
 from evidence import Evidence
+from firms import status_of
 from plan import BILLER, CAP, PLAIN, SHOP, STORE, WALLET, worth
 
 Check = Callable[[Evidence], Iterator[str]]
@@ -71,6 +73,13 @@ CHECKS: dict[Check, str] = {
     check_business.a_refund_arrives_at_most_once: "API",
     check_business.a_cancelled_payment_stops: "API",
     check_business.what_is_screened_is_released_or_returned_once: "API",
+    check_remittances.a_check_of_a_payee_is_true: "API",
+    check_remittances.a_firm_quote_is_paid_once_and_exactly: "API",
+    check_remittances.a_remittance_arrives_whole_or_not_at_all: "API",
+    check_remittances.a_remittance_is_paid_out_or_comes_back: "API",
+    check_remittances.no_status_goes_backwards: "API",
+    check_remittances.a_covered_customer_has_every_cent_back: "API",
+    check_remittances.an_operator_loses_at_most_its_covers: "API",
     check_statements.a_statement_adds_up: "API",
     check_statements.a_node_shows_its_hubs_own_statement: "API",
     check_statements.income_has_every_fee: "API",
@@ -102,6 +111,8 @@ def applies(check: Check, evidence: Evidence) -> bool:
         return not evidence.of("upgrade")  # The previous release forgets its flights.
     if check in (check_outages.a_standby_takes_over, check_streams.a_webhook_goes_on_after_a_takeover):
         return evidence.plan.has_standbys
+    if check.__module__ == check_remittances.__name__:
+        return not evidence.plan.is_upgraded
     if check is check_outages.commits_outlast_their_gateway:
         return bool(evidence.plan.gateways)
     if check is check_outages.a_destroyed_machine_stops_no_node:
@@ -156,6 +167,9 @@ def _summarise(evidence: Evidence) -> None:
     hooked = [(request["node"], event["id"]) for request in evidence.of("webhook") for event in request["events"]]
     print(f"{len(set(hooked))} events by webhook, and {len(hooked) - len(set(hooked))} repeats")
     _count("payments that were cancelled", [r["state"] for _, r in evidence.payments() if r.get("cancelled")])
+    remittances = check_remittances.remittances(evidence).values()
+    _count("remittances", [status_of(it) or f"{it['state']} before any status" for it in remittances])
+    _count("firm quotes", [event["quote"]["check"]["result"] for event in evidence.of("firm quote")])
     _count("reviews", [review["state"] for review in evidence.reviews])
     _count("invoices", [event["invoice"]["state"] for event in evidence.of("invoice")])
     _count("refunds", [r["state"] for node in evidence.books for r in evidence.history(node, "sent", BILLER)])
