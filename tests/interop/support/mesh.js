@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -40,6 +40,11 @@ class Process {
     this.address = `${HOST}:${port}`;
   }
 
+  /** Adds to a table of the config. It counts from the next start. */
+  configure(table, line) {
+    writeFileSync(this.config, readFileSync(this.config, "utf8").replace(`[${table}]\n`, `[${table}]\n${line}\n`));
+  }
+
   start() {
     this.children = this.commands.map((line) =>
       start(this.binary, [...line.split(" ").slice(1), "--log=error"]),
@@ -72,9 +77,8 @@ class Node extends Process {
     return readFileSync(this.config, "utf8").match(new RegExp(`^${name} = "(.*)"`, "m"))[1];
   }
 
-  /** Adds to the config's [api] table. It counts from the next start. */
   configureApi(line) {
-    writeFileSync(this.config, readFileSync(this.config, "utf8").replace("[api]\n", `[api]\n${line}\n`));
+    this.configure("api", line);
   }
 
   async start() {
@@ -117,9 +121,11 @@ class Node extends Process {
 export class Mesh {
   folder = mkdtempSync(join(tmpdir(), "tallow-interop-"));
   processes = [];
+  /** More of the settings that each new node begins with. */
+  tables = "";
 
-  constructor({ binary = process.env.TALLOW ?? DEBUG_BUILD, mirrors = false } = {}) {
-    this.binary = binary;
+  constructor({ binary = process.env.TALLOW ?? DEBUG_BUILD, mirrors = false, paced = true } = {}) {
+    Object.assign(this, { binary, paced });
     // Local mirrors keep their copies there.
     process.env.XDG_STATE_HOME = join(this.folder, "state");
     this.flags = mirrors ? [] : ["--no-mirrors"];
@@ -139,6 +145,7 @@ export class Mesh {
       ...this.flags,
     );
     const added = new Kind(this.binary, name, folder, port, made);
+    if (!this.paced) added.configure("process", "longest_round_ms = 0");
     this.processes.push(added);
     return added;
   }
@@ -157,6 +164,8 @@ export class Mesh {
   async addNode(name, hubs, ...apiLines) {
     const node = await this.#add(Node, "init", name, ["--hub", hubs[0].invite]);
     apiLines.forEach((line) => node.configureApi(line));
+    // Release 0873548 has them in its config.
+    appendFileSync([join(node.folder, "first-settings.toml"), node.config].find(existsSync), `\n${this.tables}\n`);
     await node.start();
     for (const hub of hubs) {
       hub.ledger("deposit", node.key, "10000000", hub.asset);
