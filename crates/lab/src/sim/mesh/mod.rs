@@ -270,6 +270,10 @@ impl Mesh {
         self.hosts[id].disk.take_copy();
     }
 
+    pub fn reset_between(&mut self, one: Process, other: Process) {
+        self.net.reset_between(self.id_of(self.primary(one)), self.id_of(self.primary(other)));
+    }
+
     pub fn reset_a_connection(&mut self, process: Process) {
         self.net.reset_one(self.ids[&process]);
     }

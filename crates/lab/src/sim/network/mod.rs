@@ -247,6 +247,15 @@ impl Net {
     pub fn reset_one(&mut self, host: HostId) {
         let open = &self.hosts[host].open;
         let Some(&end) = open.values().nth(self.rng.random_range(0..open.len().max(1))) else { return };
+        self.reset(end);
+    }
+
+    pub fn reset_between(&mut self, host: HostId, other: HostId) {
+        let end = self.hosts[host].open.values().copied().find(|end| self.ends[end ^ 1].host == other);
+        end.into_iter().for_each(|end| self.reset(end));
+    }
+
+    fn reset(&mut self, end: usize) {
         for end in [end, end ^ 1] {
             self.ends[end].travelling.clear();
             self.hosts[self.ends[end].host].reset_at.insert(self.ends[end ^ 1].host, self.now);
