@@ -14,6 +14,7 @@ use super::outsiders::Counting;
 use super::{Bought, Edge, FUNDS, Given};
 use crate::audit::least_share;
 use crate::plan::RELAY_FEE;
+use crate::scenario::Act;
 use crate::sim::world::desk::{check_ending, reply};
 use crate::sim::world::stage::{Answer, SECOND};
 
@@ -130,15 +131,24 @@ impl Edge<'_> {
         self.or_write_off(bought, self.abandon(bought, doubt).await).await
     }
 
-    /// A reimbursement that has no way is offered for ever, and only a write-off ends that.
+    /// A reimbursement that has no way is offered for ever, and only a write-off ends that. Nor does a total end a doubt
+    /// once a hop has paid old packets again by itself.
     async fn or_write_off(&self, bought: &Bought, ended: Result<Payment>) -> Result<Payment> {
         if ended.is_err()
-            && self.stage.is_cut_off(self.payer.0, self.exit)
-            && self.payment(bought).await?.state == PaymentState::Abandoned
+            && let payment @ Payment { state: PaymentState::Abandoned, .. } = self.payment(bought).await?
+            && (self.stage.is_cut_off(self.payer.0, self.exit) || self.was_replayed(bought, &payment).await?)
         {
             return self.abandon(bought, Doubt::WriteOff).await;
         }
         ended
+    }
+
+    /// Whether its receiver has more than the packet in doubt could have brought, in a world with a hop that replays.
+    async fn was_replayed(&self, bought: &Bought, payment: &Payment) -> Result<bool> {
+        let (plan, doubted) =
+            (self.stage.plan(), self.stage.worth(payment.in_doubt, self.payer.0, self.exit));
+        Ok((0..plan.nodes.len()).any(|node| plan.schedule.ever_performs(node, Act::Replay))
+            && self.received(bought).await? > payment.delivered + doubted)
     }
 
     async fn abandon(&self, bought: &Bought, doubt: Doubt) -> Result<Payment> {
