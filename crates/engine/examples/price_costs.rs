@@ -80,7 +80,7 @@ fn main() {
 
     let mut pushes = Vec::new();
     time("reprice, sign and queue for 200 subscribers", SECONDS, |second| {
-        maker.feed(at(second), Reading { prices: prices(), read_at: at(second).wall }).unwrap();
+        maker.feed(at(second), Reading::new(prices(), at(second).wall)).unwrap();
         poll(&mut maker, at(second), &mut sink);
         pushes.push(sink.0.clone());
     });

@@ -78,7 +78,7 @@ impl Market {
             Some((plan.methods[method].name.asset(), Price::from_steps(steps as u128)?))
         };
         let prices = traded.iter().copied().chain(others).take(MAX_PRICES).filter_map(price).collect();
-        Some(Reading { prices, read_at })
+        Some(Reading::new(prices, read_at))
     }
 
     /// The lowest and the highest price that any honest maker's feed ever gives.

@@ -12,7 +12,7 @@ use reqwest::Response;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallow_engine::Request;
-use tallow_engine::prices::{Price, Reading};
+use tallow_engine::prices::{BidAsk, Price, Reading};
 use tallow_money::Name;
 use tallow_wire::WallTime;
 use tokio::time::MissedTickBehavior;
@@ -33,6 +33,15 @@ struct Document<'a> {
     /// Raw, so that a bare number never passes through a float.
     #[serde(borrow)]
     prices: BTreeMap<String, &'a RawValue>,
+}
+
+/// An entry with two sides. Other keys are ignored.
+#[derive(Deserialize)]
+struct TwoSided<'a> {
+    #[serde(borrow)]
+    bid: &'a RawValue,
+    ask: &'a RawValue,
+    mid: Option<&'a RawValue>,
 }
 
 /// The entries that a reading goes without, and why. Each stops only its own asset.
@@ -124,19 +133,29 @@ pub fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<(Readin
     let document: Document<'_> = serde_json::from_str(&text).context("the feed is not the JSON expected")?;
     let read_at = document.read_at.map(|ms| WallTime(ms as u64)).or(modified);
     let read_at = read_at.context("the feed needs read_at, in milliseconds since 1970")?;
-    let (mut prices, mut skipped) = (BTreeMap::new(), BTreeMap::new());
+    let (mut prices, mut sides, mut skipped) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     for (asset, raw) in document.prices.into_iter().filter(|(_, raw)| raw.get() != "null") {
         match parse_entry(&asset, raw) {
-            Ok((asset, price)) => _ = prices.insert(asset, price),
+            Ok((asset, mid, given)) => { prices.insert(asset, mid); sides.extend(given.map(|it| (asset, it))); }
             Err(cause) => _ = skipped.insert(asset, cause.to_string()),
         }
     }
-    Ok((Reading { prices, read_at }, Skipped { skipped }))
+    Ok((Reading { prices, sides, read_at }, Skipped { skipped }))
 }
 
-fn parse_entry(asset: &str, raw: &RawValue) -> anyhow::Result<(Name, Price)> {
+fn parse_entry(asset: &str, raw: &RawValue) -> anyhow::Result<(Name, Price, Option<BidAsk>)> {
+    if !raw.get().starts_with('{') {
+        return Ok((asset.parse()?, parse_price(raw)?, None));
+    }
+    let TwoSided { bid, ask, mid } = serde_json::from_str(raw.get()).context("it needs a bid and an ask")?;
+    let sides = BidAsk { bid: parse_price(bid)?, ask: parse_price(ask)? };
+    let mid = sides.mid(mid.map(parse_price).transpose()?).map_err(anyhow::Error::msg)?;
+    Ok((asset.parse()?, mid, Some(sides)))
+}
+
+fn parse_price(raw: &RawValue) -> anyhow::Result<Price> {
     let quoted = serde_json::from_str::<String>(raw.get());
-    Ok((asset.parse()?, quoted.as_deref().unwrap_or(raw.get()).parse()?))
+    Ok(quoted.as_deref().unwrap_or(raw.get()).parse()?)
 }
 
 #[cfg(test)]
@@ -171,6 +190,17 @@ mod tests {
         assert_eq!((reading.read_at, reading.prices.len()), (WallTime(1_799_148_000_000), 2));
         assert_eq!([price(&reading, "IRR"), price(&reading, "KES")], ["0.0000012", "0.00775"]);
         assert_eq!(Vec::from_iter(skipped.keys()), ["EUR", "GBP", "JPY", "XAU", "not an asset"]);
+    }
+
+    #[test]
+    fn a_bid_and_an_ask_give_the_mid_price_unless_they_are_crossed() {
+        let text = br#"{"read_at": 1, "prices": {"KES": {"bid": "0.0077", "ask": 0.0078, "size": 5},
+            "EUR": {"bid": 1, "ask": 1.2, "mid": 1.05}, "GBP": {"bid": 1.3, "ask": 1.2},
+            "JPY": {"bid": 1, "ask": 1.1, "mid": 2}, "MXN": {"bid": 1, "ask": 20}}}"#;
+        let (reading, Skipped { skipped }) = parse(text, None).unwrap();
+        assert_eq!([price(&reading, "KES"), price(&reading, "EUR")], ["0.00775", "1.05"]);
+        assert!(reading.sides.keys().eq(reading.prices.keys()));
+        assert_eq!(Vec::from_iter(skipped.keys()), ["GBP", "JPY", "MXN"]);
     }
 
     #[tokio::test]

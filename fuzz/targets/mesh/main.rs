@@ -119,7 +119,7 @@ fn request(at: Place, ask: Ask, wall: WallTime) -> Request {
         }
         Ask::Feed(price) => {
             let price = Price::from_steps(price.amount().0.into()).unwrap_or(Price::ONE);
-            Request::Feed(Reading { prices: [(method(true).asset(), price)].into(), read_at: wall })
+            Request::Feed(Reading::new([(method(true).asset(), price)].into(), wall))
         }
         Ask::Fee(fee) => Request::Change(Change::Fee(Ppm(fee.small()))),
         Ask::Lane(with, limits) => {

@@ -538,7 +538,7 @@ impl Surveyor<'_, '_> {
             if from != to && !trusted.contains(&maker) {
                 let sure = run.iter().filter(|it| it.maker == self.home || trusted.contains(&it.maker));
                 taken =
-                    sure.fold(taken, |left, it| self.prices.cost_of(self.cx.now, it.maker).take_from(left));
+                    sure.fold(taken, |left, it| self.prices.cost_of(self.cx.now, it.maker, (it.from, it.to)).take_from(left));
             }
             let via = &Vec::from_iter(path.steps[..last.index].iter().map(|step| step.node));
             let quoted =

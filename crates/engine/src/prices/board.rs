@@ -1,7 +1,7 @@
 //! A maker's ladders, and the arithmetic of a swap across two of them.
 //!
 //! A swap sells one method at its bid ladder and buys another at its ask ladder. Both ladders are measured
-//! in value at the mid price, and all share one shape, so a method takes only three numbers to publish.
+//! in value at the mid price, and all share one shape, so a method takes only a few numbers to publish.
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
@@ -26,6 +26,7 @@ pub struct Board {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
+    /// The widest of any side, so a reader that knows no other is never promised too much.
     pub spread: Ppm,
     pub step: Ppm,
     /// The value that one rung holds.
@@ -41,6 +42,9 @@ pub struct Ladder {
     pub room: Sides,
     /// What sets the bid's room, and the ask's.
     pub limited_by: [Limit; 2],
+    /// From the mid price to the best bid and to the best ask, in place of the shape's. It travels in the extension.
+    #[serde(skip)]
+    pub spreads: Option<[Ppm; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,10 +117,16 @@ pub(super) struct Swap {
     pub ask_ladder: usize,
 }
 
+impl Ladder {
+    pub fn new(method: Method, mid: Option<Price>, room: Sides) -> Self {
+        Self { method, mid, room, limited_by: Default::default(), spreads: None }
+    }
+}
+
 impl Shape {
     /// How far from the mid price a rung lies.
-    pub fn offset(&self, rung: u32) -> u128 {
-        u128::from(self.spread.0) + u128::from(self.step.0) * u128::from(rung)
+    pub(super) fn offset(&self, spread: Ppm, rung: u32) -> u128 {
+        u128::from(spread.0) + u128::from(self.step.0) * u128::from(rung)
     }
 
     /// The value that all rungs hold.
@@ -126,24 +136,29 @@ impl Shape {
 
     /// The two sides together never take a whole swap.
     pub(super) fn is_sound(&self) -> bool {
-        2 * self.offset(RUNGS - 1) < MILLION
+        2 * self.offset(self.spread, RUNGS - 1) < MILLION
+    }
+
+    /// The last that is sound, with a step for which any is.
+    pub(super) fn widest_spread(step: Ppm) -> u128 {
+        MILLION / 2 - 1 - u128::from(step.0) * u128::from(RUNGS - 1)
     }
 
     /// What is left of `worth` (amount times price) once it is sold at the bids and bought at the asks, rounded
     /// down. `used` is the depth already taken from each of the two ladders.
-    pub(super) fn pass_on(&self, used: [Amount; 2], mut worth: u128) -> u128 {
+    pub(super) fn pass_on(&self, spreads: [Ppm; 2], used: [Amount; 2], mut worth: u128) -> u128 {
         const SHARES: u128 = MILLION * MILLION;
         let size = u128::from(self.rung.0) * Price::STEPS;
         let mut places = used.map(|used| u128::from(used.0) * Price::STEPS);
         let (mut whole, mut fraction) = (0, 0);
         while worth > 0 {
             let (mut stretch, mut share) = (worth, 1);
-            for place in places {
+            for (place, spread) in places.into_iter().zip(spreads) {
                 let rung = (1..RUNGS).take_while(|rung| size * u128::from(*rung) <= place).count() as u32;
                 if rung + 1 < RUNGS {
                     stretch = stretch.min(size * u128::from(rung + 1) - place);
                 }
-                share *= MILLION - self.offset(rung);
+                share *= MILLION - self.offset(spread, rung);
             }
             // In two parts, because the product would not fit.
             let high = stretch / SHARES;
@@ -159,6 +174,7 @@ impl Board {
         self.shape.is_sound()
             && self.ladders.len() + self.others.len() <= MAX_PRICES
             && self.ladders.is_sorted_by(|a, b| a.method < b.method)
+            && self.ladders.iter().flat_map(|it| self.spreads(it)).all(|spread| spread <= self.shape.spread)
     }
 
     /// Every asset that has a price, once for each place that it appears in.
@@ -175,6 +191,18 @@ impl Board {
 
     pub(super) fn find(&self, method: Method) -> Result<usize, Refusal> {
         self.ladders.binary_search_by(|ladder| ladder.method.cmp(&method)).or(Err(Refusal::UnknownPair))
+    }
+
+    /// From the mid price to a ladder's best bid, and to its best ask.
+    pub fn spreads(&self, ladder: &Ladder) -> [Ppm; 2] {
+        ladder.spreads.unwrap_or([self.shape.spread; 2])
+    }
+
+    /// The same by asset. One that the maker does not trade has its narrowest.
+    pub(super) fn spreads_of(&self, asset: Name) -> [Ppm; 2] {
+        let own = self.ladders.iter().find(|ladder| ladder.method.asset() == asset);
+        let narrowest = || self.ladders.iter().map(|it| self.spreads(it)).min_by_key(|[bid, ask]| *bid.max(ask));
+        own.map(|it| self.spreads(it)).or_else(narrowest).unwrap_or([self.shape.spread; 2])
     }
 
     /// What a ladder offers until the next repricing.
@@ -252,7 +280,8 @@ impl Board {
 
         let worth = u128::from(amount.0) * from_mid.steps();
         let value = Amount(u64::try_from(worth.div_ceil(Price::STEPS)).or(Err(Refusal::Overflow))?);
-        let given = self.shape.pass_on([bid_used, ask_used], worth) / to_mid.steps();
+        let spreads = [self.spreads(bid)[0], self.spreads(ask)[1]];
+        let given = self.shape.pass_on(spreads, [bid_used, ask_used], worth) / to_mid.steps();
         let given = Amount(u64::try_from(given).or(Err(Refusal::Overflow))?);
         if given == Amount::ZERO && amount != Amount::ZERO {
             return Err(Refusal::Nothing);

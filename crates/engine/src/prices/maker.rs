@@ -8,7 +8,7 @@ use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{Now, SecretKey, Time};
 
 use super::Prices;
-use super::board::{Board, Ladder, Limit, MAX_PRICES, Refusal, Sides};
+use super::board::{Board, Ladder, Limit, MAX_PRICES, Refusal, Shape, Sides};
 use super::cache::Cache;
 use super::port::{Halt, Port, PriceEvent, Record};
 use super::price::Reading;
@@ -235,6 +235,10 @@ type Priced = (Fill, usize, usize);
 
 /// Offers no more than the position limits allow and the maker can pay out.
 fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk) -> Board {
+    let spreads = |method: &Method| settings.quoted_spreads(method.asset(), risk.position(method.asset()), mids);
+    let sides = || settings.methods.iter().flat_map(spreads);
+    let widest = sides().max().unwrap_or_default();
+    let is_uneven = sides().any(|spread| spread < widest);
     let ladder = |&method: &Method| {
         let mid = mids.prices.get(&method.asset()).copied();
         let room = risk.room(settings, method.asset());
@@ -253,13 +257,14 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk) -> Board {
             mid,
             room: offered.unwrap_or_default(),
             limited_by: limits.map(|limit| stop.unwrap_or(limit)),
+spreads: is_uneven.then(|| spreads(&method)),
         }
     };
     let listed: BTreeSet<_> = settings.methods.iter().map(Method::asset).chain([settings.unit]).collect();
     let others = mids.prices.iter().filter(|(asset, _)| !listed.contains(asset));
     Board {
         unit: settings.unit,
-        shape: settings.shape(),
+        shape: Shape { spread: widest, ..settings.shape() },
         ladders: settings.methods.iter().map(ladder).collect(),
         others: others.map(|(asset, mid)| (*asset, *mid)).take(MAX_PRICES - settings.methods.len()).collect(),
     }

@@ -22,6 +22,7 @@ mod sequence;
 mod settings;
 mod snapshot;
 mod source;
+mod spreads;
 mod stops;
 mod unsynced;
 mod view;
@@ -38,12 +39,13 @@ use exchange::Exchange;
 use maker::Maker;
 pub use panel::Quoted;
 pub use port::{Halt, Port, PriceEvent, Record};
-pub use price::{Price, PriceError, Reading};
+pub use price::{BidAsk, Price, PriceError, Reading};
 pub(crate) use risk::Holding;
 pub use risk::{Adjustment, Cover, Fill, OwnMoney, Positions, Rebalanced};
 pub use sequence::first_number;
 pub use settings::{MIN_REPRICE_MS, MakerSettings};
 pub use snapshot::{CLOCK_TOLERANCE, Head, MAX_VALIDITY, Message, Parcel, Sealed, Snapshot};
+pub use spreads::Spreads;
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
 
 /// For this long after its expiry a snapshot still ranks its maker, though it prices nothing.
@@ -306,14 +308,15 @@ impl Prices {
     }
 
     /// What a maker keeps of a swap at the top of its ladders.
-    pub fn cost_of(&self, now: Now, maker: NodeId) -> Ppm {
+    pub fn cost_of(&self, now: Now, maker: NodeId, (from, to): (Method, Method)) -> Ppm {
         let held = if maker == self.id {
             self.maker.live(now.time)
         } else {
             self.exchange.cache.live(now.time, maker)
         };
-        let offset = held.map_or(0, |held| held.snapshot.board.shape.offset(0)).min(board::MILLION);
-        Ppm((2 * offset * board::MILLION / (board::MILLION + offset)) as u32)
+        let Some(board) = held.map(|held| &held.snapshot.board) else { return Ppm(0) };
+        let [bid, ask] = [board.spreads_of(from.asset())[0], board.spreads_of(to.asset())[1]].map(|it| u128::from(it.0));
+        Ppm(((bid + ask) * board::MILLION / (board::MILLION + ask)) as u32)
     }
 
     /// Asks along `via`, from a peer to a maker, for a snapshot, or for a newer one than is held. Within about

@@ -61,8 +61,8 @@ struct Opinion {
     /// From a peer to the maker. Never empty.
     via: Vec<NodeId>,
     mids: BTreeMap<Name, Price>,
-    /// What that maker itself charges for a swap, in millionths.
-    cost: u128,
+    /// What that maker itself charges to take each asset, and to give it.
+    spreads: BTreeMap<Name, [Ppm; 2]>,
     shape: Shape,
     /// Its snapshot's expiry, by both clocks.
     until: Time,
@@ -120,7 +120,7 @@ impl Opinion {
         Self {
             via,
             mids: board.mids().collect(),
-            cost: 2 * board.shape.offset(0),
+            spreads: board.mids().map(|(asset, _)| (asset, board.spreads_of(asset))).collect(),
             shape: board.shape,
             until,
             expires,
@@ -141,10 +141,11 @@ impl Opinion {
     }
 
     fn convert(&self, Worth { fair, offered, cost }: Worth, from: Name, to: Name) -> Option<Worth> {
+        let spreads = [self.spreads.get(&from)?[0], self.spreads.get(&to)?[1]];
         let (from, to) = (self.mids.get(&from)?, self.mids.get(&to)?);
         let fair = (fair.checked_mul(from.steps())? / to.steps()).min(Total::MAX.0);
-        let offered = self.shape.pass_on([Amount::ZERO; 2], offered.checked_mul(from.steps())?) / to.steps();
-        Some(Worth { fair, offered: offered.min(fair), cost: cost.max(self.cost) })
+        let offered = self.shape.pass_on(spreads, [Amount::ZERO; 2], offered.checked_mul(from.steps())?) / to.steps();
+        Some(Worth { fair, offered: offered.min(fair), cost: cost.max((spreads[0].0 + spreads[1].0).into()) })
     }
 
     fn worth(&self, quoted: &Quoted<'_>) -> Option<Worth> {
@@ -184,8 +185,8 @@ impl Worth {
         let across = |one: &Opinion, other: &Opinion| {
             let shared = *one.mids.keys().find(|asset| other.mids.contains_key(asset))?;
             let halfway = one.convert(Self::of(quoted), quoted.from.asset(), shared)?;
-            let whole = other.convert(halfway, shared, quoted.to.asset())?;
-            Some(Self { cost: one.cost + other.cost, ..whole })
+            let whole = other.convert(Self { cost: 0, ..halfway }, shared, quoted.to.asset())?;
+            Some(Self { cost: halfway.cost + whole.cost, ..whole })
         };
         sources.iter().flat_map(|one| sources.iter().filter_map(|other| across(one, other))).collect()
     }

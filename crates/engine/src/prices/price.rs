@@ -27,7 +27,37 @@ pub struct PriceError(String);
 pub struct Reading {
     /// By asset. The maker's own unit is worth 1 and may be left out.
     pub prices: BTreeMap<Name, Price>,
+    /// For those of the assets that have them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sides: BTreeMap<Name, BidAsk>,
     pub read_at: WallTime,
+}
+
+/// The market's best prices for an asset. A maker quotes none that is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BidAsk {
+    pub bid: Price,
+    pub ask: Price,
+}
+
+impl Reading {
+    /// Of mid prices alone.
+    pub fn new(prices: BTreeMap<Name, Price>, read_at: WallTime) -> Self {
+        Self { prices, sides: BTreeMap::new(), read_at }
+    }
+}
+
+impl BidAsk {
+    /// The one that is `stated`, or else the middle.
+    pub fn mid(self, stated: Option<Price>) -> Result<Price, String> {
+        let Self { bid, ask } = self;
+        match stated.or(Price::from_steps(bid.steps().midpoint(ask.steps()))) {
+            _ if bid > ask => Err(format!("the bid of {bid} is over the ask of {ask}")),
+            _ if 2 * bid.steps() < ask.steps() => Err(format!("the ask of {ask} is over twice the bid of {bid}")),
+            Some(mid) if (bid..=ask).contains(&mid) => Ok(mid),
+            _ => Err(format!("the mid price is not between the bid of {bid} and the ask of {ask}")),
+        }
+    }
 }
 
 impl Price {

@@ -302,6 +302,12 @@ impl Risk {
         (quantity - deposits.undone_by(unbanked), quantity + withdrawals.undone_by(unbanked.saturating_neg()))
     }
 
+    /// The end of that span which is further from zero.
+    pub fn position(&self, asset: Name) -> i128 {
+        let (least, most) = self.span(asset);
+        if most > -least { most } else { least }
+    }
+
     /// How much more of an asset the maker may take and give.
     pub fn room(&self, settings: &MakerSettings, asset: Name) -> InOut {
         let limit = signed(settings.position_limit(asset));

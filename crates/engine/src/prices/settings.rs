@@ -11,8 +11,10 @@ use utoipa::ToSchema;
 use super::Price;
 use super::board::{Board, Ladder, MAX_PRICES, RUNGS, Shape, Sides};
 use super::snapshot::{MAX_SNAPSHOT_BYTES, MAX_VALIDITY, Snapshot};
+use super::spreads::Spreads;
 
 const MAX_FOLLOWED: usize = 15;
+const MAX_LEAN: Ppm = Ppm(100_000);
 pub const MIN_REPRICE_MS: u32 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -31,6 +33,12 @@ pub struct MakerSettings {
     /// From the mid price to the best bid, and to the best ask. A swap pays both.
     #[serde(default = "defaults::spread")]
     pub spread_ppm: Ppm,
+    /// By asset, in place of `spread_ppm`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub spreads: BTreeMap<Name, Spreads>,
+    /// How much dearer a swap is for each position that it grows, when that is at its limit. It sets in at a quarter.
+    #[serde(default = "defaults::lean")]
+    pub lean_ppm: Ppm,
     /// How much worse each further quarter of the depth is.
     #[serde(default = "defaults::step")]
     pub step_ppm: Ppm,
@@ -55,6 +63,9 @@ mod defaults {
 
     pub fn spread() -> Ppm {
         Ppm(500)
+    }
+    pub fn lean() -> Ppm {
+        Ppm(1000)
     }
     pub fn step() -> Ppm {
         Ppm(200)
@@ -89,6 +100,7 @@ impl MakerSettings {
             loss_budget,
             position_limits,
             spread_ppm: defaults::spread(),
+spreads: BTreeMap::new(), lean_ppm: defaults::lean(),
             step_ppm: defaults::step(),
             reprice_ms: defaults::reprice_ms(),
             valid_ms: defaults::valid_ms(),
@@ -125,6 +137,15 @@ impl MakerSettings {
             self.shape().is_sound(),
             format!("spread_ppm plus {} times step_ppm must be under 500000", RUNGS - 1),
         )?;
+        for &asset in self.spreads.keys() {
+            let is_traded = self.methods.iter().any(|method| method.asset() == asset);
+            require(is_traded, format!("spreads names {asset}, which is in none of the methods"))?;
+            require(
+                self.spreads_of(asset).into_iter().all(|spread| Shape { spread, ..self.shape() }.is_sound()),
+                format!("each spread of {asset} plus {} times step_ppm must be under 500000", RUNGS - 1),
+            )?;
+        }
+        require(self.lean_ppm <= MAX_LEAN, format!("lean_ppm must be at most {}", MAX_LEAN.0))?;
         require(self.reprice_ms >= MIN_REPRICE_MS, format!("reprice_ms must be at least {MIN_REPRICE_MS}"))?;
         require(
             self.reprice_ms < self.valid_ms && self.validity() <= MAX_VALIDITY,
@@ -136,7 +157,7 @@ impl MakerSettings {
     /// With every number at its largest. Prices for followers fill the places that the ladders leave.
     fn longest_snapshot(&self) -> usize {
         let (mid, room) = (Price::MAX, Sides { bid: Amount::MAX, ask: Amount::MAX });
-        let ladder = |&method| Ladder { method, mid: Some(mid), room, limited_by: Default::default() };
+        let ladder = |&method| Ladder::new(method, Some(mid), room);
         let ladders = self.methods.iter().map(ladder).collect();
         let longest_name = "X".repeat(MAX_LENGTH).parse().expect("it is a name");
         let others = vec![(longest_name, mid); MAX_PRICES - self.methods.len()];

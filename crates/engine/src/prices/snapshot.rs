@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
+use tallow_money::Ppm;
 use tallow_wire::{
     Malformed, NodeId, Now, PublicKey, SecretKey, Signature, Time, WallTime, decode, encode, take,
 };
@@ -37,6 +38,7 @@ pub struct Snapshot {
 pub struct Sealed<'a> {
     pub head: Head,
     board: &'a [u8],
+    extension: &'a [u8],
     text: &'a [u8],
     signature: Signature,
 }
@@ -97,8 +99,11 @@ impl<'a> Message<'a> {
 }
 
 impl Snapshot {
+    /// The ladders' own spreads are left out of a board that fills a snapshot by itself.
     pub fn seal(&self, key: &SecretKey) -> Vec<u8> {
-        self.seal_extended(key, &[])
+        let spreads: Option<Vec<_>> = self.board.ladders.iter().map(|ladder| ladder.spreads).collect();
+        let extended = spreads.map(|spreads| self.seal_extended(key, &encode(&spreads)));
+        extended.filter(|bytes| bytes.len() <= MAX_SNAPSHOT_BYTES).unwrap_or_else(|| self.seal_extended(key, &[]))
     }
 
     /// The most bytes that a sealed snapshot of this board takes.
@@ -120,8 +125,8 @@ impl Snapshot {
 impl<'a> Sealed<'a> {
     pub fn split(bytes: &'a [u8]) -> Option<Self> {
         let (text, signature) = bytes.split_last_chunk().filter(|_| bytes.len() <= MAX_SNAPSHOT_BYTES)?;
-        let (head, board, _extension) = decode::<(Head, &Bytes, &Bytes)>(text).ok()?;
-        Some(Self { head, board, text, signature: Signature(*signature) })
+        let (head, board, extension) = decode::<(Head, &Bytes, &Bytes)>(text).ok()?;
+        Some(Self { head, board, extension, text, signature: Signature(*signature) })
     }
 
     pub fn is_genuine(&self) -> bool {
@@ -129,7 +134,10 @@ impl<'a> Sealed<'a> {
     }
 
     pub fn open(&self) -> Option<Snapshot> {
-        Some(Snapshot { head: self.head, board: decode(self.board).ok().filter(Board::is_sound)? })
+        let mut board: Board = decode(self.board).ok()?;
+        let spreads: Vec<[Ppm; 2]> = take(&mut { self.extension }).unwrap_or_default();
+        board.ladders.iter_mut().zip(spreads).for_each(|(ladder, spreads)| ladder.spreads = Some(spreads));
+        board.is_sound().then_some(Snapshot { head: self.head, board })
     }
 }
 

@@ -8,7 +8,7 @@ use tallow_wire::{Now, Time, WallTime};
 
 use super::cache::Cache;
 use super::port::Halt;
-use super::price::{Price, Reading};
+use super::price::{BidAsk, Price, Reading};
 use super::risk::Risk;
 use super::settings::MakerSettings;
 use super::snapshot::{CLOCK_TOLERANCE, Held, monotonic};
@@ -20,6 +20,8 @@ const SHORT_LIFE: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(super) struct Mids {
     pub prices: BTreeMap<Name, Price>,
+    /// Each holds its mid price. Only a feed gives any.
+    pub sides: BTreeMap<Name, BidAsk>,
     pub read_at: WallTime,
     pub until: Time,
 }
@@ -44,7 +46,7 @@ pub(super) struct Source {
 impl Source {
     /// Returns whether the reading is news. A feed that repeats itself has stalled.
     pub fn feed(&mut self, now: Now, settings: &MakerSettings, reading: Reading) -> Result<bool, String> {
-        let Reading { mut prices, read_at } = reading;
+        let Reading { mut prices, sides, read_at } = reading;
         let unit = settings.unit;
         let horizon = now.wall + CLOCK_TOLERANCE;
         if !settings.follow.is_empty() {
@@ -53,11 +55,14 @@ impl Source {
         if *prices.entry(unit).or_insert(Price::ONE) != Price::ONE {
             return Err(format!("the reading is not in {unit}: it gives {unit} a price other than 1"));
         }
+        for (asset, sides) in &sides {
+            sides.mid(prices.get(asset).copied()).map_err(|cause| format!("for {asset}, {cause}"))?;
+        }
         if read_at > horizon {
             let ahead_ms = read_at.since(now.wall).as_millis();
             return Err(format!("the reading is dated {ahead_ms} ms ahead of this node's clock"));
         }
-        let (reading, mut arrived) = (Reading { prices, read_at }, now);
+        let (reading, mut arrived) = (Reading { prices, sides, read_at }, now);
         // A last reading beyond the horizon means that the clock has been set back since.
         match self.reading.as_ref().filter(|(last, _)| (read_at..=horizon).contains(&last.read_at)) {
             Some((last, _)) if *last == reading => return Ok(false),
@@ -80,8 +85,8 @@ impl Source {
     /// What the source says now, believed or not.
     pub fn read(&self, now: Time, settings: &MakerSettings, cache: &Cache) -> Option<Mids> {
         let mids = if settings.follow.is_empty() {
-            let (Reading { prices, read_at }, arrived) = self.reading.clone()?;
-            Mids { prices, read_at, until: reading_until(settings, read_at, arrived) }
+            let (Reading { prices, sides, read_at }, arrived) = self.reading.clone()?;
+            Mids { prices, sides, read_at, until: reading_until(settings, read_at, arrived) }
         } else {
             consensus(now, settings, cache)?
         };
@@ -156,6 +161,7 @@ fn consensus(now: Time, settings: &MakerSettings, cache: &Cache) -> Option<Mids>
     let behind = leaders.get(..=oldest)?;
     Some(Mids {
         prices: agreed.into_iter().map(|(asset, price, _)| (asset, price)).collect(),
+sides: BTreeMap::new(),
         read_at: behind.iter().map(|leader| leader.snapshot.head.read_at).min()?,
         until: until(settings, behind[oldest]),
     })

@@ -99,14 +99,15 @@ impl SnapshotView {
         let (head, board) = (&held.snapshot.head, &held.snapshot.board);
         let ladders = board.ladders.iter().enumerate().map(|(index, ladder)| {
             let used = used.get(index).copied().unwrap_or_default();
-            let side = |used, depth, price: fn(u128, u128) -> u128| {
-                ladder.mid.map_or(Vec::new(), |mid| rungs(&board.shape, mid, used, depth, price))
+            let [bid, ask] = board.spreads(ladder);
+            let side = |spread, used, depth, price: fn(u128, u128) -> u128| {
+                ladder.mid.map_or(Vec::new(), |mid| rungs(&Shape { spread, ..board.shape }, mid, used, depth, price))
             };
             LadderView {
                 method: ladder.method,
                 mid: ladder.mid,
-                bids: side(used.bid, board.depth(ladder).bid, |mid, kept| mid * kept / MILLION),
-                asks: side(used.ask, board.depth(ladder).ask, |mid, kept| (mid * MILLION).div_ceil(kept)),
+                bids: side(bid, used.bid, board.depth(ladder).bid, |mid, kept| mid * kept / MILLION),
+                asks: side(ask, used.ask, board.depth(ladder).ask, |mid, kept| (mid * MILLION).div_ceil(kept)),
             }
         });
         Self {
@@ -125,7 +126,7 @@ fn rungs(shape: &Shape, mid: Price, used: Amount, depth: Amount, price: fn(u128,
     let edge = |rung: u32| Amount(shape.rung.0.saturating_mul(rung.into())).max(used).min(depth);
     let rung = |rung: u32| {
         let value = edge(rung + 1).saturating_sub(edge(rung));
-        let price = Price::from_steps(price(mid.steps(), MILLION - shape.offset(rung)))?;
+        let price = Price::from_steps(price(mid.steps(), MILLION - shape.offset(shape.spread, rung)))?;
         (value > Amount::ZERO).then_some(Rung { price, value })
     };
     (0..RUNGS).filter_map(rung).collect()
@@ -138,8 +139,7 @@ impl RiskView {
         let assets: BTreeSet<_> = settings.position_limits.keys().chain(open).copied().collect();
         let position = |asset| {
             let limit = settings.position_limit(asset);
-            let (least, most) = risk.span(asset);
-            let quantity = if most > -least { most } else { least };
+            let quantity = risk.position(asset);
             PositionView { asset, long: positive(quantity), short: positive(-quantity), limit }
         };
         let positions = Vec::from_iter(assets.into_iter().map(position));

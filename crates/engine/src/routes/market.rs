@@ -176,13 +176,14 @@ fn read(
 ) -> Maker {
     let announced = graph.node(node);
     // The search charges the announced spread already.
-    let kept =
-        (1.0 - board.shape.spread.0 as f32 / MILLION) * (1.0 + announced.spread.0 as f32 / 2.0 / MILLION);
+    let kept = |spread: Ppm|
+        (1.0 - spread.0 as f32 / MILLION) * (1.0 + announced.spread.0 as f32 / 2.0 / MILLION);
     let mut sides = vec![[Side::default(); 2]; announced.vertices.len()];
     for ladder in &board.ladders {
         let Some((port, mid)) = graph.port_of(node, ladder.method).zip(ladder.mid) else { continue };
         let (mid, depth) = (float(mid) * scale, board.depth(ladder));
-        for (side, rate, depth) in [(BID, kept * mid, depth.bid), (ASK, kept / mid, depth.ask)] {
+        let [bid, ask] = board.spreads(ladder).map(kept);
+        for (side, rate, depth) in [(BID, bid * mid, depth.bid), (ASK, ask / mid, depth.ask)] {
             sides[(port - announced.vertices.start) as usize][side].depth = depth.0 as f32 * scale;
             let group = (graph.method_index(port), side);
             entries.push(Entry { group, rate, mid, port, is_reliable: is_reliable && depth.0 > 0 });

@@ -3,6 +3,7 @@
 mod converting;
 mod feeding;
 mod following;
+mod leaning;
 mod mesh;
 mod snapshots;
 mod terms;

@@ -36,7 +36,7 @@ pub fn settings() -> MakerSettings {
     let limits = ["USD", "EUR"].map(|asset| (asset.parse().unwrap(), Total::MAX)).into();
     let methods = [usd(), eur(), method("USD@paris")].into();
     let wide = MakerSettings::new("USD".parse().unwrap(), methods, Amount::MAX, Total::MAX, limits);
-    MakerSettings { spread_ppm: Ppm(0), step_ppm: Ppm(0), ..wide }
+    MakerSettings { spread_ppm: Ppm(0), lean_ppm: Ppm(0), step_ppm: Ppm(0), ..wide }
 }
 
 enum Logged {
@@ -162,7 +162,7 @@ impl Mesh {
     pub fn read(&mut self, node: usize, prices: &[(&str, &str)]) -> Result<(), String> {
         let prices = prices.iter().map(|(asset, price)| (asset.parse().unwrap(), price.parse().unwrap()));
         let now = self.now(node);
-        self.nodes[node].prices.feed(now, Reading { prices: prices.collect(), read_at: now.wall })?;
+        self.nodes[node].prices.feed(now, Reading::new(prices.collect(), now.wall))?;
         self.settle_down();
         Ok(())
     }
@@ -321,6 +321,7 @@ impl Mesh {
             mid: mid.parse().ok(),
             room: depth,
             limited_by: Default::default(),
+            spreads: None,
         };
         Snapshot {
             head: Head { maker: key(maker).public(), sequence, issued: wall, read_at: wall, expires },
@@ -357,5 +358,5 @@ impl Mesh {
 }
 
 pub fn reading(eur: &str, read_at: WallTime) -> Reading {
-    Reading { prices: [("EUR".parse().unwrap(), eur.parse().unwrap())].into(), read_at }
+    Reading::new([("EUR".parse().unwrap(), eur.parse().unwrap())].into(), read_at)
 }

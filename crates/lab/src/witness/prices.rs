@@ -175,7 +175,7 @@ mod tests {
     #[test]
     fn a_price_is_stale_once_the_feed_or_most_leaders_are() {
         let mut fed = PriceWatch::new(Some(&maker()));
-        fed.feed(at(10_000), &Reading { prices: [].into(), read_at: WallTime(9000) });
+        fed.feed(at(10_000), &Reading::new([].into(), WallTime(9000)));
         assert_eq!([12_000, 12_002].map(|ms| fed.is_stale(at(ms).time)), [false, true]);
 
         let follow = [1, 2, 3].map(|leader| key(leader).public().node_id()).into();

@@ -121,7 +121,7 @@ fn market(asset: &str, depth: u32) -> (Rig, Method) {
 
 fn feed(rig: &mut Rig, method: Method, dollars: &str) {
     let prices = [(method.asset(), dollars.parse().unwrap())].into();
-    let reading = Reading { prices, read_at: rig.mesh.wall(Process::Node(1)) };
+    let reading = Reading::new(prices, rig.mesh.wall(Process::Node(1)));
     rig.ask(1, Request::Feed(reading)).unwrap();
     rig.run(SECOND);
 }

@@ -49,7 +49,7 @@ pub fn price_the_euro(rig: &mut Rig, dollars: &str) {
 
 pub fn price_the_euro_at(rig: &mut Rig, maker: usize, dollars: &str) {
     let prices = [(euros().asset(), dollars.parse().unwrap())].into();
-    let reading = Reading { prices, read_at: rig.mesh.wall(Process::Node(maker)) };
+    let reading = Reading::new(prices, rig.mesh.wall(Process::Node(maker)));
     rig.ask(maker, Request::Feed(reading)).unwrap();
 }
 

@@ -61,7 +61,7 @@ fn a_maker_with_no_price_pays_through_another_maker_however_far_away() {
     let mut rig = layout.start(1);
 
     let prices = [(euros.asset(), "1.25".parse().unwrap())].into();
-    rig.ask(6, Request::Feed(Reading { prices, read_at: rig.mesh.wall(Process::Node(6)) })).unwrap();
+    rig.ask(6, Request::Feed(Reading::new(prices, rig.mesh.wall(Process::Node(6))))).unwrap();
     let to = Address { method: euros, ..Rig::address(1) }.into();
     let order = Order { to, timeout_s: 2, ..rig.order(1, Amount::whole(5)) };
     let ticket = rig.begin(0, order);
