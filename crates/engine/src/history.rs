@@ -14,6 +14,7 @@ pub(crate) use crate::failure::Failure;
 use crate::failure::LoggedAttempt;
 use crate::order::Order;
 use crate::origin::Origin;
+use crate::prices::{Hedge, Trade};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -33,6 +34,9 @@ pub enum Activity {
     Review(Box<Review>),
     /// In no account's history: what an operator asked to change.
     Action(Box<Action>),
+    /// Nor are these: a maker's swaps, and what its operator has traded outside.
+    Trade(Trade),
+    Hedge(Box<Hedge>),
     /// Only dates an ILP client's packets for statements. No history or stream of events lists it.
     #[serde(skip)]
     Packets(Name, Method),

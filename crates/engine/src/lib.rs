@@ -56,7 +56,7 @@ pub use settings::{
     Account, Change, Difference, Gateway, HIDDEN, Interledger, Limits, OpenAccounts, Peer, Proposal, Seed,
     Settings, Webhook, name_entries,
 };
-pub use store::HistoryRow;
+pub use store::{HistoryRow, TradePage};
 pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{
     AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, PayoutView, PayoutWait,

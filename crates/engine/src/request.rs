@@ -21,7 +21,7 @@ use crate::order::DEFAULT_SLIPPAGE;
 pub use crate::order::{Minimum, Mode, Order};
 use crate::payee::{Payee, StreamDetails};
 use crate::payments::prepared::{PreparedOrder, Preparer};
-use crate::prices::{Adjustment, PricesView, Reading};
+use crate::prices::{Adjustment, Hedge, PricesView, Reading};
 pub use crate::refusal::{LONGEST_KEY, LONGEST_MEMO, Refusal};
 pub(crate) use crate::refusal::{check_key, check_new_key};
 use crate::routes::NodePage;
@@ -229,6 +229,10 @@ pub enum Reply {
     Credit(CreditView),
     Books(Vec<BalanceSheet>),
     Income(business::IncomeStatement),
+    Profit(Box<business::Profit>),
+    /// Its number, or zero.
+    LastTrade(u64),
+    Hedge(Box<Hedge>),
     Balance(Signed),
     Fingerprint(Option<business::Id>),
     Invoice(Box<Invoice>),

@@ -31,6 +31,8 @@ pub enum Kind {
     Invoice,
     Review,
     Action,
+    Trade,
+    Hedge,
     /// The sum of the ILP packets that the account's own client sent and received.
     Packets,
 }
@@ -70,6 +72,8 @@ impl Activity {
             Self::Invoice(_) => Kind::Invoice,
             Self::Review(_) => Kind::Review,
             Self::Action(_) => Kind::Action,
+            Self::Trade(_) => Kind::Trade,
+            Self::Hedge(_) => Kind::Hedge,
             Self::Packets(..) => Kind::Packets,
         }
     }
@@ -120,6 +124,8 @@ impl Activity {
             Self::Invoice(invoice) => invoice.at,
             Self::Review(review) => review.at,
             Self::Action(action) => action.at,
+            Self::Trade(trade) => trade.at,
+            Self::Hedge(hedge) => hedge.at,
             Self::Packets(..) => return None,
         })
     }
@@ -133,6 +139,7 @@ impl Activity {
                 (it.account, it.method)
             }
             Self::Payout(payout) => (payout.account, payout.method),
+            Self::Trade(_) | Self::Hedge(_) => return None,
             Self::Packets(account, method) => (*account, *method),
             Self::Invoice(_) | Self::Review(_) | Self::Action(_) => return None,
         })
@@ -148,6 +155,8 @@ impl Activity {
             Self::Invoice(invoice) => invoice.id.to_string(),
             Self::Review(review) => review.id.to_string(),
             Self::Action(action) => action.request.clone(),
+            Self::Trade(trade) => trade.number.to_string(),
+            Self::Hedge(hedge) => hedge.key.clone(),
             Self::Packets(..) => String::new(),
         }
     }

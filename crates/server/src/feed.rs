@@ -136,7 +136,10 @@ pub fn parse(bytes: &[u8], modified: Option<WallTime>) -> anyhow::Result<(Readin
     let (mut prices, mut sides, mut skipped) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     for (asset, raw) in document.prices.into_iter().filter(|(_, raw)| raw.get() != "null") {
         match parse_entry(&asset, raw) {
-            Ok((asset, mid, given)) => { prices.insert(asset, mid); sides.extend(given.map(|it| (asset, it))); }
+            Ok((asset, mid, given)) => {
+                prices.insert(asset, mid);
+                sides.extend(given.map(|it| (asset, it)));
+            }
             Err(cause) => _ = skipped.insert(asset, cause.to_string()),
         }
     }

@@ -56,6 +56,7 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("peers.js"),
         asset!("funding.js"),
         asset!("prices.js"),
+        asset!("desk.js"),
         asset!("pay.js"),
         asset!("order.js"),
         asset!("outbox.js"),

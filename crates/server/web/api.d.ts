@@ -102,7 +102,19 @@ declare namespace Api {
     paused: boolean;
     positions: Position[];
   };
-  type Position = { asset: string; long: Amount; short: Amount; limit: Amount };
+  type Position = { asset: string; long: Amount; short: Amount; limit: Amount; undelivered: Amount };
+  type Trade = { at: number; swaps: number; from: string; to: string } & Record<
+    "bought" | "sold" | "spread",
+    Amount
+  >;
+  type Hedge = { at: number; side: "buy" | "sell"; settled: boolean; amount: Amount; gain: Amount } & Record<
+    "key" | "asset" | "price" | "against" | "unit",
+    string
+  >;
+  type Profit = { unit: string; unpriced: string[] } & Record<
+    "profit" | "spread" | "revaluation" | "hedging" | "other_income",
+    Amount
+  >;
 
   type Account = {
     name: string;

@@ -49,7 +49,7 @@ function sheetCard(sheet) {
 const chosen = /** @type {HTMLSelectElement} */ (byId("period"));
 
 /** By the reader's calendar. @param {string} name @returns {Record<string, string>} */
-function periodOf(name) {
+export function periodOf(name) {
   const now = new Date();
   /** @param {number} monthsAgo @param {number} day */
   const start = (monthsAgo, day) =>

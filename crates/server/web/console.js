@@ -3,6 +3,7 @@
 import { showAccounts } from "./accounts.js";
 import { showBooks } from "./books.js";
 import { accountPath, call, explain, keepFresh, Refused } from "./client.js";
+import { showDesk } from "./desk.js";
 import { badge, byId, el, show } from "./dom.js";
 import { hubOf, nodeOf, shortId } from "./format.js";
 import { showFunding } from "./funding.js";
@@ -26,6 +27,7 @@ const PAGES = {
   funding: showFunding,
   books: showBooks,
   prices: showPrices,
+  desk: showDesk,
   accounts: showAccounts,
   pay: showAccount,
 };

@@ -4,7 +4,7 @@ import { explain, refreshNow, refuseAmbiguous, Refused } from "./client.js";
 import { byId, el, elWith, show } from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
-/** @typedef {{ name: string, label: string, value: string, isOptional?: boolean, isText?: boolean }} Field */
+/** @typedef {{ name: string, label: string, value: string, isOptional?: boolean, isText?: boolean, isRate?: boolean }} Field */
 
 const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
 
@@ -67,7 +67,8 @@ export function ask({ title, text, verb, subject = [], fields = [] }, change) {
     show(news, el("span.warn", "It has been sent, and cannot be called back. Waiting for the node…"));
     try {
       const edits = typed.filter(([, value], index) => value !== fields[index].value);
-      edits.forEach(([, value]) => refuseAmbiguous(value));
+      const amounts = fields.filter(({ isText, isRate }) => !isText && !isRate).map(({ name }) => name);
+      edits.forEach(([name, value]) => amounts.includes(name) && refuseAmbiguous(value));
       await change(Object.fromEntries(edits));
       setBusy(false);
       if (form.isConnected) dialog.close();

@@ -105,18 +105,16 @@ function snapshotCard(snapshot) {
   return card(title, el("div.books", ladders.map(book)));
 }
 
+/** @param {string} used @param {string} limit */
+export function gauge(used, limit) {
+  const share = Number(used) / Number(limit);
+  return el("div.gauge", bar([share, share > 0.8 ? "bad" : "accent"]), percent(share));
+}
+
 /** @param {Api.Risk} risk */
 function riskCard({ unit, loss, loss_budget, bound, paused, positions }) {
   /** @param {string} label @param {string} used @param {string} limit */
-  const row = (label, used, limit) => {
-    const share = Number(used) / Number(limit);
-    return [
-      label,
-      el("div.gauge", bar([share, share > 0.8 ? "bad" : "accent"]), percent(share)),
-      money(used),
-      money(limit),
-    ];
-  };
+  const row = (label, used, limit) => [label, gauge(used, limit), money(used), money(limit)];
   const held = positions.map(({ asset, long, short, limit }) =>
     Number(short) > 0 ? row(`${asset} short`, short, limit) : row(`${asset} long`, long, limit),
   );

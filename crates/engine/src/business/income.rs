@@ -8,6 +8,8 @@ use tallow_money::{Method, Signed};
 use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
+use crate::prices::Valuation;
+
 /// In one method. The node's equity changes by `net_income - customer_fees + bought - sold`, besides what the operator
 /// puts in, takes out or credits, and holds that a peer does not release.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -32,6 +34,13 @@ pub struct Earnings {
 
 pub(crate) type Totals = BTreeMap<Method, Earnings>;
 
+/// All the node's running totals at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    pub earnings: Totals,
+    pub valuation: Valuation,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct IncomeStatement {
     /// The period that it covers. Income is kept by the quarter of an hour, and only since the node ran this release.
@@ -47,6 +56,16 @@ pub struct Income {
     pub earnings: Earnings,
     /// `customer_fees + forwarding_fees + spread + recovered + underwriting - losses`
     pub net_income: Signed,
+}
+
+impl IncomeStatement {
+    pub(crate) fn between([(since, before), (until, after)]: &[(WallTime, Standing); 2]) -> Self {
+        let income = |(method, total): (&Method, &Earnings)| {
+            let earnings = *total - before.earnings.get(method).copied().unwrap_or_default();
+            Income { method: *method, earnings, net_income: earnings.net() }
+        };
+        Self { since: *since, until: *until, methods: after.earnings.iter().map(income).collect() }
+    }
 }
 
 impl Earnings {

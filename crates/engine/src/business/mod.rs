@@ -33,6 +33,7 @@ mod invoice;
 mod payee;
 mod payer;
 mod policy;
+mod profit;
 mod remit;
 mod review;
 mod sheet;
@@ -50,14 +51,15 @@ use utoipa::ToSchema;
 pub use self::fee::{FeeSchedule, QuoteId, Tariff};
 pub use self::id::Id;
 pub(crate) use self::id::key_of_line;
-pub(crate) use self::income::Totals;
 pub use self::income::{Earnings, Income, IncomeStatement};
+pub(crate) use self::income::{Standing, Totals};
 pub(crate) use self::invoice::Unpayable;
 pub use self::invoice::{Incoming, Invoice, InvoiceState, Opener};
 pub(crate) use self::payee::check_name;
 pub use self::payee::{Check, CheckResult, Finding, OpenCheck, PayeeDetails};
 pub use self::payer::Payer;
 pub(crate) use self::policy::Policy;
+pub use self::profit::Profit;
 pub use self::remit::Remit;
 pub use self::review::{HubDeposit, Review, ReviewCursor, ReviewState};
 pub(crate) use self::sheet::Auditor;
@@ -67,6 +69,7 @@ pub use self::status::{Disbursement, PaymentStatus, RemittanceState, SignedStatu
 pub use self::underwriting::{Budget, BudgetTerms, FirmOrder, FirmQuote, Fixed, USUAL_COVER, USUAL_MARGIN};
 use crate::address::Address;
 use crate::order::{Minimum, Mode};
+use crate::prices::NewHedge;
 
 /// What has become of the payouts that a lost hub never answered. The node cannot know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -87,6 +90,16 @@ pub enum Request {
         since: WallTime,
         until: WallTime,
     },
+    /// Answers [`crate::Reply::Profit`]. The unit defaults to the maker's.
+    Profit {
+        since: WallTime,
+        until: WallTime,
+        unit: Option<Name>,
+    },
+    /// Has the history list every swap so far. Answers [`crate::Reply::LastTrade`].
+    ListTrades,
+    /// Once for each key. Answers [`crate::Reply::Hedge`].
+    Hedge(NewHedge),
     /// Moves some of the operator's equity to the hub account `to`, or out of the hub, once for each key. Answers
     /// [`crate::Reply::Payout`].
     WithdrawCapital {
@@ -312,6 +325,8 @@ impl Request {
                 | Self::Reviews { .. }
                 | Self::Review { .. }
                 | Self::Income { .. }
+                | Self::Profit { .. }
+                | Self::ListTrades
                 | Self::BookedBalance { .. }
                 | Self::Incoming(Incoming::Read { .. })
                 | Self::Quote { .. }

@@ -10,7 +10,7 @@ use super::Node;
 use super::screening::check_amount;
 use crate::accounts::{Cause, Free};
 use crate::address::Address;
-use crate::business::{Action, BalanceSheet, Invoice, InvoiceState, Request, Review};
+use crate::business::{Action, BalanceSheet, IncomeStatement, Invoice, InvoiceState, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Output, Refusal, Reply, Ticket, check_key};
 use crate::store::{Periods, Record, Side, entry_key};
@@ -26,9 +26,14 @@ impl Node {
     ) -> Result<Option<Reply>, Refusal> {
         let reply = match request {
             Request::Income { since, until } => {
-                let periods = self.current_period(cx);
-                Ok(Reply::Income(periods.statement(cx, [since, until], &self.books.earned_and_lost())))
+                Ok(Reply::Income(IncomeStatement::between(&self.ends_of(cx, [since, until]))))
             }
+            Request::Profit { since, until, unit } => self.profit(cx, [since, until], unit),
+            Request::ListTrades => {
+                self.list_trades(cx);
+                Ok(Reply::LastTrade(self.prices.last_trade()))
+            }
+            Request::Hedge(new) => self.hedge(cx, new),
             Request::Books => Ok(Reply::Books(self.balance_sheets())),
             Request::WithdrawCapital { key, method, amount, to, memo } => {
                 check_key(&key)?;
@@ -206,10 +211,16 @@ impl Node {
 
     /// Closes the last one, if its time is up. Every way into the node begins here, before anything is earned.
     pub(super) fn current_period(&mut self, cx: &mut Context<'_>) -> Periods {
+        if self.prices.are_trades_due(cx.now.time) {
+            self.list_trades(cx);
+        }
+        if let Some(current) = self.periods.filter(|it| !it.is_over(cx.now.wall)) {
+            return current;
+        }
+        let standing = self.standing(cx);
         let periods = match self.periods {
-            None => Periods::begin(cx, &self.books.earned_and_lost()),
-            Some(last) if last.is_over(cx.now.wall) => last.close(cx, &self.books.earned_and_lost()),
-            Some(current) => current,
+            None => Periods::begin(cx, &standing),
+            Some(last) => last.close(cx, &standing),
         };
         *self.periods.insert(periods)
     }

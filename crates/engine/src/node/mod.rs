@@ -5,6 +5,7 @@
 mod agreement;
 mod business;
 mod cashier;
+mod desk;
 mod equity;
 mod invariants;
 mod lost;
@@ -443,6 +444,7 @@ impl Machine for Node {
 
     fn start(&mut self, cx: &mut Context<'_>) {
         self.open_sums(cx);
+        self.prices.begin_trades();
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.switch.start(cx.now);

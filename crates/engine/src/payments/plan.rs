@@ -537,8 +537,9 @@ impl Surveyor<'_, '_> {
             // A run is allowed one spread. That is for the doubted makers, so the others' count as fees do.
             if from != to && !trusted.contains(&maker) {
                 let sure = run.iter().filter(|it| it.maker == self.home || trusted.contains(&it.maker));
-                taken =
-                    sure.fold(taken, |left, it| self.prices.cost_of(self.cx.now, it.maker, (it.from, it.to)).take_from(left));
+                taken = sure.fold(taken, |left, it| {
+                    self.prices.cost_of(self.cx.now, it.maker, (it.from, it.to)).take_from(left)
+                });
             }
             let via = &Vec::from_iter(path.steps[..last.index].iter().map(|step| step.node));
             let quoted =

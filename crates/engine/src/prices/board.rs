@@ -201,7 +201,8 @@ impl Board {
     /// The same by asset. One that the maker does not trade has its narrowest.
     pub(super) fn spreads_of(&self, asset: Name) -> [Ppm; 2] {
         let own = self.ladders.iter().find(|ladder| ladder.method.asset() == asset);
-        let narrowest = || self.ladders.iter().map(|it| self.spreads(it)).min_by_key(|[bid, ask]| *bid.max(ask));
+        let narrowest =
+            || self.ladders.iter().map(|it| self.spreads(it)).min_by_key(|[bid, ask]| *bid.max(ask));
         own.map(|it| self.spreads(it)).or_else(narrowest).unwrap_or([self.shape.spread; 2])
     }
 

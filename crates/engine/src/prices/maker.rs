@@ -38,6 +38,8 @@ pub(super) struct Maker {
     /// When the next repricing falls on an even beat.
     beat: Time,
     due: Option<Time>,
+    /// When the open trades are closed.
+    pub trades_due: Option<Time>,
 }
 
 impl Maker {
@@ -54,6 +56,7 @@ impl Maker {
             halted: BTreeSet::new(),
             beat: Time(0),
             due: None,
+            trades_due: None,
         }
     }
 
@@ -76,7 +79,7 @@ impl Maker {
     }
 
     /// The beat starts again, or each change would push all later repricings back.
-    fn reprice_at_once(&mut self) {
+    pub fn reprice_at_once(&mut self) {
         (self.beat, self.due) = (Time(0), self.settings.as_ref().map(|_| Time(0)));
     }
 
@@ -105,6 +108,7 @@ impl Maker {
         let repricing = self.due.filter(|_| !self.sequence.is_waiting());
         tallow_wire::earliest([
             repricing,
+            self.trades_due,
             self.risk.unsaved.then_some(Time(0)),
             self.current.as_ref().map(|held| held.until),
         ])
@@ -124,6 +128,11 @@ impl Maker {
         let is_outdated = std::mem::take(&mut self.is_outdated) && !repriced;
         if self.current.take_if(|held| is_outdated || !held.is_live(now.time)).is_some() {
             port.event(PriceEvent::Stale);
+        }
+        if let (None, Some(trades)) = (self.trades_due, &mut self.risk.positions.desk.trades)
+            && !trades.open.is_empty()
+        {
+            (self.trades_due, self.risk.unsaved) = (Some(trades.date(now)), true);
         }
         if std::mem::take(&mut self.risk.unsaved) {
             port.append(Urgency::Soon, Record::Positions(self.risk.positions.clone()));
@@ -235,7 +244,8 @@ type Priced = (Fill, usize, usize);
 
 /// Offers no more than the position limits allow and the maker can pay out.
 fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk) -> Board {
-    let spreads = |method: &Method| settings.quoted_spreads(method.asset(), risk.position(method.asset()), mids);
+    let spreads =
+        |method: &Method| settings.quoted_spreads(method.asset(), risk.position(method.asset()), mids);
     let sides = || settings.methods.iter().flat_map(spreads);
     let widest = sides().max().unwrap_or_default();
     let is_uneven = sides().any(|spread| spread < widest);
@@ -257,7 +267,7 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk) -> Board {
             mid,
             room: offered.unwrap_or_default(),
             limited_by: limits.map(|limit| stop.unwrap_or(limit)),
-spreads: is_uneven.then(|| spreads(&method)),
+            spreads: is_uneven.then(|| spreads(&method)),
         }
     };
     let listed: BTreeSet<_> = settings.methods.iter().map(Method::asset).chain([settings.unit]).collect();

@@ -9,7 +9,9 @@
 mod asks;
 mod board;
 mod cache;
+mod desk;
 mod exchange;
+mod hedges;
 mod maker;
 mod panel;
 mod port;
@@ -24,6 +26,7 @@ mod snapshot;
 mod source;
 mod spreads;
 mod stops;
+mod trades;
 mod unsynced;
 mod view;
 
@@ -35,7 +38,9 @@ use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, earliest};
 
 pub use board::{Board, Ladder, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
 pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
+pub(crate) use desk::{Desk, Made, Valuation};
 use exchange::Exchange;
+pub use hedges::{Hedge, HedgeSide, NewHedge};
 use maker::Maker;
 pub use panel::Quoted;
 pub use port::{Halt, Port, PriceEvent, Record};
@@ -46,6 +51,8 @@ pub use sequence::first_number;
 pub use settings::{MIN_REPRICE_MS, MakerSettings};
 pub use snapshot::{CLOCK_TOLERANCE, Head, MAX_VALIDITY, Message, Parcel, Sealed, Snapshot};
 pub use spreads::Spreads;
+pub use trades::Trade;
+pub(crate) use trades::{OpenTrade, Trades};
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
 
 /// For this long after its expiry a snapshot still ranks its maker, though it prices nothing.
@@ -315,7 +322,8 @@ impl Prices {
             self.exchange.cache.live(now.time, maker)
         };
         let Some(board) = held.map(|held| &held.snapshot.board) else { return Ppm(0) };
-        let [bid, ask] = [board.spreads_of(from.asset())[0], board.spreads_of(to.asset())[1]].map(|it| u128::from(it.0));
+        let [bid, ask] =
+            [board.spreads_of(from.asset())[0], board.spreads_of(to.asset())[1]].map(|it| u128::from(it.0));
         Ppm(((bid + ask) * board::MILLION / (board::MILLION + ask)) as u32)
     }
 

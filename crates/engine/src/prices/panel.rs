@@ -144,7 +144,8 @@ impl Opinion {
         let spreads = [self.spreads.get(&from)?[0], self.spreads.get(&to)?[1]];
         let (from, to) = (self.mids.get(&from)?, self.mids.get(&to)?);
         let fair = (fair.checked_mul(from.steps())? / to.steps()).min(Total::MAX.0);
-        let offered = self.shape.pass_on(spreads, [Amount::ZERO; 2], offered.checked_mul(from.steps())?) / to.steps();
+        let offered =
+            self.shape.pass_on(spreads, [Amount::ZERO; 2], offered.checked_mul(from.steps())?) / to.steps();
         Some(Worth { fair, offered: offered.min(fair), cost: cost.max((spreads[0].0 + spreads[1].0).into()) })
     }
 

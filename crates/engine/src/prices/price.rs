@@ -53,7 +53,9 @@ impl BidAsk {
         let Self { bid, ask } = self;
         match stated.or(Price::from_steps(bid.steps().midpoint(ask.steps()))) {
             _ if bid > ask => Err(format!("the bid of {bid} is over the ask of {ask}")),
-            _ if 2 * bid.steps() < ask.steps() => Err(format!("the ask of {ask} is over twice the bid of {bid}")),
+            _ if 2 * bid.steps() < ask.steps() => {
+                Err(format!("the ask of {ask} is over twice the bid of {bid}"))
+            }
             Some(mid) if (bid..=ask).contains(&mid) => Ok(mid),
             _ => Err(format!("the mid price is not between the bid of {bid} and the ask of {ask}")),
         }

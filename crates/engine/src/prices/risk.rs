@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Amount, Method, Name, Signed, Total};
 use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use super::board::Refusal;
+use super::desk::Desk;
 use super::price::Price;
 use super::settings::MakerSettings;
 
@@ -58,6 +59,8 @@ pub struct OwnMoney {
 pub struct Rebalanced {
     /// Set against the operator's credits.
     pub banked: i128,
+    /// Set against its hedges.
+    pub delivered: i128,
     pub worked_off: i128,
 }
 
@@ -67,6 +70,7 @@ pub struct Positions {
     pub(crate) unit: Option<Name>,
     pub(crate) loss: Total,
     pub(crate) assets: BTreeMap<Name, Holding>,
+    pub(crate) desk: Box<Desk>,
     /// When each method was first traded. Money that moved in it before then was capital, and covers no position.
     pub(crate) traded_since: BTreeMap<Method, WallTime>,
     pub(crate) is_paused: bool,
@@ -161,7 +165,7 @@ pub(super) fn positive(number: i128) -> Total {
     Total(number.try_into().unwrap_or(0)).min(Total::MAX)
 }
 
-fn value_of(quantity: i128, price: Price) -> i128 {
+pub(super) fn value_of(quantity: i128, price: Price) -> i128 {
     quantity.saturating_mul(price.steps() as i128) / Price::STEPS as i128
 }
 
@@ -180,7 +184,7 @@ impl Holding {
         counted
     }
 
-    fn shift(&mut self, change: i128) {
+    pub(super) fn shift(&mut self, change: i128) {
         let quantity = self.quantity + change;
         // At the last price, so that what recent fills have gained or lost is still counted.
         let value_at_mark = |quantity| self.mark.map_or(0, |mark| value_of(quantity, mark));
@@ -230,7 +234,7 @@ impl Risk {
 
     /// Counts the maker's own money, which came or went outside the mesh.
     pub fn rebalance(&mut self, OwnMoney { method, change, at, totals }: OwnMoney) -> Rebalanced {
-        let Positions { assets, traded_since, unbanked, counted, .. } = &mut self.positions;
+        let Positions { assets, traded_since, unbanked, counted, desk, .. } = &mut self.positions;
         let mut amount = Total(change.unsigned_abs());
         if traded_since.get(&method).is_some_and(|since| *since <= at) {
             counted.remove(&method);
@@ -246,12 +250,13 @@ impl Risk {
             done.banked = change.clamp((*unbanked).min(0), (*unbanked).max(0));
             *unbanked -= done.banked;
         }
+        done.delivered = desk.deliver(method.asset(), change - done.banked);
         if let Some(held) = assets.get_mut(&method.asset()) {
-            done.worked_off = held.work_off(change - done.banked);
+            done.worked_off = held.work_off(change - done.banked - done.delivered);
         }
         let (deposits, withdrawals) = self.cover.entry(method.asset()).or_default();
         let cover = if change > 0 { deposits } else { withdrawals };
-        cover.add((change - done.banked).abs(), done.worked_off.abs());
+        cover.add((change - done.banked).abs(), (done.delivered + done.worked_off).abs());
         self.is_cover_unsaved = true;
         self.unsaved = true;
         done
@@ -260,11 +265,15 @@ impl Risk {
     /// The money has come back, so it never left.
     pub fn undo(&mut self, method: Method, done: Rebalanced) {
         self.note_credit(method, done.banked);
+        *self.positions.desk.undelivered.entry(method.asset()).or_default() += done.delivered;
         if let Some(held) = self.positions.assets.get_mut(&method.asset()) {
             held.shift(-done.worked_off);
         }
         if let Some((_, withdrawals)) = self.cover.get_mut(&method.asset()) {
-            *withdrawals = Cover { worked_off: (withdrawals.worked_off + done.worked_off).max(0), spare: 0 };
+            *withdrawals = Cover {
+                worked_off: (withdrawals.worked_off + done.delivered + done.worked_off).max(0),
+                spare: 0,
+            };
             self.is_cover_unsaved = true;
         }
         self.unsaved = true;
@@ -345,6 +354,7 @@ impl Risk {
 
     /// Both legs are booked at one value, so the spread shows as a gain when they are next valued.
     pub fn book(&mut self, fill: &Fill) {
+        self.positions.desk.trades.iter_mut().for_each(|trades| trades.add(fill));
         self.funds.entry(fill.to).and_modify(|funds| *funds = funds.saturating_sub(fill.given.total()));
         for (method, amount, sign) in [(fill.from, fill.taken, 1), (fill.to, fill.given, -1)] {
             let held = self.positions.assets.entry(method.asset()).or_default();
@@ -367,7 +377,10 @@ impl Risk {
             lost += held.mark.map_or(0, |_| held.value - value);
             (held.value, held.mark) = (value, Some(*mid));
         }
-        *loss = positive(lost);
+        let gain = Signed(signed(std::mem::replace(loss, positive(lost))) - lost);
+        if gain != Signed::ZERO {
+            self.positions.made().into_iter().for_each(|made| made.all += gain);
+        }
         self.unsaved |= self.positions.differs_beyond_marks(&before);
     }
 
@@ -377,6 +390,7 @@ impl Risk {
             Adjustment::Pause => self.positions.is_paused = true,
             Adjustment::Resume => self.positions.is_paused = false,
             Adjustment::ClearPosition(asset) => {
+                self.positions.desk.undelivered.remove(&asset);
                 self.positions.unbanked.remove(&asset);
                 self.is_cover_unsaved |= self.cover.remove(&asset).is_some();
                 if let Some(held) = self.positions.assets.get_mut(&asset) {

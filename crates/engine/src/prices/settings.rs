@@ -65,7 +65,7 @@ mod defaults {
         Ppm(500)
     }
     pub fn lean() -> Ppm {
-        Ppm(1000)
+        super::MakerSettings::USUAL_LEAN
     }
     pub fn step() -> Ppm {
         Ppm(200)
@@ -85,6 +85,8 @@ mod defaults {
 }
 
 impl MakerSettings {
+    pub const USUAL_LEAN: Ppm = Ppm(1000);
+
     /// A maker with its own feed, and the default spread and times.
     pub fn new(
         unit: Name,
@@ -100,7 +102,8 @@ impl MakerSettings {
             loss_budget,
             position_limits,
             spread_ppm: defaults::spread(),
-spreads: BTreeMap::new(), lean_ppm: defaults::lean(),
+            spreads: BTreeMap::new(),
+            lean_ppm: defaults::lean(),
             step_ppm: defaults::step(),
             reprice_ms: defaults::reprice_ms(),
             valid_ms: defaults::valid_ms(),

@@ -103,7 +103,9 @@ impl Snapshot {
     pub fn seal(&self, key: &SecretKey) -> Vec<u8> {
         let spreads: Option<Vec<_>> = self.board.ladders.iter().map(|ladder| ladder.spreads).collect();
         let extended = spreads.map(|spreads| self.seal_extended(key, &encode(&spreads)));
-        extended.filter(|bytes| bytes.len() <= MAX_SNAPSHOT_BYTES).unwrap_or_else(|| self.seal_extended(key, &[]))
+        extended
+            .filter(|bytes| bytes.len() <= MAX_SNAPSHOT_BYTES)
+            .unwrap_or_else(|| self.seal_extended(key, &[]))
     }
 
     /// The most bytes that a sealed snapshot of this board takes.

@@ -161,7 +161,7 @@ fn consensus(now: Time, settings: &MakerSettings, cache: &Cache) -> Option<Mids>
     let behind = leaders.get(..=oldest)?;
     Some(Mids {
         prices: agreed.into_iter().map(|(asset, price, _)| (asset, price)).collect(),
-sides: BTreeMap::new(),
+        sides: BTreeMap::new(),
         read_at: behind.iter().map(|leader| leader.snapshot.head.read_at).min()?,
         until: until(settings, behind[oldest]),
     })

@@ -37,7 +37,8 @@ impl MakerSettings {
 
     /// The same as they are quoted.
     pub(super) fn quoted_spreads(&self, asset: Name, position: i128, mids: &Mids) -> [Ppm; 2] {
-        let (own, feed, lean) = (self.spreads_of(asset), feed_spreads(asset, mids), self.lean(asset, position));
+        let (own, feed, lean) =
+            (self.spreads_of(asset), feed_spreads(asset, mids), self.lean(asset, position));
         [(0, lean), (1, -lean)].map(|(side, lean)| {
             let spread = feed[side] + positive(i128::from(own[side].0) + lean).0;
             Ppm(spread.min(Shape::widest_spread(self.step_ppm)) as u32)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Amount, Method, Name, Signed, Total};
 use tallow_wire::{NodeId, Now};
 use utoipa::ToSchema;
 
@@ -86,6 +86,9 @@ pub struct PositionView {
     pub long: Total,
     pub short: Total,
     pub limit: Total,
+    /// What hedges have bought and has yet to be deposited. Below zero, it has yet to be withdrawn.
+    #[serde(default)]
+    pub undelivered: Signed,
 }
 
 impl Counters {
@@ -101,13 +104,17 @@ impl SnapshotView {
             let used = used.get(index).copied().unwrap_or_default();
             let [bid, ask] = board.spreads(ladder);
             let side = |spread, used, depth, price: fn(u128, u128) -> u128| {
-                ladder.mid.map_or(Vec::new(), |mid| rungs(&Shape { spread, ..board.shape }, mid, used, depth, price))
+                ladder.mid.map_or(Vec::new(), |mid| {
+                    rungs(&Shape { spread, ..board.shape }, mid, used, depth, price)
+                })
             };
             LadderView {
                 method: ladder.method,
                 mid: ladder.mid,
                 bids: side(bid, used.bid, board.depth(ladder).bid, |mid, kept| mid * kept / MILLION),
-                asks: side(ask, used.ask, board.depth(ladder).ask, |mid, kept| (mid * MILLION).div_ceil(kept)),
+                asks: side(ask, used.ask, board.depth(ladder).ask, |mid, kept| {
+                    (mid * MILLION).div_ceil(kept)
+                }),
             }
         });
         Self {
@@ -140,7 +147,9 @@ impl RiskView {
         let position = |asset| {
             let limit = settings.position_limit(asset);
             let quantity = risk.position(asset);
-            PositionView { asset, long: positive(quantity), short: positive(-quantity), limit }
+            let undelivered =
+                Signed(risk.positions.desk.undelivered.get(&asset).copied().unwrap_or_default());
+            PositionView { asset, long: positive(quantity), short: positive(-quantity), limit, undelivered }
         };
         let positions = Vec::from_iter(assets.into_iter().map(position));
         let at_stake =

@@ -176,8 +176,8 @@ fn read(
 ) -> Maker {
     let announced = graph.node(node);
     // The search charges the announced spread already.
-    let kept = |spread: Ppm|
-        (1.0 - spread.0 as f32 / MILLION) * (1.0 + announced.spread.0 as f32 / 2.0 / MILLION);
+    let kept =
+        |spread: Ppm| (1.0 - spread.0 as f32 / MILLION) * (1.0 + announced.spread.0 as f32 / 2.0 / MILLION);
     let mut sides = vec![[Side::default(); 2]; announced.vertices.len()];
     for ladder in &board.ladders {
         let Some((port, mid)) = graph.port_of(node, ladder.method).zip(ladder.mid) else { continue };

@@ -23,6 +23,7 @@ mod spill;
 mod stakes;
 #[cfg(test)]
 mod tests;
+mod trades;
 mod trail;
 mod unpaid;
 
@@ -42,5 +43,6 @@ pub(crate) use self::remittances::{Cover, Gathering, Recourse, Return};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
 pub(crate) use self::stakes::{ClientPacket, Listed, PairCounters, Stake, StakeRecord};
+pub use self::trades::TradePage;
 pub(crate) use self::trail::{LostLine, LostPayout, OwnDoubt, Step, TrailPage, UntracedOf};
 pub(crate) use self::unpaid::{Unpaid, UnpaidList};

@@ -8,13 +8,14 @@
 //! A clock that was wrong also leapt forward: before it went back if it was ahead, and afterwards if it was behind.
 //! An outage looks like a leap too, so the one is believed that has the clock wrong for less time.
 
+use std::ops::RangeInclusive;
+
 use tallow_journal::{Context, Entry, EntryKey, Urgency};
-use tallow_money::Method;
 use tallow_wire::WallTime;
 
 use super::codec::{Stored, read_whole, with_written};
 use super::{Periods, Record, entry_key};
-use crate::business::{Earnings, Income, IncomeStatement, Totals};
+use crate::business::Standing;
 use crate::history::own_account;
 
 /// Every time zone's midnight falls on a multiple of this.
@@ -93,9 +94,9 @@ impl Turns {
 
 impl Periods {
     /// What the totals already hold belongs to no period.
-    pub fn begin(cx: &mut Context<'_>, totals: &Totals) -> Self {
+    pub fn begin(cx: &mut Context<'_>, totals: &Standing) -> Self {
         let first = number(cx.now.wall).max(1);
-        if !totals.is_empty() {
+        if !totals.earnings.is_empty() {
             write_totals(cx, 0, first - 1, totals);
         }
         Self { first, current: first }.recorded(cx)
@@ -106,7 +107,7 @@ impl Periods {
         period > self.current || is_far_back(self.current, period)
     }
 
-    pub fn close(self, cx: &mut Context<'_>, totals: &Totals) -> Self {
+    pub fn close(self, cx: &mut Context<'_>, totals: &Standing) -> Self {
         let mut turns = Turns::find(cx);
         if *totals != self.totals_before(cx, self.current + 1) {
             write_totals(cx, turns.standing.last().map_or(0, |turn| turn.number), self.current, totals);
@@ -119,21 +120,26 @@ impl Periods {
         Self { current, ..self }.recorded(cx)
     }
 
-    /// `live` are the totals now.
-    pub fn statement(&self, cx: &mut Context<'_>, period: [WallTime; 2], live: &Totals) -> IncomeStatement {
-        let [(since, before), (until, after)] = period.map(|time| match number(time).max(self.first) {
+    /// The first and the last moment of the current one.
+    pub fn span(&self) -> RangeInclusive<WallTime> {
+        WallTime(self.current * PERIOD_MS)..=WallTime((self.current + 1) * PERIOD_MS - 1)
+    }
+
+    /// Each end of a period as it is rounded, with the totals then. `live` are the totals now.
+    pub fn ends(
+        &self,
+        cx: &mut Context<'_>,
+        period: [WallTime; 2],
+        live: &Standing,
+    ) -> [(WallTime, Standing); 2] {
+        period.map(|time| match number(time).max(self.first) {
             _ if time > cx.now.wall => (cx.now.wall, live.clone()),
             period => (WallTime(period * PERIOD_MS), self.totals_before(cx, period)),
-        });
-        let income = |(method, total): (&Method, &Earnings)| {
-            let earnings = *total - before.get(method).copied().unwrap_or_default();
-            Income { method: *method, earnings, net_income: earnings.net() }
-        };
-        IncomeStatement { since, until, methods: after.iter().map(income).collect() }
+        })
     }
 
     /// It looks at that day's periods, and then at each earlier day's last.
-    fn totals_before(&self, cx: &mut Context<'_>, mut period: u64) -> Totals {
+    fn totals_before(&self, cx: &mut Context<'_>, mut period: u64) -> Standing {
         let origin = Turn { first: self.first - 1, ..Turn::default() };
         for turn in Turns::find(cx).standing.into_iter().rev().chain([origin]) {
             if period <= turn.first {
@@ -147,7 +153,7 @@ impl Periods {
             }
             period = turn.first;
         }
-        Totals::default()
+        Standing::default()
     }
 
     fn recorded(self, cx: &mut Context<'_>) -> Self {
@@ -164,7 +170,7 @@ fn is_far_back(from: u64, to: u64) -> bool {
     to + PERIODS_A_DAY < from
 }
 
-fn write_totals(cx: &mut Context<'_>, turn: u32, period: u64, totals: &Totals) {
+fn write_totals(cx: &mut Context<'_>, turn: u32, period: u64, totals: &Standing) {
     write(cx, key_of("period", turn, period), totals);
     write(cx, key_of("day", turn, period / PERIODS_A_DAY), totals);
 }

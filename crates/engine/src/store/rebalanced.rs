@@ -15,14 +15,14 @@ fn key_of(payout: EntryKey, method: Method, amount: u128) -> EntryKey {
 
 impl Rebalanced {
     pub(crate) fn keep(self, cx: &mut Context<'_>, payout: EntryKey, method: Method, amount: u128) {
-        put(cx, key_of(payout, method, amount), &Some((self.banked, self.worked_off)));
+        put(cx, key_of(payout, method, amount), &Some(self));
     }
 
     /// Once, however often the payee sends it.
     pub(crate) fn take(cx: &mut Context<'_>, payout: EntryKey, method: Method, amount: u128) -> Option<Self> {
         let key = key_of(payout, method, amount);
-        let (banked, worked_off) = get::<Option<_>>(cx, key)??;
-        put(cx, key, &None::<(i128, i128)>);
-        Some(Self { banked, worked_off })
+        let done = get::<Option<_>>(cx, key)??;
+        put(cx, key, &None::<Self>);
+        Some(done)
     }
 }

@@ -10,6 +10,7 @@ use super::codec::{is_version_1, read_whole, with_written};
 use crate::address::Address;
 use crate::business::{Action, Id};
 use crate::history::{Activity, Payout, Receipt};
+use crate::prices::{Hedge, Trade};
 use crate::refusal::Refusal;
 use crate::statement::Booking;
 
@@ -162,6 +163,8 @@ impl Activity {
             Self::Invoice(invoice) => invoice.address.account.as_str(),
             Self::Review(review) => review.account.as_str(),
             Self::Action(_) => Action::OWNER,
+            Self::Trade(_) => Trade::OWNER,
+            Self::Hedge(_) => Hedge::OWNER,
             Self::Payout(payout) => payout.account.as_str(),
             Self::Packets(account, _) => account.as_str(),
         };

@@ -105,6 +105,11 @@ impl<M: Machine> Process<M> {
         self.is_ready().then(|| call(&mut self.machine, &mut context(io, &mut self.writer)))
     }
 
+    /// Looks a key up in the history, between rounds.
+    pub fn find(&mut self, key: &crate::EntryKey) -> Option<Vec<u8>> {
+        crate::Journal::find(&mut self.writer, key)
+    }
+
     /// Takes an edited config's lists, for their addresses.
     pub fn look_for_mirrors(&mut self, io: &mut Io<'_>, config: MirrorLists) -> Result<(), String> {
         let mirrors = &mut self.live.as_mut().ok_or(STOPPED)?.copies.mirrors;

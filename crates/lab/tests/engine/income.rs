@@ -14,9 +14,9 @@ use crate::selling::{ask, charge, crash, total};
 use crate::support::*;
 use crate::swaps::{euros, in_euros, market_layout, price_the_euro};
 
-const EVER: [WallTime; 2] = [WallTime(0), WallTime(u64::MAX)];
+pub const EVER: [WallTime; 2] = [WallTime(0), WallTime(u64::MAX)];
 
-fn income(rig: &mut Rig, node: usize, [since, until]: [WallTime; 2], method: Method) -> Earnings {
+pub fn income(rig: &mut Rig, node: usize, [since, until]: [WallTime; 2], method: Method) -> Earnings {
     let Ok(Reply::Income(IncomeStatement { methods, .. })) =
         ask(rig, node, business::Request::Income { since, until })
     else {

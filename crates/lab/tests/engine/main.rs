@@ -11,6 +11,7 @@ mod bursts;
 mod choices;
 mod copies;
 mod crowding;
+mod dealing;
 mod dust;
 mod endings;
 mod exact;

@@ -24,6 +24,8 @@ const MUST_HAPPEN: &[&str] = &[
     "second copies",
     "payments of invoices over STREAM",
     "keys used",
+    "hedges recorded",
+    "trades added up",
     "atomic payments gathered",
     "customers restored",
     "firm quotes paid",

@@ -10,7 +10,6 @@ use axum::response::{AppendHeaders, IntoResponse};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallow_engine::Activity;
-use tallow_engine::business::Action;
 use tallow_engine::statement::{self, Kind};
 use tallow_journal::Entry;
 use tallow_wire::WallTime;
@@ -85,17 +84,18 @@ async fn history(
     Query(paging): Query<Paging>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    page(api, Pager::Account(viewer), paging, query).await
+    page(api, viewer.name.to_string(), Pager::Account(viewer), paging, query).await
 }
 
-/// Without an account, it lists the operator's actions.
+/// `owner` is an account, or one of the operator's lists.
 pub async fn page(
     api: Arc<Api>,
+    owner: String,
     pager: Pager,
     Paging { before, limit, since, until, kind, state, reference, counterparty, search, aliases }: Paging,
     query: Option<String>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (account, limit) = (pager.viewer().map(|it| it.name), page_size_for(limit, pager.viewer())?);
+    let limit = page_size_for(limit, pager.viewer())?;
     period(since, until)?;
     let [reference, counterparty, either] =
         [reference, counterparty, search].map(|it| Some(it?.to_lowercase()));
@@ -108,7 +108,6 @@ pub async fn page(
     let veil = api.events.veil;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;
-    let owner = account.map_or_else(|| Action::OWNER.into(), |name| name.to_string());
     let turn = pager.turn(&api).await?;
     let history = api.history.clone();
     // The turn is held even if the caller leaves.

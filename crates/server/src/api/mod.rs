@@ -6,6 +6,7 @@ mod batch;
 mod books;
 mod checks;
 mod client;
+mod desk;
 mod error;
 mod events;
 mod extract;
@@ -203,6 +204,7 @@ fn routes() -> Routes {
 fn recorded_routes() -> Routes {
     accounts::routes()
         .merge(books::routes())
+        .merge(desk::routes())
         .merge(operator::routes())
         .merge(settings_file::routes())
         .merge(staff::routes())

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tallow_engine::HIDDEN;
-use tallow_engine::business::{NamedToken, Request};
+use tallow_engine::business::{Action, NamedToken, Request};
 use tallow_money::Name;
 use tallow_wire::TokenHash;
 use utoipa::ToSchema;
@@ -92,7 +92,7 @@ async fn actions(
     Query(paging): Query<Paging>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    history::page(api, Pager::Node(operator), paging, query).await
+    history::page(api, Action::OWNER.into(), Pager::Node(operator), paging, query).await
 }
 
 /// The record reaches the journal before the change does, so no crash leaves a change without one.

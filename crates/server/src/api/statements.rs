@@ -151,7 +151,7 @@ async fn transactions(
 }
 
 /// Reads the disk in the account's turn, which is held even if the caller leaves.
-async fn read<T: Send + 'static>(
+pub(super) async fn read<T: Send + 'static>(
     api: &Api,
     pager: &Pager,
     look: impl FnOnce(&HistoryReader) -> io::Result<T> + Send + 'static,

@@ -16,6 +16,7 @@ use std::time::Duration;
 use data_encoding::HEXLOWER;
 use serde::Serialize;
 use tallow_engine::business::{Action, Invoice, InvoiceState, Review};
+use tallow_engine::prices::{Hedge, Trade};
 use tallow_engine::{Activity, Credit, HistoryRow, News, Payment, Payout, PayoutState, Receipt};
 use tallow_journal::Entry;
 use tallow_money::{Name, Total};
@@ -67,6 +68,8 @@ pub enum Body {
     InvoiceVoided(Box<Invoice>),
     Review(Box<Review>),
     Remittance(Box<Review>),
+    Trade(Trade),
+    Hedge(Box<Hedge>),
     Payout(Payout),
     #[serde(untagged)]
     Notice(tallow_engine::Event),
@@ -205,6 +208,8 @@ impl Event {
             Activity::Credit(credit) => Body::Credit(credit),
             Activity::Reversal(credit) => Body::CreditReversed(credit),
             Activity::Fee(credit) => Body::Fee(credit),
+            Activity::Trade(trade) => Body::Trade(trade),
+            Activity::Hedge(hedge) => Body::Hedge(hedge),
             // Its payment or its review has the event.
             Activity::Return(_) => return Ok(None),
             Activity::Action(_) | Activity::Packets(..) => return Ok(None),

@@ -10,7 +10,7 @@ use tallow_server::statements::Transaction;
 
 use super::filter::Filter;
 use super::remote::Node;
-use super::{accounts, history, statement, views};
+use super::{accounts, desk, history, statement, views};
 use crate::output::{row, spinner, unless_reader_left};
 use crate::sum::Currency;
 
@@ -36,6 +36,8 @@ enum Book {
     Statement,
     /// The same for all accounts, oldest first
     Transactions,
+    /// A maker's trades, oldest first
+    Trades,
 }
 
 fn write<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> anyhow::Result<()> {
@@ -79,7 +81,7 @@ impl Export {
             Book::Lanes | Book::Accounts => filter.query().is_empty() && asset.is_none(),
             Book::History => asset.is_none(),
             Book::Statement => !filter.searches(),
-            Book::Transactions => !filter.searches() && asset.is_none(),
+            Book::Transactions | Book::Trades => !filter.searches() && asset.is_none(),
         };
         anyhow::ensure!(
             takes_options,
@@ -98,6 +100,11 @@ impl Export {
             Book::Transactions => {
                 header()?;
                 statement::of_all_accounts(node, &filter.period, lines).await
+            }
+            Book::Trades => {
+                write([desk::TRADE_HEADER.map(String::from)])?;
+                let print = |trades: &[_]| write(trades.iter().map(desk::trade_cells)).map(|()| true);
+                desk::read_trades(node, 0, &filter.period.query(), print).await
             }
             Book::Lanes => lanes(node).await,
             Book::Accounts => balances(node).await,

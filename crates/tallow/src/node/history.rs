@@ -232,6 +232,7 @@ pub fn cells(activity: &Activity) -> [String; 11] {
             tried = review.intended.map(|it| it.to_string()).unwrap_or_default();
             (Total::ZERO, review.method)
         }
+        Activity::Trade(_) | Activity::Hedge(_) => return Default::default(),
         Activity::Payout(payout) => {
             to = payout.to.map_or_else(|| "outside the hub".into(), |to| to.to_string());
             tried = payout.amount.to_string();

@@ -6,6 +6,7 @@ mod books;
 mod budget;
 mod capital;
 mod closing;
+mod desk;
 mod export;
 mod fees;
 mod filter;
@@ -113,7 +114,7 @@ pub enum NodeCommand {
     /// Show the makers' prices that the node has, and its own risk as a maker
     Prices(Remote),
     /// Let a maker that has reached a limit go on
-    Maker(Do<maker::MakerAction>),
+    Maker(Do<desk::DeskAction>),
     /// List the nodes of the mesh
     Nodes(Remote),
     /// Show or choose the nodes that may carry your payments. A list replaces the one in force

@@ -5,6 +5,7 @@ use crate::address::Address;
 use crate::business::{Action, Id, Invoice, PayeeDetails, Payer};
 use crate::history::{Activity, Credit, Payment, Payout, Receipt};
 use crate::origin::Origin;
+use crate::prices::{Hedge, Trade};
 use crate::statement::Booking;
 use crate::store::ClosedAccounts;
 use crate::store::HistoryRow;
@@ -21,6 +22,8 @@ layout!(enum Activity {
     8 => Packets(account: Name, method: Method),
     9 => Review(review: Box<Review>),
     10 => Return(credit: Credit),
+    20 => Trade(trade: Trade),
+    21 => Hedge(hedge: Box<Hedge>),
 });
 layout!(
     struct HistoryRow<'_> {

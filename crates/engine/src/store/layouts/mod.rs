@@ -7,6 +7,7 @@
 mod attempts;
 mod books;
 mod business;
+mod desk;
 mod flights;
 mod funding;
 mod handed;

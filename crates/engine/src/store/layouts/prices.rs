@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
-use crate::prices::{self, Cover, Fill, Holding, MakerSettings, Positions, Price};
+use crate::prices::{self, Cover, Fill, Holding, MakerSettings, Positions, Price, Spreads};
 
 scalars!(Price);
 
@@ -26,13 +26,14 @@ layout!(
 
 impl<'a> Stored<'a> for Positions {
     fn write(&self, out: &mut Vec<u8>) {
-        let Self { unit, loss, assets, traded_since, is_paused, unbanked, counted } = self;
+        let Self { unit, loss, assets, traded_since, is_paused, unbanked, counted, desk } = self;
         (*unit, *loss).write(out);
         assets.write(out);
         traded_since.write(out);
         is_paused.write(out);
         unbanked.write(out);
         counted.write(out);
+        desk.write(out);
     }
 
     fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -45,6 +46,9 @@ impl<'a> Stored<'a> for Positions {
         }
         if from.version >= 3 {
             (positions.unbanked, positions.counted) = Stored::read(from)?;
+        }
+        if from.version >= 4 {
+            positions.desk = Stored::read(from)?;
         }
         Ok(positions)
     }
@@ -77,5 +81,15 @@ layout!(
         follow: BTreeSet<NodeId>,
         band_ppm: Ppm,
         confirm_ms: u32,
+        #[since(4, BTreeMap::new())]
+        spreads: BTreeMap<Name, Spreads>,
+        #[since(4, MakerSettings::USUAL_LEAN)]
+        lean_ppm: Ppm,
+    }
+);
+layout!(
+    struct Spreads {
+        bid_ppm: Option<Ppm>,
+        ask_ppm: Option<Ppm>,
     }
 );

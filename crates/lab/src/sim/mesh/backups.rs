@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
+use tallow_engine::TradePage;
+use tallow_engine::prices::Trade;
 use tallow_journal::backup::{News, Snapshot, Stored};
 use tallow_journal::{Disk, FileId, Sizes};
-use tallow_wire::SecretKey;
+use tallow_wire::{SecretKey, WallTime};
 
 use super::Mesh;
 use crate::plan::{Instance, Process};
@@ -53,6 +56,20 @@ impl Mesh {
 
     pub fn finish_restore(&mut self, instance: Instance) {
         call!(self, instance, |process, _| process.finish_restore().ok());
+    }
+
+    /// Those after the first number and up to the second, as the API reads them. `None` unless the node is up.
+    pub fn trades(
+        &mut self,
+        node: usize,
+        numbers: (u64, u64),
+        period: Range<WallTime>,
+    ) -> Option<Vec<Trade>> {
+        let instance = Some(self.primary(Process::Node(node))).filter(|it| self.is_ready(it.process))?;
+        let page = call!(self, instance, |process, _| {
+            TradePage::read(|key| Ok(process.find(key)), numbers, period, usize::MAX)
+        })?;
+        Some(page.expect("the history holds what the node wrote").trades)
     }
 
     pub fn read_archive(&mut self, instance: Instance, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -9,6 +9,7 @@ mod bills;
 mod books;
 mod counter;
 mod crowds;
+mod dealing;
 mod desk;
 mod edge;
 mod faults;
@@ -42,11 +43,12 @@ pub type Counts = BTreeMap<&'static str, u64>;
 pub(super) type Script = (&'static str, fn(Stage) -> LocalBoxFuture<'static, anyhow::Result<()>>);
 
 /// They run side by side. A run leaves each out one time in four, since a busy one can hide what another would show.
-const SCRIPTS: [Script; 10] = [
+const SCRIPTS: [Script; 11] = [
     ("trading", |stage| Box::pin(trading::play(stage))),
     ("edge", |stage| Box::pin(edge::play(stage))),
     ("crowds", |stage| Box::pin(crowds::play(stage))),
     ("bills", |stage| Box::pin(bills::play(stage))),
+    ("dealing", |stage| Box::pin(dealing::play(stage))),
     ("keys", |stage| Box::pin(keys::play(stage))),
     ("settings", |stage| Box::pin(settings::play(stage))),
     ("status", |stage| Box::pin(status::play(stage))),
@@ -62,9 +64,10 @@ const ROLLBACKS: [Script; 2] = [
 ];
 
 /// They run one after another, once those have ended.
-pub(super) const AT_REST: [Script; 3] = [
+pub(super) const AT_REST: [Script; 4] = [
     ("limits", |stage| Box::pin(limits::play(stage))),
     ("books at rest", |stage| Box::pin(books::check(stage))),
+    ("trades at rest", |stage| Box::pin(dealing::check(stage))),
     ("status at rest", |stage| Box::pin(status::check(stage))),
 ];
 

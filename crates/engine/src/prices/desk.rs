@@ -1,0 +1,70 @@
+//! What a maker keeps beside its positions: its open trades, what its hedges have yet to move, and what it has made.
+
+use std::collections::BTreeMap;
+
+use tallow_money::{Name, Signed};
+
+use super::Prices;
+use super::price::Price;
+use super::risk::{Holding, Positions, value_of};
+use super::trades::Trades;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Desk {
+    pub trades: Option<Trades>,
+    /// What hedges have bought and has yet to be deposited. Below zero, it has yet to be withdrawn.
+    pub undelivered: BTreeMap<Name, i128>,
+    /// By the unit that the maker had at the time.
+    pub made: BTreeMap<Name, Made>,
+}
+
+/// Running totals, in one unit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Made {
+    /// All that valuing the positions has found: the other two, and the market's moves.
+    pub all: Signed,
+    pub spread: Signed,
+    pub hedging: Signed,
+}
+
+/// What a maker has made by some moment, and its prices then.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Valuation {
+    pub made: BTreeMap<Name, Made>,
+    /// All in one unit.
+    pub prices: BTreeMap<Name, Price>,
+}
+
+impl Desk {
+    /// Returns the part of a deposit or withdrawal that hedges have counted already.
+    pub(super) fn deliver(&mut self, asset: Name, change: i128) -> i128 {
+        let Some(awaited) = self.undelivered.get_mut(&asset) else { return 0 };
+        let delivered = change.clamp((*awaited).min(0), (*awaited).max(0));
+        *awaited -= delivered;
+        delivered
+    }
+}
+
+impl Positions {
+    pub(super) fn made(&mut self) -> Option<&mut Made> {
+        Some(self.desk.made.entry(self.unit?).or_default())
+    }
+}
+
+impl Prices {
+    /// The maker's unit, or the last that it had.
+    pub fn unit(&self) -> Option<Name> {
+        self.maker.risk.positions.unit
+    }
+
+    /// With what the next repricing would find if no price moved.
+    pub(crate) fn valuation(&self) -> Valuation {
+        let Positions { unit, assets, desk, .. } = &self.maker.risk.positions;
+        let Some(unit) = *unit else { return Valuation::default() };
+        let unvalued = |held: &Holding| Some(value_of(held.quantity, held.mark?) - held.value);
+        let mut made = desk.made.clone();
+        made.entry(unit).or_default().all += Signed(assets.values().filter_map(unvalued).sum());
+        let marks = assets.iter().filter_map(|(asset, held)| Some((*asset, held.mark?)));
+        Valuation { made, prices: marks.chain([(unit, Price::ONE)]).collect() }
+    }
+}

@@ -1,0 +1,82 @@
+use super::*;
+use crate::business::{Standing, Totals};
+use crate::prices::{Desk, Hedge, HedgeSide, Made, OpenTrade, Price, Rebalanced, Trade, Trades, Valuation};
+
+layout!(
+    struct Desk {
+        trades: Option<Trades>,
+        undelivered: BTreeMap<Name, i128>,
+        made: BTreeMap<Name, Made>,
+    }
+);
+layout!(
+    struct Trades {
+        listed: u64,
+        at: WallTime,
+        open: BTreeMap<(Method, Method), OpenTrade>,
+    }
+);
+layout!(
+    struct OpenTrade {
+        swaps: u64,
+        bought: Total,
+        sold: Total,
+        spread: Total,
+    }
+);
+layout!(
+    struct Made {
+        all: Signed,
+        spread: Signed,
+        hedging: Signed,
+    }
+);
+layout!(
+    struct Trade {
+        number: u64,
+        at: WallTime,
+        from: Method,
+        to: Method,
+        swaps: u64,
+        bought: Total,
+        sold: Total,
+        spread: Total,
+    }
+);
+layout!(
+    struct Hedge {
+        key: String,
+        at: WallTime,
+        side: HedgeSide,
+        amount: Total,
+        asset: Name,
+        price: Price,
+        against: Name,
+        total: Total,
+        settled: bool,
+        gain: Signed,
+        unit: Name,
+    }
+);
+layout!(enum HedgeSide { 0 => Buy, 1 => Sell });
+layout!(
+    struct Rebalanced {
+        banked: i128,
+        worked_off: i128,
+        #[since(4, 0)]
+        delivered: i128,
+    }
+);
+layout!(
+    struct Standing {
+        earnings: Totals,
+        #[since(4, Valuation::default())]
+        valuation: Valuation,
+    }
+);
+layout!(
+    struct Valuation {
+        made: BTreeMap<Name, Made>,
+        prices: BTreeMap<Name, Price>,
+    }
+);

@@ -1,0 +1,52 @@
+// A maker's desk in the console.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  assertFits,
+  assertStaysText,
+  confirm,
+  HOSTILE,
+  open,
+  PHONE,
+  press,
+  screenshot,
+  setUpCorridor,
+  shown,
+} from "./support.js";
+
+const { browser, west, maker, amina, bruno } = await setUpCorridor();
+
+/** @param {import("node:test").TestContext} t @param {string} name Of the page. */
+async function pageOf(t, node, name) {
+  const page = await open(t, browser, `${node.url}/console/#token=${node.token}`);
+  await page.getByRole("link", { name }).click();
+  return page;
+}
+
+/** @param {import("playwright-core").Page} page @param {Record<string, string>} values @param {string} verb */
+async function answer(page, values, verb) {
+  for (const [name, value] of Object.entries(values)) await page.locator(`dialog [name=${name}]`).fill(value);
+  await confirm(page, verb);
+}
+
+test("a dealer sees a trade and its profit, and records a hedge", async (t) => {
+  await shown(await pageOf(t, west, "Desk"), "#profit", "not a maker");
+  const page = await pageOf(t, maker, "Desk");
+  await shown(page, "#dealing", "Latest trades");
+  await amina.call("POST", "/payments", { key: "rent", to: bruno.address, amount: "400" });
+  await shown(page, "#dealing tr", /399\.96 USD49,945\.01 KES124\.875/);
+  await shown(page, "#profit", /Spread0\.400/);
+
+  await press(page, "Record a purchase of KES");
+  await answer(page, { amount: "40000", price: "125.125", key: HOSTILE }, "Record");
+  await shown(page, "dialog", "Nothing was changed: one KES is worth about 0.008 USD");
+  await answer(page, { price: "0.00801" }, "Record");
+  await shown(page, "#dealing tr", /Bought 40,000\.00 KES0\.00801 USD−0\.40 USD/);
+  await assertStaysText(page, "#dealing");
+  await shown(page, "#dealing tr", /^KES0%−10,068\.\d\d12,500,000\.0040,000\.00/);
+  assert.equal((await maker.call("GET", "/v1/maker/profit")).hedging, "-0.40");
+  await screenshot(page, "desk");
+  await page.setViewportSize(PHONE.viewport);
+  await assertFits(page, "the desk");
+});
