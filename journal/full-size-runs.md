@@ -29,3 +29,21 @@ All four miss. 0873548 once took 140 s to start 10,000 nodes, and once carried t
   The cost of light nodes and their standbys must fall before any fault can be studied at this size.
 - The failed audit showed books one payment behind their witnesses. The drill read books after 30 s whether or not money still moved.
   `scale/drill-audits-moving-money` gives the same violations, and the drill now stops payments first. That run's records were not kept, so the match is by kind.
+
+### The peak, in turn with 0873548
+
+Three runs each of 20 s, `release` builds, on a third set of machines that lacks AVX-512. The machines were given back before one had handed over its records, so these count 31 of 32 and have no CPU figure.
+
+| Build | Delivered, % | p50, ms | p99, s |
+|---|---|---|---|
+| 0873548 | 99.39, 99.93, 100.00 | 130, 108, 124 | 23, 19, 14 |
+| fca0f0de | 99.92, 99.91, 99.89 | 108, 99, 94 | 23, 22, 17 |
+
+So the machines were most of it, though the p99 is no better. In the last run, 141,865 of the 143,470 bad payments were the busiest sender's, which orders 8,800 a second. Most machines were 30% idle.
+
+### The bad hour at a fifth of its rate
+
+On those machines fca0f0de was ready in 137 s, and had 93,070 bad payments in a million, 363 needless takeovers and 1,581 swaps of a mirror. A fifth of the CPU was idle. **The first guess, CPU, was only half right:**
+with no payments at all, a machine sent 55,000 TCP segments a second and received 45,000, and its virtual network was as busy as under load. Idle processes took 1.6 of its 8 cores.
+
+The audit, which lacked one machine, reported 107 violations at about a dozen nodes. Their standbys probably served from that machine, so that half of each witness is missing.
