@@ -4,7 +4,7 @@ use std::hash::Hasher;
 
 use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
 use serde::{Deserialize, Serialize};
-use tallow_engine::frame::{Bundle, Proof};
+use tallow_engine::frame::{Bundle, Proof, Timing};
 use tallow_engine::{LONGEST_EXPIRY, MARGIN};
 use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{NodeId, Time, sha256};
@@ -17,8 +17,21 @@ pub enum Arrival {
     Open(Received),
     /// A crash may undo the Reject, if the bundle had gone further.
     Rejected(Received),
-    /// It is in the lane's tally, and the node may send its Fulfill again.
-    Fulfilled,
+    /// It is in the lane's tally, and the node may send its Fulfill again. A hostile peer can have that forgotten and
+    /// send the bundle anew, which then has a flight of its own.
+    Fulfilled {
+        repeat: Option<Key>,
+    },
+}
+
+impl Arrival {
+    /// The one that ends when the peer says that it no longer waits for this id.
+    pub fn flight(&self) -> Option<Key> {
+        match *self {
+            Self::Open(received) | Self::Rejected(received) => received.flight,
+            Self::Fulfilled { repeat } => repeat,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,12 +71,41 @@ pub struct Waiting {
     /// The last that had been ordered when it came. It may wait for the disk while later bundles leave.
     pub fee: Ppm,
     pub deadline: Time,
+    pub is_early: bool,
+}
+
+/// What holds for all the bundles that have shared a trail. A forward may have been made from any of them.
+#[derive(Clone, Copy)]
+pub struct Likeness {
+    /// If all came on one.
+    pub lane: Option<usize>,
+    pub least: Amount,
+    /// Its source may end such a flight at any time.
+    pub has_early: bool,
+    until: Time,
+}
+
+impl Likeness {
+    fn of(&Waiting { source, is_early, deadline, .. }: &Waiting) -> Self {
+        Self { lane: Some(source.lane), least: source.value, has_early: is_early, until: deadline }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            lane: self.lane.filter(|_| self.lane == other.lane),
+            least: self.least.min(other.least),
+            has_early: self.has_early || other.has_early,
+            until: self.until.max(other.until),
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Arrivals {
     /// In the order in which they came. A forward never outlives the run that took it in.
     waiting: FxHashMap<Trail, Vec<Waiting>>,
+    /// It outlasts them: once a forward has taken the wrong one, the only one that seems to wait may be wrong too.
+    likenesses: FxHashMap<Trail, Likeness>,
     /// What the pages of each peer's `Open` have named so far.
     named: FxHashSet<Key>,
     /// Unknown ids that a peer has asked about, and when.
@@ -122,17 +164,25 @@ impl Arrivals {
             hops_after: rest.len(),
         });
         if let Some(trail) = trail {
-            self.waiting.entry(trail).or_default().push(Waiting {
+            let alike = self.waiting.entry(trail).or_default();
+            alike.push(Waiting {
                 source,
                 had_stale_prices: is_stale,
                 fee,
                 deadline: bundle.deadline.min(at + LONGEST_EXPIRY + MARGIN),
+                is_early: bundle.timing == Timing::Early,
             });
+            if let [earlier @ .., new] = &alike[..]
+                && let Some(known) =
+                    self.likenesses.get(&trail).copied().or(earlier.first().map(Likeness::of))
+            {
+                self.likenesses.insert(trail, known.and(Likeness::of(new)));
+            }
         }
         // A node forgets old Fulfills, so it may be paid again for a bundle that it has had before.
         record.tally_mut(lane).unanswered += value;
         let received = match record.arrival(&key) {
-            Some(Arrival::Fulfilled) => return,
+            Some(Arrival::Fulfilled { .. }) => return,
             Some(Arrival::Open(first)) => {
                 Received { least: first.least.min(value), most: first.most.max(value), ..first }
             }
@@ -154,21 +204,25 @@ impl Arrivals {
     pub fn take<R: Ord>(&mut self, trail: Trail, misfit: impl Fn(&Waiting) -> R) -> Option<Waiting> {
         let alike = self.waiting.get_mut(&trail)?;
         let (place, _) = alike.iter().enumerate().min_by_key(|(_, it)| misfit(it))?;
-        if alike.len() > 1 {
-            alike.iter_mut().for_each(|it| it.source.is_certain = false);
-        }
-        let taken = alike.remove(place);
+        let mut taken = alike.remove(place);
+        taken.source.is_certain = !self.likenesses.contains_key(&trail);
         if alike.is_empty() {
             self.waiting.remove(&trail);
         }
         Some(taken)
     }
 
+    pub fn likeness(&self, trail: &Trail) -> Option<Likeness> {
+        self.likenesses.get(trail).copied()
+    }
+
     pub fn tie(source: Source, flight: Key, record: &mut Record) {
-        if let Some(Arrival::Open(received)) = record.arrival(&source.key) {
-            record
-                .set_arrival(source.key, Some(Arrival::Open(Received { flight: Some(flight), ..received })));
-        }
+        let tied = match record.arrival(&source.key) {
+            Some(Arrival::Open(received)) => Arrival::Open(Received { flight: Some(flight), ..received }),
+            Some(Arrival::Fulfilled { .. }) => Arrival::Fulfilled { repeat: Some(flight) },
+            _ => return,
+        };
+        record.set_arrival(source.key, Some(tied));
     }
 
     /// Gives the bundle the first time that the node fulfils it.
@@ -179,7 +233,7 @@ impl Arrivals {
         proofs: &[Proof<'_>],
         record: &mut Record,
     ) -> Option<Received> {
-        let before = record.set_arrival(key, Some(Arrival::Fulfilled))?;
+        let before = record.set_arrival(key, Some(Arrival::Fulfilled { repeat: None }))?;
         let Arrival::Open(received) = before else { return None };
         (Conditions::met_by(proofs) == received.conditions).then(|| {
             // If copies of the bundle differed, the Fulfill says which of them the node counted.
@@ -215,15 +269,11 @@ impl Arrivals {
             return None;
         };
         self.named.insert(key);
-        match arrival {
-            Arrival::Fulfilled => None,
-            Arrival::Open(received) => received.flight,
-            Arrival::Rejected(received) => {
-                record.tally_mut(received.lane).unanswered += received.least;
-                record.set_arrival(key, Some(Arrival::Open(received)));
-                received.flight
-            }
+        if let Arrival::Rejected(received) = arrival {
+            record.tally_mut(received.lane).unanswered += received.least;
+            record.set_arrival(key, Some(Arrival::Open(received)));
         }
+        arrival.flight()
     }
 
     /// A restart brings some forgotten Fulfills back, for which only a hostile peer would ask.
@@ -249,6 +299,7 @@ impl Arrivals {
     /// Stops following those that came by `before`, unless their flights go on. They stay in the tallies.
     pub fn sweep(&mut self, before: Time, record: &mut Record) {
         self.strays.retain(|_, at| *at >= before);
+        self.likenesses.retain(|_, it| it.until >= before);
         self.waiting.retain(|_, alike| {
             alike.retain(|it| it.deadline >= before);
             !alike.is_empty()
@@ -257,7 +308,7 @@ impl Arrivals {
             Arrival::Open(it) | Arrival::Rejected(it) => {
                 it.at < before && it.flight.is_none_or(|flight| record.flight(&flight).is_none())
             }
-            Arrival::Fulfilled => false,
+            Arrival::Fulfilled { .. } => false,
         };
         for (key, _) in Vec::from_iter(record.arrivals().filter(|(_, it)| is_over(it))) {
             record.set_arrival(key, None);

@@ -8,7 +8,7 @@ use tallow_engine::frame::{Bundle, BundleId, Proof, Timing, Wait};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Now, Time};
 
-use super::arrivals::{Arrival, Arrivals, Conditions, Trail, Waiting};
+use super::arrivals::{Arrival, Arrivals, Conditions, Likeness, Trail, Waiting};
 use super::clock::Expiry;
 use super::flights::{Books, Flight, Flights, GRACE, Source, Stage};
 use super::lane::Lane;
@@ -72,7 +72,7 @@ impl Bundles {
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         if let Some(value) = money_in(bundle) {
             let (source, is_stale) =
-                (Source { key, lane, value, is_certain: true }, self.prices.is_stale(now));
+                (Source { key, lane, value, least: value, is_certain: true }, self.prices.is_stale(now));
             let fee = *fees(&self.record, &self.first_fee).last().expect("there is always one");
             self.arrivals.receive(now, source, bundle, (is_stale, fee), &mut self.record);
             self.unmarked
@@ -94,7 +94,8 @@ impl Bundles {
         // One whose Reject a broken link has swallowed still seems to wait. It is older than its like.
         let misfit =
             |it: &Waiting| (is_wrong(it), it.deadline + GRACE < expiry.earliest + MARGIN, is_swap(it.source));
-        let waiting = arrivals.take(Trail::of_forward(bundle, lanes[lane].peer.node_id()), misfit);
+        let trail = Trail::of_forward(bundle, lanes[lane].peer.node_id());
+        let (waiting, likeness) = (arrivals.take(trail, misfit), arrivals.likeness(&trail));
         match waiting.map(|it| (is_swap(it.source), it.had_stale_prices, fee_kept(&it))) {
             Some((true, true, _)) => record.count_prices(|tally| tally.stale_swaps += 1),
             Some((false, _, None)) => record.tally_mut(lane).wrong_fee += 1,
@@ -102,11 +103,22 @@ impl Bundles {
             Some((false, _, Some(newer @ 1..))) => record.set_fees(record.fees()[newer..].to_vec()),
             _ => {}
         }
-        let source = waiting.map(|it| it.source);
+        let source = waiting.map(|Waiting { source, .. }| match likeness {
+            None => source,
+            Some(Likeness { lane: None, .. }) => Source { least: Amount::ZERO, ..source },
+            Some(Likeness { least, .. }) => {
+                Source { least: if is_swap(source) { least } else { least.max(value) }, ..source }
+            }
+        });
         source.into_iter().for_each(|source| Arrivals::tie(source, key, record));
         let is_early = bundle.timing == Timing::Early;
         self.vouch_for(source.filter(|_| !is_early));
         let (conditions, life) = (Conditions::of(bundle), expiry.earliest.since(now));
+        let expiry = if is_early && likeness.is_some_and(|it| it.has_early) {
+            Expiry { earliest: now, ..expiry }
+        } else {
+            expiry
+        };
         let (stage, is_heard, is_forgotten) = (Stage::Flying, false, false);
         let flight = Flight {
             lane,
@@ -146,9 +158,9 @@ impl Bundles {
 
     pub fn hear_mark(&mut self, now: Time, key: Key, deadline: Time) {
         if !self.unmarked.remove(&key)
-            && let Some(Arrival::Open(received)) = self.record.arrival(&key)
+            && let Some(arrival) = self.record.arrival(&key)
         {
-            self.wait(now, received.flight.filter(|it| self.flights.is_revived(it)), Wait::Until(deadline));
+            self.wait(now, arrival.flight().filter(|it| self.flights.is_revived(it)), Wait::Until(deadline));
         }
     }
 
@@ -225,9 +237,7 @@ impl Bundles {
         for (key, arrival) in self.arrivals.unnamed(peer, &self.record) {
             self.unmarked.remove(&key);
             self.hear_forget(key, is_honest);
-            if let Arrival::Open(received) = arrival {
-                self.wait(now, received.flight, Wait::Overdue);
-            }
+            self.wait(now, arrival.flight(), Wait::Overdue);
         }
     }
 
@@ -299,29 +309,30 @@ mod tests {
             relay
         }
 
-        /// Under an id that says nothing of the first, and with 5 s to live.
-        fn forward(&mut self, second: u64, id: u64, taken: u64, given: u64) {
-            let Lane { peer, method, .. } = self.0.lanes[1];
-            let bundle = |amount, route| Bundle {
+        fn bundle(&self, amount: u64, route: Vec<Hop>) -> Bundle<'static> {
+            Bundle {
                 id: BundleId(0),
                 deadline: Time(0),
                 timing: Timing::Durable,
                 handover: Handover::Repeatable,
-                method,
+                method: self.0.lanes[1].method,
                 route,
                 destination: "",
                 parts: vec![Part { amount: Amount(amount), condition: sha256(&PREIMAGE), data: &[] }],
-            };
-            let (now, until) = (at(second).time, at(second + 5).time);
+            }
+        }
+
+        fn receive(&mut self, second: u64, id: u64, taken: u64) {
+            let Lane { peer, method, .. } = self.0.lanes[1];
             let route = vec![Hop { node: peer.node_id(), method, least: Amount::ZERO }];
-            self.0.receive(now, key(0, id), 0, &bundle(taken, route));
-            self.0.send(
-                now,
-                key(1, !id),
-                1,
-                &bundle(given, vec![]),
-                Expiry { earliest: until, latest: until },
-            );
+            self.0.receive(at(second).time, key(0, id), 0, &self.bundle(taken, route));
+        }
+
+        /// Under an id that says nothing of the first, and with 5 s to live.
+        fn forward(&mut self, second: u64, id: u64, taken: u64, given: u64) {
+            self.receive(second, id, taken);
+            let (until, bundle) = (at(second + 5).time, self.bundle(given, vec![]));
+            self.0.send(at(second).time, key(1, !id), 1, &bundle, Expiry { earliest: until, latest: until });
         }
 
         fn crash(&mut self, second: u64) {
@@ -369,6 +380,32 @@ mod tests {
             relay.0.hear_last_page(at(2).time, 0, true);
             relay.forward(3, 2, 1, 1);
             assert_eq!([0, 1].map(|lane| relay.tally(lane).over_cap), [over_cap; 2]);
+        }
+    }
+
+    #[test]
+    fn a_fulfilled_bundle_that_is_sent_anew_frees_its_room_once_its_source_stops_waiting() {
+        for (waits, over_cap) in [(true, 1), (false, 0)] {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.forward(1, 1, CAP, CAP);
+            relay.0.hear_fulfill(at(1), key(1, !1), &PROOFS, false);
+            relay.0.fulfil(at(1).time, key(0, 1), Amount(CAP), &PROOFS);
+            relay.0.hear_forget(key(0, 1), false);
+            relay.forward(2, 1, CAP, CAP);
+            let wait = if waits { Wait::Until(at(9).time) } else { Wait::Overdue };
+            relay.0.hear_open(at(2).time, 0, &[(BundleId(1), wait)]);
+            relay.forward(3, 2, 1, 1);
+            assert_eq!([0, 1].map(|lane| relay.tally(lane).over_cap), [over_cap; 2]);
+        }
+    }
+
+    #[test]
+    fn a_forward_that_may_be_of_any_of_several_bundles_takes_the_room_of_the_least() {
+        for (second, over_cap) in [(CAP / 2, 0), (CAP / 2 + 1, 1)] {
+            let mut relay = Relay::new(["USD@hub", "EUR@hub"]);
+            relay.receive(1, 1, CAP);
+            (2..4).for_each(|id| relay.forward(1, id, second, 1));
+            assert_eq!(relay.tally(0).over_cap, over_cap);
         }
     }
 

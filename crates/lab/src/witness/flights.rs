@@ -54,7 +54,9 @@ pub struct Source {
     pub key: Key,
     pub lane: usize,
     pub value: Amount,
-    /// No other bundle that waited looked like it. Otherwise its answer may be that of another flight.
+    /// What it surely takes of that lane's cap, whichever bundle it really is.
+    pub least: Amount,
+    /// No other bundle has looked like it. Otherwise its answer may be that of another flight.
     pub is_certain: bool,
 }
 
@@ -115,7 +117,7 @@ impl Books<'_> {
         match flight.stage {
             Stage::Flying => {
                 step(&mut self.lanes[flight.lane].flying_out, flight.value);
-                flight.source.into_iter().for_each(|it| step(&mut self.lanes[it.lane].flying_in, it.value));
+                flight.source.into_iter().for_each(|it| step(&mut self.lanes[it.lane].flying_in, it.least));
             }
             Stage::Overdue => step(&mut self.lanes[flight.lane].overdue, flight.value),
             _ => {}
@@ -186,6 +188,9 @@ impl Flights {
         books.lanes.iter_mut().for_each(Lane::empty);
         for (key, mut flight) in Vec::from_iter(books.record.flights()) {
             flight.expiry = match flight.source {
+                Some(Source { is_certain: false, .. }) => {
+                    Expiry { earliest: now.time, latest: now.time + LONGEST_EXPIRY + LONGEST_EXPIRY }
+                }
                 Some(_) => Expiry {
                     earliest: now.time + LONGEST_EXPIRY - FARTHEST_MIRROR,
                     latest: now.time + LONGEST_EXPIRY + LONGEST_EXPIRY,
@@ -219,7 +224,11 @@ impl Flights {
             lane.funded.is_some_and(|funded| tally.acknowledged + lane.flying_out + overdue > funded);
         let is_over_cap_in = flight.source.is_some_and(|source| books.lanes[source.lane].is_over_cap_in());
         if over_credit || lane.is_over_cap() || is_over_cap_in {
-            tracing::debug!(?key, ?flight, "a flight left without room");
+            let shares_lane = |it: &Flight| {
+                it.lane == flight.lane || it.source.zip(flight.source).is_some_and(|(a, b)| a.lane == b.lane)
+            };
+            let beside = || books.record.flights().filter(|(_, it)| it.is_unanswered() && shares_lane(it));
+            tracing::debug!(?key, over_credit, is_over_cap_in, flights = ?Vec::from_iter(beside()), "a flight left without room");
         }
         let tally = books.record.tally_mut(flight.lane);
         tally.over_credit += u32::from(over_credit);

@@ -21,7 +21,7 @@ use super::flights::Flight;
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
 const SLACK_BYTES: usize = 256 * 1024;
 
@@ -338,7 +338,7 @@ mod tests {
         record.keep_in(path.clone()).unwrap();
         for id in 1..=50_000 {
             record.set_arrival(key(id - 1), None);
-            record.set_arrival(key(id), Some(Arrival::Fulfilled));
+            record.set_arrival(key(id), Some(Arrival::Fulfilled { repeat: None }));
             record.tally_mut(1).answered += Total(1);
             record.write().unwrap();
         }
@@ -349,6 +349,6 @@ mod tests {
         let mut read = Record::new(2);
         read.load(&path).unwrap();
         assert_eq!(read.tally(1).answered, Total(50_000));
-        assert_eq!(read.arrivals, FxHashMap::from_iter([(key(50_000), Arrival::Fulfilled)]));
+        assert_eq!(read.arrivals, FxHashMap::from_iter([(key(50_000), Arrival::Fulfilled { repeat: None })]));
     }
 }
