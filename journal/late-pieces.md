@@ -27,12 +27,12 @@ A short deadline turns every restart and takeover into the relay's loss, which f
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| Who pays for the second Fulfill | The account, which must have had the money | The node: a customer who is its own receiver would drain it |
-| How often | Once for a receiver, which is then journalled. One payment risks its amount, and all together no more than the node's caps | Only receivers with a record: a light sender has a record of nearly none |
+| Who pays for the second Fulfill | The node, which chose to send the copy | The account. That was built first, and [broke the promise](bugs/receiver-takes-both-copies.md) that a payment costs at most its amount |
+| How much | One limit for each asset over the node's life, less the copies under way. By default it is the largest cap, which is what one dead peer can hold up | Once for each receiver: keys are free. Only receivers with a record: a light sender has a record of nearly none. The budget of firm quotes: most nodes have none, and a thief could stop the quotes. The first lane's bound: a thief could close an honest lane |
 | The first flight | Stays open, under a claim | Making it overdue needs no new state. But each slow and honest delivery would then be a loss on the lane, and `Open` would tell a restarted relay to give up its own flight |
 | Its timely Fulfill | The node pays, and recovers it by the rules for late Fulfills | Debiting the account would need a refund where it has paid on the receiver's word |
 
-A dishonest receiving operator can so take up to twice an honest customer's payment, once from each sending node. Firm quotes promise a cost, so they get no copies, and still wait 5 s.
+A customer who is its own receiver can take the whole limit, after which late pieces wait for their deadlines. Firm quotes promise a cost, so they get no copies, and still wait 5 s.
 
 ## Wrong guesses
 

@@ -9,6 +9,7 @@ use utoipa::openapi::{RefOr, Schema};
 pub(crate) const PAST_COVER: &str =
     "the price or the relays' fees have moved past what the firm quote covers";
 pub(crate) const TAKES_NO_PAYEE: &str = "the receiver's release takes no details of a payee";
+pub(crate) const OVERTAKEN: &str = "the route was late, so another was tried";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use crate::address::Address;
 use crate::business::{Action, Id, Invoice, Review};
 use crate::business::{PayeeDetails, Payer, PaymentStatus};
 pub(crate) use crate::failure::Failure;
-use crate::failure::LoggedAttempt;
+use crate::failure::{LoggedAttempt, OVERTAKEN};
 use crate::order::Order;
 use crate::origin::Origin;
 use crate::prices::{Hedge, Trade};
@@ -102,6 +102,9 @@ pub struct Payment {
     /// Present once an atomic payment has fallen short, or money has come back.
     #[serde(rename = "return", default, skip_serializing_if = "Option::is_none")]
     pub returned: Option<Box<Returned>>,
+    /// What the receiver's node took beyond `sent`, by fulfilling both copies of a late piece. The operator bears it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub taken_twice: Option<Box<Total>>,
 }
 
 /// How far a payment has come back. All but `reached` are in the method that it was paid from.
@@ -125,11 +128,17 @@ pub enum News {
     /// Money has come back to its account.
     Returned,
     Status,
+    TakenTwice,
 }
 
 impl Payment {
     pub fn met_refusal(&self) -> bool {
         self.attempt_log.iter().any(|attempt| attempt.code.is_some())
+    }
+
+    /// Whether its log shows a second copy of a late piece.
+    pub fn was_copied(&self) -> bool {
+        self.attempt_log.iter().any(|attempt| attempt.refused_by.is_none() && attempt.message == OVERTAKEN)
     }
 
     /// The method or asset of `minimum` and `delivered`, for people. Empty until an outside receiver has said.

@@ -57,7 +57,7 @@ pub use settings::{
     Settings, Webhook, name_entries,
 };
 pub use store::{HistoryRow, TradePage};
-pub use switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
+pub use switch::{CopyLimit, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{
     AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, PayoutView, PayoutWait,
     PeerView, Status, Traffic,

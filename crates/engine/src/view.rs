@@ -62,6 +62,9 @@ pub struct Status {
     /// The limits that have held traffic back in the last seconds.
     #[serde(default)]
     pub binding_limits: Vec<crate::books::BindingLimit>,
+    /// The assets in which second copies have cost anything, or may.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copy_limits: Vec<crate::switch::CopyLimit>,
 }
 
 /// This node's own money in one method, as the hub last reported it. What it has put into holds is in the lanes.

@@ -78,6 +78,7 @@ impl Node {
             feed_stalled: self.prices.is_feed_stalled(cx.now),
             maker_stops: self.prices.stops(),
             binding_limits: self.binding_limits(cx.now.time),
+            copy_limits: self.switch.claims.copies.view(&self.settings),
         }
     }
 

@@ -10,6 +10,7 @@ use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Payments;
+use super::overtake::tell_taken_twice;
 use super::sending::Sending;
 use super::{PreparedOrder, Progress, StreamDetails};
 use crate::accounts::Free;
@@ -343,7 +344,7 @@ impl Payments {
             let spent = sending.progress.payment.sent + host.switch.claims.of(&key).total();
             self.end_try_of_return(cx, host, recall.id, (state, spent));
         }
-        host.switch.end_claim(cx, &mut host.parts, key);
+        let twice = host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let cover = sending.progress.settle_price(cx, host, state);
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         payment.ended_at = Some(cx.now.wall.max(payment.at));
@@ -381,6 +382,7 @@ impl Payments {
         // The operator may have ended it before its closing.
         let receipt = payment.id.filter(|_| is_to_home && state == PaymentState::Partial);
         self.publish(cx, host, key, (payment, true), sending.waiters);
+        tell_taken_twice(cx, key, twice);
         if let Some(id) = receipt {
             host.close_receipt(cx, id);
         }

@@ -1,7 +1,7 @@
 //! A second copy of a payment's late pieces, on another route. See `journal/late-pieces.md`.
 //!
-//! An honest receiver takes only one of the two. A dishonest one can fulfil both, so the account must have the money for
-//! both, and pays for both. Such a receiver gets no copy again, and no payment risks more than its amount.
+//! An honest receiver takes only one of the two. A dishonest one can fulfil both. The node chose to send the copy, so it
+//! bears that, up to its operator's limit. Such a receiver gets no copy again.
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
@@ -13,7 +13,9 @@ use super::admission::RETRY_COST;
 use super::host::Host;
 use super::plan::{Flight, Plan, Shipment, Stuck};
 use super::sending::Sending;
+use crate::failure::OVERTAKEN;
 use crate::frame::Rejection;
+use crate::history::{Activity, News};
 use crate::routes::{Path, Trip, Want};
 
 impl Sending {
@@ -32,9 +34,20 @@ impl Sending {
             && (order.firm_quote().is_none() && progress.recall.is_none() && !order.is_way_back())
             && !(self.met_busy || self.is_closing(now) || host.parts.is_draining)
             && !host.parts.routes.is_crowded(now)
-            && !host.switch.claims.takes_both(progress.exit().0)
             && self.unsettled.total() + self.in_flight() <= progress.principal()
             && self.in_flight() <= host.parts.accounts.available(order.account, order.from)
+            && host.switch.claims.copies.allows(host.parts.settings, progress.exit().0, order.from.asset(), self.in_flight())
+    }
+}
+
+/// Writes the row of a payment that has ended once more, if its receiver has taken any `amount` twice.
+pub(super) fn tell_taken_twice(cx: &mut Context<'_>, key: EntryKey, amount: Total) {
+    if amount > Total::ZERO
+        && let Some(Activity::Sent(mut payment)) = Activity::find(cx, &key)
+    {
+        **payment.taken_twice.get_or_insert_default() += amount;
+        payment.news = News::TakenTwice;
+        Activity::Sent(payment).archive(cx, key);
     }
 }
 
@@ -93,7 +106,7 @@ impl Payments {
             return;
         }
         let mut sending = self.sending.remove(&key).expect("it was just found");
-        let late = Rejection::new(Code::R00_TRANSFER_TIMED_OUT, "the route was late, so another was tried");
+        let late = Rejection::new(Code::R00_TRANSFER_TIMED_OUT, OVERTAKEN);
         let setbacks = sending.setbacks;
         for attempt in std::mem::take(&mut sending.progress.attempts) {
             let Some(Flight { id, plan: Some(plan), .. }) = sending.land(attempt.number) else {

@@ -62,6 +62,7 @@ impl Progress {
             cancelled: false,
             news: News::Ended,
             covered: false,
+            taken_twice: None,
             returned: None,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);

@@ -9,6 +9,7 @@ use tallow_money::{Amount, Total};
 
 use super::Payments;
 use super::host::Host;
+use super::overtake::tell_taken_twice;
 use super::sending::Sending;
 use crate::frame::Rejection;
 use crate::history::PaymentState;
@@ -73,7 +74,10 @@ impl Payments {
                     sending.hold(host);
                     self.wake(cx.now.time, key);
                 }
-                None => host.switch.end_claim(cx, &mut host.parts, key),
+                None => {
+                    let twice = host.switch.claims.hand_over(cx, host.parts.accounts, key);
+                    tell_taken_twice(cx, key, twice);
+                }
             }
         }
     }

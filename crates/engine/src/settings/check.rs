@@ -79,6 +79,9 @@ impl Settings {
             Change::Dust(assets) if assets.len() > MAX_LISTED => {
                 Err(format!("set the dust of at most {MAX_LISTED} assets"))
             }
+            Change::CopyLimits(limits) if limits.len() > MAX_LISTED => {
+                Err(format!("set the copy limits of at most {MAX_LISTED} assets"))
+            }
             Change::Capital(method, Some(_)) if !self.hubs.contains_key(&method.hub()) => {
                 Err(format!("the capital of {method}: there is no hub named {}", method.hub()))
             }

@@ -24,6 +24,7 @@ pub(crate) enum Place {
     Capital(Method),
     Webhook(Name),
     Relays,
+    CopyLimits,
 }
 
 impl Change {
@@ -40,6 +41,7 @@ impl Change {
             Self::Subscribe(_) => Place::Subscribe,
             Self::TrustedMakers(_) => Place::TrustedMakers,
             Self::Dust(_) => Place::Dust,
+            Self::CopyLimits(_) => Place::CopyLimits,
             Self::Relays(_) => Place::Relays,
             Self::Capital(method, _) => Place::Capital(method),
             Self::Webhook(name, _) => Place::Webhook(name),
@@ -86,6 +88,7 @@ impl Settings {
             Place::Subscribe => Change::Subscribe(self.subscribe.clone()),
             Place::TrustedMakers => Change::TrustedMakers(self.trusted_makers.clone()),
             Place::Dust => Change::Dust(self.dust.clone()),
+            Place::CopyLimits => Change::CopyLimits(self.copy_limits.clone()),
             Place::Relays => Change::Relays(self.relays.clone()),
             Place::Capital(method) => Change::Capital(method, self.capital.get(&method).copied()),
             Place::Webhook(name) => Change::Webhook(name, self.webhooks.get(&name).cloned()),
@@ -96,7 +99,7 @@ impl Settings {
     fn places(&self) -> impl Iterator<Item = Place> {
         [Place::Fee, Place::QuoteBand, Place::Maker, Place::Subscribe, Place::TrustedMakers, Place::Dust]
             .into_iter()
-            .chain([Place::Relays])
+            .chain([Place::Relays, Place::CopyLimits])
             .chain(self.hubs.keys().copied().map(Place::Hub))
             .chain(self.peers.iter().flat_map(|(name, peer)| peer.places(*name)))
             .chain(self.routes.keys().cloned().map(Place::Route))

@@ -46,6 +46,10 @@ pub struct Settings {
     pub trusted_makers: BTreeSet<NodeId>,
     /// By asset: payments of less than this are received only at a limited rate. Any other asset has 0.001.
     pub dust: BTreeMap<Name, Amount>,
+    /// By asset: the most that receivers can ever take of the node's own money, by fulfilling both copies of late pieces.
+    /// Any other asset has the largest `cap` of its lanes.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub copy_limits: BTreeMap<Name, Total>,
     /// The most that is prepaid in a method over all its lanes, and so the most that all peers together can take.
     /// A method without one funds every lane to its hold limit.
     pub capital: BTreeMap<Method, Total>,
@@ -174,6 +178,7 @@ pub enum Change {
     Capital(Method, Option<Total>),
     Webhook(Name, Option<Webhook>),
     Relays(Relays),
+    CopyLimits(BTreeMap<Name, Total>),
 }
 
 impl Change {
@@ -191,6 +196,7 @@ impl Change {
             Self::Subscribe(_) => vec!["subscribe"],
             Self::TrustedMakers(_) => vec!["trusted_makers"],
             Self::Dust(_) => vec!["dust"],
+            Self::CopyLimits(_) => vec!["copy_limits"],
             Self::Relays(_) => vec!["relays"],
             Self::Capital(method, _) => vec!["capital", method.as_str()],
             Self::Webhook(name, _) => vec!["webhooks", name.as_str()],
@@ -215,6 +221,7 @@ impl Default for Settings {
             subscribe: BTreeSet::new(),
             trusted_makers: BTreeSet::new(),
             dust: BTreeMap::new(),
+            copy_limits: BTreeMap::new(),
             relays: Relays::default(),
             capital: BTreeMap::new(),
             webhooks: BTreeMap::new(),
@@ -298,6 +305,12 @@ impl Settings {
         self.dust.get(&asset).copied().unwrap_or(Amount(Amount::whole(1).0 / 1_000))
     }
 
+    pub fn copy_limit(&self, asset: Name) -> Total {
+        let lanes = self.peers.values().flat_map(|peer| &peer.lanes);
+        let caps = lanes.filter(|(method, _)| method.asset() == asset).map(|(_, limits)| limits.cap);
+        self.copy_limits.get(&asset).copied().or_else(|| caps.max()).unwrap_or_default()
+    }
+
     pub fn apply(&mut self, change: Change) {
         match change {
             Change::Fee(fee) => self.fee_ppm = fee,
@@ -322,6 +335,7 @@ impl Settings {
             Change::Subscribe(makers) => self.subscribe = makers,
             Change::TrustedMakers(makers) => self.trusted_makers = makers,
             Change::Dust(dust) => self.dust = dust,
+            Change::CopyLimits(limits) => self.copy_limits = limits,
             Change::Relays(relays) => self.relays = relays,
             Change::Capital(method, capital) => set(&mut self.capital, method, capital),
             Change::Webhook(name, webhook) => set(&mut self.webhooks, name, webhook),

@@ -66,6 +66,8 @@ pub(crate) enum FlightRecord {
     Overtaken(BundleId, NodeId),
     /// This receiver has fulfilled both copies of a piece.
     TakesBoth(NodeId),
+    /// All that receivers have so taken in an asset.
+    TakenTwice(Name, Total),
 }
 
 impl FlightRecord {

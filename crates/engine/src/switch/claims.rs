@@ -3,12 +3,13 @@
 //! A customer may be its own receiver, so such a flight stays reserved against its account. A payment's may have been
 //! paid for already, on the receiver's word, and is then not held a second time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::NodeId;
 
+use super::copies::Copies;
 use crate::accounts::{Accounts, Cause};
 use crate::books::Books;
 use crate::recount::{Checked, Recount, agree};
@@ -17,9 +18,6 @@ use crate::upstream::Upstream;
 
 type Balance = (Name, Method);
 
-/// Once this many receivers have taken both copies of a piece, all are feared to.
-const MAX_TAKERS: usize = 4_096;
-
 #[derive(Debug, Default)]
 pub(crate) struct Claims {
     payments: BTreeMap<EntryKey, Entry>,
@@ -27,7 +25,7 @@ pub(crate) struct Claims {
     lost: BTreeMap<Balance, Total>,
     /// The payments that have had a late answer, until they are told.
     news: VecDeque<(EntryKey, Option<LateFulfill>)>,
-    takers: BTreeSet<NodeId>,
+    pub copies: Copies,
 }
 
 /// The attempt that was fulfilled, and the data of its first part.
@@ -62,6 +60,10 @@ impl Unsettled {
 }
 
 impl Entry {
+    fn advanced(&self) -> Total {
+        self.claim.advanced.map_or(Total::ZERO, |(_, amount)| amount)
+    }
+
     fn unsettled(&self) -> Unsettled {
         let Claim { covered, lost, unanswered, advanced } = self.claim;
         Unsettled {
@@ -147,32 +149,20 @@ impl Claims {
         });
     }
 
-    /// The payment has ended, so what it has lost is now its account's. Returns the part of that which the node has
-    /// advanced, and which no lane has lost.
-    pub(super) fn hand_over(
-        &mut self,
-        cx: &mut Context<'_>,
-        accounts: &mut Accounts,
-        payment: EntryKey,
-    ) -> Option<(Balance, Total)> {
-        let entry @ Entry { balance, overdue, claim } = *self.payments.get(&payment)?;
+    /// The payment has ended, so what it has lost is now its account's. But what the node has advanced of that was taken
+    /// twice. The node bears this part, which is returned.
+    pub fn hand_over(&mut self, cx: &mut Context<'_>, accounts: &mut Accounts, payment: EntryKey) -> Total {
+        let Some(&entry @ Entry { balance, overdue, claim }) = self.payments.get(&payment) else {
+            return Total::ZERO;
+        };
         let rest = Claim { covered: claim.covered.min(overdue), ..Claim::default() };
+        let twice = entry.advanced().min(claim.lost);
         self.amend(cx, accounts, payment, |entry| entry.claim = rest);
-        self.set_lost(cx, accounts, balance, self.lost(balance) + entry.unsettled().lost);
-        let (receiver, advanced) = claim.advanced.filter(|_| claim.lost > Total::ZERO)?;
-        let ((account, method), amount) = (balance, advanced.min(claim.lost));
-        tracing::warn!(%receiver, %account, %amount, %method, "a receiver took both copies of a piece, and gets no copy again");
-        self.note_takes_both(receiver);
-        FlightRecord::TakesBoth(receiver).append(cx);
-        Some((balance, amount))
-    }
-
-    pub fn takes_both(&self, receiver: NodeId) -> bool {
-        self.takers.len() == MAX_TAKERS || self.takers.contains(&receiver)
-    }
-
-    pub(super) fn note_takes_both(&mut self, receiver: NodeId) {
-        self.takers.extend((!self.takes_both(receiver)).then_some(receiver));
+        self.set_lost(cx, accounts, balance, self.lost(balance) + entry.unsettled().lost - twice);
+        if let Some((receiver, _)) = claim.advanced.filter(|_| twice > Total::ZERO) {
+            self.copies.lose(cx, receiver, balance.1.asset(), twice);
+        }
+        twice
     }
 
     /// How many balances wait for the operator.
@@ -229,6 +219,7 @@ impl Claims {
             (accounts.under_way_mut(account, method), before.unsettled(), entry.unsettled());
         under_way.overdue = under_way.overdue + new.overdue - old.overdue;
         under_way.lost = under_way.lost + new.lost - old.lost;
+        self.copies.restake(method.asset(), before.advanced(), entry.advanced());
         if entry.claim != before.claim {
             FlightRecord::Claim(key, account, method, entry.claim).append(cx);
         }
@@ -254,7 +245,10 @@ impl Claims {
     }
 
     /// What is overdue is added with its flights.
-    pub(super) fn start(&self, accounts: &mut Accounts) {
+    pub(super) fn start(&mut self, accounts: &mut Accounts) {
+        for entry in self.payments.values() {
+            self.copies.restake(entry.balance.1.asset(), Total::ZERO, entry.advanced());
+        }
         let of_payments = self.payments.values().map(|entry| (entry.balance, entry.unsettled().lost));
         for ((account, method), lost) in
             self.lost.iter().map(|(balance, lost)| (*balance, *lost)).chain(of_payments)
@@ -263,8 +257,16 @@ impl Claims {
         }
     }
 
-    /// `overdue` is what each payment's overdue flights add up to.
-    pub(super) fn recount(&self, sums: &mut Recount, overdue: BTreeMap<EntryKey, Total>) -> Checked {
+    /// `overdue` is what each payment's overdue flights add up to, and `overtaken` has each such flight by its asset.
+    pub(super) fn recount(
+        &self,
+        sums: &mut Recount,
+        overdue: BTreeMap<EntryKey, Total>,
+        overtaken: impl Iterator<Item = (Name, Total)>,
+    ) -> Checked {
+        self.copies.recount(
+            overtaken.chain(self.payments.values().map(|it| (it.balance.1.asset(), it.advanced()))),
+        )?;
         let kept =
             self.payments.iter().map(|(key, entry)| (*key, entry.overdue)).filter(|it| it.1 > Total::ZERO);
         agree(format_args!("what payments have overdue"), kept.collect(), overdue)?;
@@ -281,8 +283,7 @@ impl Claims {
         let lost =
             self.lost.iter().map(|(&(account, method), lost)| FlightRecord::Lost(account, method, *lost));
         let claims = self.payments.iter().filter(|(_, entry)| entry.claim != Claim::default());
-        let takers = self.takers.iter().copied().map(FlightRecord::TakesBoth);
-        lost.chain(takers)
+        lost.chain(self.copies.checkpoint())
             .chain(claims.map(|(key, it)| FlightRecord::Claim(*key, it.balance.0, it.balance.1, it.claim)))
     }
 }

@@ -272,6 +272,9 @@ impl Switch {
             flying.add(passage.load_in());
         }
         Self::flying_out(parts, *downstream).add(passage.load_out());
+        if let Some((asset, value)) = flight.risk_of_copy() {
+            self.claims.copies.restake(asset, Total::ZERO, value);
+        }
         if let Upstream::Peer { link, id: theirs, .. } = passage.upstream {
             self.sources.insert((link, theirs), id);
         }
@@ -297,6 +300,9 @@ impl Switch {
             flying.remove(passage.load_in());
         }
         Self::flying_out(parts, *downstream).remove(passage.load_out());
+        if let Some((asset, value)) = flight.risk_of_copy() {
+            self.claims.copies.restake(asset, value, Total::ZERO);
+        }
         if let Upstream::Peer { link, id, .. } = passage.upstream {
             self.sources.remove(&(link, id));
         }

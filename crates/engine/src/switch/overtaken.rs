@@ -2,8 +2,10 @@
 //!
 //! Its account is held for it as for an overdue one. But for the lane nothing has changed: a timely Fulfill counts there,
 //! so no honest hop loses by it. The node advances that amount, since the account may have paid on the receiver's word.
+//! If the receiver has taken both, the node bears the second, within [its limit](super::copies).
 
-use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_journal::{Context, Urgency};
+use tallow_money::{Name, Total};
 use tallow_wire::NodeId;
 
 use super::flights::State;
@@ -12,6 +14,17 @@ use crate::business::Earnings;
 use crate::frame::BundleId;
 use crate::routes::Path;
 use crate::store::{FlightRecord, Party, Record, Side};
+
+impl Flight {
+    /// What the node stands to lose if it is overtaken. Once it is overdue, its lane's bound covers it instead.
+    pub(super) fn risk_of_copy(&self) -> Option<(Name, Total)> {
+        self.overtaken?;
+        let Party::Account(_, method) = self.passage.upstream.party() else {
+            unreachable!("only a payment overtakes")
+        };
+        Some((method.asset(), self.passage.taken.total()))
+    }
+}
 
 impl Switch {
     pub(crate) fn may_overtake(&self, id: BundleId) -> bool {
@@ -32,6 +45,10 @@ impl Switch {
         let flight = self.flights.get_mut(id).expect("it was just found");
         (flight.overtaken, flight.path) = (Some(receiver), Some(path));
         FlightRecord::Overtaken(id, receiver).append(cx);
+        flight
+            .risk_of_copy()
+            .into_iter()
+            .for_each(|(asset, value)| self.claims.copies.restake(asset, Total::ZERO, value));
         self.claims.add(cx, parts.accounts, flight.passage.upstream, flight.passage.taken.total());
     }
 
@@ -52,12 +69,5 @@ impl Switch {
         parts.books.earn(cx, method, Earnings { recovered: -taken, ..Earnings::default() });
         self.claims.note_advance(cx, parts.accounts, passage.upstream, (receiver, taken));
         self.claims.end(cx, parts.accounts, passage.upstream, (taken, taken), Some(data));
-    }
-
-    /// A payment has ended. If its receiver has fulfilled both copies of a piece, the account pays for both.
-    pub(crate) fn end_claim(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payment: EntryKey) {
-        if let Some((balance, twice)) = self.claims.hand_over(cx, parts.accounts, payment) {
-            self.claims.charge_lost(cx, (parts.accounts, parts.books), balance, twice);
-        }
     }
 }

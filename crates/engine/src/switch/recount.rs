@@ -54,7 +54,11 @@ impl Switch {
         for (balance, taken) in of_clients {
             sums.accounts.entry(balance).or_default().overdue += taken;
         }
-        self.claims.recount(sums, of_payments)?;
+        self.claims.recount(
+            sums,
+            of_payments,
+            self.flights.iter().filter_map(|(_, it)| it.risk_of_copy()),
+        )?;
         agree(format_args!("the number of packets at clients"), self.deliveries.len(), delivered)
     }
 }

@@ -85,7 +85,8 @@ impl Switch {
             FlightRecord::Overtaken(id, receiver) => {
                 self.replayed.get_mut(&id).expect("it has left").overtaken = Some(receiver)
             }
-            FlightRecord::TakesBoth(receiver) => self.claims.note_takes_both(receiver),
+            FlightRecord::TakesBoth(receiver) => self.claims.copies.note_taker(receiver),
+            FlightRecord::TakenTwice(asset, lost) => self.claims.copies.set_lost(asset, lost),
             FlightRecord::Ended(id) => _ = self.replayed.remove(&id),
             FlightRecord::Due(id, lane, given) => self.add_due(books, id, lane, given),
             FlightRecord::Answered(id, is_owed) => self.end_due(books, id, is_owed),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallow_engine::frame::Frame;
-use tallow_engine::{Minimum, Mode, Order, PaymentState};
+use tallow_engine::{Change, Minimum, Mode, Order, PaymentState, Request};
 use tallow_lab::hostile::{Denier, Part};
 use tallow_lab::plan::Process;
 use tallow_lab::sim::{Layout, Rig};
@@ -86,25 +86,63 @@ fn a_first_copy_that_did_arrive_is_paid_for_once_and_costs_no_lane_anything() {
     }
 }
 
+fn set_limit(rig: &mut Rig, whole: u64) {
+    let limits = [(Rig::method().asset(), Total::whole(whole))];
+    rig.ask(0, Request::Change(Change::CopyLimits(limits.into()))).unwrap();
+}
+
 #[test]
-fn a_receiver_that_fulfils_both_costs_the_node_nothing_and_gets_no_copy_again() {
-    let layout = Rig::diamond();
-    let (key, settings) = (Rig::secret_key(Process::Node(3)), layout.settings[3].clone());
-    let mut rig = start(layout.layer(3, move || {
-        let (brief, notes) = Default::default();
-        Denier::new(&Part { key: &key, settings: &settings, brief: &brief, cue: Arc::new(|_| true), notes })
-    }));
-    for is_copied in [true, false] {
-        let order = Order { minimum: Minimum::Exact(Total::whole(40)), ..whole(&mut rig) };
-        let before = rig.balance(0);
-        assert_eq!(pay_past_mute_relay(&mut rig, order), is_copied);
-        rig.heal(Process::Node(1));
-        rig.run(SECOND * 10);
+fn copies_that_are_under_way_together_stay_within_the_limit() {
+    for (limit, copied) in [(99, 0), (199, 1), (200, 2)] {
+        let mut rig = start(Rig::diamond());
+        set_limit(&mut rig, limit);
+        pause(&mut rig, 1);
+        let tickets = [0; 2].map(|_| {
+            let order = whole(&mut rig);
+            rig.begin(0, order)
+        });
+        rig.run(SECOND * 2);
+        assert_eq!(tickets.iter().filter(|it| rig.reply(**it).is_some()).count(), copied, "{limit}");
         restart(&mut rig, 0);
-        rig.run(SECOND * 60);
-        assert_eq!((before - rig.balance(0)).0 / Total::whole(40).0, 1 + u128::from(is_copied));
-        let owed = rig.lane(0, 1).counters.owed + rig.lane(0, 2).counters.owed;
-        assert_eq!(Rig::FUNDS - rig.balance(0), owed, "every Fulfill is charged");
-        assert_at_rest(&mut rig);
+        let at_risk: Total = status(&mut rig, 0).copy_limits.iter().map(|it| it.at_risk).sum();
+        assert_eq!(at_risk, Total::whole(100 * copied as u64));
+    }
+}
+
+#[test]
+fn a_receiver_that_fulfils_both_costs_the_customer_nothing_and_gets_no_copy_again() {
+    for amount in [100, 41].map(Total::whole) {
+        let layout = Rig::diamond();
+        let (key, settings) = (Rig::secret_key(Process::Node(3)), layout.settings[3].clone());
+        let mut rig = start(layout.layer(3, move || {
+            let (brief, notes) = Default::default();
+            Denier::new(&Part {
+                key: &key,
+                settings: &settings,
+                brief: &brief,
+                cue: Arc::new(|_| true),
+                notes,
+            })
+        }));
+        let mut twice = Total::ZERO;
+        for is_copied in [true, false] {
+            let order = Order { amount, minimum: Minimum::Exact(Total::whole(40)), ..whole(&mut rig) };
+            let before = rig.balance(0);
+            assert_eq!(pay_past_mute_relay(&mut rig, order.clone()), is_copied);
+            rig.heal(Process::Node(1));
+            rig.run(SECOND * 10);
+            restart(&mut rig, 0);
+            rig.run(SECOND * 60);
+            let ticket = rig.begin(0, order);
+            let payment = rig.payment(ticket);
+            assert!(before - rig.balance(0) == payment.sent && payment.sent <= Total::whole(41));
+            assert_eq!(payment.taken_twice.is_some(), is_copied);
+            twice += *payment.taken_twice.unwrap_or_default();
+            let owed = rig.lane(0, 1).counters.owed + rig.lane(0, 2).counters.owed;
+            assert_eq!(Rig::FUNDS - rig.balance(0) + twice, owed);
+            let shown = status(&mut rig, 0).copy_limits[0];
+            assert_eq!((shown.lost, shown.at_risk), (twice, Total::ZERO));
+            assert_at_rest(&mut rig);
+        }
     }
 }

@@ -44,6 +44,7 @@ pub fn routes() -> Routes {
         .routes(routes!(subscribe))
         .routes(routes!(trust_makers))
         .routes(routes!(set_dust))
+        .routes(routes!(set_copy_limits))
         .routes(routes!(set_capital, unset_capital))
         .routes(routes!(set_maker, stop_making))
         .routes(routes!(prices))
@@ -121,6 +122,13 @@ struct QuoteBand {
 struct Dust {
     /// By asset.
     dust: BTreeMap<Name, Amount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CopyLimits {
+    /// By asset.
+    copy_limits: BTreeMap<Name, Total>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -351,6 +359,12 @@ async fn trust_makers(_: Operator, State(api): Shared, Json(trusted): Json<Maker
 #[utoipa::path(put, path = "/v1/dust", request_body = Dust, responses((status = NO_CONTENT)))]
 async fn set_dust(_: Operator, State(api): Shared, Json(Dust { dust }): Json<Dust>) -> Done {
     api.order(Request::Change(Change::Dust(dust))).await
+}
+
+/// Set the most that receivers can take by fulfilling both copies of late pieces
+#[utoipa::path(put, path = "/v1/copy-limits", request_body = CopyLimits, responses((status = NO_CONTENT)))]
+async fn set_copy_limits(_: Operator, State(api): Shared, Json(body): Json<CopyLimits>) -> Done {
+    api.order(Request::Change(Change::CopyLimits(body.copy_limits))).await
 }
 
 /// Convert between methods, on these terms

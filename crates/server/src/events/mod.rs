@@ -57,6 +57,8 @@ pub enum Body {
     PaymentFinished(Box<Payment>),
     PaymentReturned(Box<Payment>),
     PaymentStatus(Box<Payment>),
+    /// The node in `order.to` has fulfilled both copies of a late piece.
+    PaymentTakenTwice(Box<Payment>),
     PaymentReceived(Receipt),
     Credit(Credit),
     CreditReversed(Credit),
@@ -199,6 +201,7 @@ impl Event {
                 News::Ended => Body::PaymentFinished(payment),
                 News::Returned => Body::PaymentReturned(payment),
                 News::Status => Body::PaymentStatus(payment),
+                News::TakenTwice => Body::PaymentTakenTwice(payment),
             },
             // It added only to what screening holds, and the review has an event of its own.
             Activity::Received(receipt) if receipt.withheld > Total::ZERO && !receipt.closed => {

@@ -42,4 +42,5 @@ layout!(enum FlightRecord {
     5 => Claim(payment: EntryKey, account: Name, method: Method, claim: Claim),
     16 => Overtaken(id: BundleId, receiver: NodeId),
     17 => TakesBoth(receiver: NodeId),
+    18 => TakenTwice(asset: Name, lost: Total),
 });

@@ -83,9 +83,11 @@ layout!(
         returned: Option<Box<Returned>>,
         #[since(4, None)]
         status: Option<Box<PaymentStatus>>,
+        #[since(4, None)]
+        taken_twice: Option<Box<Total>>,
     }
 );
-layout!(enum News { 0 => Ended, 1 => Returned, 2 => Status });
+layout!(enum News { 0 => Ended, 1 => Returned, 2 => Status, 9 => TakenTwice });
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned, 5 => Returning, 6 => Returned });
 layout!(
     struct Failure {

@@ -23,6 +23,7 @@ layout!(enum Change {
     11 => Capital(method: Method, capital: Option<Total>),
     20 => Webhook(name: Name, webhook: Option<Webhook>),
     30 => Relays(relays: Relays),
+    86 => CopyLimits(limits: BTreeMap<Name, Total>),
 });
 
 layout!(

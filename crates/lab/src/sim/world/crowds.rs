@@ -70,7 +70,7 @@ async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec
             "nothing was in the way of {payment:?}"
         );
         stage.count("payments in crowds");
-        if payment.attempt_log.iter().any(|it| it.message.starts_with("the route was late")) {
+        if payment.was_copied() {
             stage.count("second copies");
         }
         Ok(Some(payment))

@@ -89,6 +89,11 @@ fn draw(stage: &Stage, settings: &mut Settings) -> Option<[Change; 2]> {
             let before = std::mem::replace(&mut settings.subscribe, makers);
             [settings.subscribe.clone(), before].map(Change::Subscribe)
         }
+        2 if stage.once_in(2) => {
+            let before =
+                std::mem::replace(&mut settings.copy_limits, [(method.asset(), part(limits.cap))].into());
+            [settings.copy_limits.clone(), before].map(Change::CopyLimits)
+        }
         2 => {
             let before = std::mem::replace(&mut settings.dust, [(method.asset(), Amount(1))].into());
             [settings.dust.clone(), before].map(Change::Dust)

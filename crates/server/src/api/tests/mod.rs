@@ -199,6 +199,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         cancelled: false,
         news: Default::default(),
         covered: false,
+        taken_twice: None,
         returned: None,
     };
     caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();
