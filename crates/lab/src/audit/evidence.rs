@@ -74,6 +74,8 @@ pub struct Customer {
     pub received: Total,
     /// The most that payments with no final answer can have taken from it.
     pub doubtful_sent: Total,
+    /// Its payments to hostile receivers that got a second copy, which its node may have paid for.
+    pub copied: Total,
     /// What such payments to it were worth at the opening prices.
     pub doubtful_usd: f64,
     /// What honest customers paid to it beyond the floor of what it said had arrived.
@@ -135,6 +137,9 @@ impl Evidence {
             && state == if restored.is_some() { Returned } else { Returning }
             && delivered == Total::ZERO
             && (restored.unwrap_or_default().max(Total(1))..=amount).contains(&sent);
+        if plan.schedule.is_hostile(payment.receiver) && told.was_copied() {
+            self.customer(payment.sender).copied += amount;
+        }
         if matches!(state, Pending | Abandoned) || (state == Returning && comes_back) {
             return self.add_doubt(plan, payment);
         }
@@ -261,6 +266,7 @@ impl Evidence {
             ours.sent += theirs.sent;
             ours.received += theirs.received;
             ours.doubtful_sent += theirs.doubtful_sent;
+            ours.copied += theirs.copied;
             ours.doubtful_usd += theirs.doubtful_usd;
             ours.overpaid_usd += theirs.overpaid_usd;
             ours.balance = ours.balance.or(theirs.balance);
