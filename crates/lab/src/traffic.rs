@@ -105,8 +105,11 @@ impl Payment {
 
     /// Whether the scenario had both ends honest, running and not cut off when it was due.
     pub fn counts(&self, plan: &Plan) -> bool {
-        let conditions = self.ends().map(|end| plan.schedule.condition(end, self.due));
-        conditions.iter().all(|it| it.is_sound() && it.limp.is_none())
+        self.ends().iter().all(|&end| plan.schedule.condition(end, self.due).is_sound())
+    }
+
+    pub fn has_limping_end(&self, plan: &Plan) -> bool {
+        self.ends().iter().any(|&end| plan.schedule.condition(end, self.due).limp.is_some())
     }
 
     /// Whether it is judged as good or bad whatever state its ends are in: both are honest, and one has a standby.

@@ -16,7 +16,7 @@ use tallow_engine::business::{CheckResult, FirmQuote};
 use tallow_lab::plan::{Process, customer, deal};
 use tallow_lab::report::Answer;
 use tallow_lab::traffic::{Payment, Traffic, payments_per_s};
-use tallow_server::api::{Cause, Client, ClientError, NewPayment, Outcome};
+use tallow_server::api::{Cause, Client, ClientError, NewPayment, Outcome, Problem};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_blocking, spawn_local};
 use tokio::time::sleep;
@@ -233,8 +233,13 @@ impl Load {
                 self.quotes.borrow_mut().insert((payment.sender, payment.number), it.quote);
                 self.ask(ask);
             }
-            Ok(_) => self.progress.borrow_mut().refused(self.mesh.clock.now(), payment, "Unchecked".into()),
-            Err(ClientError::Refused(problem)) => self.put_off(ask, Some(problem.code)),
+            Ok(_) => self.progress.borrow_mut().refused(
+                self.mesh.clock.now(),
+                payment,
+                "Unchecked".into(),
+                "its payee was not checked".into(),
+            ),
+            Err(ClientError::Refused(problem)) => self.put_off(ask, Some(&problem)),
             Err(_) => self.put_off(ask, None),
         }
     }
@@ -304,19 +309,23 @@ impl Load {
                 self.quotes.borrow_mut().remove(&(node, ask.payment.number));
                 self.progress.borrow_mut().answered(&self.mesh, ask.payment, &told);
             }
-            None => self.put_off(ask, outcome.error.map(|problem| problem.code)),
+            None => self.put_off(ask, outcome.error.as_ref()),
         }
     }
 
     /// It is asked for again, unless `cause` is final.
-    fn put_off(&self, Ask { payment, has_waited }: Ask, cause: Option<Cause>) {
+    fn put_off(&self, Ask { payment, has_waited }: Ask, problem: Option<&Problem>) {
         let (sender, now) = (&mut self.senders[&payment.sender].borrow_mut(), self.mesh.clock.now());
-        match cause {
-            Some(Cause::Busy) if !has_waited && let Some(at) = payment.retry_at(&self.mesh.plan, now) => {
+        match problem.map(|it| (it.code, &it.message)) {
+            Some((Cause::Busy, _))
+                if !has_waited && let Some(at) = payment.retry_at(&self.mesh.plan, now) =>
+            {
                 sender.retries.push((at, payment))
             }
-            Some(cause) if cause != Cause::Unavailable && !(cause == Cause::Busy && has_waited) => {
-                self.progress.borrow_mut().refused(now, payment, format!("{cause:?}"));
+            Some((cause, message))
+                if cause != Cause::Unavailable && !(cause == Cause::Busy && has_waited) =>
+            {
+                self.progress.borrow_mut().refused(now, payment, format!("{cause:?}"), message.clone());
             }
             _ => sender.held.push(payment),
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallow_engine::PaymentState;
 use tallow_lab::audit::Evidence;
 use tallow_lab::plan::Process;
-use tallow_lab::report::{Answer, Tally};
+use tallow_lab::report::{Answer, Tally, cause_of};
 use tallow_lab::traffic::Payment;
 
 use crate::mesh::Mesh;
@@ -34,6 +34,7 @@ struct Ending {
     at: Duration,
     fulfilled: u32,
     code: Option<String>,
+    cause: String,
     hops: u32,
     sealed: u32,
     cost_ppm: Option<i64>,
@@ -63,6 +64,7 @@ impl Progress {
                 at,
                 fulfilled,
                 code: Some(code),
+                cause: cause_of(told).into(),
                 hops: told.hops.into(),
                 sealed: told.packets,
                 cost_ppm,
@@ -71,8 +73,8 @@ impl Progress {
     }
 
     /// The node did not take the payment on.
-    pub fn refused(&mut self, at: Duration, payment: Payment, code: String) {
-        self.end(payment, Ending { at, code: Some(code), ..Ending::default() });
+    pub fn refused(&mut self, at: Duration, payment: Payment, code: String, cause: String) {
+        self.end(payment, Ending { at, code: Some(code), cause, ..Ending::default() });
     }
 
     /// Whatever is still open stays in doubt.
@@ -97,8 +99,9 @@ impl Progress {
             else {
                 return false;
             };
-            let &Ending { at, fulfilled, ref code, hops, sealed, cost_ppm } = ending;
-            let answer = Answer { at, fulfilled, code: code.as_deref(), hops, sealed, cost_ppm };
+            let &Ending { at, fulfilled, ref code, ref cause, hops, sealed, cost_ppm } = ending;
+            let (code, has_limping_end) = (code.as_deref(), payment.has_limping_end(&mesh.plan));
+            let answer = Answer { at, fulfilled, code, cause, has_limping_end, hops, sealed, cost_ppm };
             if ends_up && payment.counts(&mesh.plan) {
                 self.tally.count(payment, &answer, hubs_up && payment.has_hubs(&mesh.plan));
             } else {

@@ -25,6 +25,9 @@ pub struct Bad {
     pub answered_share: Option<f64>,
     /// Each sender that had any.
     pub by_sender: BTreeMap<usize, Share>,
+    /// By the refusal that each met most often, without its digits.
+    #[serde(default)]
+    pub by_cause: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,6 +44,16 @@ pub(super) struct BadTally {
     /// Complete payments, by the second in which they arrived.
     arrivals: BTreeMap<u32, u64>,
     answered: u64,
+    causes: BTreeMap<String, u64>,
+}
+
+/// The refusal that a payment met most often.
+pub fn cause_of(told: &tallow_engine::Payment) -> &str {
+    let refusals = || told.attempt_log.iter().filter(|it| it.code.is_some());
+    let times =
+        |message: &&String| refusals().filter(|it| it.message == **message).map(|it| it.count).sum::<u32>();
+    let commonest = refusals().map(|it| &it.message).max_by_key(times);
+    commonest.or(told.failure.as_ref().map(|it| &it.message)).map_or("nothing refused it", String::as_str)
 }
 
 impl Share {
@@ -60,6 +73,10 @@ impl BadTally {
         let share = Share { ordered: 1, bad: u64::from(!is_whole || took > IN_TIME) };
         self.seconds.entry(ordered).or_default().add(share);
         self.senders.entry(payment.sender).or_default().add(share);
+        if share.bad > 0 {
+            let cause = answer.code.map_or("it had no answer", |_| answer.cause);
+            *self.causes.entry(cause.replace(char::is_numeric, "")).or_default() += 1;
+        }
         self.answered += u64::from(answer.code.is_some() && took <= ANSWERED_IN);
     }
 
@@ -67,6 +84,10 @@ impl BadTally {
         other.seconds.iter().for_each(|(second, share)| self.seconds.entry(*second).or_default().add(*share));
         other.senders.iter().for_each(|(sender, share)| self.senders.entry(*sender).or_default().add(*share));
         other.arrivals.iter().for_each(|(second, count)| *self.arrivals.entry(*second).or_default() += count);
+        other
+            .causes
+            .iter()
+            .for_each(|(cause, count)| *self.causes.entry(cause.clone()).or_default() += count);
         self.answered += other.answered;
     }
 
@@ -88,6 +109,7 @@ impl BadTally {
             per_million: ratio(all.bad * 1_000_000, all.ordered),
             senders_served_share: ratio(served as u64, self.senders.len() as u64),
             answered_share: ratio(self.answered, all.ordered),
+            by_cause: self.causes.clone(),
             by_sender: self.senders.iter().filter(|(_, it)| it.bad > 0).map(|(at, it)| (*at, *it)).collect(),
         }
     }

@@ -9,7 +9,7 @@ mod tenths;
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub use bad::{Bad, Share};
+pub use bad::{Bad, Share, cause_of};
 pub use histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -264,6 +264,9 @@ impl fmt::Display for Report {
             (figure(per_million, 0), percent(senders_served_share), percent(answered_share));
         writeln!(f, "bad       {rate} in a million: {count} of {ordered} had not arrived in full after 5 s")?;
         writeln!(f, "          {served}% of senders at 99.9%; {answered}% answered within 10 s")?;
+        let mut causes = Vec::from_iter(&self.bad.by_cause);
+        causes.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+        causes.iter().take(5).try_for_each(|(cause, count)| writeln!(f, "          {count}: {cause:?}"))?;
         let Latency { p50, p99, p999, max } = self.latency_ms;
         let [p50, p99, p999, max] = [p50, p99, p999, max].map(|ms| figure(ms, 1));
         writeln!(f, "latency   p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")?;

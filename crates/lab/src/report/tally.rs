@@ -23,6 +23,10 @@ pub struct Answer<'a> {
     pub fulfilled: u32,
     /// `None` without an answer.
     pub code: Option<&'a str>,
+    /// The words of its refusal, or [what held it up](super::cause_of).
+    pub cause: &'a str,
+    /// No route could have made it prompt, so it counts in all but the latency.
+    pub has_limping_end: bool,
     pub hops: u32,
     /// How many packets with conditions of their own carried it.
     pub sealed: u32,
@@ -68,7 +72,7 @@ impl Packets {
         self.offered += offered;
         let fulfilled = u64::from(answer.fulfilled).min(offered);
         self.fulfilled += fulfilled;
-        self.latency_us.add(answer.latency_us(payment), offered);
+        answer.time(payment, offered, &mut self.latency_us);
         if let Some(code) = answer.code.filter(|_| fulfilled < offered) {
             *self.rejected.entry(code.into()).or_default() += offered - fulfilled;
         }
@@ -89,8 +93,10 @@ impl Packets {
 }
 
 impl Answer<'_> {
-    fn latency_us(&self, payment: &Payment) -> i64 {
-        self.at.saturating_sub(payment.due).as_micros() as i64
+    fn time(&self, payment: &Payment, packets: u64, latency_us: &mut Histogram) {
+        if !self.has_limping_end {
+            latency_us.add(self.at.saturating_sub(payment.due).as_micros() as i64, packets);
+        }
     }
 }
 
@@ -120,7 +126,7 @@ impl Tally {
 
         let fulfilled = u64::from(answer.fulfilled).min(offered);
         sender.fulfilled += fulfilled;
-        self.fulfilled_latency_us.add(answer.latency_us(payment), fulfilled);
+        answer.time(payment, fulfilled, &mut self.fulfilled_latency_us);
         self.hops += fulfilled * u64::from(answer.hops);
         self.sealed += u64::from(answer.sealed);
         if let Some(cost_ppm) = answer.cost_ppm {
@@ -250,7 +256,8 @@ mod tests {
             code: Some("T04"),
             hops: 3,
             sealed: 1,
-            cost_ppm: None,
+            cause: "only 12.5 would fit",
+            ..Answer::default()
         }
     }
 
@@ -300,6 +307,7 @@ mod tests {
             Vec::from_iter(bad.by_sender.iter().map(|(sender, it)| (*sender, it.bad))),
             [(1, 3), (3, 1)]
         );
+        assert_eq!(bad.by_cause, [("it had no answer".into(), 1), ("only . would fit".into(), 3)].into());
         assert_eq!((timeline[0].payments.bad, timeline[0].arrived, timeline[5].arrived), (4, 0, 2));
     }
 

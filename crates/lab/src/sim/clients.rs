@@ -3,20 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tallow_engine::{AccountView, Minimum, Order, PaymentState, Refusal, Reply, Request, Ticket, prices};
+use tallow_engine::{
+    AccountView, LoggedAttempt, Minimum, Order, PaymentState, Refusal, Reply, Request, Ticket, prices,
+};
 use tallow_money::Total;
 
 use super::mesh::Mesh;
 use crate::audit::{Evidence, least_share};
 use crate::market::Market;
 use crate::plan::{Lane, Plan, Process, customer};
-use crate::report::{Answer, Tally};
+use crate::report::{Answer, Tally, cause_of};
 use crate::scenario::Act;
 use crate::traffic::Payment;
 use crate::treasury::surplus;
 
 /// A customer waits for a payment's end, however long that takes.
 const WAIT: Duration = Duration::from_secs(3600);
+/// The debug log has the tries of a payment that takes longer.
+const SLOW: Duration = Duration::from_millis(250);
 /// After a node's restart, this many of the last payments that it confirmed are sent to it again.
 const REPEATS: usize = 4;
 /// Probes are numbered apart from the traffic.
@@ -198,7 +202,9 @@ impl<'a> Clients<'a> {
                 self.retries.insert((next, ticket), payment);
             }
             (Ask::Pay(payment), Err(refusal)) => {
-                self.count(&payment, &Answer { at, code: Some(code_of(&refusal)), ..Answer::default() });
+                let (code, cause) = (Some(code_of(&refusal)), &refusal.to_string());
+                tracing::debug!(?at, ?payment, cause, "a payment was refused");
+                self.count(&payment, &Answer { at, code, cause, ..Answer::default() });
             }
             (Ask::Probe(payment, _), Ok(Reply::Payment(told))) => {
                 tracing::debug!(?at, ?payment, ?told.failure, "a probe ended");
@@ -277,6 +283,9 @@ impl<'a> Clients<'a> {
         if told.state != PaymentState::Complete {
             tracing::debug!(?at, ?payment, ?told.failure, told.attempts, "a payment did not complete");
         }
+        if at > payment.due + SLOW {
+            tracing::debug!(?at, ?payment, tries = self.tries_of(&told), "a payment was slow");
+        }
         let cost_ppm = self.market.cost_ppm(self.plan, &payment, told.sent, told.delivered);
         let fulfilled = payment.packets_in(told.sent);
         self.count(
@@ -288,6 +297,8 @@ impl<'a> Clients<'a> {
                 hops: told.hops.into(),
                 sealed: told.packets,
                 cost_ppm,
+                cause: cause_of(&told),
+                ..Answer::default()
             },
         );
 
@@ -304,7 +315,20 @@ impl<'a> Clients<'a> {
         confirmed.push_back((payment, told));
     }
 
+    /// A payment's log, with the nodes' numbers in place of their ids.
+    fn tries_of(&self, told: &tallow_engine::Payment) -> String {
+        let number = |id| self.plan.nodes.iter().position(|node| node.id == id);
+        let line = |it: &LoggedAttempt| {
+            let route = Vec::from_iter(it.route.iter().filter_map(|hop| number(hop.node)));
+            let (span, by) =
+                (it.at.since(told.at)..it.last_at.since(told.at), it.refused_by.and_then(number));
+            format!(" | {span:?} x{} {route:?} {by:?} {}", it.count, it.message)
+        };
+        told.attempt_log.iter().map(line).collect()
+    }
+
     fn count(&mut self, payment: &Payment, answer: &Answer<'_>) {
+        let answer = &Answer { has_limping_end: payment.has_limping_end(self.plan), ..*answer };
         if payment.counts(self.plan) {
             self.tally.count(payment, answer, payment.has_hubs(self.plan));
         } else {
