@@ -61,7 +61,7 @@ A start waits only 2 s for the store. A store that is down must stop no payment,
 The plan was to refuse if a voter has more. The command instead leaves that choice to the start, which already takes the furthest copy and never overwrites a committed fork. It refuses only a data folder that has parted from the backup.
 
 The plan also held all money until `--finish`. But the lost payments have to be repeated before then, and one to a Tallow node cannot arrive twice. So only withdrawals and outside payments wait.
-They are refused as `busy`, and not queued, since a queued withdrawal would take the balance that a repeat needs.
+Withdrawals are refused as `busy`, and not queued, since a queued one would take the balance that a repeat needs.
 
 Three nodes in a line lost 5.4 s, or 53,000 payments, on a lane with a hold of 5,000. That lane carries nothing until its loss is written off, so the guide does that first. All 54,000 repeats then completed in 6 s, the receiver got only the 1,000 that it lacked, and the sender's equity was whole.
 
@@ -74,7 +74,7 @@ Then the sender, the relay, the receiver, the hub, the hub with the sender, or a
 |---|---|
 | At most 15 s are lost, and nothing before the window | Held in all seven runs: 3.5 to 3.9 s. Of 194 to 321 payments in each, the sender lacked none from before it |
 | A repeated key arrives once, and is charged once | Held while the receiver could be reached. **Failed** when it could not, and for a lost firm quote |
-| A payout or withdrawal is made once | Held, unless the hub was restored too. Then 14 withdrawals came again, which nothing is left to know. The guide now says so |
+| A payout or withdrawal is made once | Held, unless the hub was restored too. Then 14 withdrawals came again, which [is now mended](#what-nobody-else-remembers) |
 | Nothing that could be paid twice goes before `--finish` | **Failed** for clients' packets, and afterwards for pending outside payments |
 | A restore lasts until it is finished | Held through kills, an emptied data folder, two takeovers and a second restore, whose window covers both |
 | `restore` takes the furthest copy | Held with one mirror left. **Failed** after a start between `init` and `restore` |
@@ -96,9 +96,31 @@ Then the sender, the relay, the receiver, the hub, the hub with the sender, or a
 | [Clients' packets](bugs/restored-client-spends-balance-again.md) | They wait | |
 | [Mistyped stores](bugs/mistyped-store-becomes-local-folder.md) | A folder needs its full path | |
 
+## What nobody else remembers
+
+Three losses were left, and they had one cause. A repeat is safe because its other end knows the key. An outside receiver has no keys, a bank that is paid for a withdrawal has none,
+and the pieces of an atomic payment raise no event. So the rule is now that **the record lies outside the site before anyone acts on it.**
+
+| For money that leaves Tallow | Why not, or why |
+|---|---|
+| Tell the operator not to repeat it. This was the first answer | A backend retries by itself, and the test below paid a wallet twice |
+| Record its key at the hub | That may burn in the same fire, and a hub that is down would stop payments |
+| Refuse every unknown key for a while after a restore | No time is long enough, and new payments have unknown keys too |
+| **Wait for a point that has its order, and ask for that at once** | It needs no new object. A restore finds the payment pending, and already knew what to do with that |
+
+A hub holds back only what it tells its operator, who is the one that hands money out. Holding the node's answer would have put the store in the way of top-ups.
+A store that fails, or takes 2 s, is not waited for until it has stored a point again. For that gap, outside payments are now taken on during a restore and wait there, so the operator can charge one and thereby use up its key.
+
+| For an atomic payment's pieces | Why not, or why |
+|---|---|
+| Wait for a point before each Fulfill | A quarter of a second for each volley, on the main job |
+| Wait for one before confirming that it fell short | The Fulfills before that have already charged the sender |
+| **The receiver seals its total into each reply, and the sender shows it while a return is late** | One HMAC for each piece but the last, and nothing for a payment in one bundle |
+| Send the money back on that proof alone | An early piece's seal stays good after the payment is complete, so a sender could be paid back for what the operator has credited. It becomes a review |
+
 ## Limits
 
-- A lost payment to a receiver outside Tallow leaves no trace but a lane's loss.
+- What left Tallow while the store was down, or with no backup, leaves no trace but a lane's loss. Only the operator's own records can keep it from going again.
 - A lost receipt is known only to its payer and to whoever had the event.
 - A repeat of an atomic payment that came back within the window waits for that return again. This was not run.
 - A repeat after `--finish` is taken for a new payment. It cannot arrive twice, but it can fail without asking the receiver.

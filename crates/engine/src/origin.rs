@@ -1,7 +1,7 @@
 //! The way from a remittance's receiver back to its sender.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::Method;
+use tallow_money::{Method, Total};
 use tallow_wire::NodeId;
 
 use crate::business::Id;
@@ -20,4 +20,11 @@ pub(crate) struct Origin {
 pub(crate) struct Recall {
     pub id: Id,
     pub ticket: [u8; 16],
+}
+
+/// A receiver's word that it keeps this much of an atomic payment apart. Only that node can check the seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Voucher {
+    pub pieces: Total,
+    pub seal: [u8; 16],
 }

@@ -32,9 +32,8 @@ pub enum Refusal {
 
 impl Refusal {
     pub const AWAITS_HUB: Self = Self::Busy("the hub has yet to say whether it keeps that asset");
-    pub const AWAITS_RESTORE: Self = Self::Busy(
-        "the node has been restored: withdrawals and payments outside Tallow wait for `tallow restore --finish`",
-    );
+    pub const AWAITS_RESTORE: Self =
+        Self::Busy("the node has been restored: withdrawals wait for `tallow restore --finish`");
 
     pub(crate) fn no_account(name: Name) -> Self {
         Self::NotFound(format!("there is no account named {name}"))

@@ -94,6 +94,17 @@ pub trait Journal {
     /// so nothing may begin whose repeat would move money twice.
     fn is_restoring(&self) -> bool;
 
+    fn has_backup(&self) -> bool {
+        false
+    }
+
+    /// Nobody outside Tallow would know a repeat of what a restore has lost, so money leaves only once the backup has
+    /// its order. This hurries the backup, and is true once that has `position`, or if there is none or its store is down.
+    /// Ask again every [`POLL`](crate::backup::POLL).
+    fn is_backed_up(&mut self, _position: Position) -> bool {
+        true
+    }
+
     /// Records, urgently, that these books are known to lack what was once confirmed. From then on they replace no
     /// earlier copy that has anything which they lack.
     fn mark_as_old(&mut self) {}

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tallow_journal::{Checkpoint, Context, JournalStatus, Lookup, Machine};
 use tallow_money::{Name, Total};
-use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time};
+use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time, earliest};
 
 use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
+use crate::exits::Exits;
 use crate::guests::Guests;
 use crate::marks::LATEST_DATA;
 use crate::protocol::PROXY_PURPOSE;
@@ -35,6 +36,7 @@ pub struct Hub {
     pub(crate) sessions: Sessions,
     pub(crate) budgets: Budgets,
     pub(crate) guests: Guests,
+    pub(crate) exits: Exits,
     /// Accounts, and how many of their lines have yet to be searched for a former operator's keys.
     pub(crate) to_import: Vec<(PublicKey, u64)>,
     roll_call: RollCall,
@@ -56,6 +58,7 @@ impl Hub {
             sessions,
             budgets,
             guests: Guests::default(),
+            exits: Exits::default(),
             to_import,
             roll_call: RollCall::default(),
             journal,
@@ -165,6 +168,11 @@ impl Hub {
             }
             Ok(reply @ (Reply::Status(_) | Reply::Done)) => {
                 cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
+            }
+            Ok(reply) if caller == self.settings.operator => {
+                if let Some((_, _, reply)) = self.exits.hold(cx, (conn, id, reply)) {
+                    self.sessions.answer(cx, conn, &self.ledger, id, reply);
+                }
             }
             Ok(reply) => self.sessions.answer(cx, conn, &self.ledger, id, reply),
         }
@@ -368,12 +376,15 @@ impl Machine for Hub {
             self.import_keys(cx);
         }
         self.attribute(cx);
+        while let Some((conn, id, reply)) = self.exits.release(cx) {
+            self.sessions.answer(cx, conn, &self.ledger, id, reply);
+        }
         self.sessions.end_round(cx, &self.ledger);
     }
 
     fn deadline(&self) -> Option<Time> {
         let is_idle = self.ledger.has_imported_keys() && self.unattributed().is_none();
-        if is_idle { self.sessions.deadline() } else { Some(Time(0)) }
+        if is_idle { earliest([self.sessions.deadline(), self.exits.look_at]) } else { Some(Time(0)) }
     }
 
     fn halted(&self) -> Option<&str> {

@@ -6,6 +6,7 @@
 mod attribution;
 mod budgets;
 mod deposits;
+mod exits;
 mod guests;
 mod hub;
 mod ledger;

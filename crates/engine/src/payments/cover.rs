@@ -14,6 +14,7 @@ use crate::accounts::Cause;
 use crate::business::Earnings;
 use crate::history::{Payment, PaymentState};
 use crate::order::{DEFAULT_SLIPPAGE, Order};
+use crate::origin::Voucher;
 use crate::refusal::Refusal;
 use crate::store::{Cover, Party, Record, Recourse, Side};
 
@@ -48,6 +49,7 @@ impl Recourse {
             is_awaited,
             waiting,
             accepted,
+            voucher: None,
         }
     }
 }
@@ -163,6 +165,7 @@ impl Payments {
         host: &mut Host<'_>,
         (key, payment): (EntryKey, &mut Payment),
         cover: Option<(Cover, Signed)>,
+        voucher: Option<Voucher>,
     ) {
         if payment.sent == Total::ZERO && payment.state == PaymentState::Failed {
             return;
@@ -182,7 +185,10 @@ impl Payments {
         let stays = cover.is_some() && (!is_complete || payment.order.may_come_back());
         // A cancellation that came too late has waived nothing.
         payment.covered = stays && (is_complete || payment.covered);
-        let blank = Recourse::uncovered(&payment.order, cx.now.wall);
+        let blank = Recourse {
+            voucher: voucher.filter(|_| is_awaited),
+            ..Recourse::uncovered(&payment.order, cx.now.wall)
+        };
         let recourse = Recourse { cover: kept, is_waived: !payment.covered, gain, is_awaited, ..blank };
         if is_awaited {
             payment.show_return(&recourse);

@@ -10,7 +10,7 @@ use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, PayeeDetails, Payer, Unpayable};
 use crate::order::Order;
-use crate::origin::{Origin, Recall};
+use crate::origin::{Origin, Recall, Voucher};
 
 /// STREAM frame types that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
@@ -24,6 +24,7 @@ const ORIGIN_FRAME: u8 = 0x77;
 const PIECES_FRAME: u8 = 0x78;
 const RETURN_FRAME: u8 = 0x79;
 const PAYEE_FRAME: u8 = 0x7a;
+const VOUCHER_FRAME: u8 = 0x7f;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +97,9 @@ pub(super) struct Tally {
     pub delivered: Total,
     pub packets: u32,
     pub closed: bool,
+    /// In a frame of its own, while the pieces are kept apart.
+    #[serde(skip)]
+    pub voucher: Option<Voucher>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,10 +196,9 @@ impl Envelope {
     }
 
     pub fn seal_reply(&self, kind: Kind, sequence: u64, arrived: Amount, tally: &Tally) -> Vec<u8> {
-        self.seal(
-            &[],
-            &Packet { kind, sequence, amount: arrived.0, frames: vec![frame(TALLOW_FRAME, tally)] },
-        )
+        let mut frames = vec![frame(TALLOW_FRAME, tally)];
+        frames.extend(tally.voucher.map(|voucher| frame(VOUCHER_FRAME, &voucher)));
+        self.seal(&[], &Packet { kind, sequence, amount: arrived.0, frames })
     }
 
     pub fn seal_note(&self, note: &impl Serialize) -> SealedPart {
@@ -221,7 +224,8 @@ impl Envelope {
     /// With what this bundle brought the receiver.
     pub fn open_reply(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<(Tally, Amount)> {
         let packet = self.open(kind, sequence, sealed)?;
-        Some((contents(&packet, TALLOW_FRAME)?, Amount(packet.amount)))
+        let tally = Tally { voucher: contents(&packet, VOUCHER_FRAME), ..contents(&packet, TALLOW_FRAME)? };
+        Some((tally, Amount(packet.amount)))
     }
 }
 

@@ -44,6 +44,7 @@ mod receipts;
 mod receiver;
 mod recount;
 mod refunds;
+mod reminders;
 mod remittances;
 mod restoring;
 mod returns;

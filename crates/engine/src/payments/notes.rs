@@ -15,6 +15,7 @@ use super::host::Host;
 use super::plan::Shipment;
 use super::progress::expiry;
 use super::quotes::Enquiry;
+use super::reminders::Reminder;
 use super::statuses::Heard;
 use crate::address::Address;
 use crate::business::{Check, PayeeDetails, SignedStatus};
@@ -40,6 +41,8 @@ pub(super) enum Note {
     Status { recall: Recall, cancels: bool },
     /// To the sender of these payments, each with its ticket.
     Statuses(Vec<([u8; 16], SignedStatus)>),
+    /// To a receiver whose return is late.
+    Reminder(Reminder),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ pub(super) enum Asker {
     Inquiry(Ticket),
     Statuses(Vec<(EntryKey, u64)>),
     Quote(Box<Enquiry>),
+    Nobody,
 }
 
 /// A note in flight.
@@ -107,6 +111,10 @@ impl Payments {
                 }
                 Answer::Minimum(self.lacking(cx, &key, payment))
             }
+            Note::Reminder(reminder) => {
+                self.hear_reminder(cx, host, (&from, &delivery.to), &reminder);
+                Answer::Unknown
+            }
             Note::Decimals => decimals.map_or(Answer::Unknown, Answer::Decimals),
         }
     }
@@ -118,6 +126,7 @@ impl Payments {
             Asker::Statuses(sent) => self.hear_recorded(cx, sent, answer),
             Asker::Return(id) => self.try_return(cx, host, id, answer),
             Asker::Quote(enquiry) => self.hear_decimals(cx, host, *enquiry, answer),
+            Asker::Nobody => {}
         }
     }
 

@@ -60,10 +60,6 @@ impl Payments {
 
         self.check_new(cx, host, &order)?;
         let outside = self.outside_of(host, &order, details)?;
-        // A receiver outside Tallow would not know a repeat of what the books have lost.
-        if outside.is_some() && cx.journal.is_restoring() {
-            return Err(Refusal::AWAITS_RESTORE);
-        }
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
         self.set_cover(host, &mut sending.progress)?;
@@ -78,7 +74,7 @@ impl Payments {
         self.join_connection(cx, &mut sending.progress)?;
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
-        self.allow_for_lost_books(cx, host, &mut sending);
+        self.allow_for_repeat(cx, host, &mut sending);
         if self.may_only_ask(cx, &sending.progress.payment.order) {
             sending.ask_only(cx);
         }
@@ -212,6 +208,9 @@ impl Payments {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
         let mut sending = self.sending.remove(&entry).expect("just found");
+        if doubt == Doubt::Charge {
+            sending.count_as_repeat(cx);
+        }
         if !sending.is_closing(cx.now.time) {
             sending.progress.payment.failure.get_or_insert_with(|| Failure {
                 code: Code::F00_BAD_REQUEST.to_string(),
@@ -346,6 +345,7 @@ impl Payments {
         }
         let twice = host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let cover = sending.progress.settle_price(cx, host, state);
+        let voucher = sending.progress.voucher.as_deref().copied();
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         payment.ended_at = Some(cx.now.wall.max(payment.at));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");
@@ -374,7 +374,7 @@ impl Payments {
             payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));
         }
         if payment.order.is_remittance() {
-            self.keep_recourse(cx, host, (key, &mut payment), cover);
+            self.keep_recourse(cx, host, (key, &mut payment), cover, voucher);
         }
         host.note_return(cx, &payment);
         host.count_row(cx.now.time, &payment);

@@ -85,6 +85,7 @@ impl Progress {
             cover: None,
             max_fee: None,
             recall: None,
+            voucher: None,
         }
     }
 

@@ -119,7 +119,10 @@ impl Payments {
             _ if is_stray => Verdict::Spent,
             _ => take(&mut receipt, opened, credit, has_account),
         };
-        let tally = tally_of(&receipt, verdict);
+        let is_apart =
+            receipt.short && (pieces.is_some() || returned.is_none() && receipt.apart > Total::ZERO);
+        let voucher = is_apart.then(|| self.seals.voucher(Id { bytes: key }, to, receipt.delivered));
+        let tally = Tally { voucher, ..tally_of(&receipt, verdict) };
         let piece = pieces.filter(|_| gathered.is_some() || !receipt.closed);
         let needs_review = host.withholds(&receipt, passage.upstream);
         let is_withheld = needs_review && !self.own_swaps.contains_key(&key);
@@ -250,7 +253,7 @@ impl Terms {
 }
 
 fn tally_of(&Receipt { taken, delivered, packets, closed, .. }: &Receipt, verdict: Verdict) -> Tally {
-    Tally { verdict, taken, delivered, packets, closed }
+    Tally { verdict, taken, delivered, packets, closed, voucher: None }
 }
 
 fn unexpected() -> Rejection {

@@ -6,6 +6,7 @@ use tallow_money::{Method, Signed};
 use tallow_wire::{NodeId, Now, Time, earliest};
 
 use super::host::Host;
+use super::reminders::Walk;
 use super::table::Table;
 use super::{Payments, Progress};
 use crate::accounts::Accounts;
@@ -27,6 +28,7 @@ pub(crate) struct Remittances {
     pub(super) tries: HashMap<EntryKey, EntryKey>,
     /// The decimals that receivers have named for their hubs.
     pub(super) decimals: HashMap<(NodeId, Method), u8>,
+    pub(super) walk: Walk,
 }
 
 impl Remittances {
@@ -54,6 +56,7 @@ impl Remittances {
             self.returns.deadline(),
             self.recourses.deadline(),
             self.quotes.deadline(),
+            (!self.recourses.is_empty()).then_some(self.walk.due),
         ])
     }
 
@@ -107,6 +110,7 @@ impl Payments {
         if self.remittances.is_empty() {
             return;
         }
+        self.send_reminders(cx, host);
         for _ in 0..DUE_PER_ROUND {
             let (now, Remittances { gatherings, returns, recourses, quotes, .. }) =
                 (cx.now.time, &mut self.remittances);

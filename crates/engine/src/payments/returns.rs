@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Total};
+use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::host::Host;
@@ -176,9 +176,7 @@ impl Payments {
             host.underwrite(cx, (own, method), left.into());
             return host.end_reviews(cx, id);
         }
-        let Receipt { memo, payer, return_address, intended, short, .. } = receipt(cx, id);
-        let blank = Review::new(id, own, method, left, cx.now.wall);
-        let review = Review { memo, payer, return_address, intended, short, ..blank };
+        let review = own_review(cx, id, method, left);
         host.parts.accounts.hold_for_review(cx, &review, left);
     }
 }
@@ -199,6 +197,12 @@ impl Host<'_> {
             }
         }
     }
+}
+
+pub(super) fn own_review(cx: &mut Context<'_>, id: Id, method: Method, amount: Total) -> Review {
+    let Receipt { memo, payer, return_address, intended, short, .. } = receipt(cx, id);
+    let blank = Review::new(id, own_account(), method, amount, cx.now.wall);
+    Review { memo, payer, return_address, intended, short, ..blank }
 }
 
 fn receipt(cx: &mut Context<'_>, id: Id) -> Receipt {

@@ -7,6 +7,7 @@ use tallow_wire::{ExchangeKey, SecretKey, WallTime, hmac, sha256, with_encoded};
 use crate::address::Address;
 use crate::business::{Id, QuoteId, Tariff};
 use crate::order::Order;
+use crate::origin::Voucher;
 use crate::request::Refusal;
 
 pub(crate) struct Seals([u8; 32]);
@@ -57,6 +58,10 @@ impl Seals {
     pub fn pad(&self, id: Id, receiver: &ExchangeKey, bytes: [u8; 16]) -> [u8; 16] {
         let pad = self.seal(&("ticket", id.bytes, receiver));
         std::array::from_fn(|index| bytes[index] ^ pad[index])
+    }
+
+    pub fn voucher(&self, id: Id, to: &Address, pieces: Total) -> Voucher {
+        Voucher { pieces, seal: self.seal(&("voucher", id.bytes, to, pieces)) }
     }
 
     fn seal(&self, value: &impl Serialize) -> [u8; 16] {

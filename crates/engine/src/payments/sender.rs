@@ -243,6 +243,9 @@ impl Payments {
             let ends_at = Some(sending.give_up_at).filter(|at| now < *at);
             return self.park(key, sending, ends_at);
         }
+        if sending.awaits_backup(cx) {
+            return self.park(key, sending, Some(now + tallow_journal::backup::POLL));
+        }
         if self.is_held {
             let retry_at = now + sending.spread(MAX_PAUSE, &key);
             return self.park(key, sending, Some(retry_at));

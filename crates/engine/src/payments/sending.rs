@@ -38,6 +38,8 @@ const MAX_AVOIDED: usize = 8;
 pub(super) struct Sending {
     pub progress: Progress,
     recorded: bool,
+    /// What the backup must have before it leaves Tallow.
+    pub ordered_at: Option<Position>,
     pub phase: Phase,
     /// Set when it is taken on.
     pub key: EntryKey,
@@ -145,6 +147,7 @@ impl Sending {
             packet: progress.payment.order.packet.unwrap_or(Amount::MAX),
             progress,
             recorded: false,
+            ordered_at: None,
             phase: Phase::Ready,
             key: EntryKey::default(),
             held: Total::ZERO,

@@ -73,6 +73,11 @@ impl Progress {
     }
 
     pub(super) fn believe(&mut self, tally: &Tally) {
+        if let Some(voucher) =
+            tally.voucher.filter(|it| self.voucher.as_ref().is_none_or(|last| last.pieces < it.pieces))
+        {
+            self.voucher = Some(voucher.into());
+        }
         let taken = tally.taken.min(self.reached);
         // Of nothing, nothing has arrived, whatever the receiver says.
         if taken < self.told || taken == Total::ZERO {
@@ -123,7 +128,14 @@ mod tests {
             progress.payment.sent += value;
         }
         let (taken, delivered) = (attempt.end(), Total::ZERO);
-        progress.believe(&Tally { verdict: Verdict::Taken, taken, delivered, packets: 1, closed: false });
+        progress.believe(&Tally {
+            verdict: Verdict::Taken,
+            taken,
+            delivered,
+            packets: 1,
+            closed: false,
+            voucher: None,
+        });
         progress.payment.sent = progress.told;
     }
 
@@ -158,7 +170,14 @@ mod tests {
     fn nothing_has_arrived_of_nothing() {
         let mut progress = payment(Mode::Whole, Minimum::Amount(Total(1)));
         let (taken, delivered) = (Total::ZERO, Total::whole(9));
-        progress.believe(&Tally { verdict: Verdict::Taken, taken, delivered, packets: 1, closed: false });
+        progress.believe(&Tally {
+            verdict: Verdict::Taken,
+            taken,
+            delivered,
+            packets: 1,
+            closed: false,
+            voucher: None,
+        });
         assert_eq!(progress.payment.delivered, Total::ZERO);
     }
 }

@@ -17,7 +17,7 @@ use super::{
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, NamedToken, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
-use crate::origin::Recall;
+use crate::origin::{Recall, Voucher};
 use crate::prices::{self, Fill};
 use crate::routes::Profile;
 use crate::settings::{Account, Change, Versions};
@@ -227,6 +227,8 @@ pub(crate) struct Progress {
     pub max_fee: Option<Ppm>,
     /// The remittance that it sends back.
     pub recall: Option<Box<Recall>>,
+    /// The largest that its receiver has given.
+    pub voucher: Option<Box<Voucher>>,
 }
 
 #[derive(Clone, Debug)]

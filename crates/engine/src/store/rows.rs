@@ -73,37 +73,37 @@ impl Receipt {
     /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.
     pub(crate) fn open(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Self) {
         let id = Id::of_payment(to, destination);
-        let key = id.bytes;
-        if let Some(Activity::Received(receipt)) = Activity::find(cx, &key) {
-            return (key, receipt);
+        (id.bytes, Self::with_id(cx, to, id))
+    }
+
+    pub(crate) fn with_id(cx: &mut Context<'_>, to: &Address, id: Id) -> Self {
+        if let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes) {
+            return receipt;
         }
         let (account, method, at) = (to.account, to.method, cx.now.wall);
         let (delivered, taken, memo, invoice, return_address) = Default::default();
-        (
-            key,
-            Self {
-                account,
-                method,
-                at,
-                delivered,
-                taken,
-                packets: 0,
-                intended: None,
-                short: false,
-                closed: false,
-                id: Some(id),
-                invoice,
-                return_address,
-                payer: None,
-                payee: None,
-                withheld: Total::ZERO,
-                memo,
-                volley: (0, 0),
-                stream_total: Total::ZERO,
-                origin: None,
-                apart: Total::ZERO,
-            },
-        )
+        Self {
+            account,
+            method,
+            at,
+            delivered,
+            taken,
+            packets: 0,
+            intended: None,
+            short: false,
+            closed: false,
+            id: Some(id),
+            invoice,
+            return_address,
+            payer: None,
+            payee: None,
+            withheld: Total::ZERO,
+            memo,
+            volley: (0, 0),
+            stream_total: Total::ZERO,
+            origin: None,
+            apart: Total::ZERO,
+        }
     }
 }
 

@@ -22,6 +22,10 @@ pub use reader::{ArchiveFile, Backup, Folder, Reader};
 
 /// How often a point is stored.
 pub const PERIOD: Duration = Duration::from_secs(5);
+/// The same while money waits to leave Tallow.
+pub const HURRIED_PERIOD: Duration = Duration::from_millis(250);
+/// How often that money looks whether it may go.
+pub const POLL: Duration = Duration::from_millis(20);
 /// A backup that is further behind than this is a problem.
 pub const MAX_LAG: Duration = Duration::from_secs(15);
 const _: () = assert!(2 * PERIOD.as_secs() < MAX_LAG.as_secs(), "one round may fail");

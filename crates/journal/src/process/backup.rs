@@ -8,11 +8,11 @@ use tallow_wire::{Now, Time, WallTime};
 use super::roster::Roster;
 use super::startup::Stage;
 use super::{Live, Process};
-use crate::Machine;
 use crate::backup::{BackupError, MAX_LAG, News, Reach, Snapshot, Stored};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Mark, Tail};
+use crate::{Journal, Machine};
 
 /// A start that no witnesses vouch for waits this long for the store, which may show that its books are old.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -152,6 +152,17 @@ impl<M: Machine> Process<M> {
     /// A new keeper has begun, or there is none from now on.
     pub fn set_keeper(&mut self, now: Time, has_keeper: bool) {
         self.live.iter_mut().for_each(|live| live.copies.backup = has_keeper.then(|| Watch::new(now)));
+        self.writer.offsite = has_keeper.then(Default::default);
+    }
+
+    /// Whether somebody waits for a point that the keeper has yet to begin.
+    pub fn wants_point(&self) -> bool {
+        self.writer.offsite.as_ref().is_some_and(|offsite| offsite.wants_point(self.writer.committed()))
+    }
+
+    /// Whether this run has a backup, and has let no money leave Tallow ahead of it.
+    pub fn has_backed_up_all_exits(&self) -> bool {
+        self.writer.offsite.as_ref().is_some_and(|offsite| !offsite.was_passed_over)
     }
 
     /// What the store lacks of the log. There is none unless the process serves, and it halts if the store is ahead.
@@ -168,6 +179,8 @@ impl<M: Machine> Process<M> {
             self.carry_on(Err(failure));
             return None;
         }
+        let committed = self.writer.committed();
+        self.writer.offsite.as_mut()?.offered = Some(committed);
         let tail = log.tail(stored.own);
         let tail = Tail { batches: tail.batches.into_owned().into(), ..tail };
         Some(Snapshot { tail, restored_in: roster.restored_in(), settled: running.archive.settled, at: now })
@@ -192,6 +205,11 @@ impl<M: Machine> Process<M> {
                 | News::Tidied(Err(BackupError::OwnArchive(offset))) => running.repair_archive(now, offset),
                 _ => {}
             }
+        }
+        if let (Some(offsite), News::Stored(outcome @ (Ok(Some(_)) | Err(_)))) =
+            (&mut self.writer.offsite, &news)
+        {
+            offsite.end_point(outcome.is_ok());
         }
         watch.hear(now, news);
     }

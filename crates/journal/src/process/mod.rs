@@ -18,6 +18,7 @@ mod lists;
 mod lobby;
 mod members;
 mod mirrors;
+mod offsite;
 mod pace;
 mod preview;
 mod quorum;
@@ -253,6 +254,7 @@ impl<M: Machine> Process<M> {
         if matches!(stage, Stage::Ready(_)) {
             copies.mirrors.serves = true;
             copies.backup.iter_mut().for_each(|watch| watch.begin_serving(io.now.time));
+            self.writer.offsite = copies.backup.as_ref().map(|_| Default::default());
             self.writer.is_restoring = copies.mirrors.roster.restore.is_some();
             self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use tallow_wire::{Time, Timings};
 
 use super::batch::Records;
+use super::offsite::Offsite;
 use crate::failure::Failure;
 use crate::{Entry, EntryKey, History, Journal, Position, Urgency};
 
@@ -32,6 +33,8 @@ pub struct Writer {
     pub has_standbys: bool,
     pub has_accepted_loss: bool,
     pub is_restoring: bool,
+    /// None without a backup.
+    pub offsite: Option<Offsite>,
     pub is_witnessed: bool,
     pub has_mirrors: bool,
     pub is_on_one_machine: bool,
@@ -82,6 +85,7 @@ impl Writer {
             has_standbys: false,
             has_accepted_loss: false,
             is_restoring: false,
+            offsite: None,
             is_witnessed: false,
             has_mirrors: false,
             is_on_one_machine: false,
@@ -255,6 +259,14 @@ impl Journal for Writer {
 
     fn is_restoring(&self) -> bool {
         self.is_restoring
+    }
+
+    fn has_backup(&self) -> bool {
+        self.offsite.is_some()
+    }
+
+    fn is_backed_up(&mut self, position: Position) -> bool {
+        self.offsite.as_mut().is_none_or(|offsite| offsite.has(self.now, position))
     }
 
     fn mark_as_old(&mut self) {

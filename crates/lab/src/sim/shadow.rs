@@ -240,6 +240,14 @@ impl Journal for Tee<'_> {
         self.journal.is_restoring()
     }
 
+    fn has_backup(&self) -> bool {
+        self.journal.has_backup()
+    }
+
+    fn is_backed_up(&mut self, position: Position) -> bool {
+        self.journal.is_backed_up(position)
+    }
+
     fn mark_as_old(&mut self) {
         self.journal.mark_as_old();
     }

@@ -335,6 +335,41 @@ fn pieces_whose_sender_has_gone_become_the_nodes_own_review_and_can_still_go_bac
 }
 
 #[test]
+fn pieces_that_a_restore_has_lost_become_a_review_and_go_back_once() {
+    for known in [0, 500] {
+        let mut corridor = Corridor::with(5, 1_000, |mut layout| {
+            layout.apart = Some(RECEIVER);
+            layout
+        });
+        let site = [Process::Node(RECEIVER), Process::Mirror(2), Process::Mirror(3)];
+        let order = Order { timeout_s: 3, ..atomic("big", 10_000) };
+        if known > 0 {
+            corridor.begin(&order).unwrap();
+            while corridor.read("big").sent < Total::whole(known) {}
+        }
+        site.iter().for_each(|it| corridor.rig.mesh.copy_disk((*it).into()));
+        let reached = corridor.stop_at(&order, 4_000).returned.unwrap().reached;
+        corridor.run(5);
+        site.iter().for_each(|it| corridor.rig.kill(*it, Disk::Old));
+        corridor.rig.mesh.accept_loss(site[0].into());
+        site.iter().for_each(|it| corridor.rig.heal(*it));
+        corridor.resume();
+        corridor.run(65);
+        let [Review { account, id, amount, .. }] = corridor.reviews(RECEIVER)[..] else {
+            panic!("no review")
+        };
+        assert_eq!((account, amount), (own_account(), reached));
+        corridor.run(35);
+        assert_eq!(corridor.balance(RECEIVER, account, euros()), reached, "a second reminder adds nothing");
+
+        let back = Business::Return { account, id, amount: None, way: WayBack::default(), wait: SECOND };
+        corridor.ask(RECEIVER, back).unwrap();
+        corridor.rig.mesh.finish_restore(site[0].into());
+        corridor.assert_all_is_back("big");
+    }
+}
+
+#[test]
 fn an_invoice_is_paid_once_by_two_payments_in_pieces() {
     let mut corridor = Corridor::new(6, 1_000);
     let (account, amount) = (customer(), Total::whole(2_000));

@@ -5,11 +5,11 @@ use std::sync::{Arc, mpsc};
 use std::task::Waker;
 use std::thread;
 
-use tallow_journal::backup::{BackupError, Keeper, News, PERIOD, Snapshot, Source, Stored};
+use tallow_journal::backup::{BackupError, HURRIED_PERIOD, Keeper, News, PERIOD, Snapshot, Source, Stored};
 use tallow_journal::{FileId, Machine, Process, Service, Sizes};
 use tallow_wire::{Now, SecretKey, Time};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::Store;
 use crate::config::BackupConfig;
@@ -30,7 +30,9 @@ pub struct Keeping {
 /// The thread ends when this is dropped.
 struct Link {
     messages: mpsc::Receiver<Message>,
+    /// Each word on it asks for a point.
     serves: watch::Sender<bool>,
+    has_hurried: bool,
     uncommitted: Option<(Snapshot, oneshot::Sender<Snapshot>)>,
 }
 
@@ -78,6 +80,7 @@ impl Keeping {
         for message in link.messages.try_iter() {
             match message {
                 Message::Snapshot(stored, keeper) => {
+                    link.has_hurried = false;
                     link.uncommitted = process.snapshot(now, stored).map(|snapshot| (snapshot, keeper));
                 }
                 Message::News(news) => process.hear_keeper(now.time, news),
@@ -88,7 +91,8 @@ impl Keeping {
     /// After each round.
     pub fn hand_out<M: Machine>(&mut self, process: &Process<M>) {
         let Some(link) = &mut self.link else { return };
-        if process.has_committed() && !*link.serves.borrow() {
+        let had_hurried = std::mem::replace(&mut link.has_hurried, process.wants_point());
+        if link.has_hurried && !had_hurried || process.has_committed() && !*link.serves.borrow() {
             link.serves.send_replace(true);
         }
         if let Some((snapshot, keeper)) = link.uncommitted.take_if(|(it, _)| process.is_committed(it)) {
@@ -108,7 +112,7 @@ impl Keeping {
             if let Err(error) = self.spawn(config, to_logic(), serves.subscribe()) {
                 to_logic().report(News::Stored(Err(BackupError::Store(io::Error::other(error)))));
             }
-            Link { messages, serves, uncommitted: None }
+            Link { messages, serves, has_hurried: false, uncommitted: None }
         });
     }
 
@@ -134,11 +138,12 @@ async fn keep(keeper: &Keeper<Store, ToLogic>, mut serves: watch::Receiver<bool>
     let mut link = serves.clone();
     let store = async {
         loop {
-            let next = Instant::now() + PERIOD;
+            let began = Instant::now();
             keeper.store().await;
-            if let Ok(Err(_)) = timeout_at(next, serves.changed()).await {
+            if let Ok(Err(_)) = timeout_at(began + PERIOD, serves.changed()).await {
                 return;
             }
+            sleep_until(began + HURRIED_PERIOD).await;
         }
     };
     let tidy = async {

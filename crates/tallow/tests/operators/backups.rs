@@ -210,6 +210,45 @@ fn a_destroyed_hub_comes_back() {
 }
 
 #[test]
+fn what_left_tallow_just_before_both_ends_were_destroyed_does_not_leave_again() {
+    let mut world = with_folder();
+    let mut guide = set_up(&mut world);
+    let allow_pointers = |world: &World| {
+        world.edit("alice/tallow.toml", |it| it.replace("[api]", "[api]\nprivate_pointers = true"));
+    };
+    allow_pointers(&world);
+    world.stop_node("alice", Signal::TERM);
+    world.start("alice", "tallow node");
+    world.run("bob", "tallow account add shop KES --public");
+    let wallet = NodeConfig::read(&world.path("bob/tallow.toml")).unwrap().api.listen;
+    let outside = format!("tallow pay http://{wallet}/pay/shop 2 KES --auto --key outside");
+    let withdrawal = "tallow withdraw 30 KES --key cash";
+    let handed_out = |world: &World| {
+        let lines = world.json("hub", "tallow ledger statement $ALICE_INVITE");
+        Vec::from_iter(lines.as_array().unwrap().iter().filter(|it| it["posting"]["to"].is_null()).cloned())
+    };
+    world.run("hub", "tallow ledger deposit $ALICE_INVITE 100 KES");
+    ["hub", "alice"].into_iter().for_each(|operator| await_point(&world, operator));
+    world.run("alice", &outside);
+    world.run("alice", withdrawal);
+    eventually("the hub's operator sees it", || handed_out(&world).len() == 1);
+    let seen = handed_out(&world);
+    ["alice", "hub"].into_iter().for_each(|operator| destroy(&mut world, operator));
+
+    let mut hubs_guide = guide.clone();
+    hubs_guide.skip_to("## Restore a hub");
+    hubs_guide.follow_until(&mut world, "Its nodes make");
+    guide.follow_until(&mut world, "`restore` fetches");
+    allow_pointers(&world);
+    guide.follow_until(&mut world, "## Settle");
+    ["alice", "hub"].into_iter().for_each(|operator| drop(world.run(operator, "tallow restore --finish")));
+    world.output_of("alice", &outside);
+    await_output(&world, "alice", &format!("{withdrawal} --json"), "paid");
+    assert_eq!(handed_out(&world), seen);
+    assert_eq!(world.json("bob", "tallow balance --account shop")["balances"][0]["balance"], "2.00");
+}
+
+#[test]
 fn a_takeover_goes_on_with_the_backup() {
     let mut world = with_folder();
     Guide::open("failing-over").follow_until(&mut world, "Wait until");

@@ -11,6 +11,7 @@ use toml_edit::DocumentMut;
 
 use crate::world::{World, four_free_ports};
 
+#[derive(Clone)]
 pub struct Guide {
     /// What is left to read.
     text: String,

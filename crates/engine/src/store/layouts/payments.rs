@@ -7,7 +7,7 @@ use crate::frame::Hop;
 use crate::frame::PacketId;
 use crate::history::{Failure, News, Payment, PaymentState, Returned};
 use crate::order::{Minimum, Mode, Order};
-use crate::origin::Recall;
+use crate::origin::{Recall, Voucher};
 use crate::payee::{Bill, Payee, StreamDetails};
 use crate::store::{Attempt, Cover, Outside, Stage, Stripe};
 
@@ -124,6 +124,8 @@ layout!(
         max_fee: Option<Ppm>,
         #[since(4, None)]
         recall: Option<Box<Recall>>,
+        #[since(4, None)]
+        voucher: Option<Box<Voucher>>,
     }
 );
 layout!(

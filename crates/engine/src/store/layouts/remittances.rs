@@ -2,7 +2,7 @@ use super::*;
 use crate::address::Address;
 use crate::business::{Id, QuoteId};
 use crate::history::Returned;
-use crate::origin::{Origin, Recall};
+use crate::origin::{Origin, Recall, Voucher};
 use crate::store::Cover;
 
 layout!(
@@ -48,6 +48,13 @@ layout!(
         is_awaited: bool,
         waiting: Total,
         accepted: Option<Total>,
+        voucher: Option<Voucher>,
+    }
+);
+layout!(
+    struct Voucher {
+        pieces: Total,
+        seal: [u8; 16],
     }
 );
 layout!(

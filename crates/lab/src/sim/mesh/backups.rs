@@ -29,6 +29,17 @@ macro_rules! call {
     }};
 }
 
+/// The same for a question, which causes no round.
+macro_rules! look {
+    ($mesh:ident, $instance:ident, |$process:ident| $look:expr) => {
+        match &$mesh.hosts[$mesh.id_of($instance)].running {
+            Running::Node($process) => $look,
+            Running::Hub($process) => $look,
+            Running::Mirror(_) | Running::Operator(_) => Default::default(),
+        }
+    };
+}
+
 impl Mesh {
     pub fn key_of(&self, process: Process) -> SecretKey {
         self.host(process).program.key.clone()
@@ -52,6 +63,14 @@ impl Mesh {
 
     pub fn hear_keeper(&mut self, instance: Instance, news: News) {
         call!(self, instance, |process, now| process.hear_keeper(now.time, news));
+    }
+
+    pub fn wants_point(&self, instance: Instance) -> bool {
+        look!(self, instance, |process| process.wants_point())
+    }
+
+    pub fn has_backed_up_all_exits(&self, instance: Instance) -> bool {
+        look!(self, instance, |process| process.has_backed_up_all_exits())
     }
 
     pub fn finish_restore(&mut self, instance: Instance) {

@@ -2,7 +2,7 @@
 //!
 //! The store must never stop it, and must always give the last point that was reported, with books that add up.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::{join, select};
 use tallow_engine::{Node, Settings};
 use tallow_journal::Sizes;
-use tallow_journal::backup::{Backup, Keeper, News, Reader, Snapshot, Source, Stored};
+use tallow_journal::backup::{Backup, HURRIED_PERIOD, Keeper, News, Reader, Snapshot, Source, Stored};
 use tallow_journal::memory::{MemoryBucket, Objects};
 use tallow_wire::WallTime;
 
@@ -46,6 +46,8 @@ pub struct Vault<'a> {
     objects: Objects,
     /// The time of the last point that was reported, and how many points were begun since.
     reported: Cell<Option<(WallTime, u32)>>,
+    /// The keys of the payments that have left Tallow while the store worked.
+    pub exits: RefCell<Vec<String>>,
 }
 
 /// One run of the process.
@@ -57,7 +59,13 @@ struct Run<'a> {
 
 impl<'a> Vault<'a> {
     pub fn new(stage: &'a Stage, process: Process) -> Self {
-        Self { stage, process, objects: Objects::default(), reported: Cell::new(None) }
+        Self {
+            stage,
+            process,
+            objects: Objects::default(),
+            reported: Cell::new(None),
+            exits: RefCell::default(),
+        }
     }
 
     pub fn has_point(&self) -> bool {
@@ -144,7 +152,13 @@ impl Run<'_> {
     async fn repeat(&self, round: impl AsyncFn()) {
         while self.check_alive().is_ok() {
             round().await;
-            self.vault.stage.sleep(self.vault.stage.millis(&[200, 1_000, 2_000])).await;
+            let stage = self.vault.stage;
+            for _ in 0..stage.one_of(&[1, 4, 8]) {
+                stage.sleep(HURRIED_PERIOD).await;
+                if stage.mesh().wants_point(self.instance) {
+                    break;
+                }
+            }
         }
     }
 }

@@ -15,6 +15,7 @@ mod edge;
 mod faults;
 mod keys;
 mod limits;
+mod lost_pieces;
 mod remittances;
 mod rollbacks;
 mod settings;

@@ -8,19 +8,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, try_join_all};
 use tallow_engine::{Doubt, Invitations, Mode, Order, Payee, PaymentState, Reply, Request};
 use tallow_money::{Round, Total};
 
 use super::backups::Vault;
 use super::desk::reply;
+use super::lost_pieces::Pieces;
 use super::stage::{SECOND, Stage};
 use crate::plan::{Condition, Instance, Process, customer};
 use crate::scenario::Disk;
 
 pub async fn play(stage: Stage) -> Result<()> {
-    let senders = (0..stage.plan().nodes.len()).map(|node| trade(&stage, node));
     let vault = stage.once_in(3).then(|| Vault::new(&stage, stage.one_of(&stage.act.put_back)));
+    let senders = (0..stage.plan().nodes.len()).map(|node| trade(&stage, node, vault.as_ref()));
     let work = async { join(put_back_in_turn(&stage, vault.as_ref()), join_all(senders)).await.0 };
     match &vault {
         Some(vault) => vault.keep_during(work).await,
@@ -29,7 +30,8 @@ pub async fn play(stage: Stage) -> Result<()> {
 }
 
 /// What there is to lose: payments, and with them top-ups and captures, and payouts.
-async fn trade(stage: &Stage, node: usize) {
+async fn trade(stage: &Stage, node: usize, vault: Option<&Vault<'_>>) {
+    let (process, has_all) = (Process::Node(node), |it| stage.mesh().has_backed_up_all_exits(it));
     let (plan, account) = (stage.plan(), customer());
     for number in (0..).take_while(|_| !stage.is_over()) {
         let (key, home) = (format!("later{number}"), plan.home(node));
@@ -57,7 +59,16 @@ async fn trade(stage: &Stage, node: usize) {
                 Request::Pay { order, wait: SECOND }
             }
         };
-        stage.ask_once(node, request).await;
+        let (starts, primary) = (stage.starts(process), stage.mesh().primary(process));
+        if let (true, Some(Ok(Reply::Payment(payment)))) =
+            (has_all(primary), stage.ask_once(node, request).await)
+            && let Some(vault) = vault.filter(|it| it.process == process && starts == stage.starts(process))
+            && payment.order.to.address().is_none()
+            && payment.sent > Total::ZERO
+            && has_all(primary)
+        {
+            vault.exits.borrow_mut().push(payment.order.key);
+        }
         stage.sleep(stage.millis(&[50, 500, 2_000])).await;
     }
 }
@@ -65,21 +76,24 @@ async fn trade(stage: &Stage, node: usize) {
 async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()> {
     // Whether each has a copy to go back to. An acceptance is final, so one from before it does not count.
     let mut has_copy = BTreeMap::from_iter(stage.act.put_back.iter().map(|it| (*it, false)));
+    let mut pieces = Vec::new();
     while !stage.is_over() {
         stage.sleep(stage.millis(&[100, 1_000, 3_000, 6_000])).await;
         let process = stage.one_of(&stage.act.put_back);
         if let Some(vault) = vault.filter(|vault| vault.process == process) {
             if vault.has_point() {
+                pieces.extend(Pieces::send(stage, process).await);
                 destroy(stage, vault).await?;
             }
         } else if has_copy[&process] {
+            pieces.extend(Pieces::send(stage, process).await);
             put_back(stage, process).await?;
         } else {
             copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
         }
         has_copy.entry(process).and_modify(|has| *has = !*has);
     }
-    Ok(())
+    try_join_all(pieces.into_iter().map(|it| it.follow(stage))).await.map(drop)
 }
 
 fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {
@@ -102,7 +116,13 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
     set(stage, &copies, Some(Disk::Empty));
     stage.take_halt(process);
     stage.sleep(stage.millis(&[1, 500, 6_000])).await;
-    accept_loss(stage, process, Some(vault)).await
+    accept_loss(stage, process, Some(vault)).await?;
+    let Process::Node(node) = process else { return Ok(()) };
+    for key in vault.exits.take() {
+        stage.read_payment(node, customer(), &key).await?;
+        stage.count("outside payments known after a restore");
+    }
+    Ok(())
 }
 
 async fn put_back(stage: &Stage, process: Process) -> Result<()> {

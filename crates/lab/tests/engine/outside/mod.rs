@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};
 use tallow_engine::{
-    Invitations, Minimum, Mode, Order, Output, Payee, Payment, PaymentState, Request, StreamDetails, Ticket,
+    Doubt, Invitations, Minimum, Mode, Order, Output, Payee, Payment, PaymentState, Request, StreamDetails,
+    Ticket,
 };
 use tallow_ilp::stream::{self, Keys, Kind, Packet};
 use tallow_ilp::{Fulfill, Prepare};
@@ -79,6 +80,33 @@ fn after_a_restore_it_sends_no_more_and_the_rest_is_in_doubt() {
             assert_eq!((delivered.0 as i128, gain(&mut rig, 2)), (arrived, arrived), "{moment}");
             rig.mesh.finish_restore(payer.into());
         }
+    }
+}
+
+/// Only a backup whose store was down can lack one, and then only the operator knows.
+#[test]
+fn one_that_the_restored_books_lack_is_paid_again_unless_the_operator_charges_it() {
+    for (is_charged, paid) in [(true, 100), (false, 200)] {
+        let mut layout = Rig::line(2);
+        layout.apart = Some(0);
+        let (mut rig, site) = (layout.start(1), [Process::Node(0), Process::Mirror(2), Process::Mirror(3)]);
+        site.iter().for_each(|it| rig.mesh.copy_disk((*it).into()));
+        let first = begin(&mut rig, invitation(1));
+        rig.payment(first);
+        site.iter().for_each(|it| rig.kill(*it, Disk::Old));
+        rig.mesh.accept_loss(site[0].into());
+        site.iter().for_each(|it| rig.heal(*it));
+        begin(&mut rig, invitation(1));
+        rig.run(SECOND * 5);
+        assert_eq!(gain(&mut rig, 1), units(100).0.into());
+        if is_charged {
+            rig.ask(0, Request::Abandon { account: customer(), key: "key".into(), doubt: Doubt::Charge })
+                .unwrap();
+        }
+        rig.mesh.finish_restore(site[0].into());
+        let again = begin(&mut rig, invitation(1));
+        rig.payment(again);
+        assert_eq!((gain(&mut rig, 0), gain(&mut rig, 1)), (-i128::from(units(100).0), units(paid).0.into()));
     }
 }
 

@@ -1,0 +1,154 @@
+//! A sender reminds a receiver of a return that has not come. A receiver whose restore has lost the money's arrival
+//! learns of it so, by its own word.
+//!
+//! That word cannot show what the lost books did next. So the money becomes a review, and only the operator sends it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::{Context, EntryKey};
+use tallow_money::Total;
+use tallow_wire::{ExchangeKey, Time, sha256};
+
+use super::Payments;
+use super::host::Host;
+use super::notes::{Asker, Note};
+use super::returns::own_review;
+use crate::accounts::Cause;
+use crate::address::Address;
+use crate::business::{Id, Review, ReviewState, SignedStatus};
+use crate::history::{Activity, Receipt, own_account};
+use crate::origin::{Origin, Voucher};
+use crate::store::Side;
+
+/// Between two walks through the recourses. A return that is younger is not late.
+const PERIOD: Duration = Duration::from_secs(30);
+/// A walk takes one step in this time, which passes so many recourses, or sends so many notes.
+const STEP: Duration = Duration::from_millis(100);
+const PASSED_PER_STEP: usize = 1_024;
+const NOTES_PER_STEP: usize = 4;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Reminder {
+    id: Id,
+    origin: Origin,
+    word: Word,
+}
+
+/// What the receiver has said. A variant's place is its number on the wire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Word {
+    Pieces(Voucher),
+    GoesBack(Box<SignedStatus>),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Walk {
+    pub due: Time,
+    after: Option<EntryKey>,
+}
+
+impl Payments {
+    pub(super) fn send_reminders(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        let (now, recourses, walk) = (cx.now.time, &self.remittances.recourses, &self.remittances.walk);
+        if now < walk.due {
+            return;
+        }
+        let (mut late, mut after) = (Vec::new(), None);
+        for (key, recourse) in recourses.after(walk.after).take(PASSED_PER_STEP) {
+            after = Some(key);
+            if recourse.is_awaited && now >= recourses.since(&key) + PERIOD {
+                late.push((key, recourse.voucher));
+            }
+            if late.len() == NOTES_PER_STEP {
+                break;
+            }
+        }
+        self.remittances.walk = Walk { due: now + after.map_or(PERIOD, |_| STEP), after };
+        for (key, voucher) in late {
+            self.remind(cx, host, key, voucher);
+        }
+    }
+
+    fn remind(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        voucher: Option<Voucher>,
+    ) -> Option<()> {
+        let Activity::Sent(payment) = Activity::find(cx, &key)? else { return None };
+        let (id, method, to) = (payment.id?, payment.order.from, *payment.order.to.address()?);
+        let status = payment.status.map(|status| Word::GoesBack(status.receipt.into()));
+        let word = voucher.map(Word::Pieces).or(status)?;
+        let receiver =
+            self.secrets.receiver(to.node, || Some(host.parts.routes.node(to.node)?.exchange_key))?;
+        let origin = Origin { node: self.secrets.home, method, ticket: self.seals.pad(id, &receiver, key) };
+        let note = Note::Reminder(Reminder { id, origin, word });
+        self.send_note(cx, host, method, &to, note, Asker::Nobody).then_some(())
+    }
+
+    /// What this node has said that it took.
+    fn read_word(
+        &self,
+        host: &mut Host<'_>,
+        (from, to): (&ExchangeKey, &Address),
+        Reminder { id, origin, word }: &Reminder,
+    ) -> Option<Total> {
+        match word {
+            // Hashed, so that the time that a comparison takes says nothing of the seal.
+            Word::Pieces(Voucher { pieces, seal }) => {
+                (sha256(seal) == sha256(&self.seals.voucher(*id, to, *pieces).seal)).then_some(*pieces)
+            }
+            // A customer has the status too, so the note must be its sender's.
+            Word::GoesBack(status) => {
+                let sender = host.parts.routes.node(status.sender)?.exchange_key;
+                let fits = (status.id, status.to, status.sender, sender) == (*id, *to, origin.node, *from);
+                (fits && status.state.goes_back() && status.is_genuine()).then_some(status.amount)
+            }
+        }
+    }
+
+    /// What the books lack comes from the equity, as any lost receipt does. The sender reminds again if it must.
+    pub(super) fn hear_reminder(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (from, to): (&ExchangeKey, &Address),
+        reminder: &Reminder,
+    ) {
+        let Some(taken) = self.read_word(host, (from, to), reminder) else { return };
+        let (id, own, method) = (reminder.id, own_account(), to.method);
+        let receipt = Receipt::with_id(cx, to, id);
+        let lost = taken.saturating_sub(receipt.delivered);
+        let must_wait = self.is_held
+            || self.remittances.tries.contains_key(&id.bytes)
+            || !host.parts.accounts.reviews.has_room(own, method);
+        if lost == Total::ZERO || receipt.apart < receipt.delivered || must_wait {
+            return;
+        }
+        let held = match Review::find(cx, own, id) {
+            Ok(review) if review.state == ReviewState::Held => review.amount,
+            // The operator has sent the known part somewhere else.
+            Ok(review) if !review.is_on_its_way() => return,
+            _ => Total::ZERO,
+        };
+        let (remittances, accounts) = (&mut self.remittances, &mut *host.parts.accounts);
+        let gathered = remittances.gatherings.remove(cx, accounts, id.bytes).map(|it| it.pieces);
+        let known = remittances.returns.remove(cx, accounts, id.bytes).map(|it| it.left).or(gathered);
+        let (known, origin) = (known.unwrap_or_default(), Some(reminder.origin.into()));
+        let receipt =
+            Receipt { delivered: taken, apart: taken, short: true, closed: true, origin, ..receipt };
+        Activity::Received(receipt).archive(cx, id.bytes);
+
+        let memo = format!(
+            "a restore lost {lost} of this, and its sender waits for it: return it, unless you have credited or returned it"
+        );
+        let review = Review { memo, ..own_review(cx, id, method, held + known) };
+        if known > Total::ZERO {
+            accounts.hold_for_review(cx, &review, known);
+        }
+        let review = Review { amount: review.amount + lost, ..review };
+        accounts.post(cx, Side::Equity, Side::Held(own), (method, lost), Cause::Review(&review));
+    }
+}
