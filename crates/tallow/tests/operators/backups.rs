@@ -132,10 +132,13 @@ fn a_destroyed_node_comes_back(mut world: World) {
     world.run("bob", "tallow account add shop KES --public");
     let wallet = NodeConfig::read(&world.path("bob/tallow.toml")).unwrap().api.listen;
     let outside = format!("tallow pay http://{wallet}/pay/shop 2 KES --auto --key outside");
-    let waiting = [&outside, "tallow withdraw 100 KES --key capital"];
-    for line in waiting {
-        assert!(world.fail("alice", line, 4).contains("tallow restore --finish"));
-    }
+    let waiting = [&format!("{outside} --timeout 600"), "tallow withdraw 100 KES --key capital"];
+    world.start("alice", waiting[0]);
+    eventually("the outside payment waits", || {
+        let shown = world.output_of("alice", "tallow payment outside --json").stdout;
+        String::from_utf8_lossy(&shown).contains("tallow restore --finish")
+    });
+    assert!(world.fail("alice", waiting[1], 4).contains("tallow restore --finish"));
 
     let lane = |world: &World, operator| world.json(operator, "tallow peers")[0]["lanes"][0].take();
     eventually("Bob has taken all his money", || {
@@ -150,6 +153,7 @@ fn a_destroyed_node_comes_back(mut world: World) {
     assert_eq!(total(&world.balance("alice")), total(&"4972.50".into()) - paid(confirmed.len() + 1));
     eventually("Alice has lost nothing", || world.json("alice", "tallow books")[0]["equity"] == "100.00");
 
+    assert_eq!(world.json("bob", "tallow balance --account shop")["balances"], serde_json::json!([]));
     assert!(guide.follow_until(&mut world, "## Restore a hub").contains("The restore is finished"));
     waiting.iter().for_each(|line| drop(world.run("alice", line)));
     await_point(&world, "alice");
