@@ -4,13 +4,15 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{join, join_all, try_join_all};
+use futures_util::future::{join_all, join3, try_join_all};
 use tallow_engine::business::Request as Business;
 use tallow_engine::{Minimum, Mode, Order, Payment, PaymentState, Refusal, Reply, Request};
 use tallow_money::Total;
 
 use super::desk::{Who, check_ending, reply};
 use super::stage::{SECOND, Stage};
+use crate::plan::Process;
+use crate::scenario::Fault;
 
 /// In hold limits.
 const FUNDS: f64 = 20.0;
@@ -49,7 +51,12 @@ async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec
     let orders = try_join_all(orders).await?;
     let pay =
         |order: &Order| stage.ask_once(from.0, Request::Pay { order: order.clone(), wait: 60 * SECOND });
-    let (answers, listed) = join(join_all(orders.iter().map(pay)), list_and_crash(stage, from)).await;
+    let ((), answers, listed) = join3(
+        pause_relay(stage, [from.0, to.0]),
+        join_all(orders.iter().map(pay)),
+        list_and_crash(stage, from),
+    )
+    .await;
     let listed = listed?;
 
     let follow = async |(order, answer): (&Order, Option<_>)| {
@@ -76,6 +83,15 @@ async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec
         Ok(Some(payment))
     };
     Ok(try_join_all(orders.iter().zip(answers).map(follow)).await?.into_iter().flatten().collect())
+}
+
+/// Pieces that it sits on get a second copy.
+async fn pause_relay(stage: &Stage, ends: [usize; 2]) {
+    let relays = Vec::from_iter(stage.act.nodes.iter().copied().filter(|node| !ends.contains(node)));
+    if let Some(relay) = stage.any_of(&relays).filter(|_| !stage.is_calm()) {
+        let instance = stage.mesh().primary(Process::Node(relay));
+        stage.strike(&[instance], Fault::Pause, 3 * SECOND).await;
+    }
 }
 
 /// An exact payment may cost no more than its quote's maximum. Where no price can move, it may be held to the quote itself.
