@@ -363,7 +363,11 @@ impl HubClient {
     ) {
         let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
         let was_lost_whole = own_sequence == 0 && sequence > 0 && super::accepted_loss().find(cx).is_some();
-        if sequence > own_sequence && (cx.journal.has_accepted_loss() || was_lost_whole) {
+        let may_be_behind = std::mem::take(&mut self.progress.may_be_behind);
+        if may_be_behind {
+            Record::Progress(hub, self.progress).append(cx, Urgency::Now);
+        }
+        if sequence > own_sequence && (cx.journal.has_accepted_loss() || may_be_behind || was_lost_whole) {
             tracing::error!(
                 %hub,
                 "the books lack what went with batches {} to {sequence} at this hub. Its statement and its holds \

@@ -168,7 +168,10 @@ impl Funding {
         if cx.journal.has_accepted_loss() {
             let at = cx.now.wall;
             accepted_loss().write(cx, &at);
-            self.hubs.values_mut().for_each(|client| client.accept_own_loss(cx));
+            for client in self.hubs.values_mut() {
+                client.progress.may_be_behind = true;
+                client.accept_own_loss(cx);
+            }
         }
         // Without mirrors no start is witnessed, and none could do without a hub.
         let is_in_doubt = cx.journal.has_mirrors() && !cx.journal.is_witnessed();

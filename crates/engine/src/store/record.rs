@@ -313,6 +313,8 @@ pub(crate) struct HubProgress {
     pub doubted: DoubtedLines,
     /// The hub may have lost transfers of an earlier release, which have yet to be found.
     pub seeks_payouts: bool,
+    /// A loss was accepted, and this hub has not said since how far the lost books got.
+    pub may_be_behind: bool,
 }
 
 /// The statement lines that books whose loss was accepted may have acted on.

@@ -97,6 +97,8 @@ layout!(
         doubted: DoubtedLines,
         #[since(3, false)]
         seeks_payouts: bool,
+        #[since(4, false)]
+        may_be_behind: bool,
     }
 );
 layout!(
