@@ -58,6 +58,8 @@ pub struct Evidence {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub owed: Total,
+    /// Flights whose sources have paid on the peer's notice, and that it has yet to answer for.
+    pub due: Total,
     pub earned: Total,
     /// Flights that the peer fulfilled after their sources had stopped waiting.
     pub lost: Total,
@@ -237,7 +239,8 @@ impl Evidence {
         let ends = ends_of(plan, node);
         for (peer, method, counters) in lanes {
             let claim = Claim {
-                owed: counters.owed + counters.due - counters.written_off,
+                owed: counters.owed - counters.written_off,
+                due: counters.due,
                 earned: counters.earned,
                 lost: counters.lost,
             };

@@ -122,7 +122,12 @@ impl Flow<'_> {
     fn served(&self) -> Option<Total> {
         let heard =
             self.payer.tally.map(|tally| tally.heard).or(self.payee.tally.map(|tally| tally.answered))?;
-        Some(self.payer.claim.map_or(heard, |claim| heard.min(claim.owed)))
+        Some(self.payer.claim.map_or(heard, |claim| heard.min(claim.owed + claim.due)))
+    }
+
+    /// The part of that for which the hold may be topped up. A notice can be taken back.
+    fn owed(&self) -> Option<Total> {
+        Some(self.served()?.min(self.payer.claim.map_or(Total::MAX, |claim| claim.owed)))
     }
 
     pub fn loss(&self) -> Total {
@@ -131,7 +136,7 @@ impl Flow<'_> {
 
     /// What the payee has taken or could take beyond what it is owed.
     fn prepaid(&self) -> Total {
-        self.served().map_or(Total::ZERO, |served| self.hold.credit().saturating_sub(served))
+        self.owed().map_or(Total::ZERO, |owed| self.hold.credit().saturating_sub(owed))
     }
 
     fn add_stake(&self, (loss_usd, bound_usd): &mut (f64, f64)) {
@@ -141,10 +146,10 @@ impl Flow<'_> {
 
     fn check_payer(&self, found: &mut Findings) {
         let (credit, limit) = (self.hold.credit(), self.hold_limit);
-        if let Some(served) = self.served().filter(|served| credit > *served + limit) {
+        if let Some(owed) = self.owed().filter(|owed| credit > *owed + limit) {
             self.report(
                 found,
-                format_args!("rule 1: credit is {credit}, with {served} owed and a limit of {limit}"),
+                format_args!("rule 1: credit is {credit}, with {owed} owed and a limit of {limit}"),
             );
         }
         let Some(LaneTally {
@@ -178,7 +183,7 @@ impl Flow<'_> {
         if over_cap > 0 {
             self.report(found, format_args!("P5: the payer took {over_cap} bundles over this lane's caps"));
         }
-        let Some(Claim { owed, .. }) = self.payer.claim else { return };
+        let Some(owed) = self.payer.claim.map(|claim| claim.owed + claim.due) else { return };
         if owed < acknowledged {
             found.acknowledged_but_lost += 1;
             self.report(found, format_args!("P2: the payer owes {owed}, but acknowledged {acknowledged}"));
@@ -227,13 +232,15 @@ impl Flow<'_> {
 
     /// A payer counts nothing that its payee has not, and all else that the payee counts is a flight that it knows it lost.
     fn check_agreement(&self, found: &mut Findings) {
-        let (Some(Claim { owed, lost, .. }), Some(Claim { earned, .. })) =
+        let (Some(Claim { owed, due, lost, .. }), Some(Claim { earned, .. })) =
             (self.payer.claim, self.payee.claim)
         else {
             return;
         };
         let was_cleared = self.payer.tally.is_some_and(|tally| tally.was_cleared);
-        if owed > earned {
+        if due > Total::ZERO {
+            self.report(found, format_args!("flights: the payer still awaits an answer for {due}"));
+        } else if owed > earned {
             self.report(
                 found,
                 format_args!("rule 4: the payer owes {owed}, and the payee earned only {earned}"),

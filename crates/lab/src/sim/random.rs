@@ -266,7 +266,7 @@ fn event(dice: &mut Dice, kinds: &[&'static str], acts: &[&'static str], losses:
     format!("kind = {kind:?}\npick = {:?}\ncount = {count}\n{extra}", dice.one_of(&["random", "busiest"]))
 }
 
-/// Runs these seeds on all cores, and hands over each outcome as it comes. A panic names its seed.
+/// Runs these seeds on all cores, or on `RAYON_NUM_THREADS`, and hands over each outcome as it comes. A panic names its seed.
 pub fn sweep(seeds: Range<u64>, run: fn(u64) -> Outcome, each: impl Fn(u64, Outcome) + Sync) {
     let next = AtomicU64::new(seeds.start);
     let work = || {
@@ -278,7 +278,7 @@ pub fn sweep(seeds: Range<u64>, run: fn(u64) -> Outcome, each: impl Fn(u64, Outc
         }
     };
     thread::scope(|scope| {
-        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+        for _ in 0..rayon::current_num_threads() {
             scope.spawn(work);
         }
     });

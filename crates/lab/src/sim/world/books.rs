@@ -9,6 +9,7 @@ use tallow_money::Total;
 
 use super::desk::reply;
 use super::stage::Stage;
+use crate::hostile::Brief;
 
 pub async fn check(stage: Stage) -> Result<()> {
     let honest = (0..stage.plan().nodes.len()).filter(|node| !stage.plan().schedule.is_hostile(*node));
@@ -51,7 +52,7 @@ async fn check_node(stage: &Stage, node: usize) -> Result<()> {
 }
 
 fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerView]) -> Result<()> {
-    let (plan, mesh) = (stage.plan(), stage.mesh());
+    let (plan, mesh, brief) = (stage.plan(), stage.mesh(), Brief::new(stage.plan(), node));
     let (own, asset) = (plan.nodes[node].key, sheet.method.asset());
     let method = plan.methods.iter().find(|it| it.name == sheet.method).expect("it is the plan's");
     let Some(ledger) = mesh.ledger(method.hub) else { anyhow::bail!("the hub of {} is down", sheet.method) };
@@ -67,7 +68,7 @@ fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerVi
             let [out, into] =
                 [(own, peer), (peer, own)].map(|(payer, payee)| ledger.hold(&HoldId { payer, payee, asset }));
             let is_answered = lane.counters.due == Total::ZERO;
-            ensure!(is_answered || !stage.is_calm(), "node{node} still awaits an answer: {lane:?}");
+            ensure!(is_answered || !brief.is_honest(peer), "node{node} still awaits an answer: {lane:?}");
             (credit, owed) = (credit + out.credit(), owed + lane.counters.owed + lane.counters.due);
             // Otherwise it could never capture what it earns next.
             ensure!(into.captured <= lane.counters.earned, "node{node} has captured {into:?} on {lane:?}");
