@@ -92,6 +92,14 @@ impl Treasury {
         }
     }
 
+    /// The node has been paid this for a customer that is not the scenario's, so it is no surplus.
+    pub fn leave(&mut self, plan: &Plan, node: usize, amount: Total) {
+        let id = (plan.nodes[node].key, plan.home(node).name.asset());
+        let account = self.accounts.get_mut(&id).expect("its home method is at this hub");
+        account.worth += amount;
+        account.closing_worth += amount;
+    }
+
     /// Opens every account and wallet, and gives nodes and customers their money.
     pub fn opening(&self, plan: &Plan) -> Vec<Order> {
         let mut orders = Vec::new();

@@ -335,7 +335,7 @@ impl Flights {
             Stage::Rejected | Stage::Unsure | Stage::Unrecorded | Stage::Due => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
                 let tally = books.record.tally_mut(flight.lane);
-                tally.dropped += u32::from(!tally.was_cleared);
+                *(if tally.was_cleared { &mut tally.judged } else { &mut tally.dropped }) += 1;
                 books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false });
             }
         }

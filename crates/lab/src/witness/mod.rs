@@ -124,6 +124,16 @@ impl Witness {
         lanes.iter().enumerate().map(|(place, lane)| (lane.peer, lane.method, *record.tally(place)))
     }
 
+    /// What has passed its deadline on this lane, with no answer.
+    pub fn overdue(&self, peer: PublicKey, method: Method) -> Total {
+        self.bundles
+            .lanes
+            .iter()
+            .filter(|it| (it.peer, it.method) == (peer, method))
+            .map(|it| it.overdue)
+            .sum()
+    }
+
     pub fn tries(&self) -> &BTreeMap<Act, u64> {
         &self.bundles.record.tries
     }

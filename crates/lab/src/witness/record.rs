@@ -60,6 +60,8 @@ pub struct LaneTally {
     pub passed_unmarked: u32,
     /// Its operator has closed the lane or written its loss off, either of which may end overdue flights.
     pub was_cleared: bool,
+    /// Flights that it has given up since then.
+    pub judged: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use chores::Chore;
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Request, Ticket};
 use tallow_ledger::HoldId;
+use tallow_money::Total;
 use tallow_wire::{Time, WallTime};
 
 use super::agenda::Agenda;
@@ -204,7 +205,8 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Whether every way needs a hold that its payer has spent on bundles that its books never saw.
+    /// Whether every way needs a hold that is spent: on bundles that its payer's books never saw, or that its hostile
+    /// payee has swallowed.
     fn needs_a_spent_hold(&self, payment: &Payment) -> bool {
         let (plan, usd) = (self.plan, |method| self.market.usd(method, self.clock()));
         let needed_usd = payment.amount().total().to_f64() * usd(plan.nodes[payment.sender].home);
@@ -213,7 +215,10 @@ impl<'a> Run<'a> {
             let [payer, payee] = [node, lane.peer_of(node)].map(|it| plan.nodes[it].key);
             let id = HoldId { payer, payee, asset: method.name.asset() };
             let left = self.mesh.ledger(method.hub).map(|ledger| ledger.hold(&id).locked());
-            plan.schedule.ever_performs(node, Act::PumpAndCapture)
+            let swallowed = Some(self.mesh.node(node).layer.overdue(payee, method.name))
+                .filter(|it| *it > Total::ZERO && plan.schedule.is_hostile(lane.peer_of(node)));
+            let left = left.map(|left| left.saturating_sub(swallowed.unwrap_or_default()));
+            (plan.schedule.ever_performs(node, Act::PumpAndCapture) || swallowed.is_some())
                 && left.is_some_and(|left| left.to_f64() * usd(lane.method) < needed_usd)
         };
         let [from, to] = [payment.sender, payment.receiver].map(|node| plan.nodes[node].home);

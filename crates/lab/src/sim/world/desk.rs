@@ -54,6 +54,7 @@ impl Stage {
         let (home, account) = (self.plan().home(node), self.plan().nodes[node].key);
         let (asset, amount) = (home.name.asset(), amount.round_to(home.decimals, Round::Up));
         self.move_at_hub(home.hub, Movement::Deposit { account, asset, amount });
+        self.note_banked(node, amount);
     }
 
     pub fn move_at_hub(&self, hub: usize, movement: Movement) {

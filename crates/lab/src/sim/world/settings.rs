@@ -40,9 +40,6 @@ async fn apply(stage: &Stage, node: usize, change: Change, expected: &Settings) 
     if !stage.is_mild() {
         stage.touch(Process::Node(node));
     }
-    if matches!(change, Change::Peer(_, None) | Change::Lane(.., None)) {
-        stage.note_closed_lane(node);
-    }
     let answer = stage.insist(node, Request::Change(change.clone())).await?;
     // A removal has no key, so a repeat finds it done.
     ensure!(answer.is_ok() || starts < stage.starts(Process::Node(node)), "{change:?} got {answer:?}");

@@ -160,12 +160,11 @@ impl Stage {
         self.mesh().jump(span);
     }
 
-    pub fn note_closed_lane(&self, node: usize) {
-        self.shared.state.borrow_mut().closers.push(node);
-    }
-
-    pub fn has_closed_a_lane(&self, node: usize) -> bool {
-        self.shared.state.borrow().closers.contains(&node)
+    /// The treasury leaves this with the node, unless the scenario keeps nodes short.
+    pub fn note_banked(&self, node: usize, amount: Total) {
+        if self.plan().scenario.network.funding >= 1.0 {
+            self.shared.state.borrow_mut().banked.push((node, amount));
+        }
     }
 
     /// Notes what is no fault of a machine's, and may yet make the process fail a payment or drop a link.

@@ -51,8 +51,8 @@ pub(super) struct Shared {
 #[derive(Default)]
 pub(super) struct State {
     running: Vec<&'static str>,
-    /// The nodes whose operators have closed a lane.
-    pub closers: Vec<usize>,
+    /// What scripts have paid in for each node's customers, until the treasury is told.
+    pub banked: Vec<(usize, Total)>,
     pub timers: Agenda<oneshot::Sender<()>>,
     asked: BTreeMap<Ticket, Asked>,
     issued: u64,
@@ -157,6 +157,10 @@ impl Troupe {
 
     pub fn next_due(&self) -> Option<Time> {
         self.shared.state.borrow().timers.next_due()
+    }
+
+    pub fn take_banked(&mut self) -> Vec<(usize, Total)> {
+        std::mem::take(&mut self.shared.state.borrow_mut().banked)
     }
 
     /// With the scripts' own faults.

@@ -194,11 +194,9 @@ impl Edge<'_> {
             }
         }
         let lost = stage.charge_lost(self.client).await?;
-        // Closing a lane judges its overdue packets by the hub, which shows only whole units.
-        let unit = Total::unit(stage.plan().home(self.client.0).decimals);
-        let beyond = lost + if stage.has_closed_a_lane(self.client.0) { unit } else { Total(1) };
+        let most = lost + self.unseen_loss();
         ensure!(
-            losses.iter().any(|sum| (lost..beyond).contains(&Amount(*sum).total())),
+            losses.iter().any(|sum| (lost..=most).contains(&Amount(*sum).total())),
             "the client has lost {lost}, and not one of {losses:?}"
         );
         let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance - lost;
@@ -208,6 +206,15 @@ impl Edge<'_> {
             "the client was charged {charged}, and not one of {charges:?}"
         );
         Ok(())
+    }
+
+    /// A closing or a write-off judges a lane's overdue flights by its hub, which shows only whole units.
+    fn unseen_loss(&self) -> Total {
+        let (plan, node, mesh) = (self.stage.plan(), self.client.0, self.stage.mesh());
+        let judged = mesh.node(node).layer.tallies().filter(|(.., tally)| tally.judged > 0);
+        let methods = judged.filter_map(|(_, name, _)| plan.methods.iter().find(|it| it.name == name));
+        let usd: f64 = methods.map(|method| method.in_usd(method.unit())).sum();
+        Total((usd * (1.0 + MARKET_PLAY) / plan.home(node).usd * Total::whole(1).0 as f64) as u128)
     }
 
     async fn unpaid(&self) -> Result<Vec<UnpaidPacket>> {
