@@ -1,7 +1,7 @@
 //! Sends a remittance back to the node that it came from, without being asked twice.
 //!
 //! Each try first asks that node for its minimum, and is then a payment from this node's own account. It spends only
-//! what is left of the remittance, and a flight that the next hop has not answered for counts as spent.
+//! what is left of the remittance, and lasts until the next hop has answered for all its flights.
 
 use std::time::Duration;
 
@@ -115,7 +115,8 @@ impl Payments {
         self.advance(cx, host, key, sending);
     }
 
-    /// A sender that never closes a try would otherwise keep its place for ever.
+    /// A sender that never closes a try would otherwise keep its place for ever. But an overdue flight may yet be
+    /// rejected, and its money must then still belong to the return.
     pub(super) fn abandon_try(
         &mut self,
         cx: &mut Context<'_>,
@@ -124,7 +125,8 @@ impl Payments {
         key: EntryKey,
     ) {
         let sending = &self.sending[&key];
-        let has_money_out = sending.progress.attempts.iter().any(|attempt| attempt.value > Amount::ZERO);
+        let has_money_out = sending.progress.attempts.iter().any(|attempt| attempt.value > Amount::ZERO)
+            || host.switch.claims.of(&key).overdue > Total::ZERO;
         if has_money_out || !sending.is_closing(cx.now.time) || !self.may_give_up(cx, host, &id) {
             return self.remittances.returns.pause(cx.now.time, id);
         }

@@ -640,3 +640,20 @@ fn a_sender_that_never_closes_a_return_keeps_its_place_for_an_hour() {
         (0, corridor.balance(RECEIVER, own_account(), euros()))
     );
 }
+
+#[test]
+fn a_return_keeps_the_money_of_a_flight_that_is_rejected_after_an_hour() {
+    let swallows = || Tamper(|frame| !matches!(frame, Frame::Prepare(it) if it.value() != Ok(units(0))));
+    let mut corridor = Corridor::with(18, 0, |layout| layout.layer(RECEIVER, swallows));
+    corridor.stop_at(&Order { timeout_s: 3, ..atomic("big", 10_000) }, 1_000);
+    let pieces = corridor.balance(RECEIVER, own_account(), euros());
+    corridor.resume();
+    corridor.run(40);
+    assert!(corridor.view(RECEIVER, own_account(), euros()).unwrap().overdue > Total::ZERO);
+    corridor.rig.mesh.jump(3_600 * SECOND);
+    corridor.run(1);
+    corridor.crash(RECEIVER);
+    corridor.run(5);
+    let own = corridor.view(RECEIVER, own_account(), euros()).unwrap();
+    assert_eq!(own.reserved + own.held, pieces);
+}
