@@ -363,7 +363,7 @@ PATCHES = [
     ),
     (
         "prices/panel.rs",
-        "match by_peer(&self.opinions).filter_map(vote).chain(own).collect() {",
+        "match by_peer(self.opinions_on(quoted)).filter_map(vote).chain(own).collect() {",
         """let others = self.opinions.iter().filter(|opinion| opinion.maker() != quoted.maker);
         match if crate::broken("a-vote-for-every-key") {
             others.filter_map(&agrees).collect()

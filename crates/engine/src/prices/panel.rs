@@ -94,6 +94,8 @@ pub(super) struct Panel {
     pub unconfirmed: Vec<NodeId>,
     route_asked: Vec<NodeId>,
     route_heard: Vec<NodeId>,
+    /// What the panels said that were seated round other routes. A plan may need two routes that no one panel confirms.
+    earlier: BTreeMap<Vec<NodeId>, Vec<Opinion>>,
     /// Routes that have had their turn, and when it ends.
     unbacked: BTreeMap<Vec<NodeId>, Time>,
 }
@@ -275,7 +277,11 @@ impl Panel {
             Gap::Pair => true,
             Gap::Half(last) => last.iter().any(|worth| worth.is_undercut_by(quoted, band)),
         });
-        let verdict = self.judge(now, quoted, band, trusted, (own, lacks_source));
+        self.earlier.retain(|_, opinions| opinions.iter().all(|opinion| opinion.is_live(now)));
+        let mut verdict = self.judge(now, quoted, band, trusted, (own, lacks_source));
+        if verdict.is_err() && self.earlier.remove(quoted.via).is_some() {
+            verdict = self.judge(now, quoted, band, trusted, (own, lacks_source));
+        }
         let is_unconfirmed = verdict == Err(Refusal::Unconfirmed);
         if is_unconfirmed {
             self.wide_until = now.time + WIDE_FOR;
@@ -292,7 +298,7 @@ impl Panel {
     /// A liar could otherwise offer a little more, refuse the bundle, and so put every honest route under the minimum.
     pub fn credible(&self, now: Now, quoted: &Quoted<'_>, band: Ppm, trusted: &BTreeSet<NodeId>) -> Amount {
         let confirmed = |worth: Worth| worth.confirms(quoted, band).then_some(worth.fair);
-        let voters = self.opinions.iter().filter(|it| it.is_live(now) && it.is_apart_from(quoted));
+        let voters = self.opinions_on(quoted).iter().filter(|it| it.is_live(now) && it.is_apart_from(quoted));
         let best = (self.by_sources(now, quoted, trusted).into_iter().filter_map(confirmed).max())
             .or_else(|| voters.filter_map(|it| confirmed(it.worth(quoted)?)).max());
         best.map_or(quoted.given, |best| Total(best).saturating_amount().min(quoted.given))
@@ -307,7 +313,7 @@ impl Panel {
                 let mut voters = behind.iter().filter(|it| it.is_live(now) && it.is_apart_from(quoted));
                 voters.find_map(|it| it.worth(quoted))
             };
-            worths.extend(by_peer(&self.opinions).filter_map(vote));
+            worths.extend(by_peer(self.opinions_on(quoted)).filter_map(vote));
         }
         worths.retain(|worth| worth.confirms(quoted, band));
         worths.sort_by_key(|worth| std::cmp::Reverse(worth.offered));
@@ -349,6 +355,10 @@ impl Panel {
     fn by_sources(&self, now: Now, quoted: &Quoted<'_>, trusted: &BTreeSet<NodeId>) -> Vec<Worth> {
         let sources = trusted.iter().filter_map(|maker| self.opinion_of(*maker)).chain(&self.own);
         Worth::by_sources(&Vec::from_iter(sources.filter(|it| it.is_live(now))), quoted)
+    }
+
+    fn opinions_on(&self, quoted: &Quoted<'_>) -> &[Opinion] {
+        self.earlier.get(quoted.via).unwrap_or(&self.opinions)
     }
 
     fn opinion_of(&self, maker: NodeId) -> Option<&Opinion> {
@@ -456,7 +466,7 @@ impl Panel {
         // Each step of a chain has its own backers, and no one maker need price both ends.
         let fewest = usize::from(quoted.conversions == 1);
         // The maker has a vote too.
-        match by_peer(&self.opinions).filter_map(vote).chain(own).collect() {
+        match by_peer(self.opinions_on(quoted)).filter_map(vote).chain(own).collect() {
             Votes { backers, against } if against > backers + 1 => Err(Refusal::OffMarket),
             Votes { backers, against } if needs_backing && backers < against.max(fewest) => {
                 Err(Refusal::Unconfirmed)
@@ -493,8 +503,11 @@ impl Panel {
         if self.unanswered > 0 && by_peer(&opinions).count() < ENOUGH {
             return BTreeSet::new();
         }
-        (self.opinions, self.heard) = (opinions, Some(now));
-        self.route_heard.clone_from(&self.route_asked);
+        let last = std::mem::replace(&mut self.opinions, opinions);
+        let route = std::mem::replace(&mut self.route_heard, self.route_asked.clone());
+        self.earlier.extend((!last.is_empty()).then_some((route, last)));
+        self.earlier.remove(&self.route_heard);
+        self.heard = Some(now);
         (self.seats_heard, self.seats_wanted, self.shopping_until) = (self.seats_asked, 0, None);
         std::mem::take(&mut self.waiting)
     }

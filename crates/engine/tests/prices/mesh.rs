@@ -52,6 +52,8 @@ pub struct Wiring {
     durable: usize,
     pub disk_is_stuck: bool,
     pub routes: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The panels that differ from `routes`, by the route that each is seated round.
+    pub seatings: BTreeMap<Vec<NodeId>, Vec<Vec<NodeId>>>,
     pub own_funds: BTreeMap<Method, Total>,
     /// The records that the node waits for.
     committing: Vec<Record>,
@@ -79,8 +81,8 @@ impl Port for Wiring {
         self.routes.get(&maker).cloned()
     }
 
-    fn nearest_makers(&mut self, _: usize, _: &[NodeId]) -> Vec<Vec<NodeId>> {
-        self.routes.values().cloned().collect()
+    fn nearest_makers(&mut self, _: usize, round: &[NodeId]) -> Vec<Vec<NodeId>> {
+        self.seatings.get(round).cloned().unwrap_or_else(|| self.routes.values().cloned().collect())
     }
 
     fn own_funds(&self, method: Method) -> Total {

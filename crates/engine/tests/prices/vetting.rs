@@ -251,3 +251,14 @@ fn a_trusted_maker_vouches_for_another_wherever_it_stands() {
     let mut vet = |given| mesh.nodes[SENDER].prices.vet(now, &offer(given), Ppm(20_000), &[id(2)].into());
     assert_eq!((vet(200), vet(100)), (Ok(()), OFF_MARKET));
 }
+
+#[test]
+fn two_routes_that_need_different_panels_are_confirmed_together() {
+    let mut mesh = panel(&["1", "1"]);
+    let (routes, wiring) = ([vec![id(1)], vec![id(2)]], &mut mesh.nodes[SENDER].wiring);
+    wiring.routes.clear();
+    wiring.seatings.extend([0, 1].map(|it| (routes[it].clone(), vec![routes[1 - it].clone()])));
+    let quotes = routes.each_ref().map(|via| Quoted { maker: via[0], via, ..offer(100) });
+    assert_eq!(quotes.map(|quoted| vet_offer(&mut mesh, quoted)), [Ok(()); 2]);
+    assert_eq!(quotes.map(|quoted| vet_at_once(&mut mesh, quoted)), [Ok(()); 2]);
+}
