@@ -34,6 +34,8 @@ pub(in crate::payments) struct Sample {
     arrived: Total,
     /// How many of the payment's last packets have been probed so far.
     probes: u8,
+    /// By how much, in all, those with money were too small.
+    lacked: Total,
     /// What the receiver would still take, by its last reply.
     pub(super) room: Option<Amount>,
 }
@@ -168,8 +170,8 @@ impl Sending {
     /// short, and would do so to every piece.
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
         let was_last = attempt.end() >= self.progress.expected_cost();
-        let sample =
-            Sample { probes: self.sample.probes, room: self.sample.room, ..Sample::of(attempt, reply) };
+        let Sample { value, arrived, .. } = Sample::of(attempt, reply);
+        let sample = Sample { value, arrived, ..self.sample };
         let earlier = std::mem::replace(&mut self.sample, sample);
         self.progress.learn_rate(attempt, reply, earlier);
         let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
@@ -193,6 +195,22 @@ impl Sending {
             (self.outside().needs_probe, self.sample.probes) = (true, sample.probes + 1);
         }
         self.has_rate = true;
+    }
+
+    /// The last packet fell short. A price that keeps falling would leave each try as short as the one before, so the next
+    /// also adds what all earlier ones lacked.
+    pub(super) fn lead_the_price(&mut self, attempt: &Attempt) {
+        let (cost, limit) = (self.progress.expected_cost(), self.progress.limit());
+        if self.progress.ends_in_mesh()
+            && self.progress.payment.order.exact().is_some()
+            && attempt.end() < cost
+            && cost < limit
+        {
+            let lead = self.sample.lacked.min(limit - cost);
+            self.sample.lacked += cost - attempt.end();
+            self.outside().cost = Some(cost + lead);
+            self.room = (self.room.total() + lead).saturating_amount();
+        }
     }
 
     /// Without the limit that [`Self::learn_rate`] sets, only a probe can show that a packet will not bring too much.

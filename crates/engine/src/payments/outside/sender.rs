@@ -257,6 +257,7 @@ impl Sending {
         self.fit_window(attempt, reply);
         let arrived = self.outside().in_billionths(reply.amount);
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
+        let was_last = attempt.end() >= self.progress.expected_cost();
         // If the packet before has shown that the limit is enough, only rounding or a flat fee has left this one short.
         let keeps_rate = self.progress.rest_between(Sample::of(attempt, reply), self.sample).is_some()
             || self.progress.payment.delivered + arrived >= self.progress.least(attempt.end(), Round::Up);
@@ -271,6 +272,9 @@ impl Sending {
             // Within the order's limit only the estimate was short, and the next packet has a better one.
             if keeps_rate {
                 self.window = Amount::MAX;
+            }
+            if keeps_rate && was_last && !is_probe {
+                self.lead_the_price(attempt);
             }
             return match (keeps_rate || self.blames_rounding(attempt, arrived), is_probe) {
                 (true, true) => (),

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tallow_engine::business::{self, Incoming, Invoice, InvoiceState, Opener};
-use tallow_engine::{Account, Change, Interledger, Payment, Refusal, Reply};
+use tallow_engine::{Account, Address, Change, Interledger, Payment, Refusal, Reply};
 use tallow_ilp::{Reject, condition_of};
 use tallow_lab::sim::Layout;
 use tallow_money::Total;
@@ -12,6 +12,7 @@ use tallow_wire::WallTime;
 
 use super::*;
 use crate::screening::{open_reviews, release, screen};
+use crate::swaps::{euros, price_the_euro, price_the_euro_at};
 
 const PAYEE: usize = 2;
 
@@ -472,4 +473,30 @@ fn a_restart_does_not_wait_out_a_packet_that_the_nodes_own_invoice_declined() {
         let ticket = rig.send(PAYEE, request);
         assert_eq!(rig.payment(ticket).state, PaymentState::Complete, "{moment}");
     }
+}
+
+#[test]
+fn an_invoice_is_paid_while_the_price_falls_between_all_tries() {
+    let mut layout = crate::swaps::market_layout();
+    layout.settings[PAYEE].accounts.insert(customer(), Account::new(euros(), "token"));
+    layout.hardware.delay = SECOND / 20;
+    let (mut rig, to) = (layout.start(1), Address { method: euros(), ..Rig::address(PAYEE) });
+    price_the_euro(&mut rig, "1.25");
+    let mut invoice = Invoice { address: to, ..opened(Some(5), 1).0 };
+    let name = invitations().seal(&mut invoice, [1; 12]).unwrap();
+    let usual =
+        Order::new(customer(), "key", Rig::method(), Payee::Outside("$shop.example".into()), units(10));
+    let order = Order { mode: Mode::Auto, minimum: exactly(5), ..usual };
+    let details = invitations().invite_to_invoice(&to, [1; 16], &name).into();
+    let ticket = rig.send(0, Request::PayOutside { order, details, wait: SECOND * 60 });
+    for step in 0..10_000 {
+        if rig.reply(ticket).is_some() {
+            break;
+        }
+        price_the_euro_at(&mut rig, 1, &format!("1.25{step:04}"));
+        rig.run(SECOND / 20);
+    }
+    let payment = rig.payment(ticket);
+    assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, units(5).total()), "{payment:?}");
+    assert!(payment.attempts < 10 && payment.sent < "6.3".parse().unwrap(), "{payment:?}");
 }
