@@ -170,8 +170,11 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
     for (node, (books, balance)) in statements {
         evidence.add_books(&mesh.plan, node, &books);
         // What a hostile peer never answers for stays reserved, and is still the customer's.
-        let is_held_up = mesh.plan.nodes[node].peers.iter().any(|peer| mesh.plan.schedule.is_hostile(*peer));
+        let brief = Brief::new(&mesh.plan, node);
+        let lanes = books.iter().filter(|peer| !brief.is_honest(peer.key)).flat_map(|peer| &peer.lanes);
+        let most_usd: f64 = lanes.map(|lane| mesh.plan.most_paid_usd(lane.method, lane.overdue.value)).sum();
         let left = balance.map(|it| {
+            let is_held_up = mesh.plan.home(node).in_usd(it.overdue) <= most_usd;
             it.balance.saturating_sub(if is_held_up { it.reserved - it.overdue } else { it.reserved })
         });
         evidence.customer(node).balance = Some(left.unwrap_or_default());

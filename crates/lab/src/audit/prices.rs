@@ -24,12 +24,12 @@ pub fn check(plan: &Plan, evidence: &Evidence, found: &mut Findings) {
     }
 }
 
-/// A maker's loss budget and all its position limits, at the opening prices.
+/// A maker's loss budget and all its position limits, at the opening prices. Its room for a world's scripts does not count.
 fn bound_usd(plan: &Plan, node: usize) -> Option<f64> {
     let maker = plan.maker_settings(node)?;
     let limit_usd = |method: usize| {
         let method = &plan.methods[method];
-        method.in_usd(maker.position_limits[&method.name.asset()])
+        method.in_usd(maker.position_limits[&method.name.asset()]) - plan.scripts_usd
     };
     Some(maker.loss_budget.to_f64() + plan.traded(node).into_iter().map(limit_usd).sum::<f64>())
 }

@@ -39,7 +39,7 @@ use rand_chacha::ChaCha8Rng;
 pub use schedule::Schedule;
 use serde::{Deserialize, Serialize};
 pub use settings::{Addresses, customer};
-use tallow_money::Name;
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, PublicKey, SecretKey, hmac};
 pub use world::{DOLLAR, PlannedMethod};
 
@@ -49,6 +49,8 @@ use crate::scenario::{Scenario, Topology};
 pub const WARM_UP: Duration = Duration::from_secs(2);
 /// A fault that the scenario never undoes is undone this long after the traffic, so that the books can settle.
 pub const HEALING: Duration = Duration::from_secs(5);
+/// No price moves further in a run.
+pub const MARKET_PLAY: f64 = 0.15;
 const MIN_PERIOD: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ pub struct Plan {
     pub demand: Demand,
     pub placement: Placement,
     pub schedule: Schedule,
-    /// What a world's scripts may move beside the traffic. Each node has that much more money, and each maker room.
+    /// The room that each maker has for a world's scripts, beside that for the traffic.
     pub scripts_usd: f64,
 }
 
@@ -213,6 +215,15 @@ impl Plan {
     pub fn treasury_period(&self) -> Duration {
         let period = Duration::try_from_secs_f64(self.scenario.network.treasury_s).ok();
         period.filter(|period| !period.is_zero()).unwrap_or(Duration::MAX).clamp(MIN_PERIOD, self.end())
+    }
+
+    pub fn method(&self, name: Method) -> &PlannedMethod {
+        self.methods.iter().find(|it| it.name == name).expect("nodes have only the plan's methods")
+    }
+
+    /// The most that a customer can have given for what its node sent on in this method.
+    pub fn most_paid_usd(&self, method: Method, sent: Total) -> f64 {
+        self.method(method).in_usd(sent) * (1.0 + if self.methods.len() > 1 { MARKET_PLAY } else { 1e-9 })
     }
 
     pub fn home(&self, node: usize) -> &PlannedMethod {

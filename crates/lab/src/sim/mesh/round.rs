@@ -267,8 +267,9 @@ impl Mesh {
         let Host { running: Running::Node(process), life: Some(life), .. } = &mut self.hosts[id] else {
             return Duration::ZERO;
         };
-        let edges = process.machine().node().edges_searched().saturating_sub(life.rounds.edges_paid);
-        life.rounds.edges_paid += edges;
+        // What this round's requests have paid for and not used is no credit for a later one.
+        let searched = process.machine().node().edges_searched();
+        let edges = searched.saturating_sub(std::mem::replace(&mut life.rounds.edges_paid, searched));
         self.hardware.costs.edge * edges as u32
     }
 

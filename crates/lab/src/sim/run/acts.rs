@@ -13,7 +13,7 @@ pub fn run_world(world: &World) -> Result<Outcome, String> {
     let (plan, market) = (&world.plan, Market::new(&world.plan));
     let mut run = Run::new(plan, &market, world.draw.options, Some(world))?;
     if plan.scenario.network.funding >= 1.0 {
-        run.treasuries.iter_mut().for_each(|it| it.add_reserve(plan, plan.scripts_usd));
+        run.treasuries.iter_mut().for_each(|it| it.add_reserve(plan, world.volume_usd()));
     }
     let origin = run.start_up();
     run.troupe = Some(Troupe::new(world, origin, !run.prepared.contains(&false)));

@@ -11,6 +11,7 @@ use tallow_money::{SCALE, Total};
 use super::desk::{Who, reply};
 use super::stage::{SECOND, Stage};
 use crate::plan::Process;
+use crate::scenario::Act;
 
 pub async fn play(stage: Stage) -> Result<()> {
     let Some(to) = stage.any_of(&stage.act.nodes) else { return Ok(()) };
@@ -60,13 +61,13 @@ pub async fn play(stage: Stage) -> Result<()> {
     Ok(())
 }
 
-/// A hostile hop can keep a packet that it has rejected, and deliver it later with its own money.
+/// A hop that sends old frames again can deliver a rejected packet later, with its own money.
 fn hostile_rejects(stage: &Stage, payment: &Payment) -> u128 {
     let plan = stage.plan();
-    let is_hostile =
-        |id| (0..plan.nodes.len()).any(|it| plan.nodes[it].id == id && plan.schedule.is_hostile(it));
-    let rejected = payment.attempt_log.iter().filter(|it| it.code.is_some());
-    rejected.filter(|it| it.route.iter().any(|hop| is_hostile(hop.node))).map(|it| u128::from(it.count)).sum()
+    let keeps = |node| [Act::Replay, Act::Garbage].iter().any(|act| plan.schedule.ever_performs(node, *act));
+    let is_keeper = |id| (0..plan.nodes.len()).any(|it| plan.nodes[it].id == id && keeps(it));
+    let rejected = payment.attempt_log.iter().filter(|it| it.code.is_some() && it.took_ms.is_some());
+    rejected.filter(|it| it.route.iter().any(|hop| is_keeper(hop.node))).map(|it| u128::from(it.count)).sum()
 }
 
 async fn pay(

@@ -30,6 +30,7 @@ async fn check_node(stage: &Stage, node: usize) -> Result<()> {
         ensure!(lost.is_none(), "nothing had to expire, and node{node} has a loss: {lost:?}");
     }
     let mut accounts = reply!(Accounts, stage.must(node, Request::Accounts { after: None }).await?);
+    check_unanswered(stage, node, &accounts, &peers)?;
     let own =
         Vec::from_iter(accounts.extract_if(.., |it| it.name == own_account()).flat_map(|it| it.balances));
     let reviews = reply!(Reviews, stage.must(node, Business::Reviews { after: None, limit: 1_000 }).await?);
@@ -54,7 +55,7 @@ async fn check_node(stage: &Stage, node: usize) -> Result<()> {
 fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerView]) -> Result<()> {
     let (plan, mesh, brief) = (stage.plan(), stage.mesh(), Brief::new(stage.plan(), node));
     let (own, asset) = (plan.nodes[node].key, sheet.method.asset());
-    let method = plan.methods.iter().find(|it| it.name == sheet.method).expect("it is the plan's");
+    let method = plan.method(sheet.method);
     let Some(ledger) = mesh.ledger(method.hub) else { anyhow::bail!("the hub of {} is down", sheet.method) };
     let available = ledger.balances().find(|(id, _)| *id == (own, asset)).map(|(_, it)| it.available);
     ensure!(
@@ -78,5 +79,26 @@ fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerVi
     }
     let is_right = sheet.in_holds + sheet.stranded + owed == credit + sheet.owed_to_peers;
     ensure!(is_right, "node{node} has put {credit} in holds, and owes {owed}: {sheet:?}");
+    Ok(())
+}
+
+/// No customer's money is held for a flight that no lane has.
+fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers: &[PeerView]) -> Result<()> {
+    let (plan, brief) = (stage.plan(), Brief::new(stage.plan(), node));
+    let (mut overdue, mut lost) = (0.0, 0.0);
+    for (peer, lane) in peers.iter().flat_map(|peer| peer.lanes.iter().map(move |lane| (peer.key, lane))) {
+        ensure!(
+            lane.overdue.count == 0 || !brief.is_honest(peer),
+            "node{node} still awaits an answer: {lane:?}"
+        );
+        overdue += plan.most_paid_usd(lane.method, lane.overdue.value);
+        lost += plan.most_paid_usd(lane.method, lane.counters.lost + lane.counters.written_off);
+    }
+    for (name, it) in accounts.iter().flat_map(|account| account.balances.iter().map(|it| (account.name, it)))
+    {
+        overdue -= plan.method(it.method).in_usd(it.overdue);
+        lost -= plan.method(it.method).in_usd(it.lost);
+        ensure!(overdue >= 0.0 && lost >= 0.0, "{name} at node{node} has {it:?}, beside {peers:?}");
+    }
     Ok(())
 }

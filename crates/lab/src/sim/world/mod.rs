@@ -112,7 +112,10 @@ impl World {
             draw.options.resets_per_s = draw.options.resets_per_s.min(MILD_RESETS_PER_S);
         }
         let mut world = Self { plan: draw.plan(), draw, is_mild, put_back: Vec::new() };
-        world.plan.scripts_usd = VOLUME * world.plan.scenario.limits.hold_floor_usd;
+        // Where no payment must pass, makers may meet their limits.
+        if world.troubled_from() > Duration::ZERO {
+            world.plan.scripts_usd = world.volume_usd();
+        }
         let (plan, mut dice) = (&world.plan, world.plan.rng("rollbacks", 0));
         if let Some(&node) = world.honest_nodes().choose(&mut dice).filter(|_| dice.random_ratio(1, 3)) {
             let hub = *plan.hubs_of(node).choose(&mut dice).expect("a node has a hub");
@@ -124,6 +127,10 @@ impl World {
 
     pub fn run(&self) -> Outcome {
         run_world(self).expect("a drawn scenario's settings are valid")
+    }
+
+    pub(super) fn volume_usd(&self) -> f64 {
+        VOLUME * self.plan.scenario.limits.hold_floor_usd
     }
 
     fn honest_nodes(&self) -> Vec<usize> {

@@ -13,15 +13,13 @@ use tallow_money::{Amount, Total};
 use super::outsiders::Counting;
 use super::{Bought, Edge, FUNDS, Given};
 use crate::audit::least_share;
-use crate::plan::RELAY_FEE;
+use crate::plan::{MARKET_PLAY, RELAY_FEE};
 use crate::scenario::Act;
 use crate::sim::world::desk::{check_ending, reply};
 use crate::sim::world::stage::{Answer, SECOND};
 
 /// A reimbursement in pieces is rounded down at each fee. It is in billionths of a dollar.
 const CRUMB: f64 = 100.0;
-/// No price moves further in a run.
-const MARKET_PLAY: f64 = 0.15;
 
 impl Edge<'_> {
     pub(super) async fn check(&self, bought: &[Bought], sent: &[(Prepare, Option<Answer>)]) -> Result<()> {
@@ -212,7 +210,7 @@ impl Edge<'_> {
     fn unseen_loss(&self) -> Total {
         let (plan, node, mesh) = (self.stage.plan(), self.client.0, self.stage.mesh());
         let judged = mesh.node(node).layer.tallies().filter(|(.., tally)| tally.judged > 0);
-        let methods = judged.filter_map(|(_, name, _)| plan.methods.iter().find(|it| it.name == name));
+        let methods = judged.map(|(_, name, _)| plan.method(name));
         let usd: f64 = methods.map(|method| method.in_usd(method.unit())).sum();
         Total((usd * (1.0 + MARKET_PLAY) / plan.home(node).usd * Total::whole(1).0 as f64) as u128)
     }
