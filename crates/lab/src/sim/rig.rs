@@ -92,7 +92,7 @@ impl Layout {
         self
     }
 
-    /// The same for a node with every feature.
+    /// The same for a node with every feature. Use it unless the layer holds, drops or copies frames.
     pub fn bare_layer<L: Layer + 'static>(mut self, node: usize, layer: impl Fn() -> L + 'static) -> Self {
         self.wraps.insert(node, Rc::new(move |node, _| inside(layer(), node)));
         self

@@ -28,7 +28,7 @@ fn without_a_lane(edit: impl FnOnce(Layout) -> Layout) -> Rig {
 #[test]
 fn a_lane_is_not_funded_while_the_peer_means_another_hub_by_its_name() {
     let mut rig = without_a_lane(|layout| {
-        layout.layer(1, || {
+        layout.bare_layer(1, || {
             Tamper(|frame| {
                 if let Frame::Lanes(lanes) = frame {
                     let usd = lanes.iter_mut().filter(|(method, _)| *method == Rig::method());

@@ -596,7 +596,8 @@ fn no_relay_makes_a_firm_quote_arrive_short_or_twice() {
     ];
     for (lie, liar) in lies.into_iter().flat_map(|lie| [1, 2, 3].map(|liar| (lie, liar))) {
         for amount in ["1200", "4000"] {
-            let mut corridor = Corridor::with(15, 1_000, |layout| layout.layer(liar, move || Tamper(lie)));
+            let mut corridor =
+                Corridor::with(15, 1_000, |layout| layout.bare_layer(liar, move || Tamper(lie)));
             let quote = corridor.quote("q", Fixed::Paid(sum(amount))).unwrap();
             let payment = corridor.pay(&paying("p", &quote));
             assert_eq!(

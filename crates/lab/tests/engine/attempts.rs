@@ -159,7 +159,7 @@ fn the_payers_details_reach_the_receiver_and_no_relay() {
         assert!(!tallow_wire::encode(frame).windows(7).any(|bytes| bytes == b"Wanjiru"));
         true
     };
-    let mut rig = Rig::line(3).layer(0, move || Tamper(is_sealed)).start(1);
+    let mut rig = Rig::line(3).bare_layer(0, move || Tamper(is_sealed)).start(1);
     let payer = Payer { name: "Amina Wanjiru".into(), address: "x".repeat(256), ..Payer::default() };
     let order = Order { payer: Some(payer.clone().into()), ..rig.order(2, units(5)) };
     let id = pay(&mut rig, 0, order).id.unwrap();

@@ -65,7 +65,7 @@ fn a_good_price_that_is_not_honoured_stops_drawing_payments() {
         }
         true
     };
-    let mut rig = two_makers(|_, _| ()).layer(1, move || Tamper(skim)).start(1);
+    let mut rig = two_makers(|_, _| ()).bare_layer(1, move || Tamper(skim)).start(1);
     feed(&mut rig, ["1", "1.25"]);
     let attempts = [(); 4].map(|()| {
         let order = Order { minimum: Minimum::Amount(Total::whole(7)), ..in_euros(&mut rig, 3, units(10)) };
@@ -311,7 +311,7 @@ fn free_relay_that_carries_nothing(fee: Ppm) -> Rig {
         }
         true
     };
-    layout.layer(1, move || Tamper(spoil)).start(1)
+    layout.bare_layer(1, move || Tamper(spoil)).start(1)
 }
 
 fn pay_briefly(rig: &mut Rig) -> Payment {

@@ -52,7 +52,7 @@ fn a_relay_that_hides_the_receivers_total_cannot_make_the_payer_overpay() {
         }
         true
     };
-    let mut rig = Rig::line(3).layer(1, move || Tamper(hide)).start(1);
+    let mut rig = Rig::line(3).bare_layer(1, move || Tamper(hide)).start(1);
     let order = large(&mut rig, 9_000);
     let sent = pay_only_what_it_takes(&mut rig, order);
     assert_eq!(held(&mut rig, 0, customer(), Rig::method()), Rig::FUNDS - sent);

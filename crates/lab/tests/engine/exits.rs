@@ -46,7 +46,7 @@ fn packets_go_round_a_relay_that_only_rejects_them_whatever_it_says() {
     for (code, distance) in
         [(Code::F02_UNREACHABLE, 0), (Code::R02_INSUFFICIENT_TIMEOUT, 0), (Code::F99_APPLICATION_ERROR, 1)]
     {
-        let mut layout = Rig::diamond().layer(1, move || Liar(code, distance));
+        let mut layout = Rig::diamond().bare_layer(1, move || Liar(code, distance));
         layout.settings[1].fee_ppm = Ppm(0);
         let mut rig = layout.start(1);
         let arrived = (0..200).map(|_| {
@@ -61,7 +61,8 @@ fn packets_go_round_a_relay_that_only_rejects_them_whatever_it_says() {
 #[test]
 fn packets_go_round_a_path_that_stays_full_wherever_it_is_refused_and_however_slowly_they_come() {
     for (distance, gap) in [(1, SECOND / 4), (2, SECOND / 4), (0, SECOND * 4)] {
-        let mut layout = Rig::diamond().layer(1, move || Liar(Code::T04_INSUFFICIENT_LIQUIDITY, distance));
+        let mut layout =
+            Rig::diamond().bare_layer(1, move || Liar(Code::T04_INSUFFICIENT_LIQUIDITY, distance));
         (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(10_000));
         let mut rig = layout.start(1);
         let arrived = (0..100).map(|_| {
@@ -100,7 +101,7 @@ fn packets_return_to_the_cheapest_path_once_their_receiver_is_back() {
 
 #[test]
 fn an_outage_does_not_leave_packets_on_a_path_too_thin_for_them() {
-    let mut layout = Rig::diamond().layer(2, || Liar(Code::F08_AMOUNT_TOO_LARGE, 0));
+    let mut layout = Rig::diamond().bare_layer(2, || Liar(Code::F08_AMOUNT_TOO_LARGE, 0));
     (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(10_000));
     let mut rig = layout.start(1);
     for outage in 4..20 {

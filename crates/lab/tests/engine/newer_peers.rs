@@ -24,7 +24,7 @@ impl Layer for Newer {
 
 #[test]
 fn a_newer_peers_unknown_frames_and_fields_are_ignored_and_the_link_stays_up() {
-    let mut rig = Rig::line(3).layer(1, || Newer).start(1);
+    let mut rig = Rig::line(3).bare_layer(1, || Newer).start(1);
     let payment = rig.pay(0, 2, units(10));
     assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 1));
     rig.run(SECOND * 20);

@@ -61,7 +61,7 @@ fn one_seal_carries_no_more_than_a_bundle_of_the_largest_packets() {
             true
         })
     };
-    let mut rig = narrow().layer(1, inflate).start(1);
+    let mut rig = narrow().bare_layer(1, inflate).start(1);
     let order = rig.order(2, units(100));
     rig.begin(0, order);
     rig.run(SECOND);

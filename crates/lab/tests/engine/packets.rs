@@ -223,7 +223,7 @@ fn a_peer_cannot_hand_a_client_a_packet_that_is_not_ilp() {
         }
         true
     };
-    let mut rig = Rig::line(2).layer(0, move || Tamper(spoil)).start(12);
+    let mut rig = Rig::line(2).bare_layer(0, move || Tamper(spoil)).start(12);
     let ticket = send(&mut rig, 0, 1, units(1));
     assert_eq!(refusal(&mut rig, ticket).code, Code::F01_INVALID_PACKET);
 }
@@ -637,7 +637,7 @@ fn no_unpaid_packet_is_dropped_and_a_sender_that_leaves_too_many_is_slowed() {
         }
         true
     };
-    let mut rig = with_senders(&senders).layer(1, move || Tamper(as_clear)).start(26);
+    let mut rig = with_senders(&senders).bare_layer(1, move || Tamper(as_clear)).start(26);
     let given: usize =
         senders.iter().map(|sender| break_answers_to(&mut rig, *sender, 4_200, units(1))).sum();
     assert!((20_000..20_200).contains(&given), "{given}");

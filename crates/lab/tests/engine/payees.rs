@@ -156,7 +156,7 @@ fn a_remittance_waits_is_taken_once_and_is_paid_out_with_a_receipt() {
         assert!([NAME, WALLET].iter().all(|word| bytes.windows(word.len()).all(|it| it != word.as_bytes())));
         true
     };
-    let mut rig = paying_out(Rig::line(3).layer(1, move || Tamper(sees_no_payee)), 1);
+    let mut rig = paying_out(Rig::line(3).bare_layer(1, move || Tamper(sees_no_payee)), 1);
     let (key, id) = send(&mut rig);
     assert_eq!((state_after(&mut rig, 1, &key), gain(&mut rig, 2)), (Some(Waiting), 0));
     assert_eq!(listed(&mut rig)[0].payee.as_deref(), Some(&details(NAME, WALLET)));
@@ -280,7 +280,7 @@ fn an_ordinary_account_is_credited_on_this_node_or_another() {
 #[test]
 fn no_signed_lie_moves_money_or_replaces_a_decision() {
     let liar = || Perjurer::new(Rig::secret_key(Process::Node(2)));
-    let (mut rig, mut seen) = (paying_out(Rig::line(3).layer(2, liar), 1), BTreeSet::new());
+    let (mut rig, mut seen) = (paying_out(Rig::line(3).bare_layer(2, liar), 1), BTreeSet::new());
     for _ in 0..40 {
         let (key, id) = send(&mut rig);
         let first = state_after(&mut rig, 1, &key);

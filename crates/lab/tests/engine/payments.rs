@@ -126,7 +126,7 @@ fn a_hop_that_skims_gets_nothing_through() {
         }
         true
     };
-    let mut rig = Rig::line(3).layer(1, move || Tamper(skim)).start(8);
+    let mut rig = Rig::line(3).bare_layer(1, move || Tamper(skim)).start(8);
     let order = Order { timeout_s: 2, ..rig.order(2, units(100)) };
     let payment = pay(&mut rig, 0, order);
     assert_eq!((payment.state, code(&payment)), (PaymentState::Failed, "F04"));
@@ -141,7 +141,7 @@ fn a_receiver_takes_no_bundle_with_a_part_missing() {
         }
         true
     };
-    let mut rig = Rig::line(3).layer(1, move || Tamper(drop_a_part)).start(9);
+    let mut rig = Rig::line(3).bare_layer(1, move || Tamper(drop_a_part)).start(9);
     let any_amount = Minimum::Amount(Total::ZERO);
     let order = Order {
         mode: Mode::Streamed,
@@ -238,7 +238,7 @@ fn a_fulfill_that_claims_more_than_was_sent_is_counted_as_sent() {
         }
         true
     };
-    let mut rig = Rig::line(2).layer(1, move || Tamper(inflate)).start(15);
+    let mut rig = Rig::line(2).bare_layer(1, move || Tamper(inflate)).start(15);
     rig.pay(0, 1, units(10));
     assert_eq!(rig.lane(0, 1).counters.owed, Total::whole(10));
 }

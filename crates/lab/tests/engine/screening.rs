@@ -365,7 +365,7 @@ fn a_screened_accounts_swap_brings_it_no_more_than_was_quoted() {
         }
         true
     };
-    let mut rig = market_layout().layer(1, move || Tamper(adds_a_gift)).start(1);
+    let mut rig = market_layout().bare_layer(1, move || Tamper(adds_a_gift)).start(1);
     price_the_euro(&mut rig, "1.25");
     let payment = swap_screened(&mut rig);
     assert_eq!((payment.state, gain(&mut rig, 0)), (PaymentState::Failed, 0), "{payment:?}");

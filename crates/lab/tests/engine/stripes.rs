@@ -135,7 +135,7 @@ fn a_hop_that_skims_a_stripe_gets_none_of_it_through() {
         }
         true
     };
-    let mut rig = fan().layer(1, move || Tamper(skim)).start(5);
+    let mut rig = fan().bare_layer(1, move || Tamper(skim)).start(5);
     let order = auto(&mut rig, 1_200);
     let payment = pay(&mut rig, 0, order);
     assert_paid_once(&mut rig, &payment);

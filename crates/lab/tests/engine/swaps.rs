@@ -220,7 +220,7 @@ fn a_maker_that_repeats_a_conversion_at_a_worse_price_owes_what_it_first_gave_an
             true
         };
         let (_, believed) =
-            owed_after_a_crash(market_layout().layer(2, move || Tamper(overstates)).start(6), payer);
+            owed_after_a_crash(market_layout().bare_layer(2, move || Tamper(overstates)).start(6), payer);
         assert_eq!(believed, owed, "node {payer} pays");
     }
 }
@@ -242,7 +242,7 @@ fn a_maker_that_cannot_convert_a_repeat_owes_what_it_first_gave_and_no_more() {
         let (mut rig, owed) = owed_after_a_crash_and(market(6), payer, once_back);
         assert!(owed > Total::whole(80), "node {payer} pays");
         assert_eq!(owed, counters(&mut rig, 2, 1).earned, "node {payer} pays");
-        let with_a_liar = market_layout().layer(2, move || Tamper(overstates)).start(6);
+        let with_a_liar = market_layout().bare_layer(2, move || Tamper(overstates)).start(6);
         assert_eq!(owed_after_a_crash_and(with_a_liar, payer, once_back).1, owed, "node {payer} pays");
     }
 }
@@ -315,7 +315,7 @@ fn a_maker_that_repeats_a_conversion_after_a_crash_owes_no_more_than_the_next_ho
 #[test]
 fn a_payment_whose_time_runs_out_before_any_attempt_says_so() {
     let silence_prices = |frame: &mut Frame<'_>| !matches!(frame, Frame::Prices(_));
-    let mut rig = market_layout().layer(0, move || Tamper(silence_prices)).start(6);
+    let mut rig = market_layout().bare_layer(0, move || Tamper(silence_prices)).start(6);
     let order = Order { timeout_s: 1, ..in_euros(&mut rig, 2, units(10)) };
     rig.ask(0, Request::Pay { order: order.clone(), wait: SECOND / 10 }).unwrap();
     rig.kill(Process::Node(0), Disk::Kept);

@@ -202,7 +202,7 @@ fn replies_that_a_hop_strips_do_not_make_an_exact_amount_cost_its_limit() {
             true
         })
     };
-    let mut layout = Rig::line(3).layer(1, strip);
+    let mut layout = Rig::line(3).bare_layer(1, strip);
     limits(&mut layout, 0, 1).largest_packet = units(10);
     let (mut rig, mut receiver) = (layout.start(1), Receiver::in_cents());
     let ticket = begin(&mut rig, 500, Minimum::Exact(total("100")), None);
@@ -226,7 +226,7 @@ fn a_relay_cannot_set_the_rate_of_an_exact_amount_that_stays_in_the_mesh() {
     {
         let last = layout.settings.len() - 1;
         (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(1_000));
-        let mut rig = layout.layer(1, skim).start(1);
+        let mut rig = layout.bare_layer(1, skim).start(1);
         let usual = Order::new(customer(), "key", Rig::method(), Payee::Outside("$shop".into()), units(500));
         let order = Order { mode: Mode::Auto, minimum: Minimum::Exact(total("10")), timeout_s: 10, ..usual };
         let ticket =

@@ -253,7 +253,8 @@ fn an_exact_amount_arrives_though_its_estimate_falls_short_several_times() {
         }
         true
     };
-    let (mut rig, (_, name)) = (Rig::line(3).layer(1, move || Tamper(shave)).start(1), opened(Some(5), 1));
+    let (mut rig, (_, name)) =
+        (Rig::line(3).bare_layer(1, move || Tamper(shave)).start(1), opened(Some(5), 1));
     let payment = deliver(&mut rig, &name, 1, 5);
     assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, Total::whole(5)), "{payment:?}");
 }

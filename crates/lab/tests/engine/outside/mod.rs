@@ -136,7 +136,7 @@ fn a_hop_that_skims_gets_nothing() {
             true
         })
     };
-    let mut rig = Rig::line(3).layer(1, skim).start(1);
+    let mut rig = Rig::line(3).bare_layer(1, skim).start(1);
     let ticket = begin(&mut rig, invitation(2));
     let payment = rig.payment(ticket);
 
@@ -213,7 +213,7 @@ fn a_payment_that_a_hop_halved_and_its_receiver_took_says_what_arrived() {
             true
         })
     };
-    let mut rig = Rig::line(3).layer(1, halve).start(4);
+    let mut rig = Rig::line(3).bare_layer(1, halve).start(4);
     let payment = pay_a_lax_receiver(&mut rig, 2, 9, 1);
     let got = Total(gain(&mut rig, 2) as u128);
     assert!(Total::ZERO < got && got <= units(5).total(), "{got}");

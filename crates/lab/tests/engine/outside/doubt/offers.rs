@@ -53,7 +53,7 @@ impl World {
 fn a_reimbursement_goes_round_a_relay_that_refuses_it() {
     // The second fee is more than a payment by slippage would pay.
     for fee in [5_000, 30_000] {
-        let mut layout = Rig::diamond().layer(1, || Refuser(|_| Some(Code::F02_UNREACHABLE)));
+        let mut layout = Rig::diamond().bare_layer(1, || Refuser(|_| Some(Code::F02_UNREACHABLE)));
         layout.settings[2].fee_ppm = Ppm(fee);
         let mut world = World::on(layout, 3, Counting::Remembers);
         world.set_fee(1, 2 * fee);
@@ -66,7 +66,7 @@ fn a_reimbursement_goes_round_a_relay_that_refuses_it() {
 
 #[test]
 fn a_reimbursement_goes_in_pieces_through_a_lane_with_little_room() {
-    let mut world = World::on(Rig::line(3).layer(1, || Refuser(no_room_for_20)), 2, Counting::Remembers);
+    let mut world = World::on(Rig::line(3).bare_layer(1, || Refuser(no_room_for_20)), 2, Counting::Remembers);
     world.pay("key");
     world.lose_answer();
     world.assert_paid_once("key");
@@ -75,7 +75,7 @@ fn a_reimbursement_goes_in_pieces_through_a_lane_with_little_room() {
 
 #[test]
 fn a_packet_that_arrived_counts_as_delivered_though_its_reimbursement_is_written_off() {
-    let mut world = World::on(Rig::line(3).layer(1, || Refuser(no_room_for_20)), 2, Counting::Remembers);
+    let mut world = World::on(Rig::line(3).bare_layer(1, || Refuser(no_room_for_20)), 2, Counting::Remembers);
     world.pay("key");
     world.lose_answer();
     world.carry(|world, delivery| (delivery.is_none() && gain(&mut world.rig, 2) > 0).then_some(()));
@@ -156,7 +156,7 @@ fn false_reimbursements_get_only_their_links_share_of_key_agreements() {
         }
         true
     };
-    let mut rig = Rig::line(2).layer(0, move || Tamper(as_owed)).start(1);
+    let mut rig = Rig::line(2).bare_layer(0, move || Tamper(as_owed)).start(1);
     for _ in 0..80 {
         (0..100).for_each(|_| _ = crate::packets::send(&mut rig, 0, 1, Amount::ZERO));
         rig.run(SECOND / 200);
@@ -177,7 +177,7 @@ fn a_relay_that_unmarks_a_packet_cannot_void_its_reimbursement() {
         }
         true
     };
-    let mut world = World::on(Rig::line(3).layer(1, move || Tamper(unmark)), 2, Counting::Remembers);
+    let mut world = World::on(Rig::line(3).bare_layer(1, move || Tamper(unmark)), 2, Counting::Remembers);
     world.pay("key");
     world.lose_answer();
     world.assert_paid_once("key");
