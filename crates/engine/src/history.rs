@@ -40,6 +40,9 @@ pub enum Activity {
     /// Only dates an ILP client's packets for statements. No history or stream of events lists it.
     #[serde(skip)]
     Packets(Name, Method),
+    /// A step of an approval, or a use of the node's key. Only the operator's events list it.
+    #[serde(skip)]
+    Oversight(Box<tallow_oversight::Notice>),
 }
 
 /// A payment as its sender sees it. Once it has ended, `sent` and `delivered` are exact.

@@ -22,6 +22,12 @@ pub enum Refusal {
     NoEquity { method: Method, available: Total, needed: Total },
     #[error("the account {0} is frozen: ask the node's operator")]
     Frozen(Name),
+    /// The caller's token lacks the role.
+    #[error("{0}")]
+    Forbidden(String),
+    /// It is carried out if the approval with this id is given.
+    #[error("{}", tallow_oversight::Refusal::Waits(*.0))]
+    Waits(Name),
     /// A quote found no route or no price.
     #[error("{0}")]
     Unreachable(String),
@@ -37,6 +43,18 @@ impl Refusal {
 
     pub(crate) fn no_account(name: Name) -> Self {
         Self::NotFound(format!("there is no account named {name}"))
+    }
+}
+
+impl From<tallow_oversight::Refusal> for Refusal {
+    fn from(refusal: tallow_oversight::Refusal) -> Self {
+        use tallow_oversight::Refusal::{Forbidden, Invalid, NotFound, Waits};
+        match refusal {
+            Invalid(cause) => Self::Invalid(cause),
+            NotFound(cause) => Self::NotFound(cause),
+            Forbidden(cause) => Self::Forbidden(cause),
+            Waits(id) => Self::Waits(id),
+        }
     }
 }
 

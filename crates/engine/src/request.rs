@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallow_ilp::{Fulfill, Prepare, Reject, address};
 use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
+use tallow_oversight::Caller;
 use tallow_wire::{NodeId, PublicKey, WallTime};
 use utoipa::ToSchema;
 
@@ -36,6 +37,11 @@ pub const MAX_TIMEOUT_S: u32 = 3600;
 /// Chosen by the caller. Each request gets exactly one [`Output::Reply`] with its ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
+
+impl Ticket {
+    /// For a request that has just been approved. Its caller has long had an answer, and gets no other.
+    pub(crate) const APPROVED: Self = Self(u64::MAX);
+}
 
 /// What becomes of the amount that an abandoned payment's receiver may have taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -151,12 +157,26 @@ pub enum Request {
     Remit(Name, business::Remit),
     /// A payment, credit, payout or invoice whose method is only the default. A repeat has that of its first use.
     Defaulted(Box<Request>),
+    /// Whatever comes with an operator's token. It is held to that token's roles, and to the policy.
+    By(Caller, Box<Request>),
+    /// Only within [`Request::By`]. Answers [`Reply::Oversight`].
+    Oversight(tallow_oversight::Request),
+    /// For an order that is signed with the node's key, as is the next.
+    ResetPolicy,
+    /// Raises the event that names such an order.
+    NoteKeyUse(&'static str),
 
     Change(Change),
     /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.
     Reopen(Name, Account),
     /// Answers [`Reply::Difference`].
     Apply(Box<Proposal>),
+    /// What a file changes, as it waits for approval. All are made, or none.
+    Changes {
+        changes: Vec<Change>,
+        /// If the file has no version: the one that it was compared with.
+        follows: Option<u64>,
+    },
     /// The settings without the routes that connectors have announced, and their version. Answers [`Reply::Export`].
     Export,
     /// Replaces or removes the admin token, the read token or both.
@@ -255,6 +275,7 @@ pub enum Reply {
     Routes(BTreeMap<String, Gateway>),
     Bookmarks(BTreeMap<String, String>),
     Difference(Box<Difference>),
+    Oversight(tallow_oversight::Reply),
     Export(Box<Settings>, u64),
 }
 
@@ -323,6 +344,13 @@ pub enum Output {
     Preparer(Preparer),
     /// It depends on no record.
     Event(Event),
+}
+
+impl Request {
+    /// Whoever asks.
+    pub fn inner(&self) -> &Self {
+        if let Self::By(_, request) = self { request } else { self }
+    }
 }
 
 impl From<business::Request> for Request {

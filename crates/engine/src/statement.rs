@@ -71,9 +71,9 @@ impl Activity {
             Self::Payout(_) => Kind::Payout,
             Self::Invoice(_) => Kind::Invoice,
             Self::Review(_) => Kind::Review,
-            Self::Action(_) => Kind::Action,
             Self::Trade(_) => Kind::Trade,
             Self::Hedge(_) => Kind::Hedge,
+            Self::Action(_) | Self::Oversight(_) => Kind::Action,
             Self::Packets(..) => Kind::Packets,
         }
     }
@@ -126,7 +126,7 @@ impl Activity {
             Self::Action(action) => action.at,
             Self::Trade(trade) => trade.at,
             Self::Hedge(hedge) => hedge.at,
-            Self::Packets(..) => return None,
+            Self::Packets(..) | Self::Oversight(_) => return None,
         })
     }
 
@@ -141,7 +141,7 @@ impl Activity {
             Self::Payout(payout) => (payout.account, payout.method),
             Self::Trade(_) | Self::Hedge(_) => return None,
             Self::Packets(account, method) => (*account, *method),
-            Self::Invoice(_) | Self::Review(_) | Self::Action(_) => return None,
+            Self::Invoice(_) | Self::Review(_) | Self::Action(_) | Self::Oversight(_) => return None,
         })
     }
 
@@ -157,7 +157,7 @@ impl Activity {
             Self::Action(action) => action.request.clone(),
             Self::Trade(trade) => trade.number.to_string(),
             Self::Hedge(hedge) => hedge.key.clone(),
-            Self::Packets(..) => String::new(),
+            Self::Packets(..) | Self::Oversight(_) => String::new(),
         }
     }
 

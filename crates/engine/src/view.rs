@@ -56,6 +56,9 @@ pub struct Status {
     pub hung_hubs: Vec<Name>,
     /// This node is a maker, and has no reading of prices that is fresh enough to trade on.
     pub feed_stalled: bool,
+    /// Under a policy: the requests that wait for a second person.
+    #[serde(default)]
+    pub awaiting_approval: Option<usize>,
     /// Whatever else makes this maker refuse swaps, in sentences.
     #[serde(default)]
     pub maker_stops: Vec<String>,

@@ -206,7 +206,11 @@ impl<L: Layer> Engine for Layered<L> {
     }
 
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, mut request: Request) {
-        self.outside(cx, |layer, wire| layer.request(wire, &mut request));
+        let asked = match &mut request {
+            Request::By(_, asked) => asked,
+            asked => asked,
+        };
+        self.outside(cx, |layer, wire| layer.request(wire, asked));
         self.inside(cx, |node, cx| node.request(cx, ticket, request));
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tallow_journal::{Checkpoint, Context, JournalStatus, Lookup, Machine};
 use tallow_money::{Name, Total};
+use tallow_oversight::Caller;
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time, earliest};
 
 use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
@@ -149,7 +150,11 @@ impl Hub {
     fn on_frame(&mut self, cx: &mut Context<'_>, conn: Conn, bytes: &[u8]) {
         // What goes unanswered is sent again to the successor.
         let Some(caller) = self.sessions.caller(conn).filter(|_| !self.is_handing_over) else { return };
-        if !self.allowance(conn, caller).take_frame(cx.now.time, bytes.len()) {
+        let token = self.sessions.token(conn);
+        let caller = if token.is_some() { self.settings.operator } else { caller };
+        let staff = (caller == self.settings.operator).then(|| token.unwrap_or(Caller::Admin(self.admin())));
+        let is_revoked = token.is_some_and(|token| self.ledger.oversight.roles_of(token).is_none());
+        if is_revoked || !self.allowance(conn, caller).take_frame(cx.now.time, bytes.len()) {
             return self.sessions.dismiss(cx, conn);
         }
         let id = match wire::request_id(bytes) {
@@ -161,12 +166,16 @@ impl Hub {
         };
         let request = ToHub::from_bytes(bytes).map(|frame| frame.request).map_err(|_| Refusal::Unsupported);
         let admitted = request.and_then(|request| self.admit(cx, conn, caller, &request).map(|()| request));
-        match admitted.map(|request| self.serve(cx, conn, caller, request)) {
+        let served = admitted.map(|request| match staff {
+            Some(staff) => self.serve_staff(cx, Some(conn), staff, request),
+            None => self.serve(cx, Some(conn), caller, request),
+        });
+        match served {
             // These show nothing of any balance, so they wait for no disk. The status is wanted most while nothing commits.
             Err(refusal) => {
                 cx.net.send(conn, &FromHub::Answer { id, reply: Reply::Refused(refusal) }.to_bytes())
             }
-            Ok(reply @ (Reply::Status(_) | Reply::Done)) => {
+            Ok(reply @ (Reply::Status(_) | Reply::Done | Reply::UnknownToken)) => {
                 cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
             }
             Ok(reply) if caller == self.settings.operator => {
@@ -201,7 +210,9 @@ impl Hub {
             {
                 Err(Refusal::NotAllowed)
             }
-            Request::Status | Request::DepositFor(_) | Request::HandOver { .. } if role != Role::Operator => {
+            Request::Status | Request::DepositFor(_) | Request::HandOver { .. } | Request::Oversight(_)
+                if role != Role::Operator =>
+            {
                 Err(Refusal::NotAllowed)
             }
             Request::Status | Request::Report(_) | Request::HandOver { .. } => Ok(()),
@@ -212,6 +223,7 @@ impl Hub {
             _ if request.may_move_money() && self.roll_call.is_open(cx.now.time) => Err(Refusal::Busy),
             // Only a connection's first change of caller costs anything, and no lag may leave a tool a stranger.
             Request::ActFor { key, .. } if *key == caller => Ok(()),
+            Request::SignIn { .. } => Ok(()),
             Request::ActFor { .. } => {
                 self.sessions.may_become_proxy(conn).then_some(()).ok_or(Refusal::NotAllowed)
             }
@@ -254,10 +266,17 @@ impl Hub {
         (after..last).take(PAGE).map(|before| before + 1)
     }
 
-    fn serve(&mut self, cx: &mut Context<'_>, conn: Conn, caller: PublicKey, request: Request) -> Reply {
+    /// A request that has waited for approval has no connection.
+    pub(crate) fn serve(
+        &mut self,
+        cx: &mut Context<'_>,
+        conn: Option<Conn>,
+        caller: PublicKey,
+        request: Request,
+    ) -> Reply {
         match request {
             Request::Batch { sequence, orders } => Reply::Batch(self.batch(cx, caller, sequence, &orders)),
-            Request::Subscribe { peers, line } => {
+            Request::Subscribe { peers, line } if let Some(conn) = conn => {
                 self.roll_call.hear(caller);
                 self.sessions.subscribe(conn, &self.ledger, peers);
                 let sequence = self.ledger.account(caller).map_or(0, |account| account.sequence);
@@ -293,7 +312,7 @@ impl Hub {
                 Reply::Holds(self.ledger.holds_after(account, after).take(PAGE).collect())
             }
             Request::Statement { account, after } => {
-                if account == caller && self.ledger.operators().len() > 1 {
+                if let Some(conn) = conn.filter(|_| account == caller && self.ledger.operators().len() > 1) {
                     let keys = self.ledger.operators().iter().copied().collect();
                     cx.net.send(conn, &FromHub::Operators(keys).to_bytes());
                 }
@@ -301,22 +320,36 @@ impl Hub {
                 Reply::Statement(lines.collect())
             }
             Request::ActFor { key, .. } if key == caller => Reply::Done,
-            Request::ActFor { key, signature } if key.verifies(PROXY_PURPOSE, &caller.0, &signature) => {
+            Request::ActFor { key, signature }
+                if let Some(conn) = conn
+                    && key.verifies(PROXY_PURPOSE, &caller.0, &signature) =>
+            {
                 self.sessions.make_proxy(cx, conn, key, self.role(key));
                 Reply::Done
             }
-            Request::ActFor { .. } => {
+            Request::ActFor { .. } if let Some(conn) = conn => {
                 self.sessions.dismiss(cx, conn);
                 Reply::Refused(Refusal::NotAllowed)
             }
+            Request::SignIn { token } => match conn.zip(self.ledger.oversight.staff().identify(&token)) {
+                Some((conn, (token, _))) => {
+                    self.sessions.sign_in(cx, conn, self.settings.operator, token);
+                    Reply::Done
+                }
+                None => Reply::UnknownToken,
+            },
             Request::DepositFor(deposit) => {
                 self.deposit_for(cx, deposit).map_or_else(Reply::Refused, Reply::Deposited)
             }
             Request::Standing { mark, line_at } => Reply::Standing(self.standing(cx, caller, mark, line_at)),
-            Request::Report(report) => {
+            Request::Report(report) if let Some(conn) = conn => {
                 self.sessions.note_report(conn, report);
                 Reply::Done
             }
+            Request::Subscribe { .. }
+            | Request::ActFor { .. }
+            | Request::Report(_)
+            | Request::Oversight(_) => Reply::Refused(Refusal::NotAllowed),
         }
     }
 }

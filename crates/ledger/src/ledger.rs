@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use tallow_money::{Name, Signed, Total};
+use tallow_oversight::Oversight;
 use tallow_wire::{PublicKey, WallTime};
 
 use crate::marks::Run;
+use crate::staff::InJournal;
 use crate::{Balance, Hold, HoldId, Posting, Refusal, Summary, Totals};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -79,6 +81,7 @@ pub struct Ledger {
     lost_run: Option<WallTime>,
     attributions: BTreeMap<(PublicKey, Name), Outside>,
     attributed: BTreeMap<PublicKey, u64>,
+    pub(crate) oversight: Oversight<InJournal>,
 }
 
 /// Both sides of the equation `deposited = available + locked + withdrawn`.

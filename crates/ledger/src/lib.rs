@@ -17,6 +17,7 @@ mod protocol;
 mod roll_call;
 mod sessions;
 mod settings;
+mod staff;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -47,6 +47,8 @@ impl Hub {
             false if self.ledger.account(key).is_some() => return Err("that is a member's key"),
             _ => self.put_in_office(cx, key),
         }
+        self.ledger.oversight.set_admin(cx, Some(self.admin()));
+        self.note_key_use(cx, "ledger operator");
         Ok(())
     }
 
@@ -75,6 +77,8 @@ impl Hub {
 
     pub(crate) fn start_operator(&mut self, cx: &mut Context<'_>) {
         self.find_operator(cx);
+        self.ledger.oversight.start(cx);
+        self.ledger.oversight.set_admin(cx, Some(self.admin()));
         if !self.ledger.has_imported_keys() {
             self.to_import = self.ledger.accounts().map(|(key, account)| (*key, account.lines)).collect();
             self.import_keys(cx);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallow_journal::JournalStatus;
 use tallow_money::{Name, Total};
+use tallow_oversight as oversight;
 use tallow_wire::{PublicKey, SecretKey, Signature, WallTime};
 use utoipa::ToSchema;
 
@@ -246,6 +247,12 @@ pub enum Request {
     Summary {
         account: PublicKey,
     },
+    /// From now on this connection calls as the operator, within the roles of this named token.
+    SignIn {
+        token: String,
+    },
+    /// Operator only.
+    Oversight(oversight::Request),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,7 +303,7 @@ pub enum Standing {
 
 impl Request {
     pub(crate) fn may_move_money(&self) -> bool {
-        matches!(self, Self::DepositFor(_))
+        matches!(self, Self::DepositFor(_) | Self::Oversight(oversight::Request::Approve(_)))
             || matches!(self, Self::Batch { orders, .. } if !orders.is_empty())
     }
 
@@ -330,6 +337,10 @@ pub enum Reply {
     Deposited(Fate),
     Standing(Standing),
     Summary(Summary),
+    UnknownToken,
+    Oversight(oversight::Reply),
+    /// As `Refused`, with the cause in words.
+    Declined(oversight::Refusal),
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.

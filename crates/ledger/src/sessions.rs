@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tallow_journal::{Context, Gate};
 use tallow_money::Name;
+use tallow_oversight::Caller;
 use tallow_wire::{Conn, PublicKey, Time};
 
 use crate::budgets::{Allowance, Role};
@@ -53,6 +54,8 @@ struct Session {
     /// Who it calls as.
     key: PublicKey,
     is_proxy: bool,
+    /// With a named token, it calls as whoever is the operator.
+    token: Option<Caller>,
     subscriber: Option<Subscriber>,
     stranger_allowance: Allowance,
     answers_waiting: usize,
@@ -100,6 +103,7 @@ impl Sessions {
         let session = Session {
             key,
             is_proxy: false,
+            token: None,
             subscriber: None,
             stranger_allowance: Allowance::of(Role::Stranger),
             answers_waiting: 0,
@@ -144,6 +148,17 @@ impl Sessions {
 
     pub fn caller(&self, conn: Conn) -> Option<PublicKey> {
         self.open.get(&conn).map(|session| session.key)
+    }
+
+    pub fn token(&self, conn: Conn) -> Option<Caller> {
+        self.open.get(&conn)?.token
+    }
+
+    pub fn sign_in(&mut self, cx: &mut Context<'_>, conn: Conn, operator: PublicKey, token: Caller) {
+        if self.may_become_proxy(conn) {
+            self.make_proxy(cx, conn, operator, Role::Operator);
+        }
+        self.open.get_mut(&conn).expect("it has just called").token = Some(token);
     }
 
     pub fn is_connected(&self, key: PublicKey) -> bool {

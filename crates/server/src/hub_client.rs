@@ -27,9 +27,19 @@ pub enum HubError {
     #[error("cannot reach the hub at {0}")]
     Unreachable(#[from] io::Error),
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(Refusal),
+    #[error(transparent)]
+    Declined(tallow_oversight::Refusal),
+    #[error("the hub has no such token")]
+    UnknownToken,
     #[error("the hub's answer makes no sense: {0}")]
     Malformed(String),
+}
+
+impl From<Refusal> for HubError {
+    fn from(refusal: Refusal) -> Self {
+        refusal.of_oversight().map_or(Self::Refused(refusal), Self::Declined)
+    }
 }
 
 impl From<Malformed> for HubError {
@@ -53,6 +63,27 @@ impl HubClient {
         let proxy = SecretKey::from_seed(random_bytes());
         let introduction = ToHub { id: 0, request: Request::act_for(key, proxy.public()) }.to_bytes();
         Ok(Self { client: Client::new(&proxy, hub)?.acting_for(key), introduction, timeout, last_id: 0 })
+    }
+
+    /// It acts for the operator, within the token's roles.
+    pub fn with_token(token: String, hub: Endpoint, timeout: Duration) -> io::Result<Self> {
+        let introduction = ToHub { id: 0, request: Request::SignIn { token } }.to_bytes();
+        Ok(Self {
+            client: Client::new(&SecretKey::from_seed(random_bytes()), hub)?,
+            introduction,
+            timeout,
+            last_id: 0,
+        })
+    }
+
+    pub fn oversee(
+        &mut self,
+        request: tallow_oversight::Request,
+    ) -> Result<tallow_oversight::Reply, HubError> {
+        match self.request(Request::Oversight(request))? {
+            Reply::Oversight(reply) => Ok(reply),
+            _ => Err(mismatch()),
+        }
     }
 
     pub fn make(&mut self, key: MovementKey, movement: Movement) -> Result<Total, HubError> {
@@ -170,6 +201,10 @@ impl HubClient {
     fn answer(&mut self, deadline: Instant) -> Result<Option<Reply>, HubError> {
         while let Some(frame) = self.client.receive(deadline)? {
             match FromHub::from_bytes(&frame)? {
+                FromHub::Answer { reply: Reply::UnknownToken, .. } => return Err(HubError::UnknownToken),
+                FromHub::Answer { id, reply: Reply::Declined(cause) } if id == self.last_id => {
+                    return Err(HubError::Declined(cause));
+                }
                 FromHub::Answer { id, reply } if id == self.last_id => return Ok(Some(reply)),
                 FromHub::Unreadable(cause) => return Err(HubError::Malformed(cause)),
                 FromHub::Answer { .. }

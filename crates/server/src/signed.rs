@@ -51,12 +51,30 @@ pub enum Order {
     ConfigProblems,
     /// For a node. A role that is not listed keeps its token.
     ResetTokens(Vec<(Role, Option<Token>)>),
+    /// Ends the policy, with no second person.
+    ResetPolicy,
     /// For a hub. A key that was replaced returns only if it is `reinstated`.
     SetOperator { key: PublicKey, is_reinstated: bool },
     /// The store to use from now on. With none, the journal is to have no backup.
     Backup(Option<BackupConfig>),
     /// Answers the [`tallow_journal::LostWindow`], if there was a restore to finish.
     FinishRestore,
+}
+
+impl Order {
+    /// What its event calls it, if it changes something and the logic does not raise that event by itself.
+    pub(crate) fn to_note(&self) -> Option<&'static str> {
+        match self {
+            Self::Vouch => Some("vouch"),
+            Self::Mirrors(Some(_)) => Some("mirrors"),
+            Self::Backup(_) => Some("backup"),
+            Self::FinishRestore => Some("restore --finish"),
+            Self::Journal | Self::Mirrors(None) | Self::MirrorLists | Self::Reload | Self::ConfigProblems => {
+                None
+            }
+            Self::ResetTokens(_) | Self::ResetPolicy | Self::SetOperator { .. } => None,
+        }
+    }
 }
 
 /// The process has read the order, and has not carried it out.

@@ -47,6 +47,7 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("overview.js"),
         asset!("traffic.js"),
         asset!("lanes.js"),
+        asset!("approvals.js"),
         asset!("books.js"),
         asset!("accounts.js"),
         asset!("history.js"),

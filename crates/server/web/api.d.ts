@@ -21,8 +21,33 @@ declare namespace Api {
     down_hubs: string[];
     hung_hubs: string[];
     feed_stalled: boolean;
+    awaiting_approval: number | null;
     journal: Journal;
     problems: string[];
+  }
+
+  interface Approval {
+    id: string;
+    state: string;
+    by: string | null;
+    at: number;
+    expires_at: number;
+    summary: string;
+    details: string[];
+    decided_by: string | null;
+    ended_at: number | null;
+  }
+
+  type Policy = Record<"moves" | "credits", Record<string, Amount>>;
+  type Decision = { approval: Approval } | { key_use: { at: number; order: string } };
+
+  interface ApprovalPage {
+    policy: Policy | null;
+    left: Policy;
+    approvers: string[];
+    waiting: Approval[];
+    next: string | null;
+    recent: Decision[];
   }
 
   interface Traffic {
@@ -167,7 +192,7 @@ declare namespace Api {
     from: string;
     to: string;
     amount: Amount;
-    quote: string;
+    quote?: string;
     minimum?: Amount;
     payee?: PayeeDetails;
     mode: string;

@@ -28,6 +28,9 @@ export class Refused extends Error {
   }
 }
 
+/** Nothing has changed yet, but it will if a second person approves. */
+export class Awaiting extends Refused {}
+
 /** @param {string} account */
 export const accountPath = (account) => `/v1/accounts/${encodeURIComponent(account)}`;
 
@@ -46,6 +49,7 @@ export async function call(path, body, method = "POST") {
   }
   const answer = await response.json().catch(() => undefined);
   const message = answer?.error?.message ?? `the server answered ${response.status}`;
+  if (answer?.error?.approval) throw new Awaiting(response.status, message);
   throw new Refused(response.status, message.replace(PARSERS_WORDS, ""), answer?.earlier);
 }
 

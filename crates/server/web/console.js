@@ -1,6 +1,7 @@
 // The console. Each refresh asks for the status, and for what the open page needs and no more.
 
 import { showAccounts } from "./accounts.js";
+import { showApprovals } from "./approvals.js";
 import { showBooks } from "./books.js";
 import { accountPath, call, explain, keepFresh, Refused } from "./client.js";
 import { showDesk } from "./desk.js";
@@ -30,6 +31,7 @@ const PAGES = {
   desk: showDesk,
   accounts: showAccounts,
   pay: showAccount,
+  approvals: showApprovals,
 };
 
 /** @param {Api.Journal | undefined} journal */
@@ -42,7 +44,7 @@ function role(journal) {
 }
 
 /** @param {Api.Status} status */
-function identity({ id, hub_accounts: accounts, down_peers: peers, journal }) {
+function identity({ id, hub_accounts: accounts, down_peers: peers, journal, awaiting_approval: awaited }) {
   const hubs = new Set(accounts.filter(({ hub_up }) => !hub_up).map(({ method }) => hubOf(method)));
   const short = accounts.filter((account) => account.short);
   return [
@@ -50,6 +52,7 @@ function identity({ id, hub_accounts: accounts, down_peers: peers, journal }) {
     ...peers.slice(0, MAX_NAMED_PEERS).map((peer) => badge(`peer ${peer} down`, "bad")),
     peers.length > MAX_NAMED_PEERS && badge(`${peers.length - MAX_NAMED_PEERS} more down`, "bad"),
     ...short.map(({ method }) => badge(`${method} short`, "warn")),
+    !!awaited && badge(`${awaited} to approve`, "warn"),
     role(journal),
     el("span.note", "node ", shortId(id)),
   ];

@@ -1,6 +1,6 @@
 // The one dialog. The browser keeps the keyboard inside it, closes it on Escape, and gives the focus back.
 
-import { explain, refreshNow, refuseAmbiguous, Refused } from "./client.js";
+import { Awaiting, explain, refreshNow, refuseAmbiguous, Refused } from "./client.js";
 import { byId, el, elWith, show } from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
@@ -73,6 +73,10 @@ export function ask({ title, text, verb, subject = [], fields = [] }, change) {
       setBusy(false);
       if (form.isConnected) dialog.close();
     } catch (error) {
+      if (error instanceof Awaiting) {
+        setBusy(false);
+        return inform(title, el("p.warn", `It will be done once it is approved: ${error.message}.`));
+      }
       // A refusal says nothing of an earlier try whose answer was lost.
       isInDoubt ||= !(error instanceof Refused && error.status < 500);
       const outcome = isInDoubt ? "It may have been done, and is safe to repeat" : "Nothing was changed";

@@ -3,7 +3,7 @@
 // Each is written to local storage before it is sent. So its key outlives a lost answer, a reload and a closed tab,
 // and every tab shows it. Signing out leaves little but the key, for which the node tells the rest to its owner.
 
-import { accountPath, call, explain, Refused } from "./client.js";
+import { accountPath, Awaiting, call, explain, Refused } from "./client.js";
 import { byId, card, el, elWith, onPress, show } from "./dom.js";
 import { adviceFor } from "./entries.js";
 import { inFull, methodOf, moneyIn, when } from "./format.js";
@@ -25,6 +25,7 @@ const TOLD = `outcome at ${location.pathname}`;
  * @property {Api.NewPayment} [order] It does not outlast a sign-out.
  * @property {Api.Payment} [payment] As the node last gave it.
  * @property {string} [refusal] Why the node did not take it.
+ * @property {boolean} [awaitsApproval] It will yet be paid, if a second person says so.
  * @property {boolean} [isLost] The node had no record of it, long after it was sent.
  * @property {string} [trouble] Why the last send had no outcome.
  */
@@ -169,7 +170,7 @@ export async function send(account, order) {
   const payment = load(key)?.payment;
   // A browser may repeat a request by itself, and a busy node has not looked at the key.
   const isRefused = !payment && error instanceof Refused && error.status < 500 && error.status !== 429;
-  if (isRefused) update(key, { refusal: explain(error) });
+  if (isRefused) update(key, { refusal: explain(error), awaitsApproval: error instanceof Awaiting });
   const isAwaitedElsewhere = watched.delete(key) || document.hidden || byId("pay-page").hidden;
   // A repeat is asked about beside the form.
   const isRepeat = isRefused && error.earlier;
@@ -205,8 +206,9 @@ export async function followOutbox(id) {
 }
 
 /** @param {Entry} entry */
-function news({ key, order, payment, refusal, isLost, trouble }) {
+function news({ key, order, payment, refusal, awaitsApproval, isLost, trouble }) {
   if (payment) return describe(payment);
+  if (awaitsApproval) return el("span.warn", `It will be paid once it is approved: ${refusal}.`);
   if (refusal) return el("span.bad", `It was refused, and nothing has been paid: ${refusal}.`);
   if (sending.has(key)) return el("span.warn", "It is being sent.");
   if (isLost) return el("span.warn", "The node has no record of it, so nothing has been paid.");
@@ -257,6 +259,7 @@ onPress(byId("outbox"), {
     showOutbox();
     const error = await answered;
     // The node has found no payment under the key, and would refuse one that is still in transit in the same way.
+    if (error instanceof Awaiting) update(key, { refusal: explain(error), awaitsApproval: true });
     if (error instanceof Refused && (error.earlier || error.message.includes("the quote has expired"))) {
       update(key, { refusal: explain(error) });
     }

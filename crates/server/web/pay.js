@@ -2,6 +2,7 @@
 
 import {
   accountPath,
+  Awaiting,
   call,
   explain,
   ignoreUnknownName,
@@ -51,6 +52,8 @@ let listedAt = 0;
 let firmPath;
 /** @type {Promise<unknown> | undefined} */
 let withdrawal;
+
+let hasPolicy = false;
 
 /** The node refuses if it is being paid, and it expires in any case. */
 function withdrawFirmQuote() {
@@ -110,7 +113,13 @@ async function quote() {
     ? undefined
     : fromUnits((toUnits(quoted.delivered) * (MILLION - BigInt(slippage))) / MILLION);
   // Naming the quote holds the node to its fee, and has it refuse the order once the quote has expired.
-  const terms = { quote: quoted.id, minimum, payee: details, repeat_check: {} };
+  // A second person may take longer than that, so under a policy the minimum stands alone.
+  const terms = {
+    quote: hasPolicy && !isFirm ? undefined : quoted.id,
+    minimum,
+    payee: details,
+    repeat_check: {},
+  };
   const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, mode, memo, ...terms };
   offer = { account: name, order, formValues: asked };
   show(byId("quote"), quoteView(name, order, quoted));
@@ -175,7 +184,11 @@ async function locked(work, failure) {
   fields.disabled = confirmation.disabled = true;
   noteOutcomeSeen();
   show(byId("outcome"));
-  await work().catch((error) => say(`${failure}: ${explain(error)}.`, "bad"));
+  await work().catch((error) =>
+    error instanceof Awaiting
+      ? say(`It will be paid once it is approved: ${error.message}.`, "warn")
+      : say(`${failure}: ${explain(error)}.`, "bad"),
+  );
   fields.disabled = confirmation.disabled = false;
   // Disabling took the focus away. It never goes to Pay, or a second Enter would pay unseen.
   if (document.activeElement !== document.body && document.activeElement !== focused) return;
@@ -258,7 +271,9 @@ function summary({ name, address, balances, frozen, closed, pays_out: paysOut })
   return [el("h2", `Account ${name}`, states, el("code.note", address)), el("div.tiles", tiles)];
 }
 
-export async function showAccount() {
+/** @param {Api.Status} [status] A customer has none. */
+export async function showAccount(status) {
+  hasPolicy = typeof status?.awaiting_approval === "number";
   const own = customer();
   if (own) Object.assign(field("account"), { value: own, readOnly: true });
   else if (Date.now() - listedAt > LIST_MS) await listAccounts();

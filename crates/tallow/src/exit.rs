@@ -11,7 +11,8 @@ pub const HELP: &str = "Exit codes:
   3  refused or failed: no money moved
   4  outcome unknown: run the command again with the same key
   5  only some of the money arrived
-  6  fenced by a newer copy of the process: do not restart it";
+  6  fenced by a newer copy of the process: do not restart it
+  7  it waits for a second person, and is carried out once approved";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Exit {
@@ -19,6 +20,7 @@ pub enum Exit {
     Unknown = 4,
     Partial = 5,
     Fenced = 6,
+    Waits = 7,
 }
 
 #[derive(Debug)]

@@ -11,6 +11,7 @@ mod lab;
 mod ledger;
 mod node;
 mod output;
+mod oversight;
 mod percent;
 mod serve;
 mod setup;

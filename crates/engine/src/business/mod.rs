@@ -64,7 +64,7 @@ pub use self::remit::Remit;
 pub use self::review::{HubDeposit, Review, ReviewCursor, ReviewState};
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
-pub use self::staff::{Action, ApiTokens, NamedToken, Role, Tokens};
+pub use self::staff::{Action, ApiTokens, Role, Tokens};
 pub use self::status::{Disbursement, PaymentStatus, RemittanceState, SignedStatus};
 pub use self::underwriting::{Budget, BudgetTerms, FirmOrder, FirmQuote, Fixed, USUAL_COVER, USUAL_MARGIN};
 use crate::address::Address;
@@ -240,11 +240,6 @@ pub enum Request {
     ReplaceToken {
         account: Name,
         token: tallow_wire::TokenHash,
-    },
-    /// [`crate::Output::Tokens`] follows.
-    SetToken {
-        name: Name,
-        token: Option<NamedToken>,
     },
     /// Adds an [`Action`] to the history, in place of any that has this `id`.
     Record {

@@ -1,24 +1,17 @@
 //! The operator's tokens, and the record of what was done with them.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tallow_money::Name;
+use tallow_oversight::Staff;
 use tallow_wire::{TokenHash, WallTime};
 use utoipa::ToSchema;
 
-const MAX_TOKENS: usize = 256;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct NamedToken {
-    pub hash: TokenHash,
-    pub read_only: bool,
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct Tokens {
-    named: BTreeMap<Name, NamedToken>,
+    pub named: Staff,
+    pub has_policy: bool,
     /// Not known until the log has been read.
     pub api: Option<ApiTokens>,
 }
@@ -56,7 +49,7 @@ impl Action {
 }
 
 impl Role {
-    pub(crate) fn hash(self, token: &str) -> TokenHash {
+    pub fn hash(self, token: &str) -> TokenHash {
         TokenHash::of(&format!("{self} {token}"))
     }
 }
@@ -91,45 +84,6 @@ impl ApiTokens {
 
 impl From<Option<ApiTokens>> for Tokens {
     fn from(api: Option<ApiTokens>) -> Self {
-        Self { api, named: BTreeMap::new() }
-    }
-}
-
-impl Tokens {
-    pub fn iter(&self) -> impl Iterator<Item = (Name, NamedToken)> {
-        self.named.iter().map(|(name, token)| (*name, *token))
-    }
-
-    pub(crate) fn check_room(&self, name: Name) -> Result<(), String> {
-        if self.named.contains_key(&name) {
-            return Ok(());
-        }
-        // Revoking one would leave the other working.
-        if let Some(twin) = self.named.keys().find(|known| known.as_str().eq_ignore_ascii_case(name.as_str()))
-        {
-            return Err(format!("token {name} would be taken for {twin}: choose another name"));
-        }
-        let is_full = self.named.len() >= MAX_TOKENS;
-        if is_full { Err(format!("a node has at most {MAX_TOKENS} named tokens")) } else { Ok(()) }
-    }
-
-    pub(crate) fn replay(&mut self, name: Name, token: Option<NamedToken>) {
-        self.named.remove(&name);
-        self.named.extend(token.map(|token| (name, token)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_name_that_differs_only_in_case_is_refused() {
-        let (mut tokens, [known, twin]) =
-            (Tokens::default(), ["ops", "Ops"].map(|name| name.parse().unwrap()));
-        tokens.replay(known, Some(NamedToken { hash: TokenHash::of("secret"), read_only: false }));
-        assert!(
-            tokens.check_room(known).is_ok() && tokens.check_room(twin).unwrap_err().contains("taken for")
-        );
+        Self { api, ..Self::default() }
     }
 }

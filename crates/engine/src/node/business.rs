@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 
 use super::Node;
@@ -12,8 +12,8 @@ use crate::accounts::{Cause, Free};
 use crate::address::Address;
 use crate::business::{Action, BalanceSheet, IncomeStatement, Invoice, InvoiceState, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
-use crate::request::{Output, Refusal, Reply, Ticket, check_key};
-use crate::store::{Periods, Record, Side, entry_key};
+use crate::request::{Refusal, Reply, Ticket, check_key};
+use crate::store::{Periods, Side, entry_key};
 use crate::view::{CreditView, PayoutView};
 
 impl Node {
@@ -144,15 +144,6 @@ impl Node {
             }
             Request::SetAccount { account, terms, keep } => self.set_account(cx, account, terms, keep),
             Request::ReplaceToken { account, token } => self.replace_token(cx, account, token),
-            Request::SetToken { name, token } => {
-                if token.is_some() {
-                    self.tokens.check_room(name).map_err(Refusal::Invalid)?;
-                }
-                Record::Token(name, token).append(cx, Urgency::Now);
-                self.tokens.replay(name, token);
-                self.gate.output(cx, Output::Tokens(self.tokens.clone()));
-                Ok(Reply::Done)
-            }
             Request::Record { id, by, request, body, error } => {
                 Activity::Action(Box::new(Action { at: cx.now.wall, by, request, body, error }))
                     .archive(cx, id);

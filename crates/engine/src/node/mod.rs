@@ -10,6 +10,7 @@ mod equity;
 mod invariants;
 mod lost;
 mod operator;
+mod oversight;
 mod ports;
 mod recovery;
 mod remittances;
@@ -24,14 +25,16 @@ use std::cell::Cell;
 
 use crate::gate::{Gate, Held};
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
+use tallow_oversight::Oversight;
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
 use self::operator::{Applications, RemovedPeers, RouteOrigins, Unstarted};
+use self::oversight::InJournal;
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::bookmarks::Bookmarks;
 use crate::books::Books;
-use crate::business::{ApiTokens, Auditor, Tokens};
+use crate::business::{ApiTokens, Auditor};
 use crate::event::Event;
 use crate::frame::{Frame, Worth};
 use crate::funding::Funding;
@@ -94,7 +97,9 @@ pub struct Node {
     auditor: Auditor,
     /// Set from the first start on.
     periods: Option<Periods>,
-    tokens: Tokens,
+    oversight: Oversight<InJournal>,
+    /// Not known until the log has been read.
+    api_tokens: Option<ApiTokens>,
     /// Before the start: those in the last log that was checked, and those that the API was last told of.
     tokens_in_log: Cell<Option<ApiTokens>>,
     previewed_tokens: Option<ApiTokens>,
@@ -137,7 +142,8 @@ impl Node {
             announcer: Announcer::default(),
             auditor: Auditor::default(),
             periods: None,
-            tokens: Tokens::default(),
+            oversight: Oversight::default(),
+            api_tokens: None,
             tokens_in_log: Cell::default(),
             previewed_tokens: None,
             bookmarks: Bookmarks::default(),
@@ -290,9 +296,33 @@ impl Engine for Node {
         self.current_period(cx);
         self.with_payments(|payments, host| payments.absorb_waiting(cx, host));
         let Some(request) = self.applications.let_pass(ticket, request) else { return };
-        // `None`: the part that took the request will answer it.
+        let is_answer = matches!(request, Request::Answer { .. });
+        let reply = self.serve(cx, ticket, request);
+        self.tell_maker();
+        match reply.transpose() {
+            Some(reply) if is_answer => self.gate.output(cx, Output::Reply(ticket, reply)),
+            // Refusing for load says nothing of the books, and must be quick.
+            Some(Err(busy @ Refusal::Busy(_))) => self.gate.pass(Output::Reply(ticket, Err(busy))),
+            Some(reply) => self.gate.reply(cx, ticket, reply),
+            None => {}
+        }
+    }
+
+    fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
+        self.gate.take_outputs(outputs);
+    }
+}
+
+impl Node {
+    /// `None` if the part that took the request will answer it.
+    fn serve(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        request: Request,
+    ) -> Result<Option<Reply>, Refusal> {
         let later = |()| None;
-        let reply = match request {
+        match request {
             Request::Quote { from, to, amount, mode } => self
                 .with_payments(|payments, host| {
                     payments.quote(cx, host, ticket, (None, from, to, amount), mode)
@@ -316,8 +346,7 @@ impl Engine for Node {
                 self.on_client_prepare(cx, ticket, account, &prepare).map(later)
             }
             Request::Answer { id, answer } => {
-                let met = self.with_switch(|switch, parts| switch.on_client_answer(cx, parts, id, &answer));
-                return self.gate.output(cx, Output::Reply(ticket, met.map(|()| Reply::Done)));
+                self.with_switch(|switch, parts| switch.on_client_answer(cx, parts, id, &answer)).map(done)
             }
             Request::BrokenAnswer { id, reject } => {
                 self.with_switch(|switch, parts| switch.on_broken_answer(cx, parts, id, reject)).map(done)
@@ -352,11 +381,23 @@ impl Engine for Node {
             Request::Remit(account, request) => self.on_remit(cx, ticket, account, request),
             Request::Defaulted(mut request) => {
                 self.recall_method(cx, &mut request);
-                return self.request(cx, ticket, *request);
+                self.serve(cx, ticket, *request)
             }
+            Request::By(caller, request) => self.serve_for(cx, ticket, caller, *request),
+            Request::Oversight(_) => Err(Refusal::Forbidden("that takes an operator's token".into())),
+            Request::ResetPolicy => {
+                self.oversight.reset_policy(cx);
+                self.gate.output(cx, Output::Tokens(self.tokens()));
+                Ok(done(()))
+            }
+            Request::NoteKeyUse(order) => {
+                self.oversight.note_key_use(cx, order);
+                Ok(done(()))
+            }
+            Request::Changes { changes, follows } => self.make_approved(cx, changes, follows).map(done),
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
-            Request::Apply(proposal) => self.begin_applying(cx, ticket, *proposal).map(later),
+            Request::Apply(proposal) => self.begin_applying(cx, ticket, *proposal, None).map(later),
             Request::Export => Ok(Some(Reply::Export(Box::new(self.own_settings()), self.versions.current))),
             Request::ResetTokens(tokens) => self.reset_tokens(cx, tokens).map(done),
             Request::SeekHubs(addresses) => {
@@ -391,18 +432,7 @@ impl Engine for Node {
             Request::LearnRoute(prefix, gateway) => self.learn_route(cx, prefix, gateway).map(done),
             Request::Routes => Ok(Some(Reply::Routes(self.settings.routes.clone()))),
             Request::Settings => Ok(Some(Reply::Settings(Box::new(self.settings.clone())))),
-        };
-        self.tell_maker();
-        match reply.transpose() {
-            // Refusing for load says nothing of the books, and must be quick.
-            Some(Err(busy @ Refusal::Busy(_))) => self.gate.pass(Output::Reply(ticket, Err(busy))),
-            Some(reply) => self.gate.reply(cx, ticket, reply),
-            None => {}
         }
-    }
-
-    fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
-        self.gate.take_outputs(outputs);
     }
 }
 
@@ -412,7 +442,10 @@ fn done((): ()) -> Option<Reply> {
 
 impl Machine for Node {
     fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
-        self.replay_record(Record::read(record)?);
+        match Record::read(record)? {
+            Record::Oversight(record) => self.oversight.replay(record)?,
+            record => self.replay_record(record),
+        }
         Ok(())
     }
 
@@ -456,7 +489,9 @@ impl Machine for Node {
         self.payments.fees.start(cx.now);
         self.funding.start(cx, self.key);
         self.accounts.start(&self.settings.accounts);
-        self.gate.pass(Output::Tokens(self.tokens.clone()));
+        self.oversight.start(cx);
+        self.oversight.set_admin(cx, self.api_tokens.and_then(|it| it.admin));
+        self.gate.pass(Output::Tokens(self.tokens()));
         self.gate.pass(Output::Preparer(self.payments.preparer()));
         self.connect_all(cx);
         let barred = self.with_payments(|payments, host| payments.barred_accounts(host));

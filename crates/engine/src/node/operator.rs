@@ -53,7 +53,7 @@ impl Node {
     }
 
     /// Adds to the settings' own checks those that need the node's key and books.
-    fn check_change(
+    pub(super) fn check_change(
         &self,
         cx: &mut Context<'_>,
         settings: &Settings,
@@ -298,7 +298,7 @@ impl Node {
         self.settings.accounts.get(&name).ok_or_else(|| Refusal::no_account(name))
     }
 
-    fn peer(&self, name: Name) -> Result<&Peer, Refusal> {
+    pub(super) fn peer(&self, name: Name) -> Result<&Peer, Refusal> {
         self.settings
             .peers
             .get(&name)

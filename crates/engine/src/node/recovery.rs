@@ -42,7 +42,8 @@ impl Node {
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
             Record::Untold(id, until, may_be_old) => self.payments.untold.replay(id, until, may_be_old),
             Record::Periods(periods) => self.periods = Some(periods),
-            Record::Token(name, token) => self.tokens.replay(name, token),
+            Record::Token(name, token) => self.oversight.replay_token(name, token),
+            Record::Oversight(_) => unreachable!("its replay can fail, so the caller does that"),
             Record::Bookmark(name, value) => self.bookmarks.replay(name, value),
             Record::Carried(_) | Record::Inherited(_) => {}
             Record::RouteOrigin(prefix, is_learned) => self.replay_origin(prefix, is_learned),
@@ -64,7 +65,7 @@ impl Node {
                 self.apply(change.into_owned());
             }
             Record::Versions(versions) => self.versions = versions,
-            Record::ApiTokens(tokens) => self.tokens.api = Some(tokens),
+            Record::ApiTokens(tokens) => self.api_tokens = Some(tokens),
             Record::Filed(change) => self.unstarted.replay_filed(change.into_owned()),
             Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
             Record::Announced(sequence, profile, marks) => {
@@ -110,7 +111,7 @@ impl Node {
             .into_iter()
             .for_each(|it| write(Record::Change(Cow::Owned(it))));
         write(Record::Versions(self.versions));
-        self.tokens.api.map(Record::ApiTokens).into_iter().for_each(&mut write);
+        self.api_tokens.map(Record::ApiTokens).into_iter().for_each(&mut write);
         for link in self.links.iter() {
             link.frozen.then_some(Record::Frozen(link.key, true)).into_iter().for_each(&mut write);
             link.replies.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
@@ -123,7 +124,7 @@ impl Node {
             .map(|progress| Record::Payment(Cow::Borrowed(progress)))
             .for_each(&mut write);
         self.payments.remittances.checkpoint().chain(self.accounts.budgets.checkpoint()).for_each(&mut write);
-        self.tokens.iter().map(|(name, token)| Record::Token(name, Some(token))).for_each(&mut write);
+        self.oversight.checkpoint().for_each(|record| write(Record::Oversight(&record)));
         self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
         self.payments.untold.checkpoint().for_each(&mut write);

@@ -75,6 +75,7 @@ impl Node {
             hung_peers: peers_whose(&|link| link.is_hung(cx.now.time)),
             down_hubs: self.funding.down_hubs(),
             hung_hubs: self.funding.hung_hubs(cx.now.time),
+            awaiting_approval: self.oversight.policy().map(|_| self.oversight.count_waiting(cx.now.wall)),
             feed_stalled: self.prices.is_feed_stalled(cx.now),
             maker_stops: self.prices.stops(),
             binding_limits: self.binding_limits(cx.now.time),

@@ -63,7 +63,7 @@ impl Payments {
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
         self.set_cover(host, &mut sending.progress)?;
-        if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
+        if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT || ticket == Ticket::APPROVED {
             // It follows from a decision that has been written, so nothing may turn it away.
             sending.record(cx);
         } else {

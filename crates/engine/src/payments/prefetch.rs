@@ -37,7 +37,7 @@ impl Request {
     /// For a caller with many in hand, before it takes the first of them.
     pub fn prefetch<'a>(waiting: impl Iterator<Item = &'a Self>) {
         for (place, request) in waiting.take(3).enumerate() {
-            let Self::PayPrepared { order, .. } = request else { continue };
+            let Self::PayPrepared { order, .. } = request.inner() else { continue };
             // Each step follows pointers that the one before has fetched.
             match place {
                 2 => prefetch(&**order),

@@ -27,13 +27,28 @@ impl Payments {
         way: WayBack,
         wait: Duration,
     ) -> Result<(), Refusal> {
+        let (order, most) = self.refund_order(cx, host, (account, id), way)?;
+        most.inspect(|most| refundable(account, id).write(cx, most));
+        self.pay(cx, host, ticket, order, None, wait)?;
+        // What was added to it could never go back. What an outside sender still brings gets a receipt of its own.
+        host.close_receipt(cx, id);
+        Ok(())
+    }
+
+    /// The try to make or repeat. For the first, also the most that all tries may send.
+    pub(crate) fn refund_order(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &Host<'_>,
+        (account, id): (Name, Id),
+        way: WayBack,
+    ) -> Result<(PreparedOrder, Option<Total>), Refusal> {
         let receipt = Receipt::find(cx, account, id)?;
         if !receipt.closed && has_just_begun(receipt.at, cx.now.wall) {
             return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
         }
         let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
-        // An earlier release left a connection's receipt open, so another payment may have joined it.
-        let fixed = Memo::<Total>::new(entry_key("refundable", account, &key));
+        let fixed = refundable(account, id);
         // It is written ahead of the first try, and counts only if that was not refused.
         let has_begun = self.find(cx, account, &format!("{key}:1")).is_ok();
         let (known, review) = (fixed.find(cx).filter(|_| has_begun), Review::find(cx, account, id).ok());
@@ -41,14 +56,8 @@ impl Payments {
         let amount = known.map_or(delivered, |most| most.min(delivered));
         let series = Series { account, key, method, amount, return_address };
         let order = self.next_try(cx, host, series, way, format!("refund of {id}"))?;
-        if known.is_none() {
-            fixed.write(cx, &(delivered + held));
-        }
         let order = PreparedOrder { is_remainder: order.amount < amount, ..order.into() };
-        self.pay(cx, host, ticket, order, None, wait)?;
-        // What was added to it could never go back. What an outside sender still brings gets a receipt of its own.
-        host.close_receipt(cx, id);
-        Ok(())
+        Ok((order, known.is_none().then_some(delivered + held)))
     }
 
     /// The payment that returns a review, from the node's own account. Once that has the money, nothing refuses it.
@@ -121,6 +130,11 @@ impl Payments {
         }
         Ok(order)
     }
+}
+
+/// An earlier release left a connection's receipt open, so another payment may have joined it.
+fn refundable(account: Name, id: Id) -> Memo<Total> {
+    Memo::new(entry_key("refundable", account, &format!("refund:{id}")))
 }
 
 /// The number of a try, and what those before it sent. It spares each request a walk through them all.

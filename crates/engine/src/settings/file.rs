@@ -1,7 +1,5 @@
 //! Settings on their way from a file to the journal, which is their only home.
 
-use tallow_money::Name;
-
 use super::{Change, Settings};
 use crate::business::ApiTokens;
 
@@ -46,8 +44,6 @@ pub struct Proposal {
     /// Overwrites such entries too.
     pub force: bool,
     pub dry_run: bool,
-    /// The named token that asks.
-    pub by: Option<Name>,
 }
 
 impl From<Settings> for Proposal {

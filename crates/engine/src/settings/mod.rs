@@ -202,6 +202,20 @@ impl Change {
             Self::Webhook(name, _) => vec!["webhooks", name.as_str()],
         }
     }
+
+    /// What it sets, without its secrets.
+    pub fn into_shown(mut self) -> serde_json::Value {
+        match &mut self {
+            Self::Account(_, Some(account)) => account.hide_secret(),
+            Self::Webhook(_, Some(webhook)) => webhook.hide_secret(),
+            _ => {}
+        }
+        // A variant holds the entry's keys, if it has any, and then its value.
+        let (keys, tagged) = (self.place().len() / 2, serde_json::json!(self));
+        let held =
+            tagged.as_object().and_then(|variant| variant.values().next()).expect("each variant has fields");
+        if keys == 0 { held } else { &held[keys] }.clone()
+    }
 }
 
 const fn default_count() -> u32 {

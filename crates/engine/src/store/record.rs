@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_ledger::{Hold, Mark};
 use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
+use tallow_oversight::NamedToken;
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
@@ -14,7 +15,7 @@ use super::codec::{read_whole, with_written};
 use super::{
     Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Return, Side, StakeRecord, Sums, UnpaidList,
 };
-use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, NamedToken, Policy, Review, Tariff};
+use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
 use crate::origin::{Recall, Voucher};
@@ -62,7 +63,10 @@ pub(crate) enum Record<'a> {
     /// A closed account with nothing in it has left memory.
     AccountArchived(Name),
     Policy(Name, Policy),
+    /// Only before version 4.
     Token(Name, Option<NamedToken>),
+    /// Named tokens, the policy and approvals, in a format of their own.
+    Oversight(&'a [u8]),
     Bookmark(String, Option<String>),
     /// An addition to the node's running totals. In a checkpoint, all of them.
     Earned(Method, Earnings),

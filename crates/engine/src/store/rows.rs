@@ -165,6 +165,7 @@ impl Activity {
             Self::Action(_) => Action::OWNER,
             Self::Trade(_) => Trade::OWNER,
             Self::Hedge(_) => Hedge::OWNER,
+            Self::Oversight(_) => "#oversight",
             Self::Payout(payout) => payout.account.as_str(),
             Self::Packets(account, _) => account.as_str(),
         };

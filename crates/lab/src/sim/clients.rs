@@ -374,6 +374,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => "T04",
         Refusal::Unreachable(_) => "F02",
         Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) | Refusal::Frozen(_) => "F00",
+        Refusal::Forbidden(_) | Refusal::Waits(_) => "F00",
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod agreement;
+mod approvals;
 mod asking;
 mod atomic;
 mod attempts;

@@ -26,6 +26,8 @@ const MUST_HAPPEN: &[&str] = &[
     "keys used",
     "hedges recorded",
     "trades added up",
+    "requests approved",
+    "requests turned down",
     "atomic payments gathered",
     "customers restored",
     "firm quotes paid",

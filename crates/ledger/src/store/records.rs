@@ -13,6 +13,10 @@ pub fn append(cx: &mut Context<'_>, change: Change) {
     cx.journal.append(Urgency::Now, &to_bytes(&Record::Change(change.into())));
 }
 
+pub fn append_oversight(cx: &mut Context<'_>, record: &[u8]) {
+    cx.journal.append(Urgency::Now, &to_bytes(&Record::Oversight(record.into())));
+}
+
 pub fn replay(ledger: &mut Ledger, bytes: &[u8]) -> Result<(), Malformed> {
     let [1, body @ ..] = bytes else { return Err(unknown_version(bytes)) };
     match decode(body)? {
@@ -25,6 +29,7 @@ pub fn replay(ledger: &mut Ledger, bytes: &[u8]) -> Result<(), Malformed> {
             ledger.restore_account(key, Account::new(balances, lines, sequence));
         }
         Record::Hold(id, hold) => ledger.set_hold(id.into(), hold.into()),
+        Record::Oversight(record) => ledger.oversight.replay(&record)?,
         Record::EndOfCheckpoint => {
             if let Some(asset) = ledger.unbalanced_asset() {
                 return Err(Malformed(format!("the checkpoint's {asset} does not add up")));
@@ -46,7 +51,8 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
         Record::Account(*key, v1::Account { balances, lines, last_receipt: lines, sequence })
     });
     let holds = ledger.holds().map(|(id, hold)| Record::Hold(id.into(), hold.into()));
-    for record in changes.map(Record::Change).chain(accounts).chain(holds).chain([Record::EndOfCheckpoint]) {
+    let first = changes.map(Record::Change).chain(ledger.oversight.checkpoint().map(Record::Oversight));
+    for record in first.chain(accounts).chain(holds).chain([Record::EndOfCheckpoint]) {
         out(&to_bytes(&record));
     }
 }

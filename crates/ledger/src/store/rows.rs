@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_journal::{Context, Entry, EntryKey, Journal};
 use tallow_money::Total;
+use tallow_oversight::Notice;
 use tallow_wire::{Malformed, PublicKey, WallTime, decode, encode, sha256};
 
 use super::unknown_version;
@@ -97,6 +98,14 @@ pub fn find_deposit(journal: &mut dyn Journal, node: PublicKey, key: MovementKey
 
 pub fn keep_deposit(cx: &mut Context<'_>, node: PublicKey, key: MovementKey, deposit: &Tracked) {
     Place::Deposit(node, key).store(cx, 1, deposit);
+}
+
+pub fn find_notice(journal: &mut dyn Journal, key: &EntryKey) -> Option<Notice> {
+    journal.find(key).map(|bytes| read_v1(&bytes).expect("the hub reads its own history"))
+}
+
+pub fn keep_notice(cx: &mut Context<'_>, key: EntryKey, notice: &Notice) {
+    cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value: encode(&(1u8, notice)) });
 }
 
 fn read_v1<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {

@@ -15,6 +15,8 @@ pub enum Record {
     Account(PublicKey, Account),
     Hold(HoldId, Hold),
     EndOfCheckpoint,
+    /// Named tokens, the policy and approvals, in a format of their own.
+    Oversight(Vec<u8>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@ mod deposits;
 mod formats;
 mod limits;
 mod operators;
+mod staff;
 
 use std::time::Duration;
 

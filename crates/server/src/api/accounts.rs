@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use futures_util::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, Keep};
 use tallow_engine::{
@@ -188,7 +189,16 @@ async fn set_terms(
     request: Request,
     token: Token,
 ) -> Result<Json<OpenedAccount>, ApiError> {
-    let terms = ask!(api, request => Terms);
+    let keeps_token = matches!(request, Request::Business(business::Request::SetAccount { keep, .. }) if keep.token)
+        && api.directory.get(account).is_some();
+    let with_token = |mut refusal: ApiError| {
+        if let Some(approval) = refusal.error.approval.as_mut().filter(|_| !keeps_token) {
+            approval.token = Some(token.as_str().into());
+            refusal.error.message += &format!(", and then the account's token is {}", token.as_str());
+        }
+        refusal
+    };
+    let terms = ask!(api.ask(request).map_err(with_token) => Terms);
     let token = (terms.token_sha256 == TokenHash::of(token.as_str())).then_some(token);
     Ok(Json(OpenedAccount { address: Address { node: api.id, method: terms.method, account }, token }))
 }

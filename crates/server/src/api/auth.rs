@@ -1,7 +1,7 @@
 //! Who may use a route. Each handler takes one of these guards as its first argument.
 //!
 //! The admin token opens everything. The read token opens every `GET`. An account's token opens that
-//! account's routes and nothing else. A named token is like one of the first two, but manages no tokens.
+//! account's routes and nothing else. A named token reads everything, and the engine judges its changes by its roles.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,8 +13,10 @@ use serde::Deserialize;
 use tallow_engine::business::Role;
 use tallow_engine::{Account, Request, own_account};
 use tallow_money::{Method, Name};
+use tallow_oversight::{self as oversight, Roles};
 use tallow_wire::TokenHash;
 
+use super::asker::Asker;
 use super::extract::Path;
 use super::own_config::MEND_TOKENS;
 use super::places::Holder;
@@ -23,8 +25,8 @@ use super::{Api, ApiError, Cause, ask};
 
 /// The node's operator.
 pub struct Operator {
-    /// Unless its token is the admin token or the read token.
-    pub name: Option<Name>,
+    caller: oversight::Caller,
+    roles: Roles,
     token: String,
     /// The request needs no more than the read token.
     only_reads: bool,
@@ -106,12 +108,14 @@ impl Operator {
     pub fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
         let (token, only_reads) =
             (bearer(&request.headers), matches!(request.method, Verb::GET | Verb::HEAD));
-        Ok(Self { name: Self::identify(api, token, only_reads)?, token: token.into(), only_reads })
+        let (caller, roles) = Self::identify(api, token, only_reads)?;
+        Asker::Operator(caller).note();
+        Ok(Self { caller, roles, token: token.into(), only_reads })
     }
 
     /// The name of the request's token, if that is one of the operator's, whatever it may do.
     pub fn recognise(api: &Api, request: &Parts) -> Option<Option<Name>> {
-        Self::identify(api, bearer(&request.headers), true).ok()
+        Self::identify(api, bearer(&request.headers), true).ok().map(|(caller, _)| caller.name())
     }
 
     /// For a connection that lasts: it ends when its token is replaced.
@@ -119,44 +123,52 @@ impl Operator {
         Self::identify(api, &self.token, self.only_reads).map(drop)
     }
 
-    /// Or a token that is about to be revoked could make itself another.
-    pub fn check_is_admin(&self) -> Result<(), ApiError> {
-        let forbidden = |_| Err(ApiError::new(Cause::Forbidden, "only the admin token manages tokens"));
-        self.name.map_or(Ok(()), forbidden)
+    /// For the few changes that the process makes by itself. The engine judges all others.
+    pub fn check_role(&self, role: oversight::Role) -> Result<(), ApiError> {
+        let forbidden =
+            || ApiError::new(Cause::Forbidden, format!("that needs a token with the role {role}"));
+        self.roles.has(role).then_some(()).ok_or_else(forbidden)
     }
 
     pub fn check_may_change(&self, api: &Api) -> Result<(), ApiError> {
         Self::identify(api, &self.token, false).map(drop)
     }
 
-    fn identify(api: &Api, token: &str, only_reads: bool) -> Result<Option<Name>, ApiError> {
+    fn identify(api: &Api, token: &str, only_reads: bool) -> Result<(oversight::Caller, Roles), ApiError> {
         let tokens = api.tokens.borrow();
         let known = tokens.api.filter(|_| api.signs.knows_log.load(Relaxed));
-        let role = known.ok_or_else(|| ApiError::new(Cause::Unavailable, CANNOT_CHECK))?.role_of(token);
+        let known = known.ok_or_else(|| ApiError::new(Cause::Unavailable, CANNOT_CHECK))?;
+        let role = known.role_of(token);
         // Until the node is ready it has no named tokens, and a good one would look bad.
         if role.is_none() || !only_reads {
             api.node.ready()?;
         }
-        let (name, is_reader) = if let Some(role) = role {
-            (None, role == Role::Read)
-        } else {
-            let offered = TokenHash::of(token);
-            let found = tokens.iter().find(|(_, named)| named.hash == offered);
-            found.map(|(name, named)| (Some(name), named.read_only)).ok_or_else(|| refuse(api, token))?
+        let (caller, roles) = match (role, known.of(Role::Admin)) {
+            (Some(Role::Admin), Some(hash)) => (oversight::Caller::Admin(hash), Roles::OPERATOR),
+            (Some(_), _) => (oversight::Caller::Reader, Roles::NONE),
+            (None, _) => tokens.named.identify(token).ok_or_else(|| refuse(api, token))?,
         };
-        if is_reader && !only_reads {
+        if roles == Roles::NONE && !only_reads {
             return Err(ApiError::new(
                 Cause::Forbidden,
                 "the read token changes nothing: use the admin token",
             ));
         }
-        Ok(name)
+        Ok((caller, roles))
     }
 }
 
 impl Customer {
     pub fn is_owner(&self) -> bool {
         matches!(self.caller, Caller::Owner(_))
+    }
+
+    /// A packet cannot wait for a second person.
+    pub fn check_may_use_ilp(&self, api: &Api) -> Result<(), ApiError> {
+        if self.is_owner() || !api.tokens.borrow().has_policy {
+            return Ok(());
+        }
+        Err(ApiError::new(Cause::Forbidden, "under a policy, ILP packets take the account's own token"))
     }
 
     /// For a connection that lasts: it ends when its token is replaced or its account is removed.
@@ -184,9 +196,19 @@ impl Sender {
 
     /// A request in the method that the caller named, or else in the home method of its key's first use.
     pub fn request(&self, named: Option<Method>, make: impl FnOnce(Method) -> Request) -> Request {
-        match named {
+        self.own(match named {
             Some(method) => make(method),
             None => Request::Defaulted(Box::new(make(self.home))),
+        })
+    }
+
+    /// A batch's lines outlive its handler, so each says by itself who asks.
+    pub fn own(&self, request: Request) -> Request {
+        match &self.caller {
+            Caller::Operator(it) if !matches!(request, Request::By(..)) => {
+                Request::By(it.caller, request.into())
+            }
+            _ => request,
         }
     }
 }
@@ -214,6 +236,9 @@ impl FromRequestParts<Arc<Api>> for Customer {
     type Rejection = ApiError;
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
         let (name, caller, account) = admit_to_account(api, request).await?;
+        if let Caller::Operator(operator @ Operator { only_reads: false, .. }) = &caller {
+            operator.check_role(oversight::Role::Payments)?;
+        }
         let missing = || ApiError::new(Cause::NotFound, format!("there is no open account named {name}"));
         Ok(Self { name, account: account.ok_or_else(missing)?, caller })
     }
@@ -252,7 +277,10 @@ async fn admit_to_account(
     let token = bearer(&request.headers);
     let offered = TokenHash::of(token);
     let (caller, account) = match api.directory.unlock(name, &offered).filter(|_| !token.is_empty()) {
-        Some(account) => (Caller::Owner(offered), Some(account)),
+        Some(account) => {
+            Asker::Trusted.note();
+            (Caller::Owner(offered), Some(account))
+        }
         None => (Caller::Operator(Operator::admit(api, request)?), api.directory.get(name)),
     };
     Holder::Account(name).claim(request);

@@ -67,6 +67,10 @@ impl ClientError {
         matches!(self, Self::Refused(Problem { code: Cause::Unauthorized, .. }))
     }
 
+    pub fn awaits_approval(&self) -> bool {
+        matches!(self, Self::Refused(Problem { code: Cause::AwaitsApproval, .. }))
+    }
+
     fn is_outage(&self) -> bool {
         matches!(self, Self::Network(_) | Self::Refused(Problem { code: Cause::Unavailable, .. }))
             || matches!(self, Self::Gateway(status) if status.is_server_error())

@@ -5,6 +5,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::Refusal;
+use tallow_money::Name;
 use utoipa::ToSchema;
 
 use crate::Unavailable;
@@ -16,6 +17,8 @@ pub enum Cause {
     Invalid,
     Unauthorized,
     Forbidden,
+    /// Nothing has changed yet. It will be carried out if a second person gives the `approval`.
+    AwaitsApproval,
     AccountFrozen,
     NotFound,
     WrongMethod,
@@ -38,6 +41,24 @@ pub enum Cause {
 pub struct Problem {
     pub code: Cause,
     pub message: String,
+    /// With `awaits_approval`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approval: Option<Box<Awaited>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = AwaitedApproval)]
+pub struct Awaited {
+    pub id: Name,
+    /// The token that the account will then have, if it is a new one. It is not shown again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+}
+
+impl Problem {
+    pub fn new(code: Cause, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), approval: None }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -50,7 +71,7 @@ impl Cause {
         match self {
             Self::Invalid => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::Forbidden | Self::AccountFrozen => StatusCode::FORBIDDEN,
+            Self::Forbidden | Self::AwaitsApproval | Self::AccountFrozen => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
@@ -65,7 +86,7 @@ impl Cause {
 
 impl ApiError {
     pub fn new(code: Cause, message: impl ToString) -> Self {
-        Self { error: Problem { code, message: message.to_string() } }
+        Self { error: Problem::new(code, message) }
     }
 
     pub fn invalid(message: impl ToString) -> Self {
@@ -81,6 +102,11 @@ impl From<Refusal> for ApiError {
             Refusal::KeyReused(_) => Cause::KeyReused,
             Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => Cause::InsufficientBalance,
             Refusal::Frozen(_) => Cause::AccountFrozen,
+            Refusal::Forbidden(_) => Cause::Forbidden,
+            Refusal::Waits(id) => {
+                let approval = Some(Awaited { id, token: None }.into());
+                return Self { error: Problem { approval, ..Problem::new(Cause::AwaitsApproval, refusal) } };
+            }
             Refusal::Unreachable(_) => Cause::Unreachable,
             Refusal::Busy(_) => Cause::Busy,
         };

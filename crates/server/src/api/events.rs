@@ -142,10 +142,11 @@ async fn webhooks(_: Operator, State(api): Shared) -> Json<BTreeMap<Name, Webhoo
 /// Stop trying to deliver a refused event
 #[utoipa::path(delete, path = "/v1/webhooks/{webhook}/events/{id}", responses((status = NO_CONTENT)))]
 async fn discard(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
     Path((name, id)): Path<(Name, String)>,
 ) -> Result<StatusCode, ApiError> {
+    operator.check_role(tallow_oversight::Role::Treasury)?;
     let hook = api.events.webhooks.all().get(&name).cloned();
     let hook =
         hook.ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no webhook named {name}")))?;

@@ -56,7 +56,7 @@ impl Api {
 
     /// A reply waits until all that it shows is durable, so none comes while the journal cannot commit.
     async fn answer(&self, party: Party, request: Request) -> Result<Result<Reply, Refusal>, ApiError> {
-        let only_reads = only_reads(&request);
+        let (only_reads, request) = (only_reads(request.inner()), super::asker::signed(request));
         // Or each poll of a long outage would leave its reply waiting in the node's memory.
         if only_reads && self.was_stalled.load(Relaxed) {
             self.check_commits(STALL).await?;
@@ -259,6 +259,7 @@ fn only_reads(request: &Request) -> bool {
                 | Pending { .. }
                 | Quote { .. }
         )
+        || matches!(request, Request::Oversight(request) if request.only_reads())
         || matches!(request, Request::Business(request) if request.only_reads())
 }
 

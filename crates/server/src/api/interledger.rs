@@ -92,12 +92,15 @@ struct Packet(());
     ),
 )]
 async fn ilp_over_http(
-    Customer { name, account, .. }: Customer,
+    mut customer: Customer,
     State(api): Shared,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     let (packet, request_id) = (read_body(body).await?, headers.get(REQUEST_ID));
+    customer.renew(&api)?;
+    customer.check_may_use_ilp(&api)?;
+    let Customer { name, account, .. } = customer;
     if let Some(request_id) = request_id
         && let Ok(answer) = decode_answer(&packet)
     {

@@ -213,6 +213,8 @@ fn traffic(out: &mut Out, status: &Status) -> fmt::Result {
         status.awaited_returns as f64,
     )?;
     out.one(Gauge, "lost_balances", "Balances with lost packets to settle", status.lost_balances as f64)?;
+    let awaited = status.awaiting_approval.unwrap_or(0) as f64;
+    out.one(Gauge, "awaiting_approval", "Requests that wait for a second person", awaited)?;
     out.one(Gauge, "pending_payments", "Payments that have not ended", status.pending_payments as f64)?;
     out.one(Gauge, "pending_payouts", "Payouts that the hub has not made", status.pending_payouts as f64)?;
     out.one(Gauge, "known_nodes", "Nodes in the route table", status.known_nodes as f64)

@@ -1,6 +1,8 @@
 //! The node's HTTP interface. It keeps no books: every answer comes from the engine or the history.
 
 mod accounts;
+mod approvals;
+mod asker;
 mod auth;
 mod batch;
 mod books;
@@ -62,6 +64,7 @@ use tokio::sync::watch;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use accounts::{AccountPage, AccountTerms, NewCredit, NewPayout, OpenedAccount};
+pub use approvals::PolicyView;
 pub use auth::bearer;
 pub use batch::Outcome;
 pub use books::NewWithdrawal;
@@ -208,6 +211,7 @@ fn recorded_routes() -> Routes {
         .merge(operator::routes())
         .merge(settings_file::routes())
         .merge(staff::routes())
+        .merge(approvals::routes())
         .merge(network::routes())
         .merge(reviews::routes())
         .merge(remittances::routes())
@@ -285,12 +289,13 @@ pub(crate) async fn serve(
             ApiError::new(Cause::WrongMethod, "this route takes another method")
         })
         .layer(axum::middleware::map_response_with_state(api.clone(), health::confirm_refusal))
+        .layer(axum::middleware::from_fn(asker::begin))
         .with_state(api.clone());
     let (never, ..) = tokio::join!(
         listener.serve(router),
         api.follow(rounds),
-        api.obey(orders),
-        api.log_config_problems(checks)
+        asker::Asker::Trusted.does(api.obey(orders)),
+        asker::Asker::Trusted.does(api.log_config_problems(checks))
     );
     match never {}
 }

@@ -12,6 +12,7 @@ use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
 use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request};
 use tallow_journal::JournalStatus;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
+use tallow_oversight::Role;
 use tallow_wire::{Endpoint, NodeId, PublicKey};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -409,13 +410,19 @@ async fn feed(_: Operator, State(api): Shared, body: Body) -> Result<Response, A
 
 /// Refuse new work until the next start, and answer when nothing is in flight
 #[utoipa::path(post, path = "/v1/drain", responses((status = NO_CONTENT)))]
-async fn drain(_: Operator, State(api): Shared) -> Done {
+async fn drain(operator: Operator, State(api): Shared) -> Done {
+    operator.check_role(Role::Treasury)?;
     api.order(Request::Drain).await
 }
 
 /// Drains the node, and makes its standby the primary. It answers at once, and is refused if no standby is ready
 #[utoipa::path(post, path = "/v1/handover", request_body = Handover, responses((status = NO_CONTENT)))]
-async fn hand_over(_: Operator, State(api): Shared, Json(Handover { instance }): Json<Handover>) -> Done {
+async fn hand_over(
+    operator: Operator,
+    State(api): Shared,
+    Json(Handover { instance }): Json<Handover>,
+) -> Done {
+    operator.check_role(Role::Treasury)?;
     api.hand_over(instance).await?;
     Ok(StatusCode::NO_CONTENT)
 }

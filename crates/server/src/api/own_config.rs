@@ -114,13 +114,10 @@ impl Api {
                 Order::ConfigProblems => {
                     caller.answer(Ok(self.config_problems(self.node.ready().is_ok()).await))
                 }
-                Order::ResetTokens(_) if self.node.ready().is_err() => caller
+                Order::ResetTokens(_) | Order::ResetPolicy if self.node.ready().is_err() => caller
                     .answer::<()>(Err("this instance does not serve: run this at the one that does".into())),
-                Order::ResetTokens(tokens) => match self.reset_tokens(tokens).await {
-                    // The caller is left unanswered, since it may yet commit.
-                    Err(error) if error.error.code == super::Cause::Unavailable => {}
-                    done => caller.answer(done.map_err(|error| error.error.message)),
-                },
+                Order::ResetTokens(tokens) => answer(caller, self.reset_tokens(tokens).await),
+                Order::ResetPolicy => answer(caller, self.ask(Request::ResetPolicy).await.map(drop)),
                 _ => caller.answer::<()>(Err("that is no order for a node".into())),
             }
         }
@@ -133,5 +130,13 @@ impl Api {
         self.ask(Request::ResetTokens(tokens.collect())).await?;
         let record = tallow_engine::business::Request::Record { id, by: None, request, body, error: None };
         self.ask(record.into()).await.map(drop)
+    }
+}
+
+fn answer(caller: Caller, outcome: Result<(), ApiError>) {
+    match outcome {
+        // The caller is left unanswered, since it may yet commit.
+        Err(error) if error.error.code == super::Cause::Unavailable => {}
+        done => caller.answer(done.map_err(|error| error.error.message)),
     }
 }

@@ -59,22 +59,8 @@ pub struct DifferingEntry {
 
 impl DifferingEntry {
     pub fn new(old: Change, new: Change) -> Self {
-        Self { entry: new.place().join("."), old: value_of(old), new: value_of(new) }
+        Self { entry: new.place().join("."), old: old.into_shown(), new: new.into_shown() }
     }
-}
-
-/// What the change sets, without its secrets.
-fn value_of(mut change: Change) -> Value {
-    match &mut change {
-        Change::Account(_, Some(account)) => account.hide_secret(),
-        Change::Webhook(_, Some(webhook)) => webhook.hide_secret(),
-        _ => {}
-    }
-    // A variant holds the entry's keys, if it has any, and then its value.
-    let (keys, tagged) = (change.place().len() / 2, serde_json::json!(change));
-    let held =
-        tagged.as_object().and_then(|variant| variant.values().next()).expect("each variant has fields");
-    if keys == 0 { held } else { &held[keys] }.clone()
 }
 
 /// All the settings with their version, for `tallow settings export`. Secrets are hidden, and the read token is refused
@@ -138,7 +124,6 @@ async fn apply(
         settings: file.into(),
         force,
         dry_run,
-        by: operator.name,
     };
     let tallow_engine::Difference { version, count, shown, unlisted_accounts } =
         *ask!(api, Request::Apply(Box::new(proposal)) => Difference);

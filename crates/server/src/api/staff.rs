@@ -8,12 +8,14 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tallow_engine::HIDDEN;
-use tallow_engine::business::{Action, NamedToken, Request};
+use tallow_engine::business::{Action, Request};
 use tallow_money::Name;
+use tallow_oversight::{self as oversight, NamedToken, Roles};
 use tallow_wire::TokenHash;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
+use super::approvals::oversee;
 use super::auth::{Operator, Pager};
 use super::extract::{Json, Path, Query, parse_json, read_body};
 use super::history::{self, HistoryPage, Paging};
@@ -38,50 +40,72 @@ pub struct TokenTerms {
     /// It opens only what the read token opens.
     #[serde(default)]
     pub read_only: bool,
+    /// What it may change. Defaults to all but `approver`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub roles: Option<Roles>,
+    /// The hash that `tallow token new` gave the token's holder. Without it, the node makes a token and shows it to the
+    /// caller. An approver's needs one, and under a policy so does any that can change something.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hash: Option<TokenHash>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TokenView {
     pub name: Name,
     pub read_only: bool,
+    #[serde(default)]
+    pub roles: Roles,
     /// Shown only by the request that made it. The node keeps a hash.
     #[schema(value_type = Option<String>)]
     pub token: Option<Token>,
 }
 
+impl TokenTerms {
+    /// With what its caller is to be shown.
+    pub fn into_request(self, name: Name) -> Result<(oversight::Request, TokenView), &'static str> {
+        let roles = self.roles.unwrap_or(if self.read_only { Roles::NONE } else { Roles::OPERATOR });
+        if self.read_only && roles != Roles::NONE {
+            return Err("a token that is read_only has no roles");
+        }
+        let made = Token::random();
+        let token = NamedToken { hash: self.hash.unwrap_or_else(|| TokenHash::of(made.as_str())), roles };
+        let view = TokenView { token: self.hash.is_none().then_some(made), ..(name, roles).into() };
+        Ok((oversight::Request::SetToken { name, token, is_unseen: self.hash.is_some() }, view))
+    }
+}
+
+impl From<(Name, Roles)> for TokenView {
+    fn from((name, roles): (Name, Roles)) -> Self {
+        Self { name, read_only: roles == Roles::NONE, roles, token: None }
+    }
+}
+
 /// The named tokens
 #[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = Vec<TokenView>)))]
 async fn tokens(_: Operator, State(api): Shared) -> Result<Json<Vec<TokenView>>, ApiError> {
-    api.node.ready()?;
-    api.check_current().await?;
-    let view = |(name, it): (Name, NamedToken)| TokenView { name, read_only: it.read_only, token: None };
-    Ok(Json(api.tokens.borrow().iter().map(view).collect()))
+    Ok(Json(oversee!(api, oversight::Request::Tokens => Tokens).into_iter().map(Into::into).collect()))
 }
 
 /// Make a named token, in place of any that has the name. It takes the admin token
 #[utoipa::path(put, path = "/v1/tokens/{name}", request_body = TokenTerms, responses((status = OK, body = TokenView)))]
 async fn set_token(
-    operator: Operator,
+    _: Operator,
     State(api): Shared,
     Path(name): Path<Name>,
-    Json(TokenTerms { read_only }): Json<TokenTerms>,
+    Json(terms): Json<TokenTerms>,
 ) -> Result<Json<TokenView>, ApiError> {
-    operator.check_is_admin()?;
-    let token = Token::random();
-    let named = NamedToken { hash: TokenHash::of(token.as_str()), read_only };
-    api.order(Request::SetToken { name, token: Some(named) }.into()).await?;
-    Ok(Json(TokenView { name, read_only, token: Some(token) }))
+    let (request, view) = terms.into_request(name).map_err(ApiError::invalid)?;
+    api.oversee(request).await.map(|_| Json(view))
 }
 
 /// Revoke a named token. It takes the admin token
 #[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = NO_CONTENT)))]
 async fn revoke_token(
-    operator: Operator,
+    _: Operator,
     State(api): Shared,
     Path(name): Path<Name>,
 ) -> Result<StatusCode, ApiError> {
-    operator.check_is_admin()?;
-    api.order(Request::SetToken { name, token: None }.into()).await
+    api.oversee(oversight::Request::RevokeToken(name)).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 /// A page of what the operator's tokens have asked to change, newest first

@@ -20,6 +20,7 @@ use tallow_engine::prices::{Hedge, Trade};
 use tallow_engine::{Activity, Credit, HistoryRow, News, Payment, Payout, PayoutState, Receipt};
 use tallow_journal::Entry;
 use tallow_money::{Name, Total};
+use tallow_oversight::{self as oversight, Approval, KeyUse};
 use tallow_wire::{SecretKey, WallTime};
 use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
@@ -73,6 +74,8 @@ pub enum Body {
     Trade(Trade),
     Hedge(Box<Hedge>),
     Payout(Payout),
+    Approval(Box<Approval>),
+    SecretKeyUsed(KeyUse),
     #[serde(untagged)]
     Notice(tallow_engine::Event),
 }
@@ -215,6 +218,10 @@ impl Event {
             Activity::Hedge(hedge) => Body::Hedge(hedge),
             // Its payment or its review has the event.
             Activity::Return(_) => return Ok(None),
+            Activity::Oversight(notice) => match *notice {
+                oversight::Notice::Approval(approval) => Body::Approval(approval.into()),
+                oversight::Notice::KeyUse(order) => Body::SecretKeyUsed(order),
+            },
             Activity::Action(_) | Activity::Packets(..) => return Ok(None),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Paid => Body::InvoicePaid(invoice),
             Activity::Invoice(invoice) if invoice.state == InvoiceState::Void => Body::InvoiceVoided(invoice),

@@ -51,7 +51,7 @@ impl FromParty for Request {
             | Self::Remit(account, _)
             | Self::LateFulfill { account, .. }
             | Self::Account(account) => Party::Account(account),
-            Self::Defaulted(ref request) => request.party(),
+            Self::Defaulted(ref request) | Self::By(_, ref request) => request.party(),
             Self::Business(business::Request::Incoming(_)) => Party::Strangers,
             Self::Business(ref request) => request.customer().map_or(Party::Operator, Party::Account),
             Self::Change(Change::Route(..)) | Self::LearnRoute(..) => Party::Routes,

@@ -212,7 +212,7 @@ impl Dispatcher {
             });
             let asked = asked.map(|(request, caller)| (request, caller.map(Waiter::Caller)));
             for (request, waiter) in own.chain(asked) {
-                if matches!(request, Request::Drain) {
+                if matches!(request.inner(), Request::Drain) {
                     self.signs.is_draining.store(true, Relaxed);
                 }
                 self.last_ticket.0 += 1;

@@ -2,9 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use tallow_journal::{Position, Process, Service};
+use tallow_journal::{Context, Position, Process, Service};
 use tallow_ledger::Hub;
-use tallow_wire::PublicKey;
 
 use super::driver::Driver;
 use crate::config::{Config, HubConfig, modified};
@@ -27,17 +26,15 @@ impl HubOperator {
         Self { config: config.into(), in_force, last: None, waiting: Vec::new() }
     }
 
-    pub fn set(
+    pub fn obey(
         &mut self,
         process: &mut Process<Hub>,
         driver: &mut Driver<'_>,
-        order: (PublicKey, bool),
         caller: Caller,
+        order: impl FnOnce(&mut Hub, &mut Context<'_>) -> Result<(), &'static str>,
     ) {
-        let (key, is_reinstated) = order;
-        let set = process.call(&mut driver.io(), |hub, cx| {
-            hub.set_operator(cx, key, is_reinstated).map(|()| cx.journal.read_barrier())
-        });
+        let set =
+            process.call(&mut driver.io(), |hub, cx| order(hub, cx).map(|()| cx.journal.read_barrier()));
         match set.unwrap_or(Err("this instance does not serve: run this at the one that does")) {
             Ok(position) => self.waiting.push((position, caller)),
             Err(cause) => caller.answer::<()>(Err(cause.into())),

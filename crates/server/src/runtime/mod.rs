@@ -107,6 +107,9 @@ fn serve_hub(
             None => {}
         }
         for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
+            if let Some(order) = order.to_note() {
+                process.call(&mut driver.io(), |hub, cx| hub.note_key_use(cx, order));
+            }
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),
@@ -117,8 +120,14 @@ fn serve_hub(
                 Order::Reload => side.reload(caller),
                 Order::ConfigProblems => caller.answer(Ok(operator.config_problems(&process))),
                 Order::SetOperator { key, is_reinstated } => {
-                    operator.set(&mut process, &mut driver, (key, is_reinstated), caller)
+                    operator.obey(&mut process, &mut driver, caller, |hub, cx| {
+                        hub.set_operator(cx, key, is_reinstated)
+                    })
                 }
+                Order::ResetPolicy => operator.obey(&mut process, &mut driver, caller, |hub, cx| {
+                    hub.reset_policy(cx);
+                    Ok(())
+                }),
                 Order::ResetTokens(_) => caller.answer::<()>(Err("that is no order for a hub".into())),
             }
         }

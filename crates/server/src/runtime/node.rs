@@ -132,6 +132,7 @@ fn serve_node<E: Engine>(
             None => {}
         }
         for (order, caller) in driver.was_called().then(|| orders.take()).into_iter().flatten() {
+            drop(order.to_note().map(|order| dispatcher.ask_for_loop(Request::NoteKeyUse(order))));
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),

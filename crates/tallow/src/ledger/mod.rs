@@ -3,7 +3,7 @@
 mod listing;
 mod movements;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,9 +11,10 @@ use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tallow_journal::JournalStatus;
-use tallow_ledger::{Line, Posting, Request};
+use tallow_ledger::{Line, Posting, Refusal, Request};
 use tallow_money::Name;
-use tallow_server::api::HubTotals;
+use tallow_oversight as oversight;
+use tallow_server::api::{HubTotals, TokenTerms, TokenView};
 use tallow_server::config::{Config, HubConfig, read_key};
 use tallow_server::{HubClient, HubError};
 use tallow_wire::{Endpoint, PublicKey};
@@ -22,8 +23,12 @@ use self::listing::list;
 use self::movements::{MovementArgs, Owner};
 use crate::config_edits::{journal_of, problems_in, set_operator};
 use crate::exit::Exit;
+use crate::node::block_on;
 use crate::output::{Format, columns, or_dash, remark, row, timestamp};
-use crate::setup::{ConfigFile, OPERATOR_KEY_FILE};
+use crate::oversight::{
+    Approvals, Decision, Overseer, PolicyAction, TokenAction, new_token, reset_policy, waits,
+};
+use crate::setup::{ConfigFile, Invite, OPERATOR_KEY_FILE};
 use crate::standby::{self, HANDOVER_POLL, HANDOVER_TIMEOUT};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,6 +42,12 @@ pub struct Ledger {
     /// The operator's key [default: operator.key, beside the config]
     #[arg(long, value_name = "FILE", global = true)]
     operator_key: Option<PathBuf>,
+    /// A named token of the hub's, in place of that key. Other users cannot see it if it is in the environment
+    #[arg(long, env = "TALLOW_HUB_TOKEN", hide_env_values = true, global = true)]
+    token: Option<String>,
+    /// The hub's invite, in place of its config, for use from another machine
+    #[arg(long, value_name = "INVITE", value_parser = Invite::of_hub, global = true)]
+    hub: Option<Invite>,
     #[command(flatten)]
     format: Format,
 }
@@ -85,6 +96,18 @@ enum Action {
         #[arg(long)]
         totals: bool,
     },
+    /// Make or revoke a token for one person or program
+    #[command(subcommand)]
+    Token(TokenAction),
+    /// Show or set what needs a second person
+    #[command(subcommand)]
+    Policy(PolicyAction),
+    /// List the requests that wait for a second person, or show one
+    Approvals(Approvals),
+    /// Approve others' requests, which are then carried out
+    Approve(Decision),
+    /// Turn requests down, or take back your own
+    Reject(Decision),
 }
 
 fn owner(text: &str) -> anyhow::Result<PublicKey> {
@@ -99,7 +122,7 @@ struct Operator {
 
 impl Ledger {
     pub fn status(file: ConfigFile, format: Format) -> Self {
-        Self { action: Action::Status, file, operator_key: None, format }
+        Self { action: Action::Status, file, operator_key: None, token: None, hub: None, format }
     }
 
     pub fn handover(file: ConfigFile, format: Format) -> Self {
@@ -107,18 +130,31 @@ impl Ledger {
     }
 
     pub fn run(self) -> anyhow::Result<()> {
-        if let Action::Operator { new, reinstate } = self.action {
-            return set_operator(&self.file.config, new, reinstate, &self.format);
+        match self.action {
+            Action::Operator { .. } | Action::Policy(PolicyAction::Reset) if self.hub.is_some() => {
+                anyhow::bail!("this is signed with secret.key, so name the hub with --config, and not --hub");
+            }
+            Action::Operator { new, reinstate } => {
+                return set_operator(&self.file.config, new, reinstate, &self.format);
+            }
+            Action::Policy(PolicyAction::Reset) => return reset_policy(&self.file.config, &self.format),
+            Action::Token(TokenAction::New) => return new_token(&self.format),
+            _ => {}
         }
-        let HubConfig { process, hub, .. } = HubConfig::read(&self.file.config)?;
+        let (endpoint, name, named_key) = match self.hub {
+            Some(invite) => (invite.endpoint, Some(invite.name), None),
+            None => hub_in(&self.file.config)?,
+        };
         let key_file =
             self.operator_key.unwrap_or_else(|| self.file.config.with_file_name(OPERATOR_KEY_FILE));
-        let secret = read_key(&key_file)?;
-        let others = process.instance.and(process.public_address).map(|all| format!(",{all}"));
-        let address = format!("{}{}", crate::local_address(process.listen), others.unwrap_or_default());
-        let endpoint = Endpoint { key: read_key(&process.key_file)?.public(), address };
-        let client = HubClient::new(&secret, endpoint, TIMEOUT)?;
-        let mut operator = Operator { hub: client, name: process.name, format: self.format };
+        let (hub, used_key) = match self.token {
+            Some(token) => (HubClient::with_token(token.trim().into(), endpoint, TIMEOUT)?, None),
+            None => {
+                let secret = read_key(&key_file)?;
+                (HubClient::new(&secret, endpoint, TIMEOUT)?, Some(secret.public()))
+            }
+        };
+        let mut operator = Operator { hub, name, format: self.format };
         let done = match self.action {
             Action::Status => operator.status(problems_in(&self.file.config).unwrap_or_default()),
             Action::Operator { .. } => unreachable!("it needs no operator"),
@@ -131,10 +167,19 @@ impl Ledger {
             Action::Balances { owner } => operator.balances(owner),
             Action::Holds { owner } => operator.holds(owner),
             Action::Statement { owner, totals } => operator.statement(owner, totals),
+            Action::Token(action) => block_on(action.run(&mut operator.hub, &operator.format)),
+            Action::Policy(action) => block_on(action.run(&mut operator.hub, &operator.format)),
+            Action::Approvals(args) => block_on(args.run(&mut operator.hub, &operator.format)),
+            Action::Approve(args) => {
+                block_on(args.run(oversight::Request::Approve, &mut operator.hub, &operator.format))
+            }
+            Action::Reject(args) => {
+                block_on(args.run(oversight::Request::Reject, &mut operator.hub, &operator.format))
+            }
         };
         // The hub takes any key but the operator's for a stranger's, and says only that.
         done.inspect_err(|_| {
-            if secret.public() != hub.operator {
+            if used_key.zip(named_key).is_some_and(|(used, named)| used != named) {
                 remark(format!("{} is not the operator's key that the config names", key_file.display()));
             }
             problems_in(&self.file.config).unwrap_or_default().iter().for_each(remark);
@@ -148,10 +193,42 @@ impl Ledger {
     }
 }
 
+/// Where the hub with this config listens, its name, and the operator that the config names.
+fn hub_in(config: &Path) -> anyhow::Result<(Endpoint, Option<Name>, Option<PublicKey>)> {
+    let HubConfig { process, hub, .. } = HubConfig::read(config)?;
+    let others = process.instance.and(process.public_address).map(|all| format!(",{all}"));
+    let address = format!("{}{}", crate::local_address(process.listen), others.unwrap_or_default());
+    Ok((Endpoint { key: read_key(&process.key_file)?.public(), address }, process.name, Some(hub.operator)))
+}
+
+/// For a request that is safe to repeat as it is.
+fn explain(error: HubError) -> anyhow::Error {
+    match error {
+        HubError::Declined(oversight::Refusal::Waits(id)) => waits(error, id),
+        HubError::Refused(Refusal::Busy) | HubError::Unreachable(_) | HubError::Malformed(_) => {
+            Exit::Unknown.because(error)
+        }
+        HubError::Refused(_) | HubError::Declined(_) | HubError::UnknownToken => Exit::Refused.because(error),
+    }
+}
+
+impl Overseer for &mut HubClient {
+    async fn set_token(&mut self, name: Name, terms: TokenTerms) -> anyhow::Result<TokenView> {
+        let (request, view) = terms.into_request(name).map_err(anyhow::Error::msg)?;
+        self.ask(request).await.map(|_| view)
+    }
+
+    async fn ask(&mut self, request: oversight::Request) -> anyhow::Result<oversight::Reply> {
+        self.oversee(request).map_err(explain)
+    }
+}
+
 impl Operator {
     fn status(&mut self, mut problems: Vec<String>) -> anyhow::Result<()> {
         let journal = match self.hub.status() {
-            Err(HubError::Refused(refusal)) => return Err(Exit::Refused.because(refusal)),
+            Err(refusal @ (HubError::Refused(_) | HubError::Declined(_) | HubError::UnknownToken)) => {
+                return Err(Exit::Refused.because(refusal));
+            }
             status => status.context("the hub is down, or is starting and waits for its mirrors")?,
         };
         problems.extend(journal.config_problem().map(String::from));

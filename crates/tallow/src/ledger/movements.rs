@@ -82,6 +82,7 @@ impl Booking {
                 "the hub takes no orders now, and `tallow status` says if it waits for something",
                 &self.key,
             ),
+            HubError::Declined(_) => super::explain(error),
             other => Exit::unknown(other, &self.key),
         }
     }

@@ -159,7 +159,7 @@ impl Preview {
             Some(latest) if latest.state.is_void() => (Some(latest.state), None),
             Some(latest) => match compare(node, &payment, latest).await {
                 Ok(sent) => (Some(sent.payment.state), None),
-                Err(ClientError::Refused(Problem { code: Cause::KeyReused, message })) => {
+                Err(ClientError::Refused(Problem { code: Cause::KeyReused, message, .. })) => {
                     (None, Some(message))
                 }
                 Err(error) => return Err(error),

@@ -238,7 +238,7 @@ pub fn cells(activity: &Activity) -> [String; 11] {
             tried = payout.amount.to_string();
             (if activity.state() == State::Returned { Total::ZERO } else { payout.amount }, payout.method)
         }
-        Activity::Action(_) | Activity::Packets(..) => return Default::default(),
+        Activity::Action(_) | Activity::Packets(..) | Activity::Oversight(_) => return Default::default(),
     };
     let (kind, state) = match (activity.kind(), activity.state()) {
         (Kind::Credit, state) => ("deposit".into(), word(state)),

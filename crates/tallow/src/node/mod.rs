@@ -36,7 +36,9 @@ mod views;
 mod way_back;
 
 use clap::{Args, Subcommand};
+use tallow_oversight::Request::{Approve, Reject};
 
+use crate::oversight::{Approvals, Decision, PolicyAction, TokenAction, new_token, reset_policy};
 use remote::{Node, Remote};
 
 #[derive(Subcommand)]
@@ -95,6 +97,14 @@ pub enum NodeCommand {
     Remittance(Do<remittances::RemittanceAction>),
     /// Make or revoke an operator's token for one person or program, or reset the admin or read token
     Token(Do<staff::TokenAction>),
+    /// Show or set what needs a second person
+    Policy(Do<PolicyAction>),
+    /// List the requests that wait for a second person, or show one
+    Approvals(At<Approvals>),
+    /// Approve others' requests, which are then carried out
+    Approve(At<Decision>),
+    /// Turn requests down, or take back your own
+    Reject(At<Decision>),
     /// Export all the settings as a file, or apply one
     Settings(Do<settings::SettingsAction>),
     /// Move the settings out of a config of an earlier release
@@ -186,14 +196,28 @@ impl NodeCommand {
             Self::Review(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Unpaid(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::Token(Do { action: staff::TokenAction::Reset(reset), remote }) => {
-                anyhow::ensure!(
-                    remote.is_local(),
-                    "this is signed with secret.key, so name the node with --config, and not --api"
-                );
-                reset.run(remote.config(), remote.format())
+                reset.run(remote.own_config()?, remote.format())
+            }
+            Self::Token(Do { action: staff::TokenAction::Named(TokenAction::New), remote }) => {
+                new_token(remote.format())
             }
             Self::Token(Do { action: staff::TokenAction::Named(action), remote }) => {
-                remote.run(async |node| action.run(node).await)
+                remote.run(async |node| action.run(node, &node.format).await)
+            }
+            Self::Policy(Do { action: PolicyAction::Reset, remote }) => {
+                reset_policy(remote.own_config()?, remote.format())
+            }
+            Self::Policy(Do { action, remote }) => {
+                remote.run(async |node| action.run(node, &node.format).await)
+            }
+            Self::Approvals(At { args, remote }) => {
+                remote.run(async |node| args.run(node, &node.format).await)
+            }
+            Self::Approve(At { args, remote }) => {
+                remote.run(async |node| args.run(Approve, node, &node.format).await)
+            }
+            Self::Reject(At { args, remote }) => {
+                remote.run(async |node| args.run(Reject, node, &node.format).await)
             }
             Self::Settings(Do { action, remote }) => remote.run(async |node| action.run(node).await),
             Self::UpgradeConfig(remote) => settings::upgrade_config(remote),

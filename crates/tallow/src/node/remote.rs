@@ -14,13 +14,14 @@ use serde_json::json;
 use tallow_engine::{AccountView, Settings};
 use tallow_journal::JournalStatus;
 use tallow_money::{Method, Name};
-use tallow_server::api::{Cause, Client, ClientError, Handover, Health};
+use tallow_server::api::{Cause, Client, ClientError, Handover, Health, Problem};
 use tallow_server::config::{Config, NodeConfig};
 
 use crate::config_edits::{journal_of, problems_in};
 use crate::exit::Exit;
 use crate::ledger::Ledger;
 use crate::output::{Format, columns, print, printable, spinner};
+use crate::oversight::waits;
 use crate::setup::{ConfigFile, OWN_ACCOUNT, describes_hub};
 use crate::standby::{self, HANDOVER_POLL, HANDOVER_TIMEOUT};
 use crate::sum::Currency;
@@ -145,6 +146,15 @@ impl Remote {
 
     pub fn config(&self) -> &Path {
         &self.file.config
+    }
+
+    /// For an order that is signed with the node's key.
+    pub fn own_config(&self) -> anyhow::Result<&Path> {
+        anyhow::ensure!(
+            self.is_local(),
+            "this is signed with secret.key, so name the node with --config, and not --api"
+        );
+        Ok(self.config())
     }
 
     pub fn format(&self) -> &Format {
@@ -320,6 +330,9 @@ pub fn is_refusal(error: &ClientError) -> bool {
 }
 
 pub fn explain(error: ClientError) -> anyhow::Error {
+    if let ClientError::Refused(Problem { message, approval: Some(approval), .. }) = &error {
+        return waits(printable(message), approval.id);
+    }
     let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
     let (is_unheard, cause) = (error.is_unauthorized(), printable(&format!("{:#}", anyhow!(error))));
     if is_unheard { Exit::unheard(cause) } else { exit.because(cause) }
@@ -337,14 +350,12 @@ pub fn explain_repeat(error: ClientError, key: &str) -> anyhow::Error {
 
 #[cfg(test)]
 mod tests {
-    use tallow_server::api::Problem;
-
     use super::*;
 
     #[test]
     fn a_busy_node_does_not_say_that_no_money_moved() {
         let exit = |code| {
-            let refusal = ClientError::Refused(Problem { code, message: String::new() });
+            let refusal = ClientError::Refused(Problem::new(code, ""));
             Exit::code(&explain_with_key(refusal, "rent"))
         };
         assert_eq!([Cause::Busy, Cause::Unavailable, Cause::InsufficientBalance].map(exit), [4, 4, 3]);
@@ -353,7 +364,7 @@ mod tests {
     #[test]
     fn nor_does_a_bad_token_on_a_repeat() {
         let exits = |code| {
-            let refusal = || ClientError::Refused(Problem { code, message: String::new() });
+            let refusal = || ClientError::Refused(Problem::new(code, ""));
             [explain(refusal()), Exit::of_repeat(explain(refusal())), explain_repeat(refusal(), "rent")]
                 .map(|error| Exit::code(&error))
         };

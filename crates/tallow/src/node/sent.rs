@@ -38,7 +38,7 @@ async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
 
 pub fn unknown(error: ClientError) -> ClientError {
     let message = format!("the key was used before, and {error}");
-    ClientError::Refused(Problem { code: Cause::Unavailable, message })
+    ClientError::Refused(Problem::new(Cause::Unavailable, message))
 }
 
 /// Refused, unless the payment that was made in place of `new` is of as much, to the same receiver.
@@ -61,7 +61,7 @@ pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<
     }
     let first = format!("{} {} to {} ({state:?})", order.amount, order.from, order.to);
     let message = format!("the key {:?} was already used for {first}, so this was not sent", order.key);
-    Err(ClientError::Refused(Problem { code: Cause::KeyReused, message }))
+    Err(ClientError::Refused(Problem::new(Cause::KeyReused, message)))
 }
 
 /// Shows a payment, with its attempts if any failed, and fails unless it is complete.

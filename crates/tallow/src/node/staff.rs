@@ -4,37 +4,22 @@ use clap::{Args, Subcommand};
 use tallow_engine::Activity;
 use tallow_engine::business::Action;
 use tallow_money::Name;
+use tallow_oversight::{Reply, Request};
 use tallow_server::api::{HistoryPage, TokenTerms, TokenView};
-use tallow_server::config::Token;
 
 use super::remote::{Node, explain};
 use crate::config_edits::ResetToken;
-use crate::exit::Exit;
-use crate::output::{columns, or_dash, row, table, timestamp};
+use crate::output::{or_dash, row, table, timestamp};
+use crate::oversight::{self, Overseer};
 
 const MAX_PAGE: usize = 1_000;
 
 #[derive(Subcommand)]
 pub enum TokenAction {
     #[command(flatten)]
-    Named(NamedTokenAction),
+    Named(oversight::TokenAction),
     /// Replace the admin or read token. It needs no token, only secret.key and the machine that serves
     Reset(ResetToken),
-}
-
-#[derive(Subcommand)]
-pub enum NamedTokenAction {
-    /// Make an operator's token for one person or program, in place of any with that name, and print it
-    Add {
-        name: Name,
-        /// It can change nothing
-        #[arg(long)]
-        read_only: bool,
-    },
-    /// Stop a token from working
-    Revoke { name: Name },
-    /// List the names
-    List,
 }
 
 #[derive(Args)]
@@ -44,28 +29,33 @@ pub struct Actions {
     limit: usize,
 }
 
-impl NamedTokenAction {
-    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
-        let all = async || node.get::<Vec<TokenView>>("/v1/tokens").await;
-        match self {
-            Self::Add { name, read_only } => {
-                let made = node.client.put(&format!("/v1/tokens/{name}"), &TokenTerms { read_only }).await;
-                node.format.show(&made.map_err(explain)?, |TokenView { token, .. }| {
-                    columns([row!["Token", or_dash(token.as_ref().map(Token::as_str))]])
-                })
+impl Overseer for &Node {
+    async fn set_token(&mut self, name: Name, terms: TokenTerms) -> anyhow::Result<TokenView> {
+        self.client.put(&format!("/v1/tokens/{name}"), &terms).await.map_err(explain)
+    }
+
+    async fn ask(&mut self, request: Request) -> anyhow::Result<Reply> {
+        let (client, done) = (&self.client, |()| Reply::Done);
+        let reply = match request {
+            Request::SetToken { .. } => unreachable!("the node may have to make the token"),
+            Request::RevokeToken(name) => client.delete(&format!("/v1/tokens/{name}")).await.map(done),
+            Request::Tokens => (client.get("/v1/tokens").await)
+                .map(|all: Vec<TokenView>| Reply::Tokens(all.iter().map(|it| (it.name, it.roles)).collect())),
+            Request::SetPolicy(Some(policy)) => client.put("/v1/policy", &policy).await.map(done),
+            Request::SetPolicy(None) => client.delete("/v1/policy").await.map(done),
+            Request::Overview { after } => {
+                let query = after.map(|id| format!("?after={id}")).unwrap_or_default();
+                client.get(&format!("/v1/approvals{query}")).await.map(Reply::Overview)
             }
-            Self::Revoke { name } => {
-                if all().await?.iter().all(|token| token.name != name) {
-                    return Err(Exit::Refused.because(format!("the node has no token {name}")));
-                }
-                node.client.delete(&format!("/v1/tokens/{name}")).await.map_err(explain)?;
-                node.say(format!("Revoked the token {name}"))
+            Request::Approval(id) => client.get(&format!("/v1/approvals/{id}")).await.map(Reply::Approval),
+            Request::Approve(id) => {
+                client.post(&format!("/v1/approvals/{id}/approve"), &()).await.map(Reply::Approval)
             }
-            Self::List => node.format.show(&all().await?, |tokens| {
-                let may = |token: &TokenView| if token.read_only { "read" } else { "read and change" };
-                table(["name", "may"], tokens.iter().map(|token| row![token.name, may(token)]))
-            }),
-        }
+            Request::Reject(id) => {
+                client.post(&format!("/v1/approvals/{id}/reject"), &()).await.map(Reply::Approval)
+            }
+        };
+        reply.map_err(explain)
     }
 }
 

@@ -33,7 +33,7 @@ impl Pair {
     }
 
     /// Its place in `lines`.
-    fn primary(&self, world: &World) -> usize {
+    pub fn primary(&self, world: &World) -> usize {
         self.journal(world)["standby"]["instance"].as_u64().unwrap() as usize - 1
     }
 

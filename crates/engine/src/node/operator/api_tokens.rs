@@ -66,7 +66,7 @@ impl Node {
         cx: &mut Context<'_>,
         new: Vec<(Role, Option<String>)>,
     ) -> Result<(), Refusal> {
-        let (old, earlier) = (self.tokens.api.unwrap_or_default(), Earlier::find(cx));
+        let (old, earlier) = (self.api_tokens.unwrap_or_default(), Earlier::find(cx));
         let mut tokens = old;
         for (role, token) in new {
             if let Some(token) = token.as_deref().filter(|token| old.role_of(token) != Some(role)) {
@@ -83,14 +83,16 @@ impl Node {
             tokens.set(role, token.as_deref());
         }
         self.replace_tokens(cx, old.hashes(), tokens);
+        self.oversight.note_key_use(cx, "token reset");
         Ok(())
     }
 
     fn replace_tokens(&mut self, cx: &mut Context<'_>, old: impl Iterator<Item = TokenHash>, new: ApiTokens) {
         old.filter(|old| new.hashes().all(|it| it != *old)).for_each(|old| Past::ApiToken(old).note(cx));
         Record::ApiTokens(new).append(cx, Urgency::Now);
-        self.tokens.api = Some(new);
-        self.gate.output(cx, Output::Tokens(self.tokens.clone()));
+        self.api_tokens = Some(new);
+        self.oversight.set_admin(cx, new.admin);
+        self.gate.output(cx, Output::Tokens(self.tokens()));
     }
 
     /// Whether a start could read these records. It keeps the tokens among them for [`Node::preview_tokens`].
@@ -111,7 +113,7 @@ impl Node {
     /// is of an earlier release, those are the tokens that a takeover would take in.
     pub(in crate::node) fn preview_tokens(&mut self, history: &mut Lookup<'_>) {
         let taken_in = || Some(Earlier::read(history).ok()?.choose(self.unstarted.seed.tokens));
-        let api = self.tokens.api.or(self.tokens_in_log.get()).or_else(taken_in);
+        let api = self.api_tokens.or(self.tokens_in_log.get()).or_else(taken_in);
         if std::mem::replace(&mut self.previewed_tokens, api) != api {
             self.gate.pass(Output::Tokens(api.into()));
         }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use tallow_journal::{Context, Urgency};
+use tallow_oversight::Caller;
 use tallow_wire::Time;
 
 use super::past::Past;
@@ -30,6 +31,9 @@ pub(crate) struct Applications {
 struct Application {
     ticket: Ticket,
     proposal: Proposal,
+    caller: Option<Caller>,
+    /// Under a policy, one of its changes would take a second person.
+    is_grave: bool,
     /// The file knows nothing of what has changed after this version.
     base: u64,
     /// `None` stands for an account that is the same.
@@ -50,9 +54,12 @@ impl Applications {
     /// Gives the request back, unless it must wait.
     pub fn let_pass(&mut self, ticket: Ticket, request: Request) -> Option<Request> {
         use business::Request::{ReplaceToken, RetireHub, SetAccount, SetFee};
+        use tallow_oversight::Request::{Approve, SetPolicy};
         let may_conflict = matches!(
-            request,
+            request.inner(),
             Request::Change(_)
+                | Request::Changes { .. }
+                | Request::Oversight(Approve(_) | SetPolicy(_))
                 | Request::LearnRoute(..)
                 | Request::Reopen(..)
                 | Request::Apply(_)
@@ -87,6 +94,7 @@ impl Node {
         cx: &mut Context<'_>,
         ticket: Ticket,
         mut proposal: Proposal,
+        caller: Option<Caller>,
     ) -> Result<(), Refusal> {
         let Versions { current, applied } = self.versions;
         let base = if proposal.force { current } else { proposal.version.unwrap_or(applied) };
@@ -103,8 +111,18 @@ impl Node {
         wanted.webhooks.iter_mut().for_each(|(name, it)| it.keep_hidden(own.webhooks.get(name)));
         let (uncompared, trial) = (Box::new(wanted.compare_with(&own).fuse()), self.settings.clone());
         let (conflicts, tried) = Default::default();
-        let application =
-            Application { ticket, proposal, base, uncompared, trial, conflicts, tried, difference };
+        let application = Application {
+            ticket,
+            proposal,
+            caller,
+            is_grave: false,
+            base,
+            uncompared,
+            trial,
+            conflicts,
+            tried,
+            difference,
+        };
         self.take_turn_of(cx, Box::new(application));
         Ok(())
     }
@@ -171,6 +189,11 @@ impl Node {
             it.conflicts.push(change);
         } else if it.conflicts.is_empty() {
             self.try_change(cx, &mut it.trial, &change)?;
+            if let Some(caller) = it.caller {
+                self.oversight.check(caller, change.role().into())?;
+                it.is_grave =
+                    it.is_grave || (self.oversight.policy().is_some() && !self.is_harmless(cx, &change));
+            }
             it.difference.shown.extend((it.tried.len() < MAX_SHOWN).then(|| (old, change.clone())));
             it.tried.push_back(change);
         }
@@ -214,6 +237,17 @@ impl Node {
         if it.proposal.dry_run {
             return Ok(true);
         }
+        if let Some(caller) = it.caller.filter(|_| it.is_grave) {
+            if it.tried.len() > CHANGES_AT_ONCE {
+                return Err(Refusal::Invalid(format!(
+                    "the file needs approval, so it may change at most {CHANGES_AT_ONCE} entries: apply it in parts"
+                )));
+            }
+            let follows = it.proposal.version.is_none().then_some(self.versions.current);
+            let pass =
+                self.judge(cx, caller, &Request::Changes { changes: it.tried.clone().into(), follows })?;
+            self.oversight.spend(cx, pass);
+        }
         let (made, mut trial) = (it.difference.count - it.tried.len(), self.settings.clone());
         let part = Vec::from_iter(it.tried.drain(..CHANGES_AT_ONCE.min(it.tried.len())));
         let tried = part.iter().try_for_each(|change| self.try_change(cx, &mut trial, change));
@@ -222,7 +256,7 @@ impl Node {
             _ => Refusal::Invalid(format!("the first {made} changes are in force, and no more: {refusal}")),
         })?;
         if !part.is_empty() {
-            let (at, by, body) = (cx.now.wall, it.proposal.by, name_entries(&part));
+            let (at, by, body) = (cx.now.wall, it.caller.and_then(Caller::name), name_entries(&part));
             let action = Action { at, by, request: "settings applied".into(), body, error: None };
             let key = entry_key("settings applied", own_account(), &self.versions.current.to_string());
             Activity::Action(Box::new(action)).archive(cx, key);
@@ -239,6 +273,21 @@ impl Node {
             self.set_versions(cx, Versions { applied: self.versions.current, ..self.versions });
         }
         Ok(it.tried.is_empty())
+    }
+
+    pub(in crate::node) fn make_approved(
+        &mut self,
+        cx: &mut Context<'_>,
+        changes: Vec<Change>,
+        follows: Option<u64>,
+    ) -> Result<(), Refusal> {
+        let (mut trial, is_as_compared) = (self.settings.clone(), follows == Some(self.versions.current));
+        changes.iter().try_for_each(|change| self.try_change(cx, &mut trial, change))?;
+        changes.into_iter().for_each(|change| self.make(cx, change));
+        if is_as_compared {
+            self.set_versions(cx, Versions { applied: self.versions.current, ..self.versions });
+        }
+        Ok(())
     }
 }
 

@@ -13,7 +13,7 @@ use crate::settings::{Change, Peer, Settings, twins, twins_in};
 
 impl Node {
     /// A new owner must not be handed a closed account's money and history by its name.
-    pub(super) fn check_not_closed(
+    pub(in crate::node) fn check_not_closed(
         &self,
         cx: &mut Context<'_>,
         settings: &Settings,
@@ -34,7 +34,7 @@ impl Node {
 
     /// For a name that is not open. An account with no money may still have invoices, a freeze or a fee, and format
     /// version 2 left no other trace of it.
-    pub(super) fn was_closed(&self, cx: &mut Context<'_>, name: Name) -> bool {
+    pub(in crate::node) fn was_closed(&self, cx: &mut Context<'_>, name: Name) -> bool {
         Past::Closed(name).is_there(cx)
             || self.accounts.has_books(cx, name)
             || self.accounts.policies.has(name)

@@ -16,9 +16,19 @@ impl Node {
         &mut self,
         cx: &mut Context<'_>,
         name: Name,
-        mut terms: Account,
+        terms: Account,
         keep: Keep,
     ) -> Result<Reply, Refusal> {
+        let terms = self.terms_keeping(name, terms, keep);
+        if keep.past {
+            self.reopen(cx, name, terms.clone())?;
+        } else {
+            self.change(cx, Change::Account(name, Some(terms.clone())))?;
+        }
+        Ok(Reply::Terms(Box::new(terms)))
+    }
+
+    pub(in crate::node) fn terms_keeping(&self, name: Name, mut terms: Account, keep: Keep) -> Account {
         let known = self.settings.accounts.get(&name);
         if let Some(known) = known.filter(|_| keep.token) {
             terms.token_sha256 = known.token_sha256;
@@ -26,12 +36,7 @@ impl Node {
         if keep.connector_token {
             Arc::make_mut(&mut terms.interledger).token = known.and_then(|it| it.interledger.token.clone());
         }
-        if keep.past {
-            self.reopen(cx, name, terms.clone())?;
-        } else {
-            self.change(cx, Change::Account(name, Some(terms.clone())))?;
-        }
-        Ok(Reply::Terms(Box::new(terms)))
+        terms
     }
 
     pub(in crate::node) fn replace_token(

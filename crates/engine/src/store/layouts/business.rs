@@ -1,5 +1,7 @@
 use std::collections::BTreeMap;
 
+use tallow_oversight::Roles;
+
 use super::*;
 use crate::address::Address;
 use crate::business::{
@@ -73,12 +75,19 @@ layout!(
     }
 );
 layout!(enum InvoiceState { 0 => Open, 1 => Paid, 2 => Expired, 3 => Void, 4 => Closed, 5 => Processing });
-layout!(
-    struct NamedToken {
-        hash: TokenHash,
-        read_only: bool,
+
+/// Before roles, a token could either change everything or nothing.
+impl Stored<'_> for NamedToken {
+    fn write(&self, out: &mut Vec<u8>) {
+        (self.hash, self.roles == Roles::NONE).write(out);
     }
-);
+
+    fn read(from: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (hash, is_read_only) = Stored::read(from)?;
+        Ok(Self { hash, roles: if is_read_only { Roles::NONE } else { Roles::OPERATOR } })
+    }
+}
+
 layout!(
     struct Action {
         at: WallTime,

@@ -1,5 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallow_oversight::Notice;
+
 use super::*;
 use crate::address::Address;
 use crate::business::{Action, Id, Invoice, PayeeDetails, Payer};
@@ -24,7 +26,9 @@ layout!(enum Activity {
     10 => Return(credit: Credit),
     20 => Trade(trade: Trade),
     21 => Hedge(hedge: Box<Hedge>),
+    30 => Oversight(notice: Box<Notice>),
 });
+scalars!(Notice);
 layout!(
     struct HistoryRow<'_> {
         activity: Cow<'_, Activity>,

@@ -16,6 +16,7 @@ mod payments;
 mod postings;
 mod prices;
 mod remittances;
+mod requests;
 mod settings;
 mod stakes;
 mod statuses;
@@ -25,6 +26,7 @@ use std::collections::BTreeMap;
 
 use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
+use tallow_oversight::NamedToken;
 use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime};
 
 use super::codec::{Reader, Stored};
@@ -32,7 +34,7 @@ use super::{
     Counters, FlightRecord, FundingRecord, Gathering, Handed, KeptAnswer, LaneId, LowFee, Party, Periods,
     Progress, Record, Recourse, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
 };
-use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, NamedToken, Policy, Review};
+use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review};
 use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change, Versions};
@@ -75,6 +77,7 @@ layout!(enum<'a> Record<'a> {
     17 => Accounts(terms: Account, tokens: Vec<(Name, TokenHash)>),
     18 => Balances(method: Method, counters: Vec<(Name, (u128, u128))>),
     19 => Token(name: Name, token: Option<NamedToken>),
+    150 => Oversight(record: &'a [u8]),
     30 => Earned(method: Method, earnings: Earnings),
     31 => Periods(periods: Periods),
     32 => Review(review: Review),

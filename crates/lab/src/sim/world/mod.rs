@@ -4,6 +4,7 @@
 //! is an `async fn` that plays one kind of user through a [`Stage`], and checks what it is told. **A new feature joins
 //! the world by a script in [`SCRIPTS`], or a step in one that is there.**
 
+mod approvals;
 mod backups;
 mod bills;
 mod books;
@@ -44,7 +45,7 @@ pub type Counts = BTreeMap<&'static str, u64>;
 pub(super) type Script = (&'static str, fn(Stage) -> LocalBoxFuture<'static, anyhow::Result<()>>);
 
 /// They run side by side. A run leaves each out one time in four, since a busy one can hide what another would show.
-const SCRIPTS: [Script; 11] = [
+const SCRIPTS: [Script; 12] = [
     ("trading", |stage| Box::pin(trading::play(stage))),
     ("edge", |stage| Box::pin(edge::play(stage))),
     ("crowds", |stage| Box::pin(crowds::play(stage))),
@@ -56,6 +57,7 @@ const SCRIPTS: [Script; 11] = [
     ("faults", |stage| Box::pin(faults::play(stage))),
     ("underwriting", |stage| Box::pin(underwriting::play(stage))),
     ("backups", |stage| Box::pin(backups::play(stage))),
+    ("approvals", |stage| Box::pin(approvals::play(stage))),
 ];
 
 /// Only in the second act.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tallow_engine::{Minimum, Order, Payment, PaymentState, Request};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::api::asker::Asker;
 use crate::api::auth::Sender;
 use crate::api::{Api, ApiError, Cause, NewPayment, ask};
 use crate::interledger::open_payments::{Opened, Resolved, Wish};
@@ -51,7 +52,7 @@ pub async fn pay(
             }
             let (api, order, expiry) = (api.clone(), with_due(due), Instant::now() + lifetime);
             // In a task, which goes on if the caller hangs up.
-            let paying = tokio::spawn(async move {
+            let paying = tokio::spawn(Asker::present().does(async move {
                 let payment =
                     *ask!(api, Request::PayOutside { order, details: details.into(), wait } => Payment);
                 if let Some(opened) = opened {
@@ -61,7 +62,7 @@ pub async fn pay(
                     }
                 }
                 Ok(payment)
-            });
+            }));
             return paying.await.map_err(|_| ApiError::new(Cause::Unavailable, "the node is stopping"))?;
         }
     }

@@ -61,7 +61,7 @@ pub(super) async fn pay(
         let what =
             if earlier.state == PaymentState::Pending { "is still on its way" } else { "has just gone" };
         let message = format!("the same amount {what} to this receiver, with the key {}", earlier.order.key);
-        let error = Problem { code: Cause::PossibleRepeat, message };
+        let error = Problem::new(Cause::PossibleRepeat, message);
         return Ok((error.code.status(), Json(Conflict { error, earlier: Some(earlier) })).into_response());
     }
     api.ask(at_once).await?;

@@ -61,7 +61,10 @@ async fn no_route_works_without_the_right_token() {
                 if is_recorded {
                     rig.bell.0.notified().await;
                     let (request, caller) = rig.requests.take().remove(0);
-                    assert!(matches!(request, Request::Business(Record { error: Some(403), .. })), "{route}");
+                    assert!(
+                        matches!(request.inner(), Request::Business(Record { error: Some(403), .. })),
+                        "{route}"
+                    );
                     caller.unwrap().send(Ok(Reply::Done)).unwrap();
                 }
             };

@@ -80,7 +80,10 @@ async fn an_open_request_stops_paying_once_its_token_is_replaced() {
     let record = async {
         rig.bell.0.notified().await;
         let (request, caller) = rig.requests.take().remove(0);
-        assert!(matches!(request, Request::Business(tallow_engine::business::Request::Record { .. })));
+        assert!(matches!(
+            request.inner(),
+            Request::Business(tallow_engine::business::Request::Record { .. })
+        ));
         caller.unwrap().send(Ok(Reply::Done)).unwrap();
     };
     let batches = [open(&rig, AMINA).await, tokio::join!(open(&rig, ADMIN), record).0];

@@ -36,7 +36,9 @@ impl Outcome {
             }
             Err(error) => {
                 // An earlier run may have paid the row.
-                let exit = if is_refusal(&error) && !error.is_unauthorized() {
+                let exit = if error.awaits_approval() {
+                    Exit::Waits
+                } else if is_refusal(&error) && !error.is_unauthorized() {
                     Exit::Refused
                 } else {
                     Exit::Unknown
@@ -52,7 +54,11 @@ impl Outcome {
 
     pub fn cells(&self) -> [String; 5] {
         let Some(payment) = &self.payment else {
-            let state = if self.exit == Some(Exit::Refused) { "Refused" } else { "Unknown" };
+            let state = match self.exit {
+                Some(Exit::Refused) => "Refused",
+                Some(Exit::Waits) => "Waiting",
+                _ => "Unknown",
+            };
             return row![self.line, state, "-", "-", self.error.as_deref().unwrap_or_default()];
         };
         let sent = format!("{} {}", payment.sent, payment.order.from);
@@ -104,6 +110,7 @@ impl Tally {
                 (Exit::Unknown, "run the same command again to learn the rest")
             }
             _ if self.settled > 0 => (Exit::Unknown, SETTLED),
+            _ if count(Some(Exit::Waits)) > 0 => (Exit::Waits, WAITS),
             all if count(Some(Exit::Refused)) == all => (Exit::Refused, RETRY),
             _ => (Exit::Partial, RETRY),
         };
@@ -112,5 +119,7 @@ impl Tally {
 }
 
 const RETRY: &str = "running it again retries the refused rows, and --retry-failed also those that failed";
+const WAITS: &str =
+    "the rows that wait are paid once they are approved. Run it again then, to see how they ended";
 const SETTLED: &str =
     "no run will change an abandoned row that has been settled: ask its receiver what arrived";

@@ -1,0 +1,400 @@
+//! What each request needs when an operator's token makes it. No match here has a default, so a new request does not
+//! compile until it is classed. One that may have to wait also needs a line in `store/layouts/requests.rs`.
+//!
+//! Whatever moves money is counted against an allowance. Whatever raises a limit, undoes a stop, or gives someone else
+//! the means to do either takes two. Whatever only lowers or stops takes one.
+
+use tallow_journal::Context;
+use tallow_money::{Method, Name, Total};
+use tallow_oversight::Role::{self, Accounts, Payments, Treasury};
+use tallow_oversight::{Meaning, Need, Purse, Who};
+use tallow_wire::PublicKey;
+
+use super::changes::{SETTERS, differences};
+use crate::address::Address;
+use crate::business::{self, BudgetTerms, FeeSchedule, Id, Remit, Review, ReviewState, WayBack};
+use crate::history::{Activity, Payout, Receipt, own_account};
+use crate::node::Node;
+use crate::prices::{Adjustment, NewHedge};
+use crate::request::{Doubt, Minimum, Order, Refusal, Reply, Request, check_key};
+use crate::settings::{Account, Change};
+use crate::store::{Unpaid, entry_key};
+
+impl Node {
+    /// A request that is plainly wrong is refused here, so that nobody is asked to approve it.
+    pub(super) fn need(&mut self, cx: &mut Context<'_>, request: &Request) -> Result<Need, Refusal> {
+        Ok(match request {
+            Request::Quote { .. }
+            | Request::CheckOrder(_)
+            | Request::Payment { .. }
+            | Request::Pending { .. }
+            | Request::UnpaidPackets { .. }
+            | Request::Status
+            | Request::Probe
+            | Request::Peers
+            | Request::Nodes { .. }
+            | Request::Prices
+            | Request::FetchPrices
+            | Request::Account(_)
+            | Request::Accounts { .. }
+            | Request::Settings
+            | Request::Bookmarks(_)
+            | Request::Routes => Need::NOTHING,
+            // The first three are taken apart before they get here.
+            Request::Defaulted(_)
+            | Request::Oversight(_)
+            | Request::Apply(_)
+            | Request::By(..)
+            | Request::ResetTokens(_)
+            | Request::ResetPolicy
+            | Request::NoteKeyUse(_)
+            | Request::SeekHubs(_)
+            | Request::Mark(_)
+            | Request::LearnRoute(..) => Need::one(Who::Nobody),
+
+            Request::Pay { order, .. } => self.paying(cx, order, None)?,
+            Request::PayPrepared { order, .. } => self.paying(cx, order.order(), None)?,
+            Request::PayOutside { order, details, .. } => {
+                self.paying(cx, order, Some(&details.destination))?
+            }
+            Request::Payout { account, key, method, amount, to, memo } => {
+                self.paying_out(cx, Payments, (*account, key), (*method, *amount), (*to, *memo))?
+            }
+            Request::Credit { account, key, method, amount } => {
+                let meaning = Meaning::with(
+                    format!("Credit {amount} {method} to {account}"),
+                    [format!("key: {key:?}")],
+                );
+                Need::counted(Accounts, Purse::Credits, (method.asset(), *amount), meaning)
+                    .unless(self.is_repeat(cx, "credit", (*account, key))?)
+            }
+            Request::Send { .. }
+            | Request::Answer { .. }
+            | Request::BrokenAnswer { .. }
+            | Request::LateFulfill { .. } => {
+                Need::no_policy(Payments, "ILP packets take the account's own token")
+            }
+
+            Request::Abandon { doubt: Doubt::Reserve, .. } => Need::ANYBODY,
+            Request::Abandon { account, key, doubt } => {
+                let Reply::Payment(payment) = self.payments.find(cx, *account, key)? else {
+                    unreachable!("it finds payments")
+                };
+                let Order { amount, from, to, .. } = &payment.order;
+                let verb = if *doubt == Doubt::Charge { "Charge" } else { "Write off" };
+                let summary = format!("{verb} what is in doubt of the payment {key:?} of {account}");
+                Need::two(Accounts, Meaning::with(summary, [format!("at most {amount} {from}, to {to}")]))
+            }
+            Request::SettlePacket { id, pays } => match Unpaid::find(cx, *id).filter(Unpaid::is_listed) {
+                Some(Unpaid { account, method, due, .. }) => {
+                    let verb = if *pays { "Pay" } else { "Dismiss" };
+                    Need::two(
+                        Accounts,
+                        format!("{verb} the unpaid packet {id} of {account}, for {due} {method}"),
+                    )
+                }
+                None => Need::one(Accounts),
+            },
+            Request::SettleLost { key, account, method, amount, charges } => {
+                let verb = if *charges { "Charge" } else { "Write off" };
+                Need::two(Accounts, format!("{verb} {amount} {method} of the lost packets of {account}"))
+                    .unless(is_known(cx, "lost", *account, key))
+            }
+            Request::WriteOff { key, peer, method, amount } => Need::two(
+                Treasury,
+                format!("Write off {amount} {method}, so that the peer {peer} can cost that again"),
+            )
+            .unless(key.as_ref().is_some_and(|key| is_known(cx, "write-off", own_account(), key))),
+
+            Request::Change(change) => self.changing(cx, change, false)?,
+            Request::Reopen(name, account) => {
+                self.changing(cx, &Change::Account(*name, Some(account.clone())), true)?
+            }
+            Request::Changes { changes, .. } => self.changing_all(cx, changes),
+            // It shows webhooks' URLs.
+            Request::Export => Need::one(SETTERS),
+            Request::Freeze { frozen: true, .. } => Need::ANYBODY,
+            Request::Freeze { peer, frozen: false } => {
+                let key = self.peer(*peer)?.key;
+                Need::two(
+                    Treasury,
+                    Meaning::with(format!("Unfreeze the peer {peer}"), [format!("key: {key}")]),
+                )
+                .unless(!self.links.iter().any(|link| link.key == key && link.frozen))
+            }
+            Request::Feed(_) => Need::one(Who::Feeder),
+            Request::Adjust(adjustment) => match adjustment {
+                Adjustment::Pause => Need::ANYBODY,
+                Adjustment::Resume => Need::two(Treasury, "Let the maker quote again".to_string()),
+                Adjustment::ResetLoss => {
+                    Need::two(Treasury, "Give the maker its whole loss budget again".to_string())
+                }
+                Adjustment::ClearPosition(asset) => Need::two(
+                    Treasury,
+                    format!("Clear the maker's position in {asset}, which frees its whole limit"),
+                ),
+            },
+            Request::Drain => Need::one(Treasury),
+
+            Request::Business(request) => self.business_need(cx, request)?,
+            Request::Remit(account, request) => match request {
+                Remit::Check { .. } | Remit::OpenChecks(_) | Remit::List { .. } => Need::NOTHING,
+                Remit::SetHolder(_) | Remit::SetPaysOut(_) => Need::one(Accounts),
+                Remit::Refresh(_) | Remit::AnswerCheck(..) | Remit::Take { .. } | Remit::PaidOut { .. } => {
+                    Need::one(Payments)
+                }
+                Remit::Return { id, way, .. } => returning(cx, Payments, (*account, *id), way)?,
+            },
+        })
+    }
+
+    fn business_need(&mut self, cx: &mut Context<'_>, request: &business::Request) -> Result<Need, Refusal> {
+        use business::Request;
+        Ok(match *request {
+            Request::Books
+            | Request::Income { .. }
+            | Request::Profit { .. }
+            | Request::ListTrades
+            | Request::BookedBalance { .. }
+            | Request::Reviews { .. }
+            | Request::Review { .. }
+            | Request::Quote { .. }
+            | Request::QuoteExact { .. }
+            | Request::FirmQuote { .. }
+            | Request::Budgets
+            | Request::Awaited { .. }
+            | Request::Invoice { .. }
+            | Request::Receipt { .. }
+            | Request::Fingerprint { offered: None, .. }
+            | Request::Incoming(_)
+            | Request::Record { .. } => Need::NOTHING,
+            // What the first three can cost lies within a budget.
+            Request::QuoteFirm(_)
+            | Request::WithdrawQuote { .. }
+            | Request::Cancel { .. }
+            | Request::OpenInvoice { .. }
+            | Request::VoidInvoice { .. }
+            | Request::Fingerprint { offered: Some(_), .. } => Need::one(Payments),
+
+            Request::Freeze { frozen: true, .. } | Request::Screen { screened: true, .. } => Need::ANYBODY,
+            Request::Freeze { account, frozen: false } => {
+                Need::two(Accounts, format!("Unfreeze the account {account}"))
+                    .unless(!self.accounts.policies.is_frozen(account))
+            }
+            Request::Screen { account, screened: false } => {
+                Need::two(Accounts, format!("Stop screening the account {account}"))
+                    .unless(!self.accounts.policies.is_screened(account))
+            }
+            Request::SetAccount { account, ref terms, keep } => {
+                let terms = self.terms_keeping(account, terms.clone(), keep);
+                self.changing(cx, &Change::Account(account, Some(terms)), keep.past)?
+            }
+            Request::ReplaceToken { account, token } => {
+                let terms = Account { token_sha256: token, ..self.account(account)?.clone() };
+                self.changing(cx, &Change::Account(account, Some(terms)), false)?
+            }
+            Request::SetFee { account, ref fee } => {
+                let old = self.accounts.policies.fee(account);
+                let meaning =
+                    Meaning::with(format!("Set the fee that {account} pays"), differences("fee", &old, fee));
+                Need::two(Accounts, meaning)
+                    .unless(fee.as_ref().is_none_or(|new| old.is_some_and(|old| is_no_dearer(new, old))))
+            }
+
+            Request::WithdrawCapital { ref key, method, amount, to, memo } => {
+                check_key(key)?;
+                self.paying_out(
+                    cx,
+                    Treasury,
+                    (own_account(), &Payout::capital_key(key)),
+                    (method, amount),
+                    (to, memo),
+                )?
+            }
+            Request::Release { account, id, .. } => {
+                let Review { amount, method, state, .. } = Review::find(cx, account, id)?;
+                let meaning = format!("Release {amount} {method} to {account}, from the review {id}");
+                Need::counted(Accounts, Purse::Moves, (method.asset(), amount), meaning)
+                    .unless(state != ReviewState::Held)
+            }
+            Request::Return { account, id, ref way, .. } => returning(cx, Accounts, (account, id), way)?,
+            Request::Refund { account, id, way, .. } => {
+                let payer = Receipt::find(cx, account, id)?.return_address;
+                let (order, _) =
+                    self.with_payments(|payments, host| payments.refund_order(cx, host, (account, id), way))?;
+                let (order, what) = (order.order(), format!("the receipt {id} of {account}"));
+                let way = WayBack { to: order.to.address().copied(), ..way };
+                sending_back(Payments, &what, (order.from, order.amount), &way, payer.as_deref())
+                    .unless(self.payments.method_of(cx, order).is_some())
+            }
+            Request::Reverse { account, ref key } => {
+                match Activity::find(cx, &entry_key("credit", account, key)) {
+                    Some(Activity::Credit(it)) if !is_known(cx, "reversal", account, key) => Need::two(
+                        Accounts,
+                        format!("Take back the credit {key:?} of {} {} from {account}", it.amount, it.method),
+                    ),
+                    _ => Need::one(Accounts),
+                }
+            }
+            Request::Accept { account, ref key, minimum } => {
+                self.payments.find(cx, account, key)?;
+                Need::two(
+                    Payments,
+                    format!("Accept as little as {minimum} back for the payment {key:?} of {account}"),
+                )
+            }
+
+            Request::Hedge(ref hedge @ NewHedge { ref key, amount, asset, .. }) => {
+                check_key(key)?;
+                let summary =
+                    format!("Record a hedge of {amount} {asset}, which changes the maker's positions");
+                Need::two(Treasury, Meaning::with(summary, differences("hedge", &(), hedge)))
+                    .unless(is_known(cx, "hedge", own_account(), key))
+            }
+            Request::SetBudget(method, new) => {
+                let old = self.accounts.budgets.get(method).map(|it| it.terms);
+                let is_lower = old.is_some_and(|old| {
+                    new == BudgetTerms {
+                        amount: new.amount.min(old.amount),
+                        margin_ppm: new.margin_ppm.max(old.margin_ppm),
+                        ..old
+                    }
+                });
+                Need::two(
+                    Treasury,
+                    Meaning::with(format!("Set the budget in {method}"), differences("budget", &old, &new)),
+                )
+                .unless(is_lower)
+            }
+            Request::RenewBudget(method) => match self.accounts.budgets.get(method) {
+                Some(budget) => {
+                    Need::two(Treasury, format!("Renew the budget of {} {method}", budget.terms.amount))
+                }
+                None => Need::one(Treasury),
+            },
+            Request::RetireHub { hub, payouts, ref paid } => {
+                let rest = payouts.map(|fate| format!("its other pending payouts end as: {fate:?}"));
+                let details = paid.iter().map(|payout| format!("it has paid {payout:?}")).chain(rest);
+                Need::two(
+                    Treasury,
+                    Meaning::with(format!("Give up the hub {hub}, and all that it keeps"), details),
+                )
+            }
+        })
+    }
+
+    fn paying(
+        &mut self,
+        cx: &mut Context<'_>,
+        order: &Order,
+        destination: Option<&str>,
+    ) -> Result<Need, Refusal> {
+        if self.oversight.policy().is_none() || self.payments.method_of(cx, order).is_some() {
+            return Ok(Need::one(Payments));
+        }
+        order.check()?;
+        self.with_payments(|payments, host| payments.check_order(cx, host, order.clone()))?;
+        let Order { account, key, from, to, amount, minimum, memo, payee, .. } = order;
+        let destination = destination.map(|it| format!("ILP address: {it}"));
+        let details = [format!("key: {key:?}"), describe(*minimum)].into_iter().chain(destination);
+        let mut meaning = Meaning::with(
+            format!("Pay {amount} {from} from {account} to {}", to.to_string().escape_debug()),
+            details,
+        );
+        meaning.personal.extend(payee.as_ref().map(|payee| format!("payee: {:?}", payee.to_string())));
+        meaning.personal.extend((!memo.is_empty()).then(|| format!("memo: {memo:?}")));
+        Ok(Need::counted(Payments, Purse::Moves, (from.asset(), *amount), meaning))
+    }
+
+    fn paying_out(
+        &self,
+        cx: &mut Context<'_>,
+        role: Role,
+        (account, key): (Name, &str),
+        (method, amount): (Method, Total),
+        payee: (Option<PublicKey>, Option<Name>),
+    ) -> Result<Need, Refusal> {
+        let from = if account == own_account() { "the node's capital" } else { account.as_str() };
+        let to = match payee {
+            (None, _) => "out of the hub".into(),
+            (Some(to), None) => format!("to the hub account {to}"),
+            (Some(to), Some(memo)) => format!("to {memo} at the node with the key {to}"),
+        };
+        let meaning =
+            Meaning::with(format!("Move {amount} {method} from {from} {to}"), [format!("key: {key:?}")]);
+        Ok(Need::counted(role, Purse::Moves, (method.asset(), amount), meaning).unless(self.is_repeat(
+            cx,
+            "payout",
+            (account, key),
+        )?))
+    }
+
+    /// A repeat gets the first answer, or is refused. Anything else needs an open account.
+    fn is_repeat(
+        &self,
+        cx: &mut Context<'_>,
+        kind: &str,
+        (account, key): (Name, &str),
+    ) -> Result<bool, Refusal> {
+        let is_repeat = is_known(cx, kind, account, key);
+        if !is_repeat && account != own_account() {
+            check_key(key)?;
+            self.account(account)?;
+        }
+        Ok(is_repeat)
+    }
+}
+
+fn is_known(cx: &mut Context<'_>, kind: &str, account: Name, key: &str) -> bool {
+    cx.journal.find(&entry_key(kind, account, key)).is_some()
+}
+
+fn returning(
+    cx: &mut Context<'_>,
+    role: Role,
+    (account, id): (Name, Id),
+    way: &WayBack,
+) -> Result<Need, Refusal> {
+    let Review { amount, method, state, return_address, .. } = Review::find(cx, account, id)?;
+    let is_as_before =
+        way.minimum.is_none() && way.to.is_none_or(|to| Some(&to) == return_address.as_deref());
+    let is_repeat = match state {
+        ReviewState::Held => false,
+        ReviewState::Returning => is_as_before,
+        ReviewState::Released | ReviewState::Returned => true,
+    };
+    let what = format!("the review {id} of {account}");
+    Ok(sending_back(role, &what, (method, amount), way, return_address.as_deref()).unless(is_repeat))
+}
+
+fn sending_back(
+    role: Role,
+    what: &str,
+    (method, amount): (Method, Total),
+    way: &WayBack,
+    payer: Option<&Address>,
+) -> Need {
+    let meaning = |to: &str| {
+        Meaning::with(format!("Send {amount} {method} from {what} {to}"), way.minimum.map(describe))
+    };
+    match way.to.filter(|to| Some(to) != payer) {
+        Some(to) => Need::two(role, meaning(&format!("to {to}, which its payer did not name"))),
+        None => Need::counted(role, Purse::Moves, (method.asset(), amount), meaning("back to its payer")),
+    }
+}
+
+fn describe(minimum: Minimum) -> String {
+    match minimum {
+        Minimum::Amount(least) => format!("at least {least} must arrive"),
+        Minimum::Exact(amount) => format!("exactly {amount} must arrive"),
+        Minimum::Slippage(share) => format!("it may arrive {} ppm under the quote at its start", share.0),
+    }
+}
+
+fn is_no_dearer(new: &FeeSchedule, old: &FeeSchedule) -> bool {
+    let fixed = new
+        .fixed
+        .iter()
+        .map(|(method, fee)| (*method, old.fixed.get(method).map_or(Total::ZERO, |it| *it.min(fee))));
+    *new == FeeSchedule { fixed: fixed.collect(), share_ppm: new.share_ppm.min(old.share_ppm), ..old.clone() }
+}

@@ -1,0 +1,133 @@
+//! The requests that can wait for a second person. Under a policy, one that must wait and is not listed here is refused.
+
+use std::time::Duration;
+
+use super::*;
+use crate::address::Address;
+use crate::business::{self, FeeSchedule, Id, Keep, LostPayouts, Remit, WayBack};
+use crate::order::{Minimum, Order};
+use crate::payee::StreamDetails;
+use crate::prices::{Adjustment, HedgeSide, NewHedge, Price};
+use crate::request::{Doubt, Request};
+use crate::store::codec::{read_whole, with_written};
+
+/// As `layout!`, for some of an enum's variants. Each is written as its pattern, and then the fields that are stored.
+/// Nobody waits for the answer to an approved request, so its `wait` is zero.
+macro_rules! requests {
+    ($wait:ident; $($number:literal => [$($shape:tt)*] $($field:ident: $kind:ty),*;)*) => {
+        #[allow(unused_variables, reason = "a shape is both a pattern and an expression")]
+        impl Request {
+            fn can_be_stored(&self) -> bool {
+                $(matches!(self, $($shape)*))||*
+            }
+        }
+
+        #[allow(unused_variables, reason = "a shape is both a pattern and an expression")]
+        impl<'a> Stored<'a> for Request {
+            fn write(&self, out: &mut Vec<u8>) {
+                match self {
+                    $($($shape)* => {
+                        out.push($number);
+                        $(<$kind as Stored<'_>>::write($field, out);)*
+                    })*
+                    other => unreachable!("{other:?} cannot be stored"),
+                }
+            }
+
+            fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
+                let $wait = Duration::ZERO;
+                match u8::read(from)? {
+                    $($number => {
+                        $(let $field: $kind = Stored::read(from)?;)*
+                        Ok($($shape)*)
+                    })*
+                    other => Err(Malformed(format!("no request has the number {other}"))),
+                }
+            }
+        }
+    };
+}
+
+requests! {
+    wait;
+    0 => [Request::Pay { order, wait }] order: Order;
+    1 => [Request::PayOutside { order, details, wait }] order: Order, details: Box<StreamDetails>;
+    2 => [Request::Credit { account, key, method, amount }] account: Name, key: String, method: Method, amount: Total;
+    3 => [Request::Payout { account, key, method, amount, to, memo }]
+        account: Name, key: String, method: Method, amount: Total, to: Option<PublicKey>, memo: Option<Name>;
+    4 => [Request::Abandon { account, key, doubt }] account: Name, key: String, doubt: Doubt;
+    5 => [Request::SettlePacket { id, pays }] id: Id, pays: bool;
+    6 => [Request::SettleLost { key, account, method, amount, charges }]
+        key: String, account: Name, method: Method, amount: Total, charges: bool;
+    7 => [Request::WriteOff { key, peer, method, amount }] key: Option<String>, peer: Name, method: Method, amount: Total;
+    8 => [Request::Change(change)] change: Change;
+    9 => [Request::Changes { changes, follows }] changes: Vec<Change>, follows: Option<u64>;
+    10 => [Request::Reopen(name, account)] name: Name, account: Account;
+    11 => [Request::Freeze { peer, frozen }] peer: Name, frozen: bool;
+    12 => [Request::Adjust(Adjustment::Resume)];
+    13 => [Request::Adjust(Adjustment::ResetLoss)];
+    14 => [Request::Adjust(Adjustment::ClearPosition(asset))] asset: Name;
+    15 => [Request::Remit(account, Remit::Return { id, reason, way })] account: Name, id: Id, reason: String, way: WayBack;
+
+    32 => [Request::Business(business::Request::Freeze { account, frozen })] account: Name, frozen: bool;
+    33 => [Request::Business(business::Request::Screen { account, screened })] account: Name, screened: bool;
+    34 => [Request::Business(business::Request::SetAccount { account, terms, keep })] account: Name, terms: Account, keep: Keep;
+    35 => [Request::Business(business::Request::ReplaceToken { account, token })] account: Name, token: TokenHash;
+    36 => [Request::Business(business::Request::SetFee { account, fee })] account: Name, fee: Option<FeeSchedule>;
+    37 => [Request::Business(business::Request::WithdrawCapital { key, method, amount, to, memo })]
+        key: String, method: Method, amount: Total, to: Option<PublicKey>, memo: Option<Name>;
+    38 => [Request::Business(business::Request::Release { account, id, amount })] account: Name, id: Id, amount: Option<Total>;
+    39 => [Request::Business(business::Request::Return { account, id, amount, way, wait })]
+        account: Name, id: Id, amount: Option<Total>, way: WayBack;
+    40 => [Request::Business(business::Request::Refund { account, id, way, wait })] account: Name, id: Id, way: WayBack;
+    41 => [Request::Business(business::Request::Reverse { account, key })] account: Name, key: String;
+    42 => [Request::Business(business::Request::Accept { account, key, minimum })] account: Name, key: String, minimum: Total;
+    43 => [Request::Business(business::Request::SetBudget(method, terms))] method: Method, terms: BudgetTerms;
+    44 => [Request::Business(business::Request::RenewBudget(method))] method: Method;
+    45 => [Request::Business(business::Request::RetireHub { hub, payouts, paid })]
+        hub: Name, payouts: Option<LostPayouts>, paid: Vec<String>;
+    46 => [Request::Business(business::Request::Hedge(hedge))] hedge: NewHedge;
+}
+
+layout!(enum Doubt { 0 => Reserve, 1 => WriteOff, 2 => Charge });
+layout!(enum LostPayouts { 0 => Paid, 1 => Returned });
+layout!(
+    struct WayBack {
+        to: Option<Address>,
+        minimum: Option<Minimum>,
+    }
+);
+layout!(
+    struct NewHedge {
+        key: String,
+        side: HedgeSide,
+        amount: Total,
+        asset: Name,
+        price: Price,
+        against: Option<Name>,
+        settled: bool,
+        force: bool,
+    }
+);
+layout!(
+    struct Keep {
+        token: bool,
+        connector_token: bool,
+        past: bool,
+    }
+);
+
+impl Request {
+    pub(crate) fn to_stored(&self) -> Option<Vec<u8>> {
+        match self {
+            Self::PayPrepared { order, wait } => {
+                Self::Pay { order: order.order().clone(), wait: *wait }.to_stored()
+            }
+            _ => self.can_be_stored().then(|| with_written(self, <[u8]>::to_vec)),
+        }
+    }
+
+    pub(crate) fn from_stored(bytes: &[u8]) -> Self {
+        read_whole(bytes).expect("the journal holds what we wrote")
+    }
+}

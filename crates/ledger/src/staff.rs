@@ -1,0 +1,234 @@
+//! Every request that comes with the operator's key or a named token passes through here, and is judged by what it needs.
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::{Name, Total};
+use tallow_oversight::Role::{Accounts, Payments, Treasury};
+use tallow_oversight::{self as oversight, Caller, Keeper, Meaning, Need, Notice, Purse, Served, Who};
+use tallow_wire::{Conn, TokenHash};
+
+use crate::store::{records, rows};
+use crate::{CustomerDeposit, Frame, Hub, Movement, MovementKey, Order, Refusal, Reply, Request, ToHub};
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct InJournal;
+
+impl Keeper for InJournal {
+    fn append(cx: &mut Context<'_>, record: &[u8]) {
+        records::append_oversight(cx, record);
+    }
+
+    fn archive(cx: &mut Context<'_>, key: EntryKey, notice: Notice) {
+        rows::keep_notice(cx, key, &notice);
+    }
+
+    fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Notice> {
+        rows::find_notice(cx.journal, key)
+    }
+}
+
+impl Hub {
+    /// For an order that is signed with the hub's key, as is the next.
+    pub fn reset_policy(&mut self, cx: &mut Context<'_>) {
+        self.ledger.oversight.reset_policy(cx);
+    }
+
+    pub fn note_key_use(&mut self, cx: &mut Context<'_>, order: &str) {
+        self.ledger.oversight.note_key_use(cx, order);
+    }
+
+    /// The operator's key is to a hub what the admin token is to a node.
+    pub(crate) fn admin(&self) -> TokenHash {
+        TokenHash(self.settings.operator.0)
+    }
+
+    pub(crate) fn serve_staff(
+        &mut self,
+        cx: &mut Context<'_>,
+        conn: Option<Conn>,
+        staff: Caller,
+        request: Request,
+    ) -> Reply {
+        match request {
+            Request::Oversight(request) => self.oversee(cx, staff, request).unwrap_or_else(Reply::Declined),
+            // Each order stands, waits or is refused alone.
+            Request::Batch { sequence, orders } => {
+                if staff.name().is_none() {
+                    self.batch(cx, self.settings.operator, sequence, &[]);
+                }
+                let judge = |order| match self.judge(
+                    cx,
+                    None,
+                    staff,
+                    Request::Batch { sequence: 0, orders: vec![order] },
+                )? {
+                    Reply::Batch(outcomes) => outcomes[0],
+                    other => unreachable!("a batch was answered with {other:?}"),
+                };
+                Reply::Batch(orders.into_iter().map(judge).collect())
+            }
+            // An earlier release knows these, and no reply but a refusal.
+            Request::DepositFor(_) | Request::HandOver { .. } => {
+                self.judge(cx, conn, staff, request).unwrap_or_else(|refusal| Reply::Refused(refusal.into()))
+            }
+            request => self.judge(cx, conn, staff, request).unwrap_or_else(Reply::Declined),
+        }
+    }
+
+    fn judge(
+        &mut self,
+        cx: &mut Context<'_>,
+        conn: Option<Conn>,
+        staff: Caller,
+        request: Request,
+    ) -> Result<Reply, oversight::Refusal> {
+        let (need, stored) =
+            (self.need(cx, &request), || Some(ToHub { id: 0, request: request.clone() }.to_bytes()));
+        let pass = self.ledger.oversight.judge(cx, staff, need, stored)?;
+        let reply = self.serve(cx, conn, self.settings.operator, request);
+        if !reply.is_refusal() {
+            self.ledger.oversight.spend(cx, pass);
+        }
+        Ok(reply)
+    }
+
+    fn oversee(
+        &mut self,
+        cx: &mut Context<'_>,
+        staff: Caller,
+        request: oversight::Request,
+    ) -> Result<Reply, oversight::Refusal> {
+        let (id, stored) = match self.ledger.oversight.serve(cx, staff, request)? {
+            Served::Reply(reply) => return Ok(Reply::Oversight(reply)),
+            Served::Approving(id, stored) => (id, stored),
+        };
+        let request = ToHub::from_bytes(&stored).expect("the journal holds what we wrote").request;
+        let need = self.need(cx, &request);
+        self.ledger.oversight.check_meaning(cx, id, &need)?;
+        // If it is refused now, it goes on waiting.
+        Ok(match self.serve(cx, None, self.settings.operator, request) {
+            Reply::Batch(outcomes) if let [Err(refusal)] = outcomes[..] => Reply::Refused(refusal),
+            refusal if refusal.is_refusal() => refusal,
+            _ => Reply::Oversight(self.ledger.oversight.approve(cx, id, staff)),
+        })
+    }
+
+    /// It has no default, so a new request does not compile until it is classed.
+    fn need(&self, cx: &mut Context<'_>, request: &Request) -> Need {
+        match *request {
+            Request::Ping
+            | Request::Status
+            | Request::Balances { .. }
+            | Request::Holds { .. }
+            | Request::Statement { .. }
+            | Request::Summary { .. }
+            | Request::ActFor { .. }
+            | Request::SignIn { .. } => Need::NOTHING,
+            // These are a node's.
+            Request::Subscribe { .. } | Request::Standing { .. } | Request::Report(_) => {
+                Need::one(Who::Admin)
+            }
+            Request::HandOver { .. } => Need::one(Treasury),
+            Request::DepositFor(CustomerDeposit { transfer_key, node, customer, asset, amount, .. }) => {
+                let summary = format!("Deposit {amount} {asset} for the customer {customer} of {node}");
+                self.moving(cx, transfer_key, Purse::Credits, (asset, amount), summary)
+            }
+            Request::Batch { ref orders, .. } if let [order] = orders[..] => self.order_need(cx, order),
+            // These are taken apart before they get here.
+            Request::Batch { .. } | Request::Oversight(_) => Need::one(Who::Nobody),
+        }
+    }
+
+    fn order_need(&self, cx: &mut Context<'_>, order: Order) -> Need {
+        let (key, movement) = match order {
+            Order::Move { key, movement } | Order::MoveAfter { key, movement, .. } => (key, movement),
+            Order::Capture { .. } => return Need::one(Payments),
+            Order::Fund { .. } | Order::Release { .. } => {
+                return Need::no_policy(Payments, "the operator's account pays through no hold");
+            }
+        };
+        let (purse, amount, verb, party) = match movement {
+            Movement::Deposit { account, amount, .. } => {
+                (Purse::Credits, amount, ("Deposit", "for"), account)
+            }
+            Movement::Withdraw { account, amount, .. } => {
+                (Purse::Moves, amount, ("Withdraw", "from"), account)
+            }
+            Movement::Sweep { account, most, .. } => {
+                (Purse::Moves, most, ("Withdraw up to", "from"), account)
+            }
+            Movement::Transfer { to, amount, .. }
+            | Movement::TracedTransfer { to, amount, .. }
+            | Movement::Refund { to, amount, .. } => {
+                (Purse::Moves, amount, ("Transfer", "from the operator to"), to)
+            }
+        };
+        let customer = match movement {
+            Movement::Transfer { memo: Some(memo), .. } | Movement::TracedTransfer { memo, .. } => {
+                format!(", for its customer {memo}")
+            }
+            _ => String::new(),
+        };
+        let asset = movement.asset();
+        self.moving(
+            cx,
+            key,
+            purse,
+            (asset, amount),
+            format!("{} {amount} {asset} {} {party}{customer}", verb.0, verb.1),
+        )
+    }
+
+    fn moving(
+        &self,
+        cx: &mut Context<'_>,
+        key: MovementKey,
+        purse: Purse,
+        sum: (Name, Total),
+        summary: String,
+    ) -> Need {
+        let role = if purse == Purse::Credits { Accounts } else { Payments };
+        if self.ledger.oversight.policy().is_none()
+            || self.done(cx.journal, self.settings.operator, key).is_some()
+        {
+            return Need::one(role);
+        }
+        Need::counted(role, purse, sum, Meaning::from(summary))
+    }
+}
+
+impl Reply {
+    fn is_refusal(&self) -> bool {
+        matches!(self, Self::Refused(_) | Self::Declined(_))
+            || matches!(self, Self::Batch(outcomes) if outcomes.iter().all(Result::is_err))
+    }
+}
+
+/// Begins the reason of a refusal that waits for the approval whose id follows.
+const WAITS: &str = "approval-";
+const FORBIDDEN: &str = "forbidden_by_role_or_policy";
+
+/// For requests that are older than approvals.
+impl From<oversight::Refusal> for Refusal {
+    fn from(refusal: oversight::Refusal) -> Self {
+        let reason = if let oversight::Refusal::Waits(id) = refusal {
+            format!("{WAITS}{id}")
+        } else {
+            FORBIDDEN.into()
+        };
+        Self::Other { reason: reason.parse().expect("it is a name"), temporary: false }
+    }
+}
+
+impl Refusal {
+    /// What it was made from, as far as that can be told.
+    pub fn of_oversight(&self) -> Option<oversight::Refusal> {
+        let Self::Other { reason, .. } = self else { return None };
+        let forbidden = || {
+            oversight::Refusal::Forbidden(
+                "the token lacks the role for that, or has too much waiting for approval".into(),
+            )
+        };
+        let id = reason.as_str().strip_prefix(WAITS).and_then(|id| id.parse().ok());
+        id.map(oversight::Refusal::Waits).or((reason.as_str() == FORBIDDEN).then(forbidden))
+    }
+}

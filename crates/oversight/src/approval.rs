@@ -1,0 +1,79 @@
+//! A request that waits for a second person, as people are shown it.
+
+use serde::{Deserialize, Serialize};
+use tallow_money::Name;
+use tallow_wire::WallTime;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Approval {
+    pub id: Name,
+    pub state: ApprovalState,
+    /// The token that asked. The admin token has no name.
+    pub by: Option<Name>,
+    pub at: WallTime,
+    pub expires_at: WallTime,
+    pub summary: String,
+    pub details: Vec<String>,
+    /// Who approved or rejected it, unless that was the admin token.
+    pub decided_by: Option<Name>,
+    pub ended_at: Option<WallTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ApprovalState {
+    Waiting,
+    /// It was carried out.
+    Approved,
+    Rejected,
+    Expired,
+    /// By the time of its approval, it would have done something other than it says.
+    Stale,
+    /// Its token has been changed, the policy has ended, or the books were restored.
+    Cancelled,
+}
+
+/// An order that was signed with `secret.key`, which no policy binds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct KeyUse {
+    pub at: WallTime,
+    /// Such as `token reset`.
+    pub order: String,
+}
+
+/// What the host keeps in its history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = Decision)]
+pub enum Notice {
+    Approval(Approval),
+    KeyUse(KeyUse),
+}
+
+/// What a request would do now, in words. An approval is for these words: if they have changed, it does nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meaning {
+    pub summary: String,
+    pub details: Vec<String>,
+    /// Details that name people. They are dropped with the request, and reach no history.
+    pub personal: Vec<String>,
+}
+
+impl Meaning {
+    pub fn with(summary: impl Into<String>, details: impl IntoIterator<Item = String>) -> Self {
+        Self { summary: summary.into(), details: details.into_iter().collect(), personal: Vec::new() }
+    }
+}
+
+impl From<String> for Meaning {
+    fn from(summary: String) -> Self {
+        Self::with(summary, [])
+    }
+}
+
+impl std::fmt::Display for ApprovalState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}

@@ -1,0 +1,32 @@
+//! Who may do what at a node or a hub, and what waits for a second person. No I/O.
+//!
+//! The host says what each of its requests [needs](Need), in one match that has no default. [`Oversight::judge`] then lets
+//! the request pass, refuses it, or keeps it. An approval and the request that it lets through commit together.
+
+mod approval;
+mod need;
+mod policy;
+mod requests;
+mod staff;
+mod state;
+
+pub use approval::{Approval, ApprovalState, KeyUse, Meaning, Notice};
+pub use need::{Need, Who};
+pub use policy::{Policy, Purse};
+pub use requests::{Overview, Reply, Request, Served};
+pub use staff::{Caller, NamedToken, Role, Roles, Staff};
+pub use state::{Keeper, Oversight, Pass};
+use tallow_money::Name;
+
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Forbidden(String),
+    /// It is carried out if the approval with this id is given.
+    #[error("it waits for a second person, as approval {0}")]
+    Waits(Name),
+}

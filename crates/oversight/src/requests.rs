@@ -1,0 +1,246 @@
+//! The requests about tokens, the policy and approvals, which a node and a hub answer alike.
+
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use tallow_journal::Context;
+use tallow_money::Name;
+use utoipa::ToSchema;
+
+use crate::state::{Deed, Waiting, key_of};
+use crate::{
+    Approval, ApprovalState, Caller, Keeper, Meaning, NamedToken, Need, Notice, Oversight, Policy, Refusal,
+    Role, Roles, Who,
+};
+
+const PAGE: usize = 100;
+
+/// The first two are stored while they wait.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    SetToken {
+        name: Name,
+        token: NamedToken,
+        /// Its holder made it, so the caller has seen only its hash.
+        is_unseen: bool,
+    },
+    SetPolicy(Option<Policy>),
+    RevokeToken(Name),
+    /// Answers [`Reply::Tokens`].
+    Tokens,
+    /// Answers [`Reply::Overview`].
+    Overview {
+        after: Option<Name>,
+    },
+    /// This and the rest answer [`Reply::Approval`].
+    Approval(Name),
+    Approve(Name),
+    Reject(Name),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Tokens(Vec<(Name, Roles)>),
+    Overview(Box<Overview>),
+    Approval(Box<Approval>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = ApprovalPage)]
+pub struct Overview {
+    /// Without one, nothing waits for a second person.
+    pub policy: Option<Policy>,
+    /// What is left of each of its allowances.
+    pub left: Policy,
+    pub approvers: Vec<Name>,
+    /// Oldest first.
+    pub waiting: Vec<Approval>,
+    /// The `after` of the next page.
+    pub next: Option<Name>,
+    /// The latest requests that have ended, and uses of `secret.key`. Newest first.
+    pub recent: Vec<Notice>,
+}
+
+pub enum Served {
+    Reply(Reply),
+    /// The caller may approve this request of the host's. The host calls [`Oversight::check_meaning`], carries it out, and
+    /// calls [`Oversight::approve`], all in this round.
+    Approving(Name, Vec<u8>),
+}
+
+impl Request {
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Tokens | Self::Overview { .. } | Self::Approval(_))
+    }
+}
+
+impl<K: Keeper> Oversight<K> {
+    pub fn serve(
+        &mut self,
+        cx: &mut Context<'_>,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Served, Refusal> {
+        self.expire(cx);
+        let need = self.need(&request);
+        self.check(caller, need.who)?;
+        self.check_own(&request)?;
+        let pass = self.judge_deed(cx, caller, need, || Some(Deed::Own(request.clone())))?;
+        self.spend(cx, pass);
+        self.carry_out(cx, caller, request)
+    }
+
+    fn need(&self, request: &Request) -> Need {
+        match *request {
+            Request::Tokens | Request::Overview { .. } | Request::Approval(_) => Need::NOTHING,
+            Request::Approve(_) => Need::one(Role::Approver),
+            Request::Reject(_) => Need::ANYBODY,
+            Request::RevokeToken(_) => Need::one(Who::Admin),
+            Request::SetToken { name, token: NamedToken { hash, roles }, .. } => {
+                let old = self.staff().get(name);
+                let details =
+                    [format!("ask {name} in person whether this is the hash of their own token: {hash}")];
+                let replaced = old.map(|old| format!("it replaces a token with the roles: {}", old.roles));
+                let meaning = Meaning::with(
+                    format!("Give {name} a token with the roles: {roles}"),
+                    details.into_iter().chain(replaced),
+                );
+                let is_lower = old.is_some_and(|old| old.hash == hash && old.roles.has_all(roles));
+                // With its other roles gone, it could post prices.
+                let is_lower = is_lower
+                    && (roles != Roles::of(&[Role::Feed]) || old.is_some_and(|it| it.roles == roles));
+                Need::two(Who::Admin, meaning).unless(is_lower || roles == Roles::NONE)
+            }
+            Request::SetPolicy(ref new) => {
+                let words =
+                    |it: Option<&Policy>| it.map_or("nothing needs a second person".into(), Policy::describe);
+                let details =
+                    [format!("now: {}", words(self.policy())), format!("then: {}", words(new.as_ref()))];
+                let summary = if new.is_some() { "Change the policy" } else { "End the policy" };
+                let is_lower = new.as_ref().zip(self.policy()).is_some_and(|(new, old)| new.is_within(old));
+                Need::two(Who::AdminOrApprover, Meaning::with(summary, details)).unless(is_lower)
+            }
+        }
+    }
+
+    fn check_own(&self, request: &Request) -> Result<(), Refusal> {
+        match *request {
+            // Or whoever hands it over would have two.
+            Request::SetToken { token: NamedToken { roles, .. }, is_unseen: false, .. }
+                if roles.has(Role::Approver) || (self.policy().is_some() && roles != Roles::NONE) =>
+            {
+                Err("only its holder may see that token: have them run `tallow token new`, and give its hash"
+                    .into())
+            }
+            Request::SetToken { name, token, .. } => self.staff().check_new(name, token),
+            Request::SetPolicy(Some(_)) if self.policy().is_none() && self.approvers().is_empty() => {
+                Err("nobody could approve anything: first add a token with the role approver".into())
+            }
+            Request::SetPolicy(Some(ref policy)) => policy.check(),
+            _ => Ok(()),
+        }
+        .map_err(Refusal::Invalid)
+    }
+
+    fn carry_out(
+        &mut self,
+        cx: &mut Context<'_>,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Served, Refusal> {
+        let shown = |approval: Approval| Reply::Approval(approval.into());
+        Ok(Served::Reply(match request {
+            Request::SetToken { name, token, .. } => {
+                self.set_token(cx, name, Some(token));
+                Reply::Done
+            }
+            Request::RevokeToken(name) => {
+                self.set_token(cx, name, None);
+                Reply::Done
+            }
+            Request::SetPolicy(policy) => {
+                self.set_policy(cx, policy);
+                Reply::Done
+            }
+            Request::Tokens => {
+                Reply::Tokens(self.staff().iter().map(|(name, it)| (name, it.roles)).collect())
+            }
+            Request::Overview { after } => Reply::Overview(self.overview(cx, after).into()),
+            Request::Approval(id) => shown(self.find(cx, id)?),
+            Request::Reject(id) if self.waiting.contains_key(&id) => {
+                shown(self.end(cx, id, ApprovalState::Rejected, caller.name()))
+            }
+            Request::Reject(id) => shown(self.repeat(cx, id, ApprovalState::Rejected)?),
+            Request::Approve(id) => match self.waiting.get(&id).cloned() {
+                None => shown(self.repeat(cx, id, ApprovalState::Approved)?),
+                Some(waiting) if waiting.caller == caller => {
+                    return Err(Refusal::Forbidden("nobody may approve their own request".into()));
+                }
+                Some(Waiting { deed: Deed::Hosts(request), .. }) => {
+                    return Ok(Served::Approving(id, request));
+                }
+                Some(Waiting { deed: Deed::Own(request), caller: asker, .. }) => {
+                    self.check_meaning(cx, id, &self.need(&request))?;
+                    self.check_own(&request)?;
+                    let approved = self.approve(cx, id, caller);
+                    self.carry_out(cx, asker, request)?;
+                    approved
+                }
+            },
+        }))
+    }
+
+    /// Ends the request, unless it would still do just what its approver was shown.
+    pub fn check_meaning(&mut self, cx: &mut Context<'_>, id: Name, need: &Need) -> Result<(), Refusal> {
+        if need.meaning() == Some(&self.waiting[&id].meaning) {
+            return Ok(());
+        }
+        self.end(cx, id, ApprovalState::Stale, None);
+        Err(Refusal::Invalid(
+            "things have changed, and it would no longer do what it says: if it is still wanted, it must be asked for again".into(),
+        ))
+    }
+
+    pub fn approve(&mut self, cx: &mut Context<'_>, id: Name, approver: Caller) -> Reply {
+        Reply::Approval(self.end(cx, id, ApprovalState::Approved, approver.name()).into())
+    }
+
+    fn find(&self, cx: &mut Context<'_>, id: Name) -> Result<Approval, Refusal> {
+        let waiting = self.waiting.get(&id).map(Waiting::shown).map(Notice::Approval);
+        match waiting.or_else(|| K::find(cx, &key_of(id))) {
+            Some(Notice::Approval(approval)) => Ok(approval),
+            _ => Err(Refusal::NotFound(format!("there is no approval {id}"))),
+        }
+    }
+
+    fn repeat(&self, cx: &mut Context<'_>, id: Name, decision: ApprovalState) -> Result<Approval, Refusal> {
+        match self.find(cx, id)? {
+            ended if ended.state == decision => Ok(ended),
+            ended => Err(Refusal::Invalid(format!("it has already ended as {}", ended.state))),
+        }
+    }
+
+    fn approvers(&self) -> Vec<Name> {
+        self.staff().iter().filter(|(_, it)| it.roles.has(Role::Approver)).map(|(name, _)| name).collect()
+    }
+
+    fn overview(&mut self, cx: &mut Context<'_>, after: Option<Name>) -> Overview {
+        let (policy, mut left) = (self.policy().cloned(), Policy::default());
+        for (purse, asset, _) in policy.iter().flat_map(Policy::allowances) {
+            left.set(purse, asset, self.left(cx, purse, asset));
+        }
+        let mut rest =
+            self.waiting.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let waiting = Vec::from_iter(rest.by_ref().take(PAGE).map(|(_, it)| it.shown()));
+        let next = rest.next().and(waiting.last()).map(|last| last.id);
+        Overview {
+            policy,
+            left,
+            approvers: self.approvers(),
+            waiting,
+            next,
+            recent: self.recent.clone().into(),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The policy, and the requests that wait for a second person.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tallow_money::Name;
+use tallow_oversight::{Approval, Overview, Policy, Reply, Request};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::auth::Operator;
+use super::extract::{Json, Path, Query};
+use super::{Api, ApiError, Routes, Shared, ask};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(policy, set_policy, end_policy))
+        .routes(routes!(approvals))
+        .routes(routes!(approval))
+        .routes(routes!(approve))
+        .routes(routes!(reject))
+}
+
+/// As `ask!`, for a request about tokens or approvals.
+macro_rules! oversee {
+    ($api:expr, $request:expr => $kind:ident) => {
+        match $api.oversee($request).await? {
+            tallow_oversight::Reply::$kind(value) => value,
+            other => unreachable!("expected Reply::{}, got {other:?}", stringify!($kind)),
+        }
+    };
+}
+pub(super) use oversee;
+
+impl Api {
+    pub(super) async fn oversee(&self, request: Request) -> Result<Reply, ApiError> {
+        Ok(ask!(self, tallow_engine::Request::Oversight(request) => Oversight))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PolicyView {
+    /// Without one, nothing waits for a second person.
+    pub policy: Option<Policy>,
+    /// What is left of each of its allowances.
+    pub left: Policy,
+    pub approvers: Vec<Name>,
+}
+
+impl From<Overview> for PolicyView {
+    fn from(Overview { policy, left, approvers, .. }: Overview) -> Self {
+        Self { policy, left, approvers }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct After {
+    /// The `next` of the page before.
+    pub after: Option<Name>,
+}
+
+/// The policy, what is left of its allowances, and who can approve
+#[utoipa::path(get, path = "/v1/policy", responses((status = OK, body = PolicyView)))]
+async fn policy(_: Operator, State(api): Shared) -> Result<Json<PolicyView>, ApiError> {
+    Ok(Json((*oversee!(api, Request::Overview { after: None } => Overview)).into()))
+}
+
+/// Set the policy. It takes the admin token or an approver's, and a second person if it raises an allowance
+#[utoipa::path(put, path = "/v1/policy", request_body = Policy, responses((status = NO_CONTENT)))]
+async fn set_policy(
+    _: Operator,
+    State(api): Shared,
+    Json(policy): Json<Policy>,
+) -> Result<StatusCode, ApiError> {
+    api.oversee(Request::SetPolicy(Some(policy))).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// End the policy. It takes a second person
+#[utoipa::path(delete, path = "/v1/policy", responses((status = NO_CONTENT)))]
+async fn end_policy(_: Operator, State(api): Shared) -> Result<StatusCode, ApiError> {
+    api.oversee(Request::SetPolicy(None)).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// A page of the requests that wait for a second person, and the latest that have ended
+#[utoipa::path(get, path = "/v1/approvals", params(After), responses((status = OK, body = Overview)))]
+async fn approvals(
+    _: Operator,
+    State(api): Shared,
+    Query(After { after }): Query<After>,
+) -> Result<Json<Overview>, ApiError> {
+    Ok(Json(*oversee!(api, Request::Overview { after } => Overview)))
+}
+
+/// One request, waiting or ended
+#[utoipa::path(get, path = "/v1/approvals/{id}", responses((status = OK, body = Approval)))]
+async fn approval(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Result<Json<Approval>, ApiError> {
+    Ok(Json(*oversee!(api, Request::Approval(id) => Approval)))
+}
+
+/// Approve another's request, which is carried out at once. A repeat does nothing more
+///
+/// If the request is refused now, the answer is that refusal, and it goes on waiting.
+#[utoipa::path(post, path = "/v1/approvals/{id}/approve", responses((status = OK, body = Approval)))]
+async fn approve(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Result<Json<Approval>, ApiError> {
+    Ok(Json(*oversee!(api, Request::Approve(id) => Approval)))
+}
+
+/// Turn a request down, or take back your own
+#[utoipa::path(post, path = "/v1/approvals/{id}/reject", responses((status = OK, body = Approval)))]
+async fn reject(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Result<Json<Approval>, ApiError> {
+    Ok(Json(*oversee!(api, Request::Reject(id) => Approval)))
+}

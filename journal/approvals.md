@@ -1,0 +1,45 @@
+# Roles and a second approver
+
+## The problem
+
+At 0873548 the token from `tallow token add intern` raised a lane's bound from 1,500 to 1,500,000 USD and credited 1,000,000, alone. Both were
+logged. So one token could lift the promise that no peer costs more than its limits. A hub had one key, which could create any amount.
+
+## Where the rule lives
+
+| Option | Why not, or why |
+|---|---|
+| A check in each route | A new route would be open by default. The API's thread also cannot know whether a change raises or lowers at the moment it is made |
+| **One match over requests in the logic** | A new request does not compile until it is classed, and is judged on the state that it will meet |
+
+The API wraps each request with its caller. That goes by a task-local value which the guards set, and a request with none counts as the read token's. So a
+handler that forgets, as one that starts a task might, changes nothing. Three things never reach the engine as the caller's request, and are checked in the API:
+a handover, giving up a webhook's event, and ILP over HTTP.
+
+An entry of the settings counts as lowered only if it equals the old entry with named fields lowered. A field that is added later therefore takes two.
+
+## What an approval is
+
+| Option | Why not, or why |
+|---|---|
+| A permit, with which the asker repeats the request | It stores no request. But two people must be at hand in turn, and many requests differ when repeated: a command makes a new key, and the node a new token |
+| The HTTP request is stored, and the API replays it | The approval and the change would be two commits, and bodies hold secrets |
+| **The logic stores the request, and carries it out in the approval's commit** | Once only, through any crash. It costs a line of layout for each kind of request |
+
+What the approver reads is computed from the request and the state, and again at the approval. If the words differ, the request is stale. That one rule covers a limit
+lowered meanwhile, a review that has grown and a peer with another key, with no version numbers.
+
+## Ways round it, and what closes each
+
+| Way | Closed by |
+|---|---|
+| Splitting a sum, over time or over tokens | One allowance for all tokens, in hourly sums over a day. A limit for each request stops nothing, and a leaky bucket lets twice the sum through in its first day |
+| The admin makes the approver's token, and so has seen it | The holder makes the token, and the admin gives its hash. Letting holders rotate their own would not do: the admin could rotate it first |
+| Revoking all approvers | It is instant, since a token may have leaked, but the policy stays. Only `secret.key` ends it then |
+| An account whose token is the operator's own, on a route that takes both guards | An operator's token stays one for the whole request |
+| A payment under the key `refund:ID:1`, whose address a refund's next try then takes | A refund is judged by the order that it would make, and not by its request |
+| A fee that is paid to one's own account; a route to it; an overdraft; reopening a closed account | Each takes two |
+| A restore brings back a request that was rejected | A start that accepts a loss cancels all that wait |
+
+Prices stay outside. They come many times a second, and pinning the config's `[feed]` in the policy would stop a maker whose standby has the file at another path,
+while the file itself could still be edited. The limits that bound a false price take two.

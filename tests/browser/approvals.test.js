@@ -1,0 +1,82 @@
+// One person asks in the console, and another approves there.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { units } from "../interop/support/mesh.js";
+import { eventually } from "../interop/support/processes.js";
+import {
+  assertFits,
+  confirm,
+  fill,
+  goTo,
+  HOSTILE,
+  open,
+  pay,
+  PHONE,
+  press,
+  screenshot,
+  setUpCorridor,
+  shown,
+  TALLOW,
+} from "./support.js";
+
+const { browser, west, amina, bruno } = await setUpCorridor();
+const ann = JSON.parse(execFileSync(TALLOW, ["token", "new", "--json"]));
+await west.call("PUT", "/v1/tokens/ann", { roles: ["approver"], hash: ann.hash });
+await west.call("PUT", "/v1/policy", { moves: { USD: "10" } });
+
+async function pageOf(t, token, name, options) {
+  const page = await open(t, browser, `${west.url}/console/#token=${token}`, options);
+  await goTo(page, name);
+  return page;
+}
+
+const hold = async () => (await west.call("GET", "/v1/peers"))[0].lanes[0].limits.hold;
+
+test("a raised limit waits, and only the second person can approve it", async (t) => {
+  const page = await pageOf(t, west.token, "Peers");
+  await press(page, "Limits of maker");
+  await fill(page, { hold: "20000" });
+  await confirm(page, "Save");
+  await shown(page, "dialog", "It will be done once it is approved");
+  await confirm(page, "Close");
+  await shown(page, "#identity", "1 to approve");
+  await goTo(page, "Approvals");
+  await press(page, "Approve");
+  await confirm(page, "Approve");
+  await shown(page, "dialog", /Nothing was changed.*approver/);
+  assert.equal(await hold(), "10000.00");
+
+  const second = await pageOf(t, ann.token, "Approvals", PHONE);
+  await shown(second, "#approval-list", "10.00 USD in 24 hours");
+  await press(second, "Approve");
+  await shown(second, "dialog", "hold: 10000.00 → 20000.00");
+  await assertFits(second, "an approval");
+  await confirm(second, "Approve");
+  await shown(second, "#approval-list", "approved by ann");
+  assert.equal(await hold(), "20000.00");
+});
+
+test("a large payment is made if it is approved, and not if it is rejected", async (t) => {
+  const [page, second] = [await pageOf(t, west.token, "Pay"), await pageOf(t, ann.token, "Approvals")];
+  for (const [amount, verb] of [
+    ["30", "Reject"],
+    ["20", "Approve"],
+  ]) {
+    await pay(page, { account: "amina", to: bruno.address, amount, memo: HOSTILE });
+    await shown(page, "#outcome, #outbox", "It will be paid once it is approved");
+    await shown(second, "#approval-list", `Pay ${amount}.00`);
+    await screenshot(second, "approvals");
+    await second
+      .locator("tr", { hasText: `Pay ${amount}.00` })
+      .getByRole("button", { name: verb })
+      .click();
+    await shown(second, "dialog", "</script><img src=x");
+    assert.equal(await second.locator("dialog :is(img, script)").count(), 0);
+    await confirm(second, verb);
+    await second.locator("dialog").waitFor({ state: "hidden" });
+  }
+  await eventually(async () => assert.equal(await amina.balance(), units("480")));
+  await shown(second, "#approval-list", "rejected by ann");
+});
