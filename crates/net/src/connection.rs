@@ -1,17 +1,20 @@
 //! One socket, its TLS session, and the frames that it carries: a 32-bit big-endian length, then the bytes.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use mio::net::TcpStream;
+use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt;
 use rustls::AlertDescription;
 use tallow_wire::{LARGEST_FRAME, PublicKey};
 
 use crate::passes::Pass;
-use crate::pulse::{Line, Pulse};
+use crate::pulse::Pulse;
+use crate::shortcut::Shortcut;
+use crate::stream::Stream;
 
 /// A connection with more bytes than this waiting to be written is closed.
 pub const MAX_UNSENT: usize = 8 << 20;
@@ -72,11 +75,21 @@ impl From<rustls::Error> for Fault {
     }
 }
 
+/// What a connection shares with the [`Pulse`]. Its session is only ever given whole frames, so another fits between any two calls.
+pub struct Line {
+    pub stream: Stream,
+    pub tls: Mutex<rustls::Connection>,
+}
+
+impl Line {
+    fn session(&self) -> MutexGuard<'_, rustls::Connection> {
+        self.tls.lock().expect("nothing panics while it holds a session")
+    }
+}
+
 pub struct Connection {
-    socket: TcpStream,
     /// On the heap, so that what each frame touches of all the connections lies close together.
-    tls: Arc<Mutex<rustls::Connection>>,
-    line: Option<Arc<Line>>,
+    line: Arc<Line>,
     /// Plain text that does not yet make a whole frame.
     partial: Vec<u8>,
     /// This round's latest frames. They are sealed together, so that they share a TLS record.
@@ -101,9 +114,7 @@ impl Connection {
         sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_TIMEOUT.as_millis() as u32)?;
         tls.set_buffer_limit(None);
         Ok(Self {
-            socket,
-            tls: Arc::new(Mutex::new(tls)),
-            line: None,
+            line: Arc::new(Line { stream: Stream::new(socket), tls: Mutex::new(tls) }),
             partial: Vec::new(),
             gathered: Vec::new(),
             queued: 0,
@@ -113,25 +124,39 @@ impl Connection {
         })
     }
 
-    pub fn socket(&mut self) -> &mut TcpStream {
-        &mut self.socket
+    pub fn stream(&self) -> &Stream {
+        &self.line.stream
     }
 
-    pub fn share_with(&mut self, pulse: &Pulse) -> io::Result<()> {
-        let line = Line { tls: self.tls.clone(), socket: self.socket.as_fd().try_clone_to_owned()?.into() };
-        pulse.add(Arc::downgrade(self.line.insert(Arc::new(line))));
-        Ok(())
+    /// The shortcut, if the next bytes will come that way.
+    pub fn shortcut_in(&self) -> Option<&Shortcut> {
+        self.stream().shortcut_after(self.received)
+    }
+
+    /// What to poll for news, unless there is some already.
+    pub fn prepare_to_wait(&self) -> Option<[PollFd<'_>; 2]> {
+        let (socket, shortcut) = (self.stream().socket.as_fd(), self.stream().shortcut.get());
+        let (has_bytes, has_moved) =
+            (shortcut.is_some_and(Shortcut::prepare_to_wait), self.shortcut_in().is_some());
+        let bell = shortcut.and_then(|it| it.has_rung.as_ref()).map_or(socket, AsFd::as_fd);
+        // A socket that is no longer read could stay readable for ever. The next full wait meets its end.
+        let files = [if has_moved { bell } else { socket }, bell];
+        (!(has_bytes && has_moved)).then(|| files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)))
+    }
+
+    pub fn share_with(&self, pulse: &Pulse) {
+        pulse.add(Arc::downgrade(&self.line));
     }
 
     /// The other end's key, once the handshake is over.
     pub fn proven_key(&self) -> Result<Option<PublicKey>, Fault> {
-        let tls = lock(&self.tls);
+        let tls = self.line.session();
         Ok((!tls.is_handshaking()).then(|| crate::tls::proven_key(&tls)).transpose()?)
     }
 
     /// What a caller showed in its hello.
     pub fn pass(&self) -> Option<Pass> {
-        let rustls::Connection::Server(tls) = &*lock(&self.tls) else { return None };
+        let rustls::Connection::Server(tls) = &*self.line.session() else { return None };
         Pass::in_server_name(tls.server_name()?)
     }
 
@@ -144,7 +169,7 @@ impl Connection {
     }
 
     pub fn wants_write(&self) -> bool {
-        lock(&self.tls).wants_write()
+        self.line.session().wants_write()
     }
 
     pub fn queue(&mut self, frame: &[u8]) -> Result<(), Fault> {
@@ -159,7 +184,7 @@ impl Connection {
         if self.gathered.len() + length.len() + frame.len() > MAX_GATHERED {
             let pieces = [&self.gathered[..], &length, frame].map(IoSlice::new);
             // With no limit on its buffer, the session takes all.
-            _ = lock(&self.tls).writer().write_vectored(&pieces)?;
+            _ = self.line.session().writer().write_vectored(&pieces)?;
             self.gathered.clear();
         } else {
             self.gathered.reserve_exact(MAX_GATHERED - self.gathered.len());
@@ -170,12 +195,12 @@ impl Connection {
     }
 
     pub fn write(&mut self) -> Result<(), Fault> {
-        let mut tls = lock(&self.tls);
+        let mut tls = self.line.session();
         tls.writer().write_all(&std::mem::take(&mut self.gathered))?;
         self.queued = 0;
         self.unsent = 0;
         while tls.wants_write() && self.unsent == 0 {
-            match tls.write_tls(&mut Sender(&self.socket)) {
+            match tls.write_tls(&mut &self.line.stream) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.unsent = tls.process_new_packets()?.tls_bytes_to_write();
                 }
@@ -197,7 +222,8 @@ impl Connection {
         let (end, at_once) = (self.received + budget, budget.min(scratch.len()));
         let scratch = &mut scratch[..at_once];
         while self.received < end {
-            let length = match self.socket.read(scratch) {
+            let had_moved = self.shortcut_in().is_some();
+            let length = match self.stream().read(self.received, self.hung_up, scratch) {
                 Ok(0) => return Err(Fault::Closed),
                 Ok(length) => length,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -207,7 +233,7 @@ impl Connection {
             self.received += length;
             self.unseal(&scratch[..length], on_frame)?;
             // A short read has emptied the socket, and asking again would double the system calls.
-            if length < scratch.len() && !self.hung_up {
+            if length < scratch.len() && !self.hung_up && had_moved == self.shortcut_in().is_some() {
                 return Ok(false);
             }
         }
@@ -215,11 +241,12 @@ impl Connection {
     }
 
     fn unseal(&mut self, mut sealed: &[u8], on_frame: &mut impl FnMut(&[u8])) -> Result<(), Fault> {
-        let mut tls = lock(&self.tls);
+        let mut tls = self.line.session();
         while !sealed.is_empty() {
             tls.read_tls(&mut sealed)?;
             // The alert tells the other end why, so it gets one try at leaving.
-            let state = tls.process_new_packets().inspect_err(|_| _ = tls.write_tls(&mut self.socket))?;
+            let state =
+                tls.process_new_packets().inspect_err(|_| _ = tls.write_tls(&mut &self.line.stream))?;
             let mut reader = tls.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let length = plain.len();
@@ -231,36 +258,6 @@ impl Connection {
             }
         }
         Ok(())
-    }
-}
-
-/// Most writes are of one record, for which `send` skips the layer of files that `writev` goes through.
-struct Sender<'a>(&'a TcpStream);
-
-impl Write for Sender<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
-    }
-
-    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
-        match records {
-            [only] => self.0.write(only),
-            _ => self.0.write_vectored(records),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-fn lock(tls: &Mutex<rustls::Connection>) -> MutexGuard<'_, rustls::Connection> {
-    tls.lock().expect("nothing panics while it holds a session")
-}
-
-impl AsFd for Connection {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The few connections that a process waits for even between its rounds, and a waker that ends that wait too.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
@@ -71,19 +71,25 @@ impl Expedited {
 
     /// Returns the connections to read, or `None` if the time ran out.
     ///
-    /// A commit needs all the answers, so only the one that is likely to come last wakes the process.
+    /// A commit needs all the answers, so only the one that is likely to come last wakes the process. `files_of` gives
+    /// what to poll for a connection, or `None` if it can be read already.
     pub fn wait<'a>(
         &mut self,
         timeout: Duration,
-        socket: impl Fn(Conn) -> BorrowedFd<'a>,
+        files_of: impl Fn(Conn) -> Option<[PollFd<'a>; 2]>,
     ) -> io::Result<Option<Vec<Conn>>> {
         if let [slowest] = self.awaited[..] {
             self.conns.sort_by_key(|conn| *conn == slowest);
         }
         let watched = self.awaited.last().map_or(&self.conns[..], std::slice::from_ref);
-        let mut polled = Vec::with_capacity(1 + watched.len());
+        let mut polled = Vec::with_capacity(1 + 2 * watched.len());
         polled.push(PollFd::new(&self.counter.0, PollFlags::IN));
-        polled.extend(watched.iter().map(|conn| PollFd::from_borrowed_fd(socket(*conn), PollFlags::IN)));
+        for conn in watched {
+            let Some(files) = files_of(*conn) else {
+                return Ok(Some(if self.awaited.is_empty() { vec![*conn] } else { self.awaited.clone() }));
+            };
+            polled.extend(files);
+        }
         match poll(&mut polled, Timespec::try_from(timeout).ok().as_ref()) {
             Ok(0) => return Ok(None),
             Ok(_) | Err(Errno::INTR) => {}
@@ -95,7 +101,10 @@ impl Expedited {
         if !self.awaited.is_empty() {
             return Ok(Some(self.awaited.clone()));
         }
-        let ready = watched.iter().zip(&polled[1..]).filter(|(_, polled)| !polled.revents().is_empty());
+        let ready = watched
+            .iter()
+            .zip(polled[1..].chunks(2))
+            .filter(|(_, files)| files.iter().any(|it| !it.revents().is_empty()));
         Ok(Some(ready.map(|(conn, _)| *conn).collect()))
     }
 }

@@ -32,6 +32,11 @@ impl FileLimit {
         self.leaves_free(socket, self.reserve())
     }
 
+    /// A connection can do without one, so shortcuts leave most descriptors to others.
+    pub(crate) fn allows_shortcut(self, file: impl AsFd) -> bool {
+        self.leaves_free(file, (self.0 / 2).max(2 * MAX_RESERVE))
+    }
+
     fn reserve(self) -> usize {
         self.share(16, MAX_RESERVE)
     }

@@ -9,10 +9,14 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallow_wire::Instance;
 
+use crate::shortcut::Invitation;
+
 /// The extension that holds the sender's [`Instance`], if its key has several.
 pub const INSTANCE: u32 = 1;
 /// The extension that makes a connection a watch. It has no bytes.
 const WATCH: u32 = 2;
+/// The extension that holds a listener's [`Invitation`].
+const INVITATION: u32 = 3;
 
 /// What a process can do beyond the base protocol. An end uses only what it knows, and ignores the rest.
 ///
@@ -38,9 +42,15 @@ impl Greeting {
         Self { run: fastrand::u64(..), serial: 0, capabilities: Capabilities::default() }
     }
 
-    pub fn advance(&mut self) -> Vec<u8> {
+    pub fn advance(&mut self, invitation: Option<Invitation>) -> Vec<u8> {
         self.serial += 1;
-        tallow_wire::encode(self)
+        let mut greeting = self.clone();
+        greeting.capabilities.extensions.extend(invitation.map(|it| (INVITATION, tallow_wire::encode(&it))));
+        tallow_wire::encode(&greeting)
+    }
+
+    pub fn invitation(&self) -> Option<Invitation> {
+        tallow_wire::take(&mut self.capabilities.extensions.get(&INVITATION)?.as_slice()).ok()
     }
 
     /// The first frame of a watch, which gives up no other connection.
@@ -79,6 +89,6 @@ mod tests {
     #[test]
     fn the_layout_is_fixed() {
         let capabilities = Capabilities { features: 5, extensions: [(9, vec![7, 8])].into() };
-        assert_eq!(Greeting { run: 3, serial: 0, capabilities }.advance(), [3, 1, 5, 1, 9, 2, 7, 8]);
+        assert_eq!(Greeting { run: 3, serial: 0, capabilities }.advance(None), [3, 1, 5, 1, 9, 2, 7, 8]);
     }
 }

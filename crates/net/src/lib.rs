@@ -16,8 +16,10 @@ mod listener;
 mod passes;
 mod pulse;
 mod resolver;
+mod shortcut;
 mod sockets;
 mod strangers;
+mod stream;
 mod tls;
 
 use std::io;

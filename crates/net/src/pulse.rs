@@ -4,25 +4,20 @@
 //! sleeps gets a core much sooner. It stops with its process or its machine, which is what a standby is there for.
 
 use std::io::{self, Write};
-use std::net::TcpStream;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
+
+use crate::connection::Line;
 
 /// A primary ends a round more often than this unless it is held up, since it sends heartbeats.
 const PERIOD: Duration = Duration::from_millis(250);
 /// Logic that has ended no round for this long has hung, and a standby should take over.
 const MAX_STALL: Duration = Duration::from_secs(10);
 const EMPTY_FRAME: [u8; 4] = [0; 4];
-
-/// A second way into a connection. Its session is only ever given whole frames, so another fits between any two calls.
-pub struct Line {
-    pub tls: Arc<Mutex<rustls::Connection>>,
-    pub socket: TcpStream,
-}
 
 pub struct Pulse {
     rounds: Arc<LastRound>,
@@ -78,7 +73,7 @@ impl Line {
         if let Ok(mut tls) = self.tls.try_lock()
             && tls.writer().write_all(&EMPTY_FRAME).is_ok()
         {
-            tls.write_tls(&mut &self.socket).ok();
+            tls.write_tls(&mut &self.stream).ok();
         }
     }
 }

@@ -2,18 +2,20 @@
 
 mod instances;
 mod opening;
+mod shortcuts;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use tallow_wire::{
@@ -21,6 +23,7 @@ use tallow_wire::{
 };
 
 use self::instances::Instances;
+use self::shortcuts::Shortcuts;
 use crate::arrivals::Arrivals;
 use crate::connection::{Connection, Fault, READ_BUDGET};
 use crate::dialler::Dialler;
@@ -103,6 +106,7 @@ pub struct Sockets {
     listener: Option<Listener>,
     dialler: Dialler,
     instances: Instances,
+    shortcuts: Shortcuts,
     greeting: Greeting,
     by_key: Budgets<PublicKey>,
     files: FileLimit,
@@ -157,6 +161,7 @@ impl Sockets {
             listener: listen.map(|address| Listener::bind(address, poll.registry(), LISTENER)).transpose()?,
             expedited: Expedited::new(poll.registry(), EXPEDITED_WAKER)?,
             pulse: None,
+            shortcuts: Shortcuts::default(),
             poll,
             events: None,
             dialler: Dialler::new(waker.clone()),
@@ -244,12 +249,16 @@ impl Sockets {
             Origin::Watch { key, .. } => (None, self.tls.dial(key)?, Stage::Connecting, CONNECT_TIMEOUT),
             Origin::Caller(_) => (None, self.tls.accept()?, Stage::Handshaking, HANDSHAKE_TIMEOUT),
         };
-        let (mut connection, deadline) = (Connection::new(socket, tls)?, now + timeout);
+        let (connection, deadline) = (Connection::new(socket, tls)?, now + timeout);
         let slot = self.slots.try_insert_with_key(|slot| {
             // Events are edge-triggered, so this one registration serves for the socket's life.
             let (token, interest) =
                 (Token(slot.data().as_ffi() as usize), Interest::READABLE | Interest::WRITABLE);
-            let registered = self.poll.registry().register(connection.socket(), token, interest);
+            let registered = self.poll.registry().register(
+                &mut SourceFd(&connection.stream().socket.as_raw_fd()),
+                token,
+                interest,
+            );
             registered.map(|()| Slot {
                 origin,
                 connection,
@@ -271,6 +280,7 @@ impl Sockets {
         tracing::debug!(key = ?slot.key, %fault, "connection ended");
         self.coming_up.remove(&(slot.deadline, conn));
         self.expedited.remove(conn);
+        slot.connection.stream().shortcut.get().inspect(|shortcut| shortcut.deregister(self.poll.registry()));
         self.strangers.remove(conn);
         if let (Origin::Caller(from), Fault::WrongVersion) = (slot.origin, &fault) {
             self.warn_of_caller(from, &fault);
@@ -306,7 +316,10 @@ impl Sockets {
             (slot.stage, slot.deadline) = (Stage::Handshaking, now + HANDSHAKE_TIMEOUT);
             self.coming_up.insert((slot.deadline, conn));
         }
-        if event.is_writable() && slot.connection.wants_write() {
+        // A shortcut has one bell, for news and for room.
+        if slot.connection.unsent() > 0
+            || (slot.stage != Stage::Up && event.is_writable() && slot.connection.wants_write())
+        {
             self.writable.push(conn);
         }
         slot.connection.hung_up |= event.is_read_closed() || event.is_error();
@@ -364,7 +377,7 @@ impl Sockets {
 
     fn share_with_pulse(&mut self, conn: Conn) {
         if let Some(pulse) = &self.pulse {
-            self.slots[slot_of(conn)].connection.share_with(pulse).inspect_err(warn_of_no_pulse).ok();
+            self.slots[slot_of(conn)].connection.share_with(pulse);
         }
     }
 
@@ -519,11 +532,13 @@ impl Transport for Sockets {
         self.accept(now);
         self.dial(now);
         self.dial_watches(now);
+        self.take_shortcuts(now);
         Ok(if is_all_expedited && self.writable.is_empty() { Woken::Expedited } else { Woken::Other })
     }
 
     fn wait_expedited(&mut self, timeout: Duration) -> io::Result<bool> {
-        let ready = self.expedited.wait(timeout, |conn| self.slots[slot_of(conn)].connection.as_fd())?;
+        let ready =
+            self.expedited.wait(timeout, |conn| self.slots[slot_of(conn)].connection.prepare_to_wait())?;
         self.turns_left = 0;
         Ok(ready.map(|ready| ready.into_iter().for_each(|conn| self.read_or_remove(conn))).is_some())
     }

@@ -65,9 +65,67 @@ fn pair() -> (End, End) {
     (a, b)
 }
 
+/// Frames go both ways all the while, and must keep their order across the move.
+fn pair_with_shortcut() -> (End, End) {
+    let (mut a, mut b) = (End::new(1), End::new(2));
+    b.sockets.invite_shortcuts(&SecretKey::from_seed([2; 32])).unwrap();
+    a.sockets.keep(&b.endpoint);
+    run_until(&mut a, &mut b, both_up);
+    let (mut sent, give_up) = (Vec::new(), Instant::now() + Duration::from_secs(30));
+    while ![&a, &b].iter().all(|end| end.sockets.reads_shortcut(end.conn.unwrap())) {
+        assert!(Instant::now() < give_up, "no shortcut");
+        sent.push(sent.len().to_le_bytes().to_vec());
+        for end in [&mut a, &mut b] {
+            end.send(&sent[sent.len() - 1]);
+            if fastrand::bool() { end.round() } else { end.sockets.flush() }
+        }
+    }
+    run_until(&mut a, &mut b, |a, b| a.frames.len().min(b.frames.len()) == sent.len());
+    assert!(std::mem::take(&mut a.frames) == sent && std::mem::take(&mut b.frames) == sent);
+    (a, b)
+}
+
 #[test]
 fn frames_arrive_whole_and_in_order_through_a_full_socket() {
-    let (mut a, mut b) = pair();
+    fill(pair());
+}
+
+#[test]
+fn so_they_do_through_a_full_shortcut_either_way() {
+    let (a, b) = pair_with_shortcut();
+    [(b, a), pair_with_shortcut()].into_iter().for_each(fill);
+}
+
+#[test]
+fn a_shortcut_gives_its_last_frames_and_then_ends_with_its_socket() {
+    let (mut a, mut b) = pair_with_shortcut();
+    b.send(b"last");
+    b.sockets.flush();
+    drop(b);
+    run_until(&mut a, &mut End::new(3), |a, _| a.conn.is_none());
+    assert_eq!(a.frames, [b"last"]);
+}
+
+#[test]
+fn a_shortcut_ends_a_pause_once_for_each_answer() {
+    let (mut node, mut mirror) = pair_with_shortcut();
+    node.sockets.expedite(node.conn.unwrap());
+    for delay in [0, 30].map(Duration::from_millis) {
+        std::thread::scope(|threads| {
+            threads.spawn(|| {
+                std::thread::sleep(delay);
+                mirror.send(b"durable");
+                mirror.sockets.flush();
+            });
+            assert!(node.sockets.wait_expedited(Duration::from_secs(30)).unwrap());
+        });
+        assert!(!node.sockets.wait_expedited(Duration::from_millis(1)).unwrap());
+    }
+    node.round();
+    assert_eq!(node.frames, [b"durable"; 2]);
+}
+
+fn fill((mut a, mut b): (End, End)) {
     let sizes = [0, 1, 4096, 70_000, LARGEST_FRAME].into_iter().cycle().take(100);
     let frames: Vec<_> = sizes.enumerate().map(|(index, size)| vec![index as u8; size]).collect();
     frames.iter().for_each(|frame| a.send(frame));

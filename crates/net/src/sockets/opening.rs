@@ -106,6 +106,10 @@ impl Sockets {
             self.newly_up.push(conn);
             self.greet(conn);
         }
+        if let Some(invitation) = greeting.invitation().filter(|_| dialled) {
+            // It fails only on a socket that has ended, whose last frames still count.
+            self.note_invitation(now, conn, invitation).ok();
+        }
         let slot = &mut self.slots[slot_of(conn)];
         (slot.stage, slot.key) = (Stage::Up, Some(key));
         self.coming_up.remove(&(slot.deadline, conn));
@@ -119,7 +123,7 @@ impl Sockets {
     }
 
     pub(super) fn greet(&mut self, conn: Conn) {
-        let greeting = self.greeting.advance();
+        let greeting = self.greeting.advance(self.invitation_for(conn));
         self.send(conn, &greeting);
     }
 

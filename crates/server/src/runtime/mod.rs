@@ -178,7 +178,9 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     priority::raise_for_mirror();
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     data.keep_mirror_key(&key);
-    let mut driver = Driver::new(&key, config.listen, &data, MIRROR_ROUND, harness)?;
+    let mut sockets = driver::open_sockets(&key, config.listen)?;
+    sockets.invite_shortcuts(&key)?;
+    let mut driver = Driver::on(sockets, &data, MIRROR_ROUND, harness);
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(config.monitor.clone());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
