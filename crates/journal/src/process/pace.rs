@@ -17,6 +17,9 @@ const LAZY: Duration = Duration::from_secs(1);
 const LAZY_BYTES: usize = 256 << 10;
 /// How long a late copy stays last in line. It outlasts `LAZY`, so a slow copy stays there.
 const PENALTY: Duration = Duration::from_secs(3);
+/// But only while it usually takes this many times what the quickest mirror does. One stall of a mirror would otherwise
+/// have all its journals sync their own disks for that long, just when their machines are fullest.
+const SLOW_OVER_USUAL: u32 = 2;
 
 /// A round trip under this is not told apart from the waits of a busy machine.
 const FAR: Duration = Duration::from_millis(50);
@@ -47,6 +50,7 @@ pub struct Pace {
     pub usual: Duration,
     patience: Duration,
     late: bool,
+    is_slow: bool,
     forgiven_at: Time,
     /// Since when there are batches that it has not been given.
     behind_since: Option<Time>,
@@ -101,7 +105,7 @@ impl Pace {
         if durable_tip != self.durable_tip || !in_flight {
             (self.durable_tip, self.waiting_since) = (durable_tip, in_flight.then_some(now));
         }
-        self.late = is_late(self);
+        (self.late, self.is_slow) = (is_late(self), self.usual >= quickest * SLOW_OVER_USUAL);
     }
 
     pub fn late_at(&self) -> Option<Time> {
@@ -112,7 +116,7 @@ impl Pace {
         match self.late {
             true => Health::Late,
             false if self.distance() >= FAR => Health::Far(self.distance().as_millis() / FAR.as_millis()),
-            false if now < self.forgiven_at => Health::WasLate,
+            false if now < self.forgiven_at && self.is_slow => Health::WasLate,
             false => Health::Prompt,
         }
     }
@@ -125,7 +129,8 @@ impl Pace {
 
     /// A prompt copy is near, and costs no pings.
     pub fn wants_ping(&mut self, now: Time) -> bool {
-        let is_due = now >= self.pinged_at + PING_INTERVAL && self.health(now) != Health::Prompt;
+        let may_be_far = now < self.forgiven_at || self.health(now) != Health::Prompt;
+        let is_due = now >= self.pinged_at + PING_INTERVAL && may_be_far;
         if is_due {
             self.pinged_at = now;
         }
@@ -159,5 +164,28 @@ impl Pace {
     pub fn deadline(&self, committing: bool, writable: bool) -> Option<Time> {
         let turns_late = self.late_at().filter(|_| committing && !self.late);
         earliest([turns_late, self.behind_since.filter(|_| writable).map(|since| since + LAZY)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USUAL_MS: u64 = 5;
+
+    fn health_after(last_writes_ms: &[u64]) -> Health {
+        let (mut pace, mut now, quickest) = (Pace::default(), Time(0), Duration::from_millis(USUAL_MS));
+        for (tip, took) in (1..).zip([USUAL_MS; 100].iter().chain(last_writes_ms)) {
+            pace.wrote(now);
+            now = now + Duration::from_millis(*took);
+            pace.observe(now, tip, false, quickest);
+        }
+        pace.health(now)
+    }
+
+    #[test]
+    fn a_copy_keeps_its_place_after_one_stall_and_loses_it_while_it_is_slow() {
+        assert_eq!(health_after(&[40]), Health::Prompt);
+        assert_eq!(health_after(&[40, USUAL_MS, 40, USUAL_MS, 40, USUAL_MS]), Health::WasLate);
     }
 }
