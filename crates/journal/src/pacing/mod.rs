@@ -5,22 +5,27 @@
 //! spaced out, and each carries more. For a given cost in all, the total wait is least when each process spaces its
 //! rounds by the inverse square root of its inputs a second: the busy ones, which most payments cross, get the short ones.
 
+mod callers;
 mod crowding;
 mod intake;
 mod rate;
 
 use std::time::Duration;
 
+use callers::Callers;
 use crowding::Crowding;
 pub use crowding::Ticks;
 pub use intake::Intake;
 use rate::Rate;
-use tallow_wire::Time;
+use tallow_wire::{Conn, Time};
 
 /// How far a node's or hub's round may be stretched, unless its config says otherwise.
 pub const LONGEST_ROUND_MS: u8 = 40;
-/// A mirror's delay adds to every commit, so its rounds are held back no further than this.
-pub const MIRROR_ROUND: Duration = Duration::from_millis(1);
+/// A mirror's delay adds to every commit, so a busy machine holds its rounds back no further than this.
+const MIRROR_ROUND: Duration = Duration::from_millis(1);
+/// While many call, these keep their rounds this far apart on any machine, so that each sync or commit serves several.
+const MIRROR_GATHERS: Duration = Duration::from_millis(2);
+const HUB_GATHERS: Duration = Duration::from_millis(5);
 /// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
 const EARLY_COMMIT: Duration = Duration::from_millis(4);
 /// On a crowded machine, rounds are this far apart, over the square root of the inputs a second.
@@ -54,6 +59,8 @@ const NAP_EVERY: Duration = Duration::from_millis(40);
 
 pub struct Pace {
     longest: Duration,
+    gathers: Duration,
+    callers: Callers,
     /// By how much the last few pauses overran.
     wait: Duration,
     paused_at: Time,
@@ -70,7 +77,35 @@ impl Pace {
     /// No round is held back further than `longest` from the start of the one before, unless cores are short.
     pub fn new(longest: Duration) -> Self {
         let (wait, paused_at, began, committed_at, crowding, inputs, paid_at) = Default::default();
-        Self { longest, wait, paused_at, began, committed_at, crowding, inputs, paid_at, is_starved: false }
+        Self {
+            longest,
+            wait,
+            paused_at,
+            began,
+            committed_at,
+            crowding,
+            inputs,
+            paid_at,
+            is_starved: false,
+            gathers: Duration::ZERO,
+            callers: Callers::default(),
+        }
+    }
+
+    pub fn of_hub(longest: Duration) -> Self {
+        Self { gathers: HUB_GATHERS.min(longest), ..Self::new(longest) }
+    }
+
+    /// One that keeps no journals is a gateway, which each commit passes twice.
+    pub fn of_mirror(keeps_journals: bool) -> Self {
+        Self {
+            gathers: if keeps_journals { MIRROR_GATHERS } else { MIRROR_ROUND },
+            ..Self::new(MIRROR_ROUND)
+        }
+    }
+
+    pub fn hear(&mut self, conn: Conn) {
+        self.callers.hear(conn);
     }
 
     pub fn begin_round(&mut self, now: Time) {
@@ -124,7 +159,8 @@ impl Pace {
         // A caller with a backlog skips its pauses, and must not have to make up for them all afterwards.
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
         let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MAX_STARVED);
-        self.paid_at.max(self.began + starved.mul_f64(stretch)).since(now)
+        let gathering = self.gathers.mul_f64(self.callers.share(now));
+        self.paid_at.max(self.began + starved.mul_f64(stretch).max(gathering)).since(now)
     }
 
     /// The least pause that keeps the wait for a core known.
@@ -218,6 +254,21 @@ mod tests {
         pace.begin_round(now);
         pace.woke_late(Duration::ZERO);
         assert_eq!([now, now + NAP_EVERY].map(|at| pace.nap(at, 0.9)), [Duration::ZERO, NAP]);
+    }
+
+    #[test]
+    fn a_mirror_gathers_the_commits_of_many_journals_and_holds_back_none_of_a_few() {
+        let pause_among = |journals: u64| {
+            let mut pace = Pace::of_mirror(true);
+            let round = |number| {
+                let now = Time(number * 500);
+                pace.begin_round(now);
+                pace.hear(Conn(number % journals * 2));
+                pace.pause(now, 0.0)
+            };
+            (0..2_000).map(round).collect::<Vec<_>>()[1_999]
+        };
+        assert_eq!([1, 16, 200].map(pause_among), [Duration::ZERO, Duration::ZERO, MIRROR_GATHERS]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Settings};
 use tallow_journal::memory::MemoryHistory;
-use tallow_journal::pacing::{LONGEST_ROUND_MS, MIRROR_ROUND};
+use tallow_journal::pacing::{LONGEST_ROUND_MS, Pace};
 use tallow_journal::{GatewaySettings, JournalSettings, Machine, Mirror, Process, Service, StandbySettings};
 use tallow_ledger::Hub;
 use tallow_wire::{Endpoint, PublicKey, SecretKey};
@@ -62,11 +62,13 @@ impl Program {
         }
     }
 
-    pub fn longest_round(&self) -> Duration {
-        match self.role {
-            Role::Node { .. } | Role::Hub(_) => Duration::from_millis(LONGEST_ROUND_MS.into()),
-            Role::Mirror { .. } => MIRROR_ROUND,
-            Role::Operator { .. } => Duration::ZERO,
+    pub fn pace(&self) -> Pace {
+        let longest = Duration::from_millis(LONGEST_ROUND_MS.into());
+        match &self.role {
+            Role::Node { .. } => Pace::new(longest),
+            Role::Hub(_) => Pace::of_hub(longest),
+            Role::Mirror { clients, .. } => Pace::of_mirror(!clients.is_empty()),
+            Role::Operator { .. } => Pace::new(Duration::ZERO),
         }
     }
 

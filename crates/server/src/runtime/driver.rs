@@ -15,7 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tallow_journal::pacing::Pace;
 use tallow_journal::{Io, Service};
 use tallow_net::{Sockets, Transport, Woken};
-use tallow_wire::{Now, SecretKey, Time, earliest};
+use tallow_wire::{NetEvent, Now, SecretKey, Time, earliest};
 
 use super::{Harness, cpus};
 use crate::clock::{since_boot, wall_time};
@@ -63,18 +63,13 @@ impl<'a> Driver<'a> {
         key: &SecretKey,
         listen: SocketAddr,
         data: &DataFolder,
-        longest_round: Duration,
+        pace: Pace,
         harness: &'a dyn Harness,
     ) -> anyhow::Result<Self> {
-        Ok(Self::on(open_sockets(key, listen)?, data, longest_round, harness))
+        Ok(Self::on(open_sockets(key, listen)?, data, pace, harness))
     }
 
-    pub fn on(
-        sockets: Sockets,
-        data: &DataFolder,
-        longest_round: Duration,
-        harness: &'a dyn Harness,
-    ) -> Self {
+    pub fn on(sockets: Sockets, data: &DataFolder, pace: Pace, harness: &'a dyn Harness) -> Self {
         let waker = sockets.expedited_waker();
         Self {
             harness,
@@ -83,7 +78,7 @@ impl<'a> Driver<'a> {
             net: harness.transport(sockets),
             disk: ThreadedDisk::new(harness.device(data.files()), move || waker.wake_by_ref()),
             started: since_boot(),
-            pace: Pace::new(longest_round),
+            pace,
             rest_until: None,
             ready: false,
             has_committed: false,
@@ -159,6 +154,9 @@ impl<'a> Driver<'a> {
             let (now, disk) = (self.now(), &mut self.disk);
             self.net.deliver(&mut |net, event| {
                 events += 1;
+                if let NetEvent::Frame(conn, _) = event {
+                    self.pace.hear(conn);
+                }
                 service.on_net(&mut Io { now, net, disk }, event);
             });
             if is_full_round && self.pace.commits_early(now.time) {

@@ -18,7 +18,7 @@ mod side;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallow_journal::pacing::MIRROR_ROUND;
+use tallow_journal::pacing::Pace;
 use tallow_journal::{JournalSettings, Machine, MachineId, Mirror, MirrorLists, Process, Service, Sizes};
 use tallow_ledger::Hub;
 use tallow_net::{Sockets, Transport};
@@ -83,7 +83,7 @@ fn serve_hub(
     let mut operator = HubOperator::new(path, config.clone());
     let HubConfig { process: config, hub, monitor: listener } = config;
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
-    let mut driver = Driver::new(&key, config.listen, &data, config.longest_round(), harness)?;
+    let mut driver = Driver::new(&key, config.listen, &data, Pace::of_hub(config.longest_round()), harness)?;
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(listener);
     let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
@@ -180,7 +180,7 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     data.keep_mirror_key(&key);
     let mut sockets = driver::open_sockets(&key, config.listen)?;
     sockets.invite_shortcuts(&key)?;
-    let mut driver = Driver::on(sockets, &data, MIRROR_ROUND, harness);
+    let mut driver = Driver::on(sockets, &data, Pace::of_mirror(!config.clients.is_empty()), harness);
     let monitor = Monitor::new(driver.waker());
     let serving = monitor.serve(config.monitor.clone());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Request, Status};
+use tallow_journal::pacing::Pace;
 use tallow_journal::{JournalStatus, Service};
 use tallow_wire::Time;
 use tokio::sync::oneshot::error::RecvError;
@@ -68,7 +69,7 @@ fn serve_node<E: Engine>(
     let engine = wrap(engine)?;
     let mut sockets = open_sockets(&key, config.listen)?;
     let inline = Inline::new(&mut sockets)?;
-    let mut driver = Driver::on(sockets, &data, config.longest_round(), harness);
+    let mut driver = Driver::on(sockets, &data, Pace::new(config.longest_round()), harness);
     let listener = crate::api::listen(api.listen)?;
     let history = data.history()?;
     let (mut dispatcher, access) =

@@ -83,7 +83,7 @@ impl Mesh {
 
     pub(super) fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
-        let rounds = Rounds::new(host.program.longest_round());
+        let rounds = Rounds::new(host.program.pace());
         host.life = Some(Life {
             born: self.now,
             jumped: Duration::ZERO,

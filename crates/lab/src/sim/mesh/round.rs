@@ -56,9 +56,9 @@ pub(super) enum Step {
 }
 
 impl Rounds {
-    pub fn new(longest: Duration) -> Self {
+    pub fn new(pace: Pace) -> Self {
         let (requests, intake, is_busy, wants_another, rested_at, has_paused, queued) = Default::default();
-        let (pace, is_under_way, awaits_commit_round) = (Pace::new(longest), false, false);
+        let (is_under_way, awaits_commit_round) = (false, false);
         Self {
             edges_paid: 0,
             requests,
@@ -191,7 +191,7 @@ impl Mesh {
 
     fn read(&mut self, id: HostId, mut left: usize) -> (Duration, Step) {
         let (now, Hardware { costs, frame: extra, commits_early, .. }) = (self.clock(id), self.hardware);
-        let Host { running, disk, .. } = &mut self.hosts[id];
+        let Host { running, disk, life, .. } = &mut self.hosts[id];
         let frame_cost = if matches!(running, Running::Node(_)) { costs.frame + extra } else { costs.frame };
         let (mut cost, mut bytes, mut events) = (Duration::ZERO, 0, 0);
         let mut next = Step::TakeRequests;
@@ -200,7 +200,10 @@ impl Mesh {
             let which = if left > 0 { Conns::All } else { Conns::Expedited };
             let has_read = self.net.read(id, which, |net, event| {
                 (cost, events) = (cost + frame_cost, events + 1);
-                bytes += if let NetEvent::Frame(_, frame) = event { frame.len() } else { 0 };
+                if let (NetEvent::Frame(conn, frame), Some(life)) = (event, &mut *life) {
+                    bytes += frame.len();
+                    life.rounds.pace.hear(conn);
+                }
                 let io = &mut Io { now, net, disk: &mut disk.memory };
                 running.service().on_net(io, event);
                 if commits_early {

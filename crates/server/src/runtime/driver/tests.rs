@@ -36,7 +36,7 @@ fn with_driver(key: &SecretKey, run: impl FnOnce(&mut Driver<'_>, SocketAddr)) {
     let folder = tempfile::tempdir().unwrap();
     let sockets = Sockets::new(key, Some(([127, 0, 0, 1], 0).into())).unwrap();
     let (address, data) = (sockets.address().unwrap(), DataFolder::lock(folder.path()).unwrap());
-    run(&mut Driver::on(sockets, &data, Duration::ZERO, &Direct), address);
+    run(&mut Driver::on(sockets, &data, Pace::new(Duration::ZERO), &Direct), address);
 }
 
 /// It runs until its waker is called.
