@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tallow_wire::Time;
 
+use super::CROWDED;
+
 /// A reading waits for both of these, so that a process at rest hardly ever takes one.
 const SAMPLE: Duration = Duration::from_millis(250);
 const SAMPLE_ROUNDS: u32 = 24;
@@ -35,9 +37,26 @@ impl Crowding {
                 && after.all > before.all
             {
                 let idle = after.idle.saturating_sub(before.idle) as f64 / (after.all - before.all) as f64;
-                self.share = self.share.midpoint(1.0 - idle.min(1.0));
+                let busy = 1.0 - idle.min(1.0);
+                // A backlog grows for as long as a surge is doubted.
+                self.share = if busy >= CROWDED { busy } else { self.share.midpoint(busy) };
             }
         }
         self.share
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_machine_is_believed_at_once_and_any_other_reading_by_half() {
+        let (mut crowding, mut now, mut ticks) = (Crowding::default(), Time(0), Ticks::default());
+        let share_after = |idle: u64| {
+            (now, ticks) = (now + SAMPLE, Ticks { idle: ticks.idle + idle, all: ticks.all + 100 });
+            (0..SAMPLE_ROUNDS).fold(0.0, |_, _| crowding.share(now, || Some(ticks)))
+        };
+        assert_eq!([100, 50, 0, 100].map(share_after), [0.0, 0.25, 1.0, 0.5]);
     }
 }

@@ -29,14 +29,14 @@ const HUB_GATHERS: Duration = Duration::from_millis(5);
 /// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
 const EARLY_COMMIT: Duration = Duration::from_millis(4);
 /// On a crowded machine, rounds are this far apart, over the square root of the inputs a second.
-const SPACING: Duration = Duration::from_millis(400);
+const SPACING: Duration = Duration::from_millis(900);
 /// This is added to that rate, so that a quiet process does not wait long for inputs that are not coming.
 const BASE_INPUTS_PER_S: f64 = 200.0;
 /// The share of its cores at which a machine is crowded.
-const CROWDED: f64 = 0.65;
+const CROWDED: f64 = 0.9;
 /// Below that, spacing goes by this power of the share. It grows no further above it, since the fullest machine
 /// would then set the tail for all: see `journal/rounds.md`.
-const STEEPNESS: i32 = 4;
+const STEEPNESS: i32 = 5;
 /// Rounds that take under one part in this many of the time are not worth spacing.
 const SHARE: u32 = 200;
 /// An idle process saves up this much time, so that a burst of rounds is not held back.
@@ -45,6 +45,8 @@ const SAVED: Duration = Duration::from_millis(50);
 /// the wait, and most rounds are those of quiet processes. So all keep their rounds this many times the wait apart,
 /// however little each takes.
 const PER_WAIT: u32 = 32;
+/// Below this share of its cores, a late wake-up is more and more likely the timer's fault.
+const BUSY: f64 = 0.65;
 /// A machine that is busy but keeps up has waits of up to this long.
 const FAIR_WAIT: Duration = Duration::from_micros(500);
 /// That spacing is at most this many times the setting.
@@ -160,7 +162,7 @@ impl Pace {
         self.paid_at = (self.paid_at.max(self.began - SAVED) + cost).min(self.began + self.longest);
         let starved = (self.wait.saturating_sub(FAIR_WAIT) * PER_WAIT).min(self.longest * MAX_STARVED);
         let gathering = self.gathers.mul_f64(self.callers.share(now));
-        self.paid_at.max(self.began + starved.mul_f64(stretch).max(gathering)).since(now)
+        self.paid_at.max(self.began + starved.mul_f64((crowding / BUSY).min(1.0)).max(gathering)).since(now)
     }
 
     /// The least pause that keeps the wait for a core known.
@@ -214,12 +216,15 @@ mod tests {
 
     #[test]
     fn a_busier_process_gets_shorter_rounds() {
-        assert_eq!([700.0, 3_400.0].map(|rate| spacing_ms(rate, CROWDED)), [13.5, 6.5]);
+        assert_eq!([3_400.0, 14_200.0].map(|rate| spacing_ms(rate, CROWDED)), [15.0, 7.5]);
     }
 
     #[test]
     fn a_quiet_machine_holds_no_round_back() {
-        assert_eq!([0.3, 0.5, 0.65, 0.9].map(|crowding| spacing_ms(2_300.0, crowding)), [0.5, 3.0, 8.0, 8.0]);
+        assert_eq!(
+            [0.3, 0.65, 0.8, 0.9, 1.0].map(|crowding| spacing_ms(2_300.0, crowding)),
+            [0.5, 3.5, 10.0, 18.0, 18.0]
+        );
         assert_eq!(pauses(Duration::from_micros(200), 1, 0.25)[999], Duration::ZERO);
     }
 
