@@ -1,0 +1,84 @@
+# What wakes a light node
+
+**Problem.** Among 500 nodes at 20,000 packets a second, a payment took about 8,000 µs of the mesh's CPU on 32 cores, where 3,000 is wanted. With 375 nodes, 0873548
+passes at 600,000 packets a second and misses at 700,000. The aims there were twice that rate, and half the wait at 200,000 for no more CPU. **All three are missed.**
+
+**Method.** `release` builds, on AMD EPYC virtual machines. [A probe](light-nodes-probe.patch) sums each round's CPU by its cause. On a shared machine, drills of 160 light nodes ran
+side by side on the same 10 cores, with the load that pacing sees fixed at 55%. Other drills ran alone on 32 quiet cores, and are one run of 11 s unless a table says otherwise.
+On one machine the mirrors are local and there is no gateway. **Nothing here has run on several machines.**
+
+## The roofline
+
+These are 250 light nodes before any change, with 2.2 hops. Threads that write files or serve HTTP add about 870 µs.
+
+| Cause of a round | Rounds for each payment | µs for each round |
+|---|---|---|
+| The order, Prepares and Fulfills | 5.4 | 260 |
+| A commit's answer | 7.4 | 143 |
+| At mirrors | 9.5 | 97 |
+| At hubs | 3.4 | 158 |
+| Funding's timers, and hubs' answers and news | 4.9 | 139 |
+| Prices | 2.2 | 161 |
+| The own disk | 2.6 | 69 |
+| Nothing that the probe knows | 1.2 | 104 |
+
+A round that does next to nothing takes 100 µs, since every line that it touches is cold. No function of Tallow's has 1% of the profile. So the cost is the number of rounds.
+The payment's own 5.4 and their commits' answers come to about 2,200 µs, which is the floor while nothing is batched. The other 27 rounds are what can go.
+
+## What each change gains by itself
+
+| Change | Without and with, µs a payment | Gain | Cost |
+|---|---|---|---|
+| Empty batches go with their history's commit, unanswered | 7,288 to 6,837; 6,641 to 6,370; 7,086 to 6,647 | 5.5% | Perhaps fairness: see below |
+| Shared memory to a local mirror or gateway | 6,837 to 6,548; 6,370 to 5,983; 6,647 to 6,274 | 5.3% | `unsafe` code, and two or three open files at each end |
+| Mirrors gather for 2 ms and hubs for 5, while many call | 500 nodes: 7,866 to 5,525. With half of each, 6,635 | 30% | p50 from 9.2 ms to 13.6, or 10.8 |
+| The same at 200,000 | 1,724 to 1,657 | 4% | p50 from 15.6 ms to 19.7 |
+| Closer rounds on a half-empty machine: 150 ms over the root, for 400 | At 200,000: p50 26.9 ms to 14.7, p99 63 to 31 | Half the wait | 8% more CPU |
+| Rounds half as far apart again on a full one, up to 60 ms | At 1,000,000: 472 to 440, and p99 573 ms to 113 | 7% | |
+| No penalty for a late mirror, as a bound on the rule that was kept | At 1,000,000: own-disk writes from 0.06 a payment to 0.02 | Unclear, since the host robbed the first run | |
+
+Spacing is now 900 ms over the root at 90% of the cores, and goes by the fifth power below. [The sixth power](rounds.md#the-sixth-power-was-wrong) did harm on several machines, but
+began from 450 ms at 65%, where this gives 177. The longest round stays 40 ms.
+
+**Empty batches** cannot be rarer, since a hub must hear of new history within half a second. So they were made cheap.
+
+**Shared memory** carries the connection's TLS bytes. Without TLS it would save perhaps 4% more, but the memory's other end would need a proof of its own. A plain Unix socket
+was estimated at half the gain. The bell is an event counter to which zero is added: adding one could be made to block by a hostile gateway.
+
+## The result
+
+Three alternating runs each. The later build also has marks and one seal. The first two rows are of 8 s, and the others of 20.
+
+| Packets a second | Build | CPU, µs | p50, ms | p99, ms | Passes |
+|---|---|---|---|---|---|
+| 20,000, on 500 nodes | 0873548 | 7,868, 8,237, 7,956 | 9.7, 10.2, 10.0 | 39, 38, 38 | 3 |
+| | Now | 6,133, 5,766, 5,696 | **14.8, 14.3, 14.1** | 41, 40, 39 | 3 |
+| 200,000 | 0873548 | 1,576, 1,612, 1,558 | 21.2, 24.1, 21.2 | 41, 51, 41 | 3 |
+| | Now | **1,641, 1,659, 1,634** | 18.9, 19.5, 18.4 | 32, 36, 33 | 3 |
+| 600,000 | 0873548 | 689, 700, 696 | 44, 46, 46 | 95, 112, 101 | 3 |
+| 1,000,000 | Now | 459, 456, 450 | 59, 56, 52 | **434, 418**, 147 | **1** |
+
+Every audit was clean, and as much capital was locked. At 1,000,000 only the first two seconds miss: each later one has a p99 under 140 ms. An earlier build at 1,200,000 settled at 150 ms or less
+after five seconds. Believing a full machine at once did not cure that. First searches and key agreements are the next guess.
+
+## Fairness among short nodes
+
+`scale/eight-short-nodes-starve-a-lane` wants a Jain's index of 0.95, and **gets 0.917**. The change to empty batches alone took three seeds from a pass, 0.994 and 0.965 to 0.928, 0.983 and 0.946.
+The cause is not known. Letting orders go early with an empty batch, as they used to, was a wrong guess: a later build with that gave 0.832, 0.946 and 0.914. The answer to an empty batch also
+brought a hub's waiting news, which has not been tried.
+
+## What was left out
+
+| Idea | Result |
+|---|---|
+| Each node on one core | 7,036 µs against 6,514, and 1,397 against 1,424 among busier nodes |
+| The heap in huge pages | 2 to 4% less CPU, for more memory |
+| No random addresses | 7 to 8% less. Not worth the defence |
+| A commit's round only opens the gate | Not built. Lines of payments, listings and halts all act on a commit, and it is worth about 2% |
+| A snapshot's number shares its payment's commit | Not built. About 2% by estimate, and it changes when a price may be used |
+
+## One busy sender
+
+Nothing was gained. With flights and before marks, one sender on four cores carried 43,400 single packets a second, against 55,200 for 0873548, in one run each on a shared machine
+with data in memory. Its logic took 14 µs a payment on one core, and 21 on four. Copies were over a quarter of that, spread over many callers, and no other function
+had 4%. So three times the rate needs several workers, which were not built.
