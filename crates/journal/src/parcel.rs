@@ -1,4 +1,4 @@
-//! What a gateway carries between a process and its mirrors: new batches one way, and acknowledgements the other.
+//! What a gateway carries between a process and its mirrors: new batches and heartbeats one way, and acknowledgements the other.
 //!
 //! A gateway is not trusted. Each parcel has a tag under a secret that went over the process's own connection to the
 //! mirror, and that lasts as long as that connection. So a gateway can only drop, delay or repeat parcels.
@@ -6,7 +6,7 @@
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallow_wire::{Conn, Network, PublicKey, decode, hmac, take, with_encoded};
+use tallow_wire::{Conn, Network, PublicKey, Time, hmac, take, with_encoded};
 
 /// A longer run of batches is worth a write of its own, and would hold up the other journals' parcels.
 pub const MAX_PARCEL_BYTES: usize = 64 << 10;
@@ -25,7 +25,7 @@ pub struct Parcel<'a> {
     /// Between a process and its gateway this is the mirror, and between a gateway and a mirror it is the process.
     pub party: PublicKey,
     tag: [u8; 32],
-    /// A [`Head`], and then the batches.
+    /// A [`Head`], and then the batches. A heartbeat has none, and ends with the [journal's time](crate::clock).
     #[serde(with = "serde_bytes")]
     content: &'a [u8],
 }
@@ -46,8 +46,27 @@ impl<'a> Parcel<'a> {
         head: Head,
         batches: &[Bytes],
     ) {
-        let (conn, party) = to;
-        let content = tallow_wire::encode(&(head, batches));
+        Self::send_content(net, to, secret, &(head, batches));
+    }
+
+    /// To a gateway it looks like a test of the way, so that of release 0873548 carries it too.
+    pub fn send_heartbeat(
+        net: &mut dyn Network,
+        to: (Conn, PublicKey),
+        secret: &Secret,
+        tip: u64,
+        time: Time,
+    ) {
+        Self::send_content(net, to, secret, &(Head::Append { tip }, Vec::<Bytes>::new(), time));
+    }
+
+    fn send_content(
+        net: &mut dyn Network,
+        (conn, party): (Conn, PublicKey),
+        secret: &Secret,
+        content: &impl Serialize,
+    ) {
+        let content = tallow_wire::encode(content);
         Parcel { party, tag: hmac(secret, &content), content: &content }.forward(net, conn);
     }
 
@@ -71,9 +90,10 @@ impl<'a> Parcel<'a> {
         take(&mut self.content).ok().filter(|_| self.content.len() <= 2 * MAX_PARCEL_BYTES)
     }
 
-    /// None unless it was made with this secret.
-    pub fn open(self, secret: &Secret) -> Option<(Head, Vec<Bytes>)> {
+    /// None unless it was made with this secret. Only a heartbeat has a time.
+    pub fn open(mut self, secret: &Secret) -> Option<(Head, Vec<Bytes>, Option<Time>)> {
         verify_slices_are_equal(&hmac(secret, self.content), &self.tag).ok()?;
-        decode(self.content).ok()
+        let (head, batches) = take(&mut self.content).ok()?;
+        Some((head, batches, (!self.content.is_empty()).then(|| take(&mut self.content)).transpose().ok()?))
     }
 }

@@ -43,7 +43,9 @@ impl Features {
     const CHECKUPS: u64 = 1;
     /// [`Request::Clock`] and [`Reply::Timed`]. Release 0873548 lacks it.
     const CLOCKS: u64 = 2;
-    pub const OWN: Self = Self(Self::CHECKUPS | Self::CLOCKS);
+    /// Heartbeats in parcels, and [`Reply::Unheard`].
+    const CARRIED_BEATS: u64 = 4;
+    pub const OWN: Self = Self(Self::CHECKUPS | Self::CLOCKS | Self::CARRIED_BEATS);
 
     /// Fails for a program that is too old to talk to.
     pub fn check(self) -> Result<Self, Malformed> {
@@ -54,6 +56,10 @@ impl Features {
 
     pub fn has_clocks(self) -> bool {
         self.0 & Self::CLOCKS != 0
+    }
+
+    pub fn has_carried_beats(self) -> bool {
+        self.0 & Self::CARRIED_BEATS != 0
     }
 }
 
@@ -198,6 +204,8 @@ pub enum Reply<'a> {
     Checkup(Report, Condition, [u8; 5]),
     /// A report, with the mirror's count of the journal's time.
     Timed(Report, Condition, Option<Time>, Option<MachineId>),
+    /// Half of the silence that would unseat this primary has passed, so its gateway may be losing its heartbeats.
+    Unheard,
     #[serde(other)]
     Unknown,
 }

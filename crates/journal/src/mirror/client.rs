@@ -49,6 +49,8 @@ pub struct Client {
     /// Of the log that it would bring if it started.
     start_bytes: Option<u64>,
     role: Role,
+    /// It has been sent [`Reply::Unheard`], and has not been heard since.
+    pub is_warned: bool,
     channel: Channel,
     epoch: Option<Epoch>,
     token: u64,
@@ -103,6 +105,7 @@ impl Client {
             trial,
             start_bytes: None,
             role,
+            is_warned: false,
             channel,
             epoch,
             token,
@@ -140,6 +143,19 @@ impl Client {
     /// How long it may be silent, if it holds the journal.
     pub fn patience(&self) -> Duration {
         if self.is_primary() { SILENCE } else { LONG_SILENCE }
+    }
+
+    /// Returns whether there is now something to send.
+    pub fn warn_of_silence(&mut self) -> bool {
+        let warns = self.is_primary()
+            && self.secret.is_some()
+            && self.features.has_carried_beats()
+            && !self.channel.is_blocked()
+            && !std::mem::replace(&mut self.is_warned, true);
+        if warns {
+            self.channel.queue(&Reply::Unheard);
+        }
+        warns
     }
 
     pub fn conn(&self) -> Conn {
@@ -212,11 +228,16 @@ impl Client {
         io: &mut Io<'_>,
         store: &mut Store,
         space: &mut Space,
-        via: Conn,
-        parcel: Parcel<'_>,
+        uptime: Time,
+        (via, parcel): (Conn, Parcel<'_>),
     ) -> bool {
         let opened = self.secret.as_ref().and_then(|secret| parcel.open(secret));
-        let Some((Head::Append { tip }, batches)) = opened else { return false };
+        let Some((Head::Append { tip }, batches, beat)) = opened else { return false };
+        if let Some(sent_at) = beat {
+            // Or a gateway could save heartbeats up, and hide a primary's death with them.
+            let clock = store.replica(self.key).and_then(|replica| replica.clock);
+            return clock.is_some_and(|clock| clock.read(uptime) < sent_at + SILENCE / 2);
+        }
         let log = store.replica(self.key).and_then(Replica::log);
         let log = log.filter(|log| self.holds_journal(store) && Some(log.epoch) == self.epoch);
         let (Some(log), Some(after), None) = (log, tip.checked_sub(batches.len() as u64), &self.refusal)

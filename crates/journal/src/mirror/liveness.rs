@@ -63,6 +63,11 @@ impl Liveness {
         self.vacant_at.get(&journal).is_some_and(|vacant_at| self.clock >= *vacant_at)
     }
 
+    /// Whether a primary's heartbeats must now come another way, if it is alive.
+    pub fn is_half_silent(&self, journal: PublicKey) -> bool {
+        self.vacant_at.get(&journal).is_some_and(|vacant_at| self.clock + SILENCE / 2 >= *vacant_at)
+    }
+
     /// The journals to look at, if a tick is due.
     pub fn tick(&mut self, now: Time) -> Vec<PublicKey> {
         if self.deadline().is_none_or(|deadline| now < deadline) {

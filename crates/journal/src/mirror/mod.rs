@@ -183,6 +183,9 @@ impl Mirror {
                 client.report_due = true;
                 self.owed.insert(*name);
             }
+            if self.liveness.is_half_silent(key) && client.warn_of_silence() {
+                self.owed.insert(*name);
+            }
         }
     }
 
@@ -199,7 +202,17 @@ impl Mirror {
         let (key, conn) = (client.key, client.conn());
         let taken = match input {
             Input::Frame(frame) => client.on_frame(io, store, &mut self.space, &self.liveness, frame),
-            Input::Parcel(via, parcel) if client.on_parcel(io, store, &mut self.space, via, parcel) => Ok(()),
+            Input::Parcel(via, parcel)
+                if client.on_parcel(
+                    io,
+                    store,
+                    &mut self.space,
+                    self.liveness.uptime.counted,
+                    (via, parcel),
+                ) =>
+            {
+                Ok(())
+            }
             Input::Parcel(..) => return,
         };
         self.owed.insert(name);
@@ -210,6 +223,7 @@ impl Mirror {
         } else if self.liveness.is_tracked(key) && client.holds_journal(store) {
             let was_vacant = self.liveness.is_vacant(key);
             self.liveness.expect_within(key, client.patience());
+            client.is_warned = false;
             if was_vacant {
                 self.note_presence(key);
             }

@@ -200,6 +200,22 @@ impl Connection {
         }
     }
 
+    /// A gateway makes one write of all its machine's heartbeats. The first goes on the connection, and so do those to a
+    /// far mirror, whose [`Reply::Unheard`] could come too late.
+    pub fn beat(&mut self, now: Time, net: &mut dyn Network, gateway: Option<(Conn, Clock)>) {
+        let may_be_carried = self.beat_at.replace(now).is_some()
+            && self.pace.distance().is_zero()
+            && self.report.is_some_and(|report| report.features.has_carried_beats());
+        if let Some(((gateway, clock), log)) = gateway.zip(self.durable_log()).filter(|_| may_be_carried)
+            && let Some(detour) = &mut self.detour
+            && detour.carry_heartbeat((now, clock.read(now)), net, (gateway, self.mirror), log.tip)
+        {
+            return;
+        }
+        self.channel.queue(&Request::Heartbeat);
+        self.channel.send(now, net);
+    }
+
     /// What is queued after this finds the whole log at the mirror.
     pub fn send_log(&mut self, now: Time, log: &Log) {
         let durable_tip = self.durable_log().map_or(0, |durable| durable.tip);
@@ -295,6 +311,10 @@ impl Connection {
             }
             Some(Reply::Damaged { group }) => self.note_damage(group),
             Some(Reply::Pong(sent_at)) => self.pace.measured(now.since(sent_at)),
+            Some(Reply::Unheard) => {
+                self.detour.iter_mut().for_each(Detour::doubt);
+                self.beat_at = None;
+            }
             Some(Reply::Refused { cause }) => {
                 tracing::error!(mirror = %self.mirror, ?cause, "a mirror refuses this journal's writes");
                 self.refusal = Some(cause);

@@ -48,10 +48,7 @@ impl Detour {
             return false;
         }
         if !self.is_open {
-            if now >= self.probe_at {
-                self.probe_at = now + PROBE_INTERVAL;
-                Parcel::send(net, to, &self.secret, Head::Append { tip: durable.tip }, &[]);
-            }
+            self.probe(now, net, to, durable.tip);
             return false;
         }
         let batches = &log.batches[(self.carried.max(durable.tip) - log.base) as usize..];
@@ -62,6 +59,34 @@ impl Detour {
         self.direct_tip.get_or_insert(sent.tip);
         Parcel::send(net, to, &self.secret, Head::Append { tip: self.carried }, batches);
         true
+    }
+
+    /// Returns false if it must go on the connection. `time` is the journal's.
+    pub fn carry_heartbeat(
+        &mut self,
+        (now, time): (Time, Time),
+        net: &mut dyn Network,
+        to: (Conn, PublicKey),
+        durable_tip: u64,
+    ) -> bool {
+        if self.is_open {
+            Parcel::send_heartbeat(net, to, &self.secret, self.carried, time);
+        } else {
+            self.probe(now, net, to, durable_tip);
+        }
+        self.is_open
+    }
+
+    fn probe(&mut self, now: Time, net: &mut dyn Network, to: (Conn, PublicKey), tip: u64) {
+        if now >= self.probe_at {
+            self.probe_at = now + PROBE_INTERVAL;
+            Parcel::send(net, to, &self.secret, Head::Append { tip }, &[]);
+        }
+    }
+
+    /// It is given nothing more until it answers. What it has been given may still arrive.
+    pub fn doubt(&mut self) {
+        self.is_open = false;
     }
 
     pub fn has_carried_last(&self) -> bool {
@@ -78,7 +103,7 @@ impl Detour {
     }
 
     pub fn receive(&mut self, parcel: Parcel<'_>) {
-        if let Some((Head::Ack { tip }, _)) = parcel.open(&self.secret) {
+        if let Some((Head::Ack { tip }, ..)) = parcel.open(&self.secret) {
             // One that comes after the gateway was given up may be very late, and does not show the mirror's clock.
             (self.is_open, self.acknowledged) = (true, self.acknowledged.max(tip.min(self.carried)));
         }

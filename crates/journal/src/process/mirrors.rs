@@ -14,7 +14,7 @@ use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::Mark;
 use crate::parcel::{Parcel, Secret};
-use crate::protocol::{HEARTBEAT, Report, Request};
+use crate::protocol::{HEARTBEAT, Report};
 use crate::store::Summary;
 
 /// A mirror is asked for a report after this much silence, and dialled again after as much more.
@@ -302,15 +302,14 @@ impl Mirrors {
         self.beat(now, net);
     }
 
-    /// Sends a heartbeat to each mirror that has had nothing else lately.
+    /// Sends a heartbeat to each mirror that has had nothing else lately. Some go early, so that one round does for all.
     pub fn beat(&mut self, now: Time, net: &mut dyn Network) {
-        if !self.sends_heartbeats() {
-            return;
-        }
-        for connection in self.connections().filter(|to| heartbeat_due(to).is_some_and(|due| now >= due)) {
-            connection.channel.queue(&Request::Heartbeat);
-            connection.channel.send(now, net);
-            connection.beat_at = Some(now);
+        let is_due = |to: &Connection, within| heartbeat_due(to).is_some_and(|due| due <= now + within);
+        if self.sends_heartbeats() && self.connections().any(|to| is_due(to, HEARTBEAT / 4)) {
+            let gateway = self.gateway().zip(self.clock);
+            self.connections()
+                .filter(|to| is_due(to, HEARTBEAT * 3 / 4))
+                .for_each(|to| to.beat(now, net, gateway));
         }
     }
 

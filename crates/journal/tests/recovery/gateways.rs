@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallow_journal::{Eager, FileId};
 use tallow_wire::Time;
 
+use crate::standbys::{pair, time_until_ready};
 use crate::world::{STEP, World};
 use crate::{FOR_EVER, SECOND, restart_empty};
 
@@ -135,4 +136,39 @@ fn a_mirror_that_is_a_checkpoint_ahead_of_the_adopted_log_gets_the_right_history
             assert!(mirror.disk.files[&file].iter().zip(own).all(|(one, other)| one == other), "{moment}");
         }
     }
+}
+
+/// Host 0 is an idle primary, and host 1 its standby.
+fn idle_pair() -> (World, usize) {
+    let mut world = pair(7, 3);
+    let gateway = world.add_gateway();
+    world.kill(1);
+    world.boot(1);
+    world.run(5 * SECOND);
+    world.load = 0.0;
+    world.run(5 * SECOND);
+    assert!(world.is_ready(0));
+    (world, gateway)
+}
+
+#[test]
+fn heartbeats_go_through_the_gateway_and_a_frozen_one_unseats_no_primary() {
+    let (mut world, gateway) = idle_pair();
+    let epoch = world.status(0).epoch;
+    let direct_in_ten_seconds = |world: &mut World| {
+        let before = world.frames_to[&0];
+        world.run(10 * SECOND);
+        world.frames_to[&0] - before
+    };
+    let with_gateway = direct_in_ten_seconds(&mut world);
+    world.mirrors[gateway].paused_until = FOR_EVER;
+    assert!(direct_in_ten_seconds(&mut world) >= with_gateway + 40);
+    assert!(world.is_ready(0) && world.status(0).epoch == epoch);
+}
+
+#[test]
+fn a_takeover_is_as_quick_behind_a_gateway() {
+    let (mut world, _) = idle_pair();
+    world.hosts[0].paused_until = FOR_EVER;
+    assert!(time_until_ready(&mut world, 1) < Duration::from_millis(1_300));
 }
