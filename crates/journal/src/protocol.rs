@@ -32,7 +32,9 @@ const MAX_SHORT_BATCHES: usize = 1 << 17;
 /// A primary that has standbys sends each mirror something at least this often.
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
 /// How often a standby asks each mirror how far the archive has got.
-pub const STANDBY_POLL: Duration = Duration::from_secs(1);
+pub const STANDBY_POLL: Duration = Duration::from_secs(2);
+/// A standby counts as ready for this long after it last showed so. At a mirror of release 0873548 that is 3 s.
+pub const STANDBY_SILENCE: Duration = Duration::from_secs(4);
 
 /// What a program understands beyond the first messages of this version.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -91,7 +93,7 @@ pub enum Request<'a> {
     Ping(Time),
     /// From a primary that has standbys, when it has nothing else to send. It is not answered.
     Heartbeat,
-    /// From a standby, each second. It is answered with a [`Report`].
+    /// From a standby, at each poll. It is answered with a [`Report`].
     StandBy {
         is_warm: bool,
     },
@@ -219,7 +221,7 @@ pub struct Presence {
     pub is_served: bool,
     /// Those that are heard from, and hold nearly all of the history.
     pub warm_standbys: u8,
-    /// The log would take too long to fetch and replay at a takeover, so standbys follow it.
+    /// The log would take too long to fetch and replay at a takeover, so even standbys of release 0873548 replay it ahead.
     pub is_long: bool,
 }
 

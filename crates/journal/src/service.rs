@@ -31,6 +31,11 @@ pub trait Service {
         false
     }
 
+    /// Until then it needs no round, whatever comes. A driver may use that to give one round to several events.
+    fn dozes_until(&self) -> Option<Time> {
+        None
+    }
+
     /// It may lie in the past, which asks for another round at once.
     fn deadline(&self) -> Option<Time>;
 

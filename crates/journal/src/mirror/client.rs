@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tallow_wire::{Conn, Malformed, PublicKey, Time, earliest};
 
-use super::liveness::{LONG_SILENCE, Liveness, SILENCE, STANDBY_SILENCE};
+use super::liveness::{LONG_SILENCE, Liveness, SILENCE};
 use super::space::{Growth, Space};
 use crate::Io;
 use crate::batches::total_bytes;
@@ -19,7 +19,7 @@ use crate::log::{Mark, Tail};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
     Check, Condition, Features, MAX_WINDOW_BYTES, MachineId, PIECE_BYTES, Presence, Reply, Report, Request,
-    Source,
+    STANDBY_SILENCE, Source,
 };
 use crate::store::{Replica, Store, Summary, read_archive};
 
@@ -34,6 +34,8 @@ pub struct Client {
     /// The journal's.
     pub key: PublicKey,
     pub report_due: bool,
+    /// A standby's report waits for its test write, or else for the next tick, so that one answers its whole poll.
+    pub report_waits: bool,
     /// More is durable than it has been told.
     pub has_advanced: bool,
     reported: Summary,
@@ -95,6 +97,7 @@ impl Client {
         Self {
             key,
             report_due,
+            report_waits: false,
             has_advanced,
             reported,
             secret,
@@ -125,6 +128,11 @@ impl Client {
 
     pub fn is_standby(&self) -> bool {
         matches!(self.role, Role::Standby(_))
+    }
+
+    /// A standby asks how far the log has got. The archive grows seldom, and by much.
+    pub fn wants_news(&self, store: &Store) -> bool {
+        !self.is_standby() || store.durable(self.key).archived > self.reported.archived
     }
 
     pub fn is_warm_standby(&self, liveness: &Liveness) -> bool {
@@ -192,7 +200,8 @@ impl Client {
             Request::Heartbeat => self.role = Role::Primary,
             Request::StandBy { is_warm } => {
                 let until = if is_warm { liveness.clock + STANDBY_SILENCE } else { Time(0) };
-                (self.role, self.report_due) = (Role::Standby(until), true);
+                (self.role, self.report_waits) = (Role::Standby(until), self.trial.is_some());
+                self.report_due = !self.report_waits;
             }
             Request::AcceptParcels(secret) => self.secret = Some(secret),
             Request::StandbysWord | Request::WriteOff | Request::Unknown => {}
@@ -417,7 +426,7 @@ impl Client {
                 let (claimed, durable) = (self.promised(store), store.durable(self.key));
                 let (token, presence) = (self.token, self.presence);
                 let replica = store.replica(self.key);
-                self.reported = durable;
+                (self.reported, self.report_waits) = (durable, false);
                 self.condition.is_witness = replica.is_some_and(|it| it.is_witness);
                 self.condition.lacks_room = self.start_bytes.is_some_and(|bytes| {
                     space.check(io, store, self.key, Growth::to_log(store, self.key, bytes)).is_err()

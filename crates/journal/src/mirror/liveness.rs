@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallow_wire::{PublicKey, Time};
 
 use crate::clock::Uptime;
-use crate::protocol::{HEARTBEAT, STANDBY_POLL};
+use crate::protocol::HEARTBEAT;
 
 const TICK: Duration = Duration::from_millis(50);
 
@@ -21,7 +21,6 @@ pub const LONG_SILENCE: Duration = Duration::from_secs(30);
 const AFTER_CLOSE: Duration = Duration::from_millis(100);
 /// For one that this mirror has not heard since its own start.
 const AFTER_START: Duration = Duration::from_secs(3);
-pub const STANDBY_SILENCE: Duration = STANDBY_POLL.saturating_mul(3);
 
 const _: () = assert!(SILENCE.as_millis() >= 5 * HEARTBEAT.as_millis());
 

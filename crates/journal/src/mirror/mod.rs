@@ -24,7 +24,7 @@ pub use gateway::GatewaySettings;
 use liveness::Liveness;
 use space::Space;
 
-/// Standbys follow a log of this many times [`Sizes::log_bytes`]. A shorter one is not worth a copy of every commit.
+/// A log of this many times [`Sizes::log_bytes`] is [long](Presence::is_long).
 const FOLLOWED_LOG: usize = 16;
 /// Anybody can call, so strangers are logged no more often than this.
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -178,7 +178,7 @@ impl Mirror {
         for (name, client) in self.clients.range_mut(key.instances()) {
             let warm_standbys = if client.is_of_earlier_release() { warm_standbys } else { warm_and_current };
             let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
-            if (client.presence, client.condition.is_full) != (presence, is_full) {
+            if (client.presence, client.condition.is_full) != (presence, is_full) || client.report_waits {
                 (client.presence, client.condition.is_full) = (presence, is_full);
                 client.report_due = true;
                 self.owed.insert(*name);
@@ -238,7 +238,7 @@ impl Mirror {
         let completed = store.complete(io.disk)?;
         for key in completed.advanced {
             for (name, client) in self.clients.range_mut(key.instances()) {
-                client.has_advanced = !client.is_standby();
+                client.has_advanced = client.wants_news(store);
                 if client.end_trial(store) || client.has_advanced {
                     self.owed.insert(*name);
                 }

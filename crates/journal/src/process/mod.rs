@@ -330,6 +330,11 @@ impl<M: Machine> Service for Process<M> {
         self.writer.oldest_in_flight() > running.safe_tip(copies)
     }
 
+    fn dozes_until(&self) -> Option<Time> {
+        let Some(Live { stage: Stage::StandingBy(_, standby), .. }) = &self.live else { return None };
+        Some(standby.dozes_until())
+    }
+
     fn deadline(&self) -> Option<Time> {
         let Live { copies, stage } = self.live.as_ref()?;
         let own = match stage {

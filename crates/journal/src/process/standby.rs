@@ -1,4 +1,4 @@
-//! A standby: it keeps the archive, the history and any long log warm from the mirrors, and says when to start.
+//! A standby: it keeps the archive, the history and the log warm from the mirrors, and says when to start.
 //!
 //! It claims nothing and changes nothing at a mirror. What follows is an ordinary start, so a wrong decision here costs time,
 //! and never a record.
@@ -16,7 +16,7 @@ use super::rehearsal::Rehearsal;
 use super::replayer::Reading;
 use super::verdict::{Lack, judge};
 use crate::failure::Failure;
-use crate::protocol::{MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL};
+use crate::protocol::{MAX_WINDOW_BYTES, Report, Request, STANDBY_POLL, STANDBY_SILENCE};
 use crate::seal::Sealer;
 use crate::{History, Io, JournalSettings, Machine, StandbySettings};
 
@@ -26,16 +26,16 @@ const YIELD: Duration = Duration::from_secs(3);
 /// How long one that has just started leaves it to the last primary, which may be starting too.
 const HEAD_START: Duration = Duration::from_secs(1);
 
-/// How often a log that is not followed is checked again, since the primary may have outgrown this standby.
-const RECHECK: Duration = Duration::from_secs(3);
-/// A rehearsal counts for this long, and is given as long.
+/// A rehearsal is given this long.
 const REHEARSAL: Duration = Duration::from_secs(3);
+/// The answers to a poll gather for this long, so that one round takes them all.
+const DOZE: Duration = Duration::from_millis(20);
 
 pub struct Standby {
     /// It only opens groups.
     sealer: Sealer,
     has_checked: bool,
-    check_at: Time,
+    dozes_until: Time,
     /// The operator waits until it has read as far as the reports with this token.
     pub catches_up_to: Option<u64>,
     /// With when it began.
@@ -58,7 +58,7 @@ impl Standby {
         Self {
             sealer,
             has_checked: false,
-            check_at: now,
+            dozes_until: now,
             catches_up_to: None,
             rehearsal: None,
             rehearsed_at: None,
@@ -110,6 +110,9 @@ impl Standby {
             hearing.replayer.show_history(&self.sealer, reading.history, reading.machine)?;
         }
         self.rehearse(io, copies, reading.settings, hearing);
+        if now >= self.poll_at && self.is_warm && !is_free {
+            self.dozes_until = now + DOZE;
+        }
         self.poll(now, copies, reading.history.indexed());
         Ok(false)
     }
@@ -124,17 +127,12 @@ impl Standby {
         reading: &mut Reading<'_, impl Machine>,
     ) -> Result<(), Failure> {
         let mut reports = copies.mirrors.links.iter().filter_map(Link::report);
-        hearing.replayer.follows = reports.clone().any(|report| report.presence.is_long);
+        hearing.replayer.follows = true;
         let has_answers =
             |token| copies.mirrors.may_start(|link| link.report().filter(|it| it.token >= token));
         let is_awaited = self.catches_up_to.is_some_and(has_answers);
-        let is_due = is_awaited || hearing.replayer.follows || io.now.time >= self.check_at;
-        let has_news = reports.any(|report| {
-            (is_due || report.presence.is_vacant)
-                && report.durable.log.is_some_and(|mark| hearing.is_news(mark))
-        });
+        let has_news = reports.any(|report| report.durable.log.is_some_and(|mark| hearing.is_news(mark)));
         if !self.has_checked || has_news || hearing.is_downloading() {
-            self.check_at = io.now.time + RECHECK;
             self.has_checked |= hearing.check(io, copies, reading).map_err(|failure| match failure {
                 Failure::Replay(cause) if self.has_checked => Failure::Outgrown(cause),
                 failure => failure,
@@ -152,7 +150,7 @@ impl Standby {
         hearing: &Hearing,
     ) {
         let now = io.now.time;
-        self.rehearsed_at.take_if(|at| now >= *at + REHEARSAL);
+        self.rehearsed_at.take_if(|at| now >= *at + STANDBY_SILENCE);
         self.rehearsal.take_if(|(_, began)| now >= *began + REHEARSAL);
         let is_due = self.rehearsed_at.is_none() || now >= self.poll_at;
         if self.has_checked && self.rehearsal.is_none() && is_due {
@@ -222,6 +220,10 @@ impl Standby {
             .all(|list| list.mirrors().filter_map(Link::report).filter(agrees).count() >= list.blocking());
         self.yields_until.is_none()
             && (was_last_primary(copies, settings) || is_vacant && (is_new || self.defers_until.is_none()))
+    }
+
+    pub fn dozes_until(&self) -> Time {
+        self.dozes_until
     }
 
     pub fn deadline(&self) -> Option<Time> {

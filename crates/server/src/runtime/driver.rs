@@ -110,6 +110,7 @@ impl<'a> Driver<'a> {
 
     /// Waits until a round is due, at `latest` if that is set, and steps through what has arrived for it.
     pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<Round> {
+        service.dozes_until().inspect(|until| std::thread::sleep(until.since(self.now().time)));
         let now = self.now().time;
         let rest_until =
             *self.rest_until.get_or_insert_with(|| now + self.pace.rest(now, latest, cpus::read));
