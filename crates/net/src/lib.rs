@@ -41,6 +41,8 @@ pub type Receiver<'a> = dyn FnMut(&mut dyn Network, NetEvent<'_>) + 'a;
 /// What ended a wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Woken {
+    /// The time ran out.
+    Nothing,
     /// Nothing but what [`Transport::wait_expedited`] waits for.
     Expedited,
     Other,

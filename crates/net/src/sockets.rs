@@ -519,9 +519,9 @@ impl Transport for Sockets {
             _ => {}
         }
         let now = self.now();
-        let is_all_expedited = !events.is_empty()
-            && deadline.is_none_or(|deadline| now < deadline)
+        let is_all_expedited = deadline.is_none_or(|deadline| now < deadline)
             && events.iter().all(|event| self.is_expedited(event));
+        let woken = if events.is_empty() { Woken::Nothing } else { Woken::Expedited };
         events.iter().for_each(|event| self.on_event(now, event));
         self.events = Some(events);
         self.deal_turns(now);
@@ -533,7 +533,7 @@ impl Transport for Sockets {
         self.dial(now);
         self.dial_watches(now);
         self.take_shortcuts(now);
-        Ok(if is_all_expedited && self.writable.is_empty() { Woken::Expedited } else { Woken::Other })
+        Ok(if is_all_expedited && self.writable.is_empty() { woken } else { Woken::Other })
     }
 
     fn wait_expedited(&mut self, timeout: Duration) -> io::Result<bool> {

@@ -24,6 +24,8 @@ pub struct Distant {
     /// By when each may leave, and then in the order sent.
     leaving: BTreeMap<(Instant, u64), Departure>,
     sent: u64,
+    /// When this round first sent a frame. A round writes once to a connection, so its frames travel together.
+    written_at: Option<Instant>,
     arrived: VecDeque<Arrival>,
     /// Closed by the process, which has yet to see them go down.
     closed: Vec<Conn>,
@@ -41,7 +43,19 @@ enum Arrival {
 impl Distant {
     pub fn new(sockets: Sockets, delays: BTreeMap<PublicKey, Duration>, cues: Arc<Cues>) -> Self {
         let (open, leaving, arrived, closed) = Default::default();
-        Self { sockets, delays, cues, mute: false, deaf: false, open, leaving, sent: 0, arrived, closed }
+        Self {
+            sockets,
+            delays,
+            cues,
+            mute: false,
+            deaf: false,
+            open,
+            leaving,
+            sent: 0,
+            written_at: None,
+            arrived,
+            closed,
+        }
     }
 
     fn pass_on(&mut self, conn: Conn, delay: Duration, frame: Option<&[u8]>) {
@@ -49,7 +63,24 @@ impl Distant {
             return write(&mut self.sockets, conn, frame);
         }
         self.sent += 1;
-        self.leaving.insert((Instant::now() + delay, self.sent), (conn, frame.map(Vec::from)));
+        let written_at = *self.written_at.get_or_insert_with(Instant::now);
+        self.leaving.insert((written_at + delay, self.sent), (conn, frame.map(Vec::from)));
+    }
+
+    fn next_stop(&self, until: Option<Instant>) -> Option<Duration> {
+        let leaves = self.leaving.first_key_value().filter(|_| !self.mute).map(|((at, _), _)| *at);
+        Some(leaves.into_iter().chain(until).min()?.saturating_duration_since(Instant::now()))
+    }
+
+    fn let_leave(&mut self) {
+        let (now, waiting) = (Instant::now(), self.leaving.len());
+        while let Some(due) = self.leaving.first_entry().filter(|first| !self.mute && first.key().0 <= now) {
+            let (conn, frame) = due.remove();
+            write(&mut self.sockets, conn, frame.as_deref());
+        }
+        if self.leaving.len() < waiting {
+            self.sockets.flush();
+        }
     }
 
     /// The next event that the process should see.
@@ -133,22 +164,20 @@ impl Network for Distant {
 }
 
 impl Transport for Distant {
+    /// A frame that leaves causes no round, as none would on a real line.
     fn wait(&mut self, timeout: Option<Duration>) -> io::Result<Woken> {
-        let leaves = self.leaving.first_key_value().filter(|_| !self.mute);
-        let leaves = leaves.map(|((at, _), _)| at.saturating_duration_since(Instant::now()));
         let goes_down = (!self.closed.is_empty()).then_some(Duration::ZERO);
-        let mut woken = self
-            .sockets
-            .wait([timeout, leaves, goes_down, self.cues.until_change()].into_iter().flatten().min())?;
-
-        let (condition, now) = (self.cues.condition(), Instant::now());
-        (self.mute, self.deaf) = (condition.mute, condition.deaf);
-        while let Some(due) = self.leaving.first_entry().filter(|first| !self.mute && first.key().0 <= now) {
-            let (conn, frame) = due.remove();
-            write(&mut self.sockets, conn, frame.as_deref());
-            woken = Woken::Other;
+        let longest = [timeout, goes_down, self.cues.until_change()].into_iter().flatten().min();
+        let until = longest.map(|longest| Instant::now() + longest);
+        loop {
+            let woken = self.sockets.wait(self.next_stop(until))?;
+            let condition = self.cues.condition();
+            (self.mute, self.deaf) = (condition.mute, condition.deaf);
+            self.let_leave();
+            if woken != Woken::Nothing || until.is_some_and(|until| Instant::now() >= until) {
+                return Ok(woken);
+            }
         }
-        Ok(woken)
     }
 
     fn wait_expedited(&mut self, timeout: Duration) -> io::Result<bool> {
@@ -177,6 +206,7 @@ impl Transport for Distant {
     }
 
     fn flush(&mut self) {
+        self.written_at = None;
         self.sockets.flush();
     }
 }
