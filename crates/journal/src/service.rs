@@ -3,6 +3,7 @@
 use tallow_wire::{NetEvent, Network, Now, Time};
 
 use crate::Disk;
+use crate::pacing::Heard;
 
 /// The world, as a driver lends it for one call.
 pub struct Io<'a> {
@@ -29,6 +30,11 @@ pub trait Service {
     /// Whether a commit is in flight, and too few copies have answered for a round to end it.
     fn awaits_copies(&self) -> bool {
         false
+    }
+
+    /// The connections whose commits have come by way of a gateway, since the last call.
+    fn take_carried(&mut self) -> Heard {
+        Heard::default()
     }
 
     /// Until then it needs no round, whatever comes. A driver may use that to give one round to several events.

@@ -14,6 +14,7 @@ use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 
 use crate::epoch::Epoch;
 use crate::failure::Failure;
+use crate::pacing::Heard;
 use crate::parcel::Parcel;
 use crate::protocol::{MachineId, Presence};
 use crate::store::{Replica, Store};
@@ -41,6 +42,7 @@ pub struct Mirror {
     /// The clients with something to be told or to wait for, so that a round costs nothing for the idle ones.
     owed: BTreeSet<PublicKey>,
     gateway: Gateway,
+    carried: Heard,
     /// Until the start.
     first_gateway: GatewaySettings,
     warn_at: Time,
@@ -80,6 +82,7 @@ impl Mirror {
             keys,
             owed,
             gateway,
+            carried: Heard::default(),
             first_gateway,
             warn_at: Time(0),
             machine: None,
@@ -211,6 +214,7 @@ impl Mirror {
                     (via, parcel),
                 ) =>
             {
+                self.carried = self.carried.and(conn);
                 Ok(())
             }
             Input::Parcel(..) => return,
@@ -301,6 +305,10 @@ impl Service for Mirror {
         if self.halted.is_none() {
             self.halted = self.round(io).err().map(|failure| failure.to_string());
         }
+    }
+
+    fn take_carried(&mut self) -> Heard {
+        std::mem::take(&mut self.carried)
     }
 
     fn deadline(&self) -> Option<Time> {

@@ -9,23 +9,33 @@ const WINDOW: Duration = Duration::from_millis(250);
 const FEW: u32 = 16;
 const MANY: u32 = 40;
 
+/// A sketch of a set of connections.
+#[derive(Clone, Copy, Default)]
+pub struct Heard(u64);
+
+impl Heard {
+    pub fn and(self, conn: Conn) -> Self {
+        // Fibonacci hashing, since numbers may be any multiple apart.
+        Self(self.0 | 1 << (conn.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58))
+    }
+}
+
 #[derive(Default)]
 pub struct Callers {
-    heard: u64,
+    heard: Heard,
     since: Time,
     in_last_window: u32,
 }
 
 impl Callers {
-    pub fn hear(&mut self, conn: Conn) {
-        // Fibonacci hashing, since numbers may be any multiple apart.
-        self.heard |= 1 << (conn.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58);
+    pub fn hear(&mut self, more: Heard) {
+        self.heard.0 |= more.0;
     }
 
     /// From 0 with few to 1 with many.
     pub fn share(&mut self, now: Time) -> f64 {
         if now >= self.since + WINDOW {
-            let heard = std::mem::take(&mut self.heard).count_ones();
+            let heard = std::mem::take(&mut self.heard).0.count_ones();
             self.in_last_window = if now < self.since + 2 * WINDOW { heard } else { 0 };
             self.since = now;
         }

@@ -13,6 +13,7 @@ mod rate;
 use std::time::Duration;
 
 use callers::Callers;
+pub use callers::Heard;
 use crowding::Crowding;
 pub use crowding::Ticks;
 pub use intake::Intake;
@@ -107,7 +108,11 @@ impl Pace {
     }
 
     pub fn hear(&mut self, conn: Conn) {
-        self.callers.hear(conn);
+        self.hear_all(Heard::default().and(conn));
+    }
+
+    pub fn hear_all(&mut self, heard: Heard) {
+        self.callers.hear(heard);
     }
 
     pub fn begin_round(&mut self, now: Time) {

@@ -164,6 +164,7 @@ impl<'a> Driver<'a> {
                 service.commit_early(&mut self.io());
             }
             if !self.net.read_more() {
+                self.pace.hear_all(service.take_carried());
                 self.pace.count_inputs(if is_full_round { events } else { 0 });
                 return events > 0;
             }

@@ -220,6 +220,8 @@ impl Mesh {
             }
         }
         cost += costs.kib * bytes as u32 / 1024;
+        let carried = self.hosts[id].running.service().take_carried();
+        self.rounds_of(id).pace.hear_all(carried);
         self.rounds_of(id).pace.count_inputs(events);
         if self.rounds_of(id).pace.commits_early(now.time) {
             let Host { running, disk, .. } = &mut self.hosts[id];
