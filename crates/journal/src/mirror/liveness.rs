@@ -12,6 +12,8 @@ use crate::clock::Uptime;
 use crate::protocol::HEARTBEAT;
 
 const TICK: Duration = Duration::from_millis(50);
+/// A tick looks at each journal whose primary is falling silent, and at this many of the others in turn.
+const JOURNALS_PER_TICK: usize = 100;
 
 /// For a primary that sends heartbeats. Four may be lost or late.
 pub const SILENCE: Duration = Duration::from_secs(1);
@@ -73,7 +75,12 @@ impl Liveness {
             return Vec::new();
         }
         (self.clock, self.tick_at) = (self.clock + TICK, now + TICK);
-        self.vacant_at.keys().copied().collect()
+        let laps = self.vacant_at.len().div_ceil(JOURNALS_PER_TICK);
+        let turn = (self.clock.0 / TICK.as_micros() as u64) as usize % laps;
+        let is_due = |(place, (_, vacant_at)): &(usize, (_, &Time))| {
+            place % laps == turn || (self.clock - TICK..=self.clock + SILENCE / 2).contains(vacant_at)
+        };
+        self.vacant_at.iter().enumerate().filter(is_due).map(|(_, (journal, _))| *journal).collect()
     }
 
     pub fn deadline(&self) -> Option<Time> {

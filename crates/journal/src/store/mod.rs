@@ -27,10 +27,14 @@ const TURN_OVER_LOGS: usize = 3;
 pub const DISK_BYTES_PER_LOG_BYTE: u64 = 2 * (TURN_OVER_LOGS as u64 + 1);
 /// Logs are carried over a few at a time, so that no commit waits for all of them.
 const CARRIED_BYTES_PER_WRITE: usize = 256 << 10;
+/// With more logs than this, they are added up only at every few writes.
+const COUNTED_LOGS_PER_WRITE: usize = 32;
 
 pub struct Store {
     sizes: Sizes,
     ring: Ring,
+    /// How long a turn of the ring is to be, by the last count of the logs.
+    turn_bytes: usize,
     replicas: BTreeMap<PublicKey, Replica>,
     changed: BTreeSet<PublicKey>,
     /// What the block in flight makes durable.
@@ -91,6 +95,7 @@ impl Store {
         Ok(Self {
             sizes,
             ring,
+            turn_bytes: usize::MAX,
             replicas,
             changed,
             writing,
@@ -204,7 +209,10 @@ impl Store {
     /// Once the turn is long enough, moves to the other file, or names some replicas that must first be written
     /// again because they still rest on it. A busy one never is, since its checkpoints move it on.
     fn recycle(&mut self) -> BTreeSet<PublicKey> {
-        if self.ring.used_bytes() < (TURN_OVER_LOGS * self.log_bytes()).max(2 * self.sizes.log_bytes) {
+        if self.blocks_begun.is_multiple_of(self.replicas.len().div_ceil(COUNTED_LOGS_PER_WRITE) as u64) {
+            self.turn_bytes = TURN_OVER_LOGS * self.log_bytes();
+        }
+        if self.ring.used_bytes() < self.turn_bytes.max(2 * self.sizes.log_bytes) {
             return BTreeSet::new();
         }
         if !self.ring.needs_other_file() {
