@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use super::{Instance, Lane, Plan, Process, ranked};
 
-/// About this many journals share a mirror.
-const JOURNALS_PER_MIRROR: usize = 200;
+/// A mirror's syncs and a gateway's writes to it cost the same however little they carry. So at least the first number
+/// of journals share one, and up to the second while it keeps a copy of no more packets a second than below.
+const JOURNALS_PER_MIRROR: [usize; 2] = [200, 1_000];
+const PACKETS_PER_MIRROR: f64 = 100_000.0;
 /// A process costs about the square root of the packets a second on its lanes, since a busier one puts more in each
 /// round. Sending adds one unit for this many packets a second, for the API and for the load's own threads.
 const SENT_PER_UNIT: f64 = 120.0;
@@ -44,7 +46,9 @@ impl Placement {
         let hubs_and_nodes =
             (0..plan.hubs.len()).map(Process::Hub).chain((0..plan.nodes.len()).map(Process::Node));
         let with_standby = hubs_and_nodes.filter(|owner| plan.has_standby(*owner)).count();
-        let for_room = (owners * copies + with_standby).div_ceil(JOURNALS_PER_MIRROR).div_ceil(machines);
+        let [most, fewest] = JOURNALS_PER_MIRROR.map(|each| (owners * copies + with_standby).div_ceil(each));
+        let for_traffic = (plan.scenario.traffic.packets_per_s * copies as f64 / PACKETS_PER_MIRROR).ceil();
+        let for_room = (for_traffic as usize).clamp(fewest, most).div_ceil(machines);
         let per_region = machines / regions;
         let for_distance =
             if per_region > 1 { copies.div_ceil(per_region - 1) } else { copies + with_standby.min(1) };
