@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::coop::unconstrained;
 
 use self::queue::FairQueue;
@@ -41,6 +41,7 @@ impl<Q, R> Queue<Q, R> {
 struct Shared<Q, R> {
     queue: Mutex<Queue<Q, R>>,
     waker: Waker,
+    opened: Notify,
     /// Each copy stands for a reply that has yet to be passed on.
     lingering: Arc<()>,
 }
@@ -162,6 +163,15 @@ impl<Q: FromParty, R> Handle<Q, R> {
     /// Ends the start, and with it the refusals.
     pub(crate) fn open(&self) {
         self.0.queue().closed.take_if(|why| *why == Unavailable::Starting);
+        self.0.opened.notify_waiters();
+    }
+
+    /// Returns once it is no longer [`Unavailable::Starting`].
+    pub(crate) async fn started(&self) {
+        let opened = self.0.opened.notified();
+        if self.ready() == Err(Unavailable::Starting) {
+            opened.await;
+        }
     }
 
     /// Whether the node is taking requests.
@@ -190,7 +200,12 @@ pub struct Inbox<Q, R>(Arc<Shared<Q, R>>);
 impl<Q, R> Inbox<Q, R> {
     pub fn new(waker: Waker) -> Self {
         let queue = Queue::closed(Unavailable::Starting);
-        Self(Arc::new(Shared { queue: Mutex::new(queue), waker, lingering: Arc::default() }))
+        Self(Arc::new(Shared {
+            queue: Mutex::new(queue),
+            waker,
+            opened: Notify::new(),
+            lingering: Arc::default(),
+        }))
     }
 
     pub fn handle(&self) -> Handle<Q, R> {

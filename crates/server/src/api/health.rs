@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::Remit;
@@ -21,6 +21,7 @@ const STALL: Duration = Duration::from_secs(2);
 pub(super) const LONG_STALL: Duration = Duration::from_secs(30);
 /// They add up to the 5 s that a command gives a starting node.
 const HUB_PAUSES_MS: [u64; 8] = [20, 80, 150, 250, 500, 1_000, 1_000, 2_000];
+const LONGEST_WAIT_FOR_START: Duration = Duration::from_secs(10);
 const MAY_BE_REPLACED: &str = "this instance cannot commit, so another may have taken over";
 
 /// What `/v1/status` answers.
@@ -88,6 +89,15 @@ impl Api {
                 ApiError::new(Cause::Unavailable, MAY_BE_REPLACED)
             }
             refusal => refusal.into(),
+        }
+    }
+
+    /// A client that waits for a takeover then need not keep asking the standby. See RFC 7240.
+    pub(super) async fn await_start(&self, headers: &HeaderMap) {
+        let asked =
+            headers.get("prefer").and_then(|it| it.to_str().ok()?.strip_prefix("wait=")?.parse().ok());
+        if let Some(seconds) = asked {
+            timeout(Duration::from_secs(seconds).min(LONGEST_WAIT_FOR_START), self.node.started()).await.ok();
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, LostPayouts};
@@ -161,8 +161,11 @@ async fn health() -> StatusCode {
 }
 
 /// Whether the node has caught up with its mirrors, and can commit
+///
+/// With `Prefer: wait=N`, an instance that does not serve yet waits up to N seconds for that, and at most 10.
 #[utoipa::path(get, path = "/ready", security(()), responses((status = NO_CONTENT)))]
-async fn ready(State(api): Shared) -> Done {
+async fn ready(State(api): Shared, headers: HeaderMap) -> Done {
+    api.await_start(&headers).await;
     api.check_ready().await?;
     api.check_current().await?;
     Ok(StatusCode::NO_CONTENT)

@@ -59,7 +59,7 @@ impl Instances {
     /// Gives `turn` back once its instance serves.
     pub async fn ready(&self, http: &reqwest::Client, turn: usize) -> usize {
         // A lost machine never answers, and its address may be given to another.
-        let ask = || http.get(self.url(turn, "/ready")).timeout(30 * POLL).send();
+        let ask = || http.get(self.url(turn, "/ready")).header("prefer", "wait=2").timeout(30 * POLL).send();
         while !ask().await.is_ok_and(|answer| answer.status().is_success()) {
             sleep(POLL).await;
         }
