@@ -90,6 +90,11 @@ impl<'a> Parcel<'a> {
         take(&mut self.content).ok().filter(|_| self.content.len() <= 2 * MAX_PARCEL_BYTES)
     }
 
+    /// Likewise.
+    pub fn is_heartbeat(self) -> bool {
+        matches!(tallow_wire::decode::<(Head, u8, Time)>(self.content), Ok((_, 0, _)))
+    }
+
     /// None unless it was made with this secret. Only a heartbeat has a time.
     pub fn open(mut self, secret: &Secret) -> Option<(Head, Vec<Bytes>, Option<Time>)> {
         verify_slices_are_equal(&hmac(secret, self.content), &self.tag).ok()?;

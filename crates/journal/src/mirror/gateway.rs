@@ -13,6 +13,8 @@ use crate::parcel::{Head, Parcel};
 
 /// One mirror's answer waits this long for the others'.
 const HOLD: Duration = Duration::from_millis(10);
+/// A heartbeat waits this long for a write to its mirror that it can share.
+const HEARTBEATS_GATHER: Duration = Duration::from_millis(20);
 /// Parcels are dropped for a connection that is further behind.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
 /// Three mirrors, and one that replaces another.
@@ -36,6 +38,8 @@ pub struct Gateway {
     names: BTreeMap<Conn, PublicKey>,
     /// In order of time. An entry is spent if its user's answers have left since.
     holds: VecDeque<(Time, PublicKey)>,
+    /// For each mirror's connection, with when they leave.
+    heartbeats: BTreeMap<Conn, (Time, Vec<Vec<u8>>)>,
 }
 
 struct User {
@@ -117,7 +121,7 @@ impl Gateway {
         match (self.partners.contains_key(&from), parcel.head()?) {
             (true, Head::Append { .. }) => return Some(parcel),
             (true, Head::Ack { tip }) => self.carry_back(now, net, from, parcel, tip),
-            (false, Head::Append { tip }) => self.carry_out(net, from, parcel, tip),
+            (false, Head::Append { tip }) => self.carry_out(now, net, from, parcel, tip),
             (false, Head::Ack { .. }) => None,
         };
         None
@@ -125,6 +129,7 @@ impl Gateway {
 
     fn carry_out(
         &mut self,
+        now: Time,
         net: &mut dyn Network,
         name: PublicKey,
         mut parcel: Parcel<'_>,
@@ -132,6 +137,15 @@ impl Gateway {
     ) -> Option<()> {
         let mirror = std::mem::replace(&mut parcel.party, name);
         let conn = (*self.partners.get(&mirror)?).filter(|conn| net.unsent(*conn) <= MAX_UNSENT_BYTES)?;
+        if parcel.is_heartbeat() {
+            self.heartbeats
+                .entry(conn)
+                .or_insert((now + HEARTBEATS_GATHER, Vec::new()))
+                .1
+                .push(parcel.to_bytes());
+            return Some(());
+        }
+        self.heartbeats.entry(conn).and_modify(|(leave_at, _)| *leave_at = now);
         let legs = &mut self.users.get_mut(&name)?.legs;
         match legs.iter().position(|leg| leg.mirror == mirror) {
             Some(index) => legs[index].carried = tip,
@@ -165,6 +179,9 @@ impl Gateway {
     }
 
     pub fn end_round(&mut self, now: Time, net: &mut dyn Network) {
+        for (conn, (_, frames)) in self.heartbeats.extract_if(.., |_, (leave_at, _)| now >= *leave_at) {
+            frames.iter().for_each(|frame| net.send(conn, frame));
+        }
         while let Some(&(at, name)) = self.holds.front() {
             match self.users.get_mut(&name).filter(|user| user.release_at == Some(at)) {
                 Some(_) if now < at => break,
@@ -180,6 +197,6 @@ impl Gateway {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.holds.front().map(|(at, _)| *at)
+        self.heartbeats.values().map(|(at, _)| *at).chain(self.holds.front().map(|(at, _)| *at)).min()
     }
 }
