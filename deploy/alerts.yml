@@ -51,6 +51,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Wrong prices have cost over 80% of the loss budget"
+      - alert: TallowMoveDue
+        expr: tallow_rebalance_due > 0 or tallow_hedge_due > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The treasury asks you to {{ $labels.action }} {{ $value | printf \"%.2f\" }} {{ $labels.method }}{{ $labels.asset }}"
       - alert: TallowPositionNearLimit
         expr: abs(tallow_maker_position) / tallow_maker_position_limit > 0.9
         for: 5m

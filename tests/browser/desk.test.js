@@ -1,7 +1,8 @@
-// A maker's desk in the console.
+// A maker's desk and the treasury in the console.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { KES } from "../interop/support/mesh.js";
 import {
   assertFits,
   assertStaysText,
@@ -49,4 +50,28 @@ test("a dealer sees a trade and its profit, and records a hedge", async (t) => {
   await screenshot(page, "desk");
   await page.setViewportSize(PHONE.viewport);
   await assertFits(page, "the desk");
+});
+
+test("a treasurer sets a band, is told what to deposit, and sees what was turned away", async (t) => {
+  const page = await pageOf(t, maker, "Funding");
+  await shown(page, "#treasury tr", new RegExp(`^${KES}.*none−.*(min|h|days)nothing`));
+  const { funds } = (await maker.call("GET", "/v1/treasury")).methods.find((it) => it.method === KES);
+  await press(page, `Band of ${KES}`);
+  const [min, max] = [1000, 3000].map((more) => (Number(funds) + more).toFixed(2));
+  await answer(page, { min, max: "1" }, "Save");
+  await shown(page, "dialog", "max must be more than min");
+  await answer(page, { max }, "Save");
+  await shown(page, "#treasury .badge", "deposit 2,000.00");
+  await shown(page, "#problems", `deposit 2000.00 ${KES}`);
+  await screenshot(page, "treasury");
+  await press(page, `Band of ${KES}`);
+  await answer(page, { min: "", max: "" }, "Save");
+  await page.locator("#treasury .badge").waitFor({ state: "detached" });
+
+  await assert.rejects(amina.call("GET", `/quote?to=${bruno.address}&amount=200000&mode=auto`), /room/);
+  const senders = await pageOf(t, west, "Funding");
+  await shown(senders, "#treasury tr", /a maker with room to change 200000\.00 USD.*200,000\.00 USD1/);
+  await senders.setViewportSize(PHONE.viewport);
+  await screenshot(senders, "turned-away");
+  await assertFits(senders, "the treasury");
 });

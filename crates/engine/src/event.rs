@@ -1,10 +1,11 @@
 //! What a node tells its operator without being asked. Payments are not here: the history lists them in order.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Method, Name, Signed, Total};
 use tallow_wire::PublicKey;
 use utoipa::ToSchema;
 
+use crate::band::MoveAction;
 use crate::prices::Halt;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,6 +54,24 @@ pub enum Event {
     },
     /// This node has used up its loss budget, so it converts nothing.
     LossLimit,
+    /// The funds in a method have left their band, or soon will. After a restart it comes again, with the same `key`.
+    RebalanceDue {
+        key: String,
+        action: MoveAction,
+        amount: Total,
+        method: Method,
+        funds: Total,
+        runway_s: Option<u64>,
+    },
+    /// This maker is near a position limit. It too comes again after a restart.
+    HedgeDue {
+        key: String,
+        action: MoveAction,
+        amount: Total,
+        asset: Name,
+        position: Signed,
+        runway_s: Option<u64>,
+    },
     /// Firm quotes and returns have lost half of their budget. They stop before all of it is gone.
     BudgetLow {
         method: Method,

@@ -6,6 +6,8 @@ use tallow_wire::{NodeId, WallTime};
 use utoipa::ToSchema;
 use utoipa::openapi::{RefOr, Schema};
 
+use crate::demand::Lack;
+
 pub(crate) const PAST_COVER: &str =
     "the price or the relays' fees have moved past what the firm quote covers";
 pub(crate) const TAKES_NO_PAYEE: &str = "the receiver's release takes no details of a payee";
@@ -61,6 +63,21 @@ impl Failure {
         Self { code: tallow_ilp::Code::F00_BAD_REQUEST.to_string(), message: CANCELLED.into() }
     }
 
+    fn is_receiver_full(&self) -> bool {
+        self.message.contains("ceiling") || self.message.contains("review")
+    }
+
+    /// What the network would need more of, if that is the cause.
+    pub(crate) fn lack(&self) -> Option<Lack> {
+        match self.code.as_str() {
+            "F02" if !self.message.contains("account") => Some(Lack::Lane),
+            "T04" if self.is_receiver_full() => None,
+            "T04" | "F08" if self.message.contains("maker") => Some(Lack::MakerRoom),
+            "T04" | "T05" | "F08" => Some(Lack::RouteRoom),
+            _ => None,
+        }
+    }
+
     /// A failed payment keeps its key, so paying again always takes a new one.
     pub fn advice(&self) -> &'static str {
         let says = |words| self.message.contains(words);
@@ -79,7 +96,7 @@ impl Failure {
             "F06" | "F07" => "Ask the receiver for its present address.",
             "F08" => "Pay under a new key in the mode auto, or atomic for all or nothing, or pay less.",
             "R01" => "Pay a larger amount, under a new key.",
-            "T04" if says("ceiling") || says("review") => {
+            "T04" if self.is_receiver_full() => {
                 "Ask the receiver to make room in its account, and then pay under a new key."
             }
             "T04" if says("maker") => {

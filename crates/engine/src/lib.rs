@@ -8,9 +8,11 @@ mod address;
 mod advice;
 mod allowance;
 mod announcer;
+mod band;
 mod bookmarks;
 pub mod books;
 pub mod business;
+pub mod demand;
 mod event;
 mod failure;
 pub mod frame;
@@ -36,10 +38,12 @@ pub mod statement;
 mod store;
 mod switch;
 mod timers;
+pub mod treasury;
 mod upstream;
 mod view;
 
 pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
+pub use band::{Band, Move, MoveAction};
 pub use event::Event;
 pub use failure::{Failure, LoggedAttempt, RouteHop};
 pub use history::{

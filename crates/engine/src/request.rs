@@ -27,6 +27,7 @@ pub use crate::refusal::{LONGEST_KEY, LONGEST_MEMO, Refusal};
 pub(crate) use crate::refusal::{check_key, check_new_key};
 use crate::routes::NodePage;
 use crate::settings::{Account, Change, Difference, Gateway, OpenAccounts, Proposal, Settings, Webhook};
+use crate::treasury::TreasuryView;
 use crate::view::{AccountView, CreditView, PayoutView, PeerView, Status};
 
 /// Each packet costs the node work, and costs the customer nothing.
@@ -253,6 +254,7 @@ pub enum Reply {
     /// Its number, or zero.
     LastTrade(u64),
     Hedge(Box<Hedge>),
+    Treasury(Box<TreasuryView>),
     Balance(Signed),
     Fingerprint(Option<business::Id>),
     Invoice(Box<Invoice>),

@@ -62,6 +62,9 @@ pub struct Status {
     /// Whatever else makes this maker refuse swaps, in sentences.
     #[serde(default)]
     pub maker_stops: Vec<String>,
+    /// What the treasury asks the operator to move, in sentences.
+    #[serde(default)]
+    pub moves_due: Vec<String>,
     /// The limits that have held traffic back in the last seconds.
     #[serde(default)]
     pub binding_limits: Vec<crate::books::BindingLimit>,

@@ -58,6 +58,7 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("funding.js"),
         asset!("prices.js"),
         asset!("desk.js"),
+        asset!("treasury.js"),
         asset!("pay.js"),
         asset!("order.js"),
         asset!("outbox.js"),

@@ -109,6 +109,16 @@ declare namespace Api {
     counters: { owed: Amount; earned: Amount; hold_in: { captured: Amount } };
   }
 
+  type Outlook = { per_day: Amount; runway_s: number | null; due: { action: string; amount: Amount } | null };
+  type Funds = Outlook & {
+    method: string;
+    funds: Amount;
+    band: { min: Amount; max?: Amount; notice_s: number } | null;
+  };
+  type PositionOutlook = Outlook & { asset: string; position: Amount; limit: Amount };
+  type TurnedAway = { amount: Amount; method: string; count: number; last_at: number; remedy: string };
+  type Treasury = { methods: Funds[]; positions: PositionOutlook[]; turned_away: TurnedAway[] };
+
   type Prices = { snapshots: Snapshot[]; risk: Risk | null };
   type Snapshot = {
     maker: string;

@@ -5,6 +5,7 @@ import { ask } from "./dialog.js";
 import { badge, bar, button, byId, card, el, onPress, show, table, tile } from "./dom.js";
 import { assetOf, fromUnits, hubOf, money, percent, toUnits, total } from "./format.js";
 import { peerLabel, readPeers } from "./names.js";
+import { showTreasury } from "./treasury.js";
 
 const COLOURS = ["accent", "blue", "good", "violet", "teal", "pink"];
 const MAX_ROWS = 50;
@@ -102,7 +103,7 @@ function methodCard(
 
 /** @param {Api.Status} status */
 export async function showFunding(status) {
-  const peers = await readPeers();
+  const [peers] = await Promise.all([readPeers(), showTreasury()]);
   accounts = status.hub_accounts;
   const cards = accounts.map((account) => methodCard(account, peers, status));
   show(

@@ -19,6 +19,8 @@ const NOTICES = {
   hold_low: ["Hold low", "warn"],
   account_short: ["Account short", "warn"],
   unbacked: ["Unbacked balances", "bad"],
+  rebalance_due: ["Rebalance due", "warn"],
+  hedge_due: ["Hedge due", "warn"],
   stale_price: ["Stale price", "warn"],
   asset_halted: ["Asset halted", "warn"],
   loss_limit: ["Loss limit", "bad"],

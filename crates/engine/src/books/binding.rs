@@ -12,6 +12,7 @@ use tallow_wire::Time;
 use utoipa::ToSchema;
 
 use super::{Lane, Load};
+use crate::demand::Refusals;
 
 /// Refusals that end sooner are a burst.
 const LASTING: Duration = Duration::from_secs(2);
@@ -53,6 +54,8 @@ pub(super) struct Spell {
     counted: Total,
     carried: f64,
     refused: f64,
+    /// Those that the treasury has yet to count.
+    uncounted: Refusals,
 }
 
 impl Lane {
@@ -82,12 +85,23 @@ impl Lane {
                 counted,
                 carried: 0.0,
                 refused: 0.0,
+                uncounted: Refusals::default(),
             }),
         };
         let kept = (-now.since(spell.last).div_duration_f64(MEMORY)).exp2();
         spell.carried = spell.carried * kept + counted.saturating_sub(spell.counted).to_f64();
         spell.refused = spell.refused * kept + value.to_f64();
         (spell.last, spell.counted) = (now, counted);
+        spell.uncounted.add(Refusals::of(value));
+    }
+
+    pub(crate) fn has_new_refusals(&self) -> bool {
+        self.spells.iter().any(|spell| spell.uncounted.count > 0)
+    }
+
+    pub(crate) fn take_refusals(&mut self) -> Vec<(LimitName, Refusals)> {
+        let new = self.spells.iter_mut().filter(|spell| spell.uncounted.count > 0);
+        new.map(|spell| (spell.limit, std::mem::take(&mut spell.uncounted))).collect()
     }
 
     /// `credit` is the limit that stops the lane's top-ups, and its value, unless it is the hub or a want of money that does.

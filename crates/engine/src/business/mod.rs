@@ -100,6 +100,8 @@ pub enum Request {
     ListTrades,
     /// Once for each key. Answers [`crate::Reply::Hedge`].
     Hedge(NewHedge),
+    /// Answers [`crate::Reply::Treasury`].
+    Treasury,
     /// Moves some of the operator's equity to the hub account `to`, or out of the hub, once for each key. Answers
     /// [`crate::Reply::Payout`].
     WithdrawCapital {
@@ -322,6 +324,7 @@ impl Request {
                 | Self::Income { .. }
                 | Self::Profit { .. }
                 | Self::ListTrades
+                | Self::Treasury
                 | Self::BookedBalance { .. }
                 | Self::Incoming(Incoming::Read { .. })
                 | Self::Quote { .. }

@@ -64,12 +64,20 @@ impl BalanceSheet {
 #[derive(Debug, Default)]
 pub(crate) struct Auditor {
     next: Time,
+    is_behind: bool,
     unbacked: BTreeSet<Method>,
 }
 
 impl Auditor {
-    pub fn is_due(&self, now: Time) -> bool {
-        now >= self.next
+    /// Asked once in each round.
+    pub fn is_due(&mut self, now: Time) -> bool {
+        self.is_behind = now < self.next;
+        !self.is_behind
+    }
+
+    /// For a node that must look at its last round even if no other comes.
+    pub fn deadline(&self) -> Option<Time> {
+        self.is_behind.then_some(self.next)
     }
 
     pub fn hurry(&mut self) {

@@ -10,6 +10,7 @@ use super::Node;
 use super::screening::check_amount;
 use crate::accounts::{Cause, Free};
 use crate::address::Address;
+use crate::band::Watched;
 use crate::business::{Action, BalanceSheet, IncomeStatement, Invoice, InvoiceState, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Refusal, Reply, Ticket, check_key};
@@ -34,6 +35,7 @@ impl Node {
                 Ok(Reply::LastTrade(self.prices.last_trade()))
             }
             Request::Hedge(new) => self.hedge(cx, new),
+            Request::Treasury => Ok(Reply::Treasury(self.treasury_view(cx).into())),
             Request::Books => Ok(Reply::Books(self.balance_sheets())),
             Request::WithdrawCapital { key, method, amount, to, memo } => {
                 check_key(&key)?;
@@ -226,6 +228,7 @@ impl Node {
             self.recount_own_money();
             let sheets = self.balance_sheets();
             self.auditor.audit(cx.now.time, &sheets, &mut self.events);
+            self.watch_treasury(cx, &sheets);
         }
     }
 
@@ -235,7 +238,7 @@ impl Node {
         methods.into_iter().map(|method| self.balance_sheet(method)).collect()
     }
 
-    fn balance_sheet(&self, method: Method) -> BalanceSheet {
+    pub(super) fn balance_sheet(&self, method: Method) -> BalanceSheet {
         self.funding.balance_sheet(&self.books, method, self.accounts.owed_to_customers(method))
     }
 
@@ -248,6 +251,7 @@ impl Node {
                 if !self.funding.was_made(cx, &new) {
                     self.check_equity(new.method, new.amount)?;
                 }
+                self.treasury.warnings.note_move(cx, Watched::Funds(new.method), false, new.amount);
                 self.with_funding(cx, |funding, cx, parts| funding.withdraw(cx, parts, new))
             }
         };

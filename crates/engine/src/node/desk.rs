@@ -5,9 +5,10 @@ use tallow_money::Name;
 use tallow_wire::WallTime;
 
 use super::Node;
+use crate::band::Watched;
 use crate::business::{Profit, Standing};
 use crate::history::{Activity, own_account};
-use crate::prices::{NewHedge, Trade};
+use crate::prices::{HedgeSide, NewHedge, Trade};
 use crate::request::{Refusal, Reply, check_key};
 use crate::store::entry_key;
 
@@ -62,6 +63,13 @@ impl Node {
         }
         let hedge = Box::new(self.prices.hedge(cx.now.wall, new).map_err(Refusal::Invalid)?);
         Activity::Hedge(hedge.clone()).archive(cx, entry);
+        self.treasury.warnings.note_move(
+            cx,
+            Watched::Position(hedge.asset),
+            hedge.side == HedgeSide::Buy,
+            hedge.amount,
+        );
+        self.auditor.hurry();
         self.poll_prices(cx);
         Ok(Reply::Hedge(hedge))
     }

@@ -34,6 +34,7 @@ impl Node {
     pub(super) fn tell_maker(&mut self) {
         for (method, credited) in self.accounts.take_news_for_maker() {
             self.prices.note_credit(method, credited.0);
+            *self.treasury.credited.entry(method).or_default() += credited;
             self.recount_own_money();
             self.auditor.hurry();
         }

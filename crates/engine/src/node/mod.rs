@@ -17,6 +17,7 @@ mod remittances;
 mod repeats;
 mod screening;
 mod switching;
+mod treasury;
 mod underwriting;
 mod unpaid;
 mod views;
@@ -46,6 +47,7 @@ use crate::routes::Routes;
 use crate::settings::{Seed, Settings, Versions};
 use crate::store::{Periods, Record};
 use crate::switch::Switch;
+use crate::treasury::Treasury;
 
 /// What a server or simulator drives: a [`Node`], or something wrapped around one.
 pub trait Engine: Machine {
@@ -95,6 +97,7 @@ pub struct Node {
     routes: Routes,
     announcer: Announcer,
     auditor: Auditor,
+    treasury: Treasury,
     /// Set from the first start on.
     periods: Option<Periods>,
     oversight: Oversight<InJournal>,
@@ -141,6 +144,7 @@ impl Node {
             routes: Routes::new(&key),
             announcer: Announcer::default(),
             auditor: Auditor::default(),
+            treasury: Treasury::default(),
             periods: None,
             oversight: Oversight::default(),
             api_tokens: None,
@@ -571,6 +575,9 @@ impl Machine for Node {
             self.prices.deadline(),
             self.routes.deadline(),
             self.announcer.deadline(),
+            self.auditor
+                .deadline()
+                .filter(|_| !self.settings.bands.is_empty() || self.settings.maker.is_some()),
         ])
     }
 

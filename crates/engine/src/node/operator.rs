@@ -177,6 +177,10 @@ impl Node {
 
     /// Brings the links, the books and the prices into line with a change. Replay comes here too.
     pub(super) fn apply(&mut self, change: Change) {
+        if matches!(change, Change::Band(..) | Change::Maker(_)) {
+            self.treasury.warnings.note_new_settings();
+            self.auditor.hurry();
+        }
         let name = match &change {
             Change::Peer(name, _) | Change::Lane(name, ..) => Some(*name),
             Change::Maker(maker) => {

@@ -8,6 +8,7 @@ use tallow_money::{Method, Total};
 use tallow_wire::{NodeId, encode};
 
 use crate::accounts::Accounts;
+use crate::band::Watched;
 use crate::books::Books;
 use crate::event::Event;
 use crate::frame::Frame;
@@ -116,6 +117,15 @@ impl Node {
 
     pub(super) fn poll_prices(&mut self, cx: &mut Context<'_>) {
         for OwnLine { method, change, at, payout } in Vec::from_iter(self.funding.take_own_money()) {
+            // A withdrawal has counted since it was ordered.
+            if change > 0 {
+                self.treasury.warnings.note_move(
+                    cx,
+                    Watched::Funds(method),
+                    true,
+                    Total(change.unsigned_abs()),
+                );
+            }
             let (totals, amount) = (self.funding.outside_totals(method), change.unsigned_abs());
             match payout.filter(|_| change > 0).and_then(|key| Rebalanced::take(cx, key, method, amount)) {
                 Some(done) => self.prices.undo_own_money(method, done),

@@ -72,6 +72,7 @@ impl Node {
                 self.announcer.marks = marks;
                 self.announcer.last = Some((sequence, profile.into_owned()))
             }
+            Record::Warning(watched, warning) => self.treasury.warnings.replay(watched, warning),
             Record::Prices(record) => self.prices.replay(record),
             Record::Funding(record) => self.funding.replay(record),
         }
@@ -138,6 +139,7 @@ impl Node {
         self.periods.into_iter().map(Record::Periods).for_each(&mut write);
         write(Record::ClosedUntil(self.payments.dust.closed_until));
         self.payments.fees.checkpoint().into_iter().map(Record::LowFee).for_each(&mut write);
+        self.treasury.warnings.checkpoint().for_each(&mut write);
         self.prices.checkpoint().map(Record::Prices).for_each(&mut write);
         self.funding.checkpoint().map(Record::Funding).for_each(&mut write);
     }

@@ -9,7 +9,7 @@ use tallow_wire::Time;
 
 use super::Node;
 use crate::address::Address;
-use crate::books::{BindingLimit, LimitName};
+use crate::books::{BindingLimit, LaneId, LimitName};
 use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
@@ -17,6 +17,8 @@ use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
 
 const ACCOUNTS_PAGE: usize = 1_000;
 const FETCHED_MAKERS: usize = 3;
+
+type CreditLimit = Option<(LimitName, Total)>;
 
 impl Node {
     /// What its searches for routes have cost so far.
@@ -78,12 +80,19 @@ impl Node {
             awaiting_approval: self.oversight.policy().map(|_| self.oversight.count_waiting(cx.now.wall)),
             feed_stalled: self.prices.is_feed_stalled(cx.now),
             maker_stops: self.prices.stops(),
+            moves_due: self.treasury.moves_due(),
             binding_limits: self.binding_limits(cx.now.time),
             copy_limits: self.switch.claims.copies.view(&self.settings),
         }
     }
 
     fn binding_limits(&self, now: Time) -> Vec<BindingLimit> {
+        let lanes = self.credit_limits().into_iter();
+        lanes.flat_map(|(peer, id, credit)| self.books[id].binding_limits(now, peer, credit)).collect()
+    }
+
+    /// Each lane with its peer, and the limit that stops its top-ups, unless it is the hub or a want of money that does.
+    pub(super) fn credit_limits(&self) -> Vec<(Name, LaneId, CreditLimit)> {
         let (accounts, mut found) = (self.funding.view(&self.books), Vec::new());
         for (name, peer) in &self.settings.peers {
             for id in peer.lanes.keys().filter_map(|method| self.books.find(peer.key, *method)) {
@@ -93,7 +102,7 @@ impl Node {
                     Some(capital) if self.funding.is_below_limit(id, lane) => (LimitName::Capital, capital),
                     _ => (LimitName::Hold, lane.limits.map_or(Total::ZERO, |limits| limits.hold)),
                 });
-                found.extend(lane.binding_limits(now, *name, credit));
+                found.push((*name, id, credit));
             }
         }
         found

@@ -55,6 +55,7 @@ mod sending;
 mod statuses;
 mod table;
 mod totals;
+mod turned_away;
 mod unsettled;
 mod untold;
 mod volley;
@@ -89,6 +90,7 @@ use tallow_journal::EntryKey;
 use tallow_money::Name;
 use tallow_wire::{Budget, NodeId, SecretKey, Time, Timings, earliest};
 
+use crate::demand::Demand;
 use crate::lazy_set::LazySet;
 use crate::request::{PendingCursor, Ticket};
 use crate::timers::LazyTimers;
@@ -106,6 +108,7 @@ pub(crate) struct Payments {
     pub bad: u64,
     pub times: Timings,
     pub failures: CodeCounts,
+    pub turned_away: Demand,
     pub dust: Dust,
     pub checks: Checks,
     pub untold: Untold,
@@ -159,6 +162,7 @@ impl Payments {
             bad: 0,
             times: Timings::default(),
             failures: CodeCounts::default(),
+            turned_away: Demand::default(),
             pending_by_account: HashMap::new(),
             dust: Dust::new(),
             checks: Checks::default(),

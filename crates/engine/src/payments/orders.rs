@@ -372,6 +372,14 @@ impl Payments {
                 });
             }
             payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));
+            if let Some((why, to)) = payment.failure.as_ref().zip(payment.order.to.address()) {
+                self.note_turned_away(
+                    cx.now.wall,
+                    (payment.order.from, to),
+                    payment.order.amount - payment.sent,
+                    why,
+                );
+            }
         }
         if payment.order.is_remittance() {
             self.keep_recourse(cx, host, (key, &mut payment), cover, voucher);

@@ -13,6 +13,7 @@ use super::remittances::Remittances;
 use super::seals::Subject;
 use crate::address::Address;
 use crate::business::{FirmOrder, Fixed, Tariff};
+use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
 use crate::payments::Payments;
@@ -274,15 +275,17 @@ impl Payments {
                 enquiry.awaited = Some((maker, path));
                 return self.enquiries.push(enquiry);
             }
-            Err(stuck) if enquiry.firm.is_some() => {
-                let cause = Rejection::from(stuck).reject.message;
-                Refusal::Unreachable(format!("there is no firm quote now: {cause}"))
-            }
-            Err(stuck) if sets_minimum => {
+            Err(stuck) if sets_minimum && enquiry.firm.is_none() => {
                 (enquiry.needs_minimum, enquiry.fetches) = (Some(Rejection::from(stuck).reject.message), 0);
                 return self.enquire(cx, host, enquiry);
             }
-            Err(stuck) => Refusal::Unreachable(Rejection::from(stuck).reject.message),
+            Err(stuck) => {
+                let reject = Rejection::from(stuck).reject;
+                let why = Failure { code: reject.code.to_string(), message: reject.message };
+                self.note_turned_away(cx.now.wall, (from, &to), amount, &why);
+                let opening = if enquiry.firm.is_some() { "there is no firm quote now: " } else { "" };
+                Refusal::Unreachable(format!("{opening}{}", why.message))
+            }
         };
         host.parts.gate.pass(Output::Reply(ticket, Err(refusal)));
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallow_money::{Name, Signed};
+use tallow_money::{Method, Name, Signed, Total};
 
 use super::Prices;
 use super::price::Price;
@@ -35,7 +35,21 @@ pub(crate) struct Valuation {
     pub prices: BTreeMap<Name, Price>,
 }
 
+/// In an asset that is traded.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Position {
+    pub quantity: Signed,
+    /// In the maker's unit.
+    pub value: Signed,
+    pub limit: Total,
+    pub undelivered: Signed,
+}
+
 impl Desk {
+    pub(super) fn undelivered_of(&self, asset: Name) -> Signed {
+        Signed(self.undelivered.get(&asset).copied().unwrap_or_default())
+    }
+
     /// Returns the part of a deposit or withdrawal that hedges have counted already.
     pub(super) fn deliver(&mut self, asset: Name, change: i128) -> i128 {
         let Some(awaited) = self.undelivered.get_mut(&asset) else { return 0 };
@@ -55,6 +69,18 @@ impl Prices {
     /// The maker's unit, or the last that it had.
     pub fn unit(&self) -> Option<Name> {
         self.maker.risk.positions.unit
+    }
+
+    pub(crate) fn positions(&self) -> BTreeMap<Name, Position> {
+        let (Some(settings), risk) = (&self.maker.settings, &self.maker.risk) else { return BTreeMap::new() };
+        let position = |asset| {
+            let quantity = risk.position(asset);
+            let value = Signed(risk.mark(asset).map_or(0, |mark| value_of(quantity, mark)));
+            let (limit, undelivered) =
+                (settings.position_limit(asset), risk.positions.desk.undelivered_of(asset));
+            (asset, Position { quantity: Signed(quantity), value, limit, undelivered })
+        };
+        settings.methods.iter().map(Method::asset).map(position).collect()
     }
 
     /// With what the next repricing would find if no price moved.

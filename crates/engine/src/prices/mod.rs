@@ -38,7 +38,7 @@ use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, earliest};
 
 pub use board::{Board, Ladder, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
 pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
-pub(crate) use desk::{Desk, Made, Valuation};
+pub(crate) use desk::{Desk, Made, Position, Valuation};
 use exchange::Exchange;
 pub use hedges::{Hedge, HedgeSide, NewHedge};
 use maker::Maker;
@@ -55,6 +55,8 @@ pub use trades::Trade;
 pub(crate) use trades::{OpenTrade, Trades};
 pub use view::{Counters, LadderView, PositionView, PricesView, RiskView, Rung, SnapshotView};
 
+use crate::demand::{Demand, Lack, Obstacle, Refusals};
+
 /// For this long after its expiry a snapshot still ranks its maker, though it prices nothing.
 const RANKS_FOR: Duration = Duration::from_secs(3);
 
@@ -64,12 +66,19 @@ pub struct Prices {
     exchange: Exchange,
     /// The operator's subscriptions, beside the makers that are followed.
     watched: BTreeSet<NodeId>,
+    pub(crate) turned_away: Demand,
 }
 
 impl Prices {
     pub fn new(key: &SecretKey) -> Self {
         let id = key.public().node_id();
-        Self { id, maker: Maker::new(key), exchange: Exchange::new(id), watched: BTreeSet::new() }
+        Self {
+            id,
+            maker: Maker::new(key),
+            exchange: Exchange::new(id),
+            watched: BTreeSet::new(),
+            turned_away: Demand::default(),
+        }
     }
 
     /// Makes this node a maker, or stops it being one. The settings have passed [`MakerSettings::check`].
@@ -169,7 +178,17 @@ impl Prices {
             });
         }
         let fill = self.maker.convert(now, from, to, amount);
-        fill.inspect_err(|why| *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1)
+        fill.inspect_err(|why| {
+            *self.exchange.counters.swaps_refused.entry(*why).or_default() += 1;
+            let lack = match why {
+                Refusal::PositionLimit => Lack::PositionLimit,
+                Refusal::NoFunds => Lack::Funds,
+                Refusal::NoDepth | Refusal::OverDepth => Lack::Depth,
+                _ => return,
+            };
+            let obstacle = Obstacle { to: Some(to), ..Obstacle::new(lack, from) };
+            self.turned_away.note(now.wall, obstacle, Refusals::of(amount.total()), None);
+        })
     }
 
     /// For a fill of an earlier run that is still in flight.

@@ -147,8 +147,7 @@ impl RiskView {
         let position = |asset| {
             let limit = settings.position_limit(asset);
             let quantity = risk.position(asset);
-            let undelivered =
-                Signed(risk.positions.desk.undelivered.get(&asset).copied().unwrap_or_default());
+            let undelivered = risk.positions.desk.undelivered_of(asset);
             PositionView { asset, long: positive(quantity), short: positive(-quantity), limit, undelivered }
         };
         let positions = Vec::from_iter(assets.into_iter().map(position));

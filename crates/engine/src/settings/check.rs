@@ -86,6 +86,13 @@ impl Settings {
                 Err(format!("the capital of {method}: there is no hub named {}", method.hub()))
             }
             Change::Capital(method, Some(_)) => has_room(&self.capital, method, MAX_LISTED, "capitals"),
+            Change::Band(method, Some(_)) if !self.hubs.contains_key(&method.hub()) => {
+                Err(format!("the band of {method}: there is no hub named {}", method.hub()))
+            }
+            Change::Band(method, Some(band)) => {
+                band.check().map_err(|cause| format!("the band of {method}: {cause}"))?;
+                has_room(&self.bands, method, MAX_LISTED, "bands")
+            }
             Change::Webhook(name, Some(_)) => has_room(&self.webhooks, name, MAX_LISTED, "webhooks"),
             Change::Subscribe(makers) if makers.len() > MAX_SUBSCRIPTIONS => {
                 Err(format!("subscribe to at most {MAX_SUBSCRIPTIONS} makers"))

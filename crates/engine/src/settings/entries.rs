@@ -25,6 +25,7 @@ pub(crate) enum Place {
     Webhook(Name),
     Relays,
     CopyLimits,
+    Band(Method),
 }
 
 impl Change {
@@ -43,6 +44,7 @@ impl Change {
             Self::Dust(_) => Place::Dust,
             Self::CopyLimits(_) => Place::CopyLimits,
             Self::Relays(_) => Place::Relays,
+            Self::Band(method, _) => Place::Band(method),
             Self::Capital(method, _) => Place::Capital(method),
             Self::Webhook(name, _) => Place::Webhook(name),
         }
@@ -58,7 +60,7 @@ impl Change {
             Self::Lane(.., None) => 4,
             Self::Lane(..) => 5,
             Self::Account(..) => 6,
-            Self::Capital(_, None) => 8,
+            Self::Capital(_, None) | Self::Band(_, None) => 8,
             Self::Hub(_, None) => 9,
             _ => 7,
         }
@@ -90,6 +92,7 @@ impl Settings {
             Place::Dust => Change::Dust(self.dust.clone()),
             Place::CopyLimits => Change::CopyLimits(self.copy_limits.clone()),
             Place::Relays => Change::Relays(self.relays.clone()),
+            Place::Band(method) => Change::Band(method, self.bands.get(&method).copied()),
             Place::Capital(method) => Change::Capital(method, self.capital.get(&method).copied()),
             Place::Webhook(name) => Change::Webhook(name, self.webhooks.get(&name).cloned()),
         }
@@ -104,6 +107,7 @@ impl Settings {
             .chain(self.peers.iter().flat_map(|(name, peer)| peer.places(*name)))
             .chain(self.routes.keys().cloned().map(Place::Route))
             .chain(self.capital.keys().copied().map(Place::Capital))
+            .chain(self.bands.keys().copied().map(Place::Band))
             .chain(self.webhooks.keys().copied().map(Place::Webhook))
     }
 

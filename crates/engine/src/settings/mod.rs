@@ -20,6 +20,7 @@ pub(crate) use self::entries::Place;
 pub(crate) use self::file::Versions;
 pub use self::file::{Difference, Proposal, Seed, name_entries};
 pub(crate) use self::twins::{twins, twins_in};
+use crate::band::Band;
 use crate::prices::MakerSettings;
 use crate::routes::Relays;
 
@@ -53,6 +54,9 @@ pub struct Settings {
     /// The most that is prepaid in a method over all its lanes, and so the most that all peers together can take.
     /// A method without one funds every lane to its hold limit.
     pub capital: BTreeMap<Method, Total>,
+    /// The funds that the operator wants in a method.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub bands: BTreeMap<Method, Band>,
     /// Who may carry this node's own payments.
     #[serde(skip_serializing_if = "Relays::allows_all")]
     pub relays: Relays,
@@ -176,6 +180,7 @@ pub enum Change {
     TrustedMakers(BTreeSet<NodeId>),
     Dust(BTreeMap<Name, Amount>),
     Capital(Method, Option<Total>),
+    Band(Method, Option<Band>),
     Webhook(Name, Option<Webhook>),
     Relays(Relays),
     CopyLimits(BTreeMap<Name, Total>),
@@ -198,6 +203,7 @@ impl Change {
             Self::Dust(_) => vec!["dust"],
             Self::CopyLimits(_) => vec!["copy_limits"],
             Self::Relays(_) => vec!["relays"],
+            Self::Band(method, _) => vec!["bands", method.as_str()],
             Self::Capital(method, _) => vec!["capital", method.as_str()],
             Self::Webhook(name, _) => vec!["webhooks", name.as_str()],
         }
@@ -238,6 +244,7 @@ impl Default for Settings {
             copy_limits: BTreeMap::new(),
             relays: Relays::default(),
             capital: BTreeMap::new(),
+            bands: BTreeMap::new(),
             webhooks: BTreeMap::new(),
         }
     }
@@ -351,6 +358,7 @@ impl Settings {
             Change::Dust(dust) => self.dust = dust,
             Change::CopyLimits(limits) => self.copy_limits = limits,
             Change::Relays(relays) => self.relays = relays,
+            Change::Band(method, band) => set(&mut self.bands, method, band),
             Change::Capital(method, capital) => set(&mut self.capital, method, capital),
             Change::Webhook(name, webhook) => set(&mut self.webhooks, name, webhook),
         }

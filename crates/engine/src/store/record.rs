@@ -15,6 +15,7 @@ use super::codec::{read_whole, with_written};
 use super::{
     Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Return, Side, StakeRecord, Sums, UnpaidList,
 };
+use crate::band::{Move, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
@@ -94,6 +95,8 @@ pub(crate) enum Record<'a> {
     /// With the marks that the announcement had.
     Announced(u64, Cow<'a, Profile>, u8),
     Prices(prices::Record),
+    /// The treasury's. `None` ends it.
+    Warning(Watched, Option<Move>),
     Funding(FundingRecord),
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),

@@ -16,7 +16,7 @@ use super::{
     Switch,
 };
 use crate::address::{Address, INVITATION_MARK, PAYMENT_MARK};
-use crate::books::{Books, Full, LaneId, Load};
+use crate::books::{Books, Full, LaneId, LimitName, Load};
 use crate::frame::{Bundle, BundleId, Features, Frame, Handover, Rejection, Tail, Timing};
 use crate::gate::Held;
 use crate::link::{LinkId, Links};
@@ -229,7 +229,10 @@ impl Switch {
         self.check_room(cx.now.time, parts.books, from, lane, load)
             .inspect_err(|_| parts.books[lane].note_no_room(cx.now.time, load, load.value))?;
         if let Party::Lane(_) = from {
-            parts.books[lane].can_relay(load).map_err(|full| parts.books.refuse(lane, full))?;
+            parts.books[lane]
+                .can_relay(load)
+                .map_err(|full| parts.books.refuse(lane, full))
+                .inspect_err(|_| parts.books[lane].note_refusal(cx.now.time, LimitName::Hold, load.value))?;
         }
         let pair = passage.pair(Downstream::Peer { link, lane });
         pair.map_or(Ok(()), |pair| passage.check_stake(parts.books, pair, bundle))

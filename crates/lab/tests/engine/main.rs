@@ -53,4 +53,5 @@ mod support;
 mod swaps;
 mod thin_money;
 mod trading;
+mod treasury;
 mod ways;

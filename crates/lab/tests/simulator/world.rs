@@ -28,6 +28,7 @@ const MUST_HAPPEN: &[&str] = &[
     "trades added up",
     "requests approved",
     "requests turned down",
+    "deposits asked for",
     "atomic payments gathered",
     "customers restored",
     "firm quotes paid",

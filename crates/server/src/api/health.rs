@@ -205,6 +205,7 @@ impl Api {
             .chain(hung)
             .chain(feed)
             .chain(status.maker_stops.clone())
+            .chain(status.moves_due.clone())
             .chain(status.binding_limits.iter().map(ToString::to_string))
             .collect();
         problems.extend(self.config_problems(is_durable).await);

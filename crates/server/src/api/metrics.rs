@@ -17,6 +17,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tallow_engine::business::{self, BalanceSheet};
 use tallow_engine::prices::PricesView;
+use tallow_engine::treasury::TreasuryView;
 use tallow_engine::{LaneView, PeerView, Request, Status};
 use tallow_journal::JournalStatus;
 use tallow_money::{Name, Total};
@@ -73,18 +74,20 @@ struct Views {
     peers: Vec<PeerView>,
     prices: Box<PricesView>,
     sheets: Vec<BalanceSheet>,
+    treasury: Box<TreasuryView>,
 }
 
 impl Views {
     async fn of(api: &Api) -> Result<Self, ApiError> {
         api.check_ready().await?;
-        let (status, peers, prices, sheets) = tokio::try_join!(
+        let (status, peers, prices, sheets, treasury) = tokio::try_join!(
             async { Ok::<_, ApiError>(ask!(api, Request::Status => Status)) },
             async { Ok(ask!(api, Request::Peers => Peers)) },
             async { Ok(ask!(api, Request::Prices => Prices)) },
             async { Ok(ask!(api, business::Request::Books.into() => Books)) },
+            async { Ok(ask!(api, business::Request::Treasury.into() => Treasury)) },
         )?;
-        Ok(Self { status, peers, prices, sheets })
+        Ok(Self { status, peers, prices, sheets, treasury })
     }
 }
 
@@ -95,10 +98,11 @@ impl Collector for Scrape {
         journal(out, &self.journal)?;
         config(out, &self.journal, self.config_problems)?;
         webhooks(out, &self.webhooks)?;
-        let Some(Views { status, peers, prices: view, sheets }) = &self.node else { return Ok(()) };
+        let Some(Views { status, peers, prices: view, sheets, treasury }) = &self.node else { return Ok(()) };
         traffic(out, status)?;
         hub_accounts(out, status)?;
         books(out, sheets)?;
+        super::treasury::metrics(out, treasury)?;
         budgets(out, status)?;
         links(out, peers)?;
         lanes(out, peers)?;
@@ -375,7 +379,7 @@ type Labels<const N: usize> = [(&'static str, String); N];
 type Sample<const N: usize> = (Labels<N>, f64);
 
 /// A reason has the name that it has in the API.
-fn by_reason(counts: &BTreeMap<impl Serialize, u64>) -> impl Iterator<Item = Sample<1>> {
+pub(super) fn by_reason(counts: &BTreeMap<impl Serialize, u64>) -> impl Iterator<Item = Sample<1>> {
     counts.iter().filter_map(|(reason, count)| {
         Some(([("reason", serde_json::to_value(reason).ok()?.as_str()?.to_owned())], *count as f64))
     })
@@ -409,7 +413,7 @@ impl Out<'_> {
         })
     }
 
-    fn each<const N: usize>(
+    pub fn each<const N: usize>(
         &mut self,
         kind: MetricType,
         name: &str,

@@ -44,6 +44,7 @@ mod staff;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod treasury;
 mod underwriting;
 mod unpaid;
 mod unread;
@@ -208,6 +209,7 @@ fn recorded_routes() -> Routes {
     accounts::routes()
         .merge(books::routes())
         .merge(desk::routes())
+        .merge(treasury::routes())
         .merge(operator::routes())
         .merge(settings_file::routes())
         .merge(staff::routes())

@@ -31,6 +31,7 @@ mod sheet;
 mod staff;
 mod statement;
 mod terms;
+mod treasury;
 mod unpaid;
 mod views;
 mod way_back;
@@ -121,6 +122,8 @@ pub enum NodeCommand {
     Holds(Remote),
     /// Show where each method's money is, or limit what all peers together are prepaid
     Capital(At<capital::Capital>),
+    /// Show how long each method's money lasts, what to move and what was turned away, or set a band
+    Treasury(At<treasury::Treasury>),
     /// Show the makers' prices that the node has, and its own risk as a maker
     Prices(Remote),
     /// Let a maker that has reached a limit go on
@@ -224,6 +227,7 @@ impl NodeCommand {
             Self::Join(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::RetireHub(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Capital(At { args, remote }) => remote.run(async |node| args.run(node).await),
+            Self::Treasury(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Fee(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Payments(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Statement(At { args, remote }) => remote.run(async |node| args.show(node).await),

@@ -31,6 +31,8 @@ impl Node {
             let lanes = peer.lanes.keys().filter(|method| method.hub() == hub);
             changes.extend(lanes.map(|method| Change::Lane(*name, *method, None)));
         }
+        let bands = self.settings.bands.keys().filter(|method| method.hub() == hub);
+        changes.extend(bands.map(|method| Change::Band(*method, None)));
         changes.push(Change::Hub(hub, None));
         changes.into_iter().for_each(|change| self.make(cx, change));
         Ok(())

@@ -84,9 +84,10 @@ impl Node {
             }
             Change::Lane(name, method, Some(_)) if !has_lane(name, method) => vec![method],
             Change::Maker(Some(maker)) => maker.methods.iter().filter(|method| !was_made(method)).collect(),
+            Change::Band(method, Some(_)) if !settings.bands.contains_key(method) => vec![method],
             Change::Capital(method, Some(_)) if !settings.capital.contains_key(method) => vec![method],
             Change::Hub(hub, None) if settings.hubs.contains_key(hub) => {
-                return check_unused(settings, *hub).and_then(|()| check_no_capital(settings, *hub));
+                return check_unused(settings, *hub).and_then(|()| check_no_sums(settings, *hub));
             }
             _ => return Ok(()),
         };
@@ -132,7 +133,10 @@ pub(super) fn check_unused(settings: &Settings, hub: Name) -> Result<(), Refusal
     Err(Refusal::Invalid(format!("{user} uses hub {hub}, so it cannot be removed")))
 }
 
-fn check_no_capital(settings: &Settings, hub: Name) -> Result<(), Refusal> {
+fn check_no_sums(settings: &Settings, hub: Name) -> Result<(), Refusal> {
+    if settings.bands.keys().any(|method| method.hub() == hub) {
+        return Err(Refusal::Invalid(format!("a band uses hub {hub}, so it cannot be removed")));
+    }
     if settings.capital.keys().any(|method| method.hub() == hub) {
         return Err(Refusal::Invalid(format!("a capital uses hub {hub}, so it cannot be removed")));
     }

@@ -82,6 +82,8 @@ impl Node {
             },
             Change::Maker(Some(new)) => old.maker.as_ref().is_some_and(|old| is_lower_maker(new, old)),
             Change::TrustedMakers(makers) => makers.is_subset(&old.trusted_makers),
+            // It only warns.
+            Change::Band(..) => true,
             Change::Capital(method, new) => {
                 old.capital.get(method).is_none_or(|old| new.is_some_and(|new| new <= *old))
             }

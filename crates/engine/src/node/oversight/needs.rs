@@ -155,6 +155,7 @@ impl Node {
             | Request::Income { .. }
             | Request::Profit { .. }
             | Request::ListTrades
+            | Request::Treasury
             | Request::BookedBalance { .. }
             | Request::Reviews { .. }
             | Request::Review { .. }

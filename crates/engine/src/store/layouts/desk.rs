@@ -80,3 +80,19 @@ layout!(
         prices: BTreeMap<Name, Price>,
     }
 );
+layout!(
+    struct Band {
+        min: Total,
+        max: Option<Total>,
+        notice_s: u32,
+    }
+);
+layout!(
+    struct Move {
+        key: String,
+        action: MoveAction,
+        amount: Total,
+    }
+);
+layout!(enum MoveAction { 0 => Deposit, 1 => Withdraw, 2 => Buy, 3 => Sell });
+layout!(enum Watched { 0 => Funds(method: Method), 1 => Position(asset: Name) });

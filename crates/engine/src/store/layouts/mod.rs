@@ -34,6 +34,7 @@ use super::{
     Counters, FlightRecord, FundingRecord, Gathering, Handed, KeptAnswer, LaneId, LowFee, Party, Periods,
     Progress, Record, Recourse, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
 };
+use crate::band::{Band, Move, MoveAction, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review};
 use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
@@ -69,6 +70,7 @@ layout!(enum<'a> Record<'a> {
     // Version 3 had a flag here, which has the byte of the first mark.
     10 => Announced(sequence: u64, profile: Cow<'a, Profile>, #[since(3, 0)] marks: u8),
     11 => Prices(record: crate::prices::Record),
+    160 => Warning(watched: Watched, warning: Option<Move>),
     12 => Funding(record: FundingRecord),
     13 => ClosedUntil(until: WallTime),
     14 => LaneForgotten(lane: LaneId),

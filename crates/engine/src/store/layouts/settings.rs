@@ -21,6 +21,7 @@ layout!(enum Change {
     9 => TrustedMakers(makers: BTreeSet<NodeId>),
     10 => Dust(dust: BTreeMap<Name, Amount>),
     11 => Capital(method: Method, capital: Option<Total>),
+    60 => Band(method: Method, band: Option<Band>),
     20 => Webhook(name: Name, webhook: Option<Webhook>),
     30 => Relays(relays: Relays),
     86 => CopyLimits(limits: BTreeMap<Name, Total>),

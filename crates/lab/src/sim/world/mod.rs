@@ -23,6 +23,7 @@ mod settings;
 mod stage;
 mod status;
 mod trading;
+mod treasurer;
 mod troupe;
 mod underwriting;
 
@@ -45,12 +46,13 @@ pub type Counts = BTreeMap<&'static str, u64>;
 pub(super) type Script = (&'static str, fn(Stage) -> LocalBoxFuture<'static, anyhow::Result<()>>);
 
 /// They run side by side. A run leaves each out one time in four, since a busy one can hide what another would show.
-const SCRIPTS: [Script; 12] = [
+const SCRIPTS: [Script; 13] = [
     ("trading", |stage| Box::pin(trading::play(stage))),
     ("edge", |stage| Box::pin(edge::play(stage))),
     ("crowds", |stage| Box::pin(crowds::play(stage))),
     ("bills", |stage| Box::pin(bills::play(stage))),
     ("dealing", |stage| Box::pin(dealing::play(stage))),
+    ("treasurer", |stage| Box::pin(treasurer::play(stage))),
     ("keys", |stage| Box::pin(keys::play(stage))),
     ("settings", |stage| Box::pin(settings::play(stage))),
     ("status", |stage| Box::pin(status::play(stage))),

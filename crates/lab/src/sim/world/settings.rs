@@ -28,10 +28,10 @@ pub async fn play(stage: Stage) -> Result<()> {
     Ok(())
 }
 
-/// Without the accounts and routes, which other scripts change.
+/// Without the accounts, routes and bands, which other scripts change.
 async fn read(stage: &Stage, node: usize) -> Result<Settings> {
-    let (accounts, routes) = Default::default();
-    Ok(Settings { accounts, routes, ..*reply!(Settings, stage.must(node, Request::Settings).await?) })
+    let (accounts, routes, bands) = Default::default();
+    Ok(Settings { accounts, routes, bands, ..*reply!(Settings, stage.must(node, Request::Settings).await?) })
 }
 
 async fn apply(stage: &Stage, node: usize, change: Change, expected: &Settings) -> Result<()> {

@@ -1,0 +1,102 @@
+//! The warnings that stand. They are journalled, so that a restart repeats each as it was and asks for no second move.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallow_journal::{Context, Urgency};
+use tallow_money::{Signed, Total};
+
+use crate::band::{Move, MoveAction, Watched};
+use crate::store::Record;
+
+#[derive(Debug, Default)]
+pub(crate) struct Warnings {
+    standing: BTreeMap<Watched, Move>,
+    /// How many this run has given.
+    count: u64,
+    /// Those whose event this run has raised.
+    told: BTreeSet<Watched>,
+    /// What has moved in answer to each, in this run.
+    moved: BTreeMap<Watched, Total>,
+    /// Those that were given under other settings, and stand only if they are due under these.
+    outdated: BTreeSet<Watched>,
+}
+
+/// What one look at funds or a position has found.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Need {
+    /// What would bring it to its target.
+    pub change: Signed,
+    pub is_due: bool,
+}
+
+impl Warnings {
+    /// The move that is due now. A warning stands until half of its need has gone, so that funds which hover at an edge
+    /// ask for one move and not for many.
+    pub(super) fn judge(&mut self, cx: &mut Context<'_>, watched: Watched, need: Need) -> Option<Move> {
+        let (adds, amount) =
+            (need.change > Signed::ZERO, Total(need.change.0.unsigned_abs()).min(Total::MAX));
+        let is_due = need.is_due && amount > Total::ZERO;
+        let lingers = !self.outdated.remove(&watched);
+        let stands =
+            |it: &Move| it.action.adds() == adds && (is_due || (lingers && amount + amount > it.amount));
+        if self.standing.get(&watched).is_some_and(|it| !stands(it)) {
+            self.set(cx, watched, None);
+        }
+        if is_due && !self.standing.contains_key(&watched) {
+            let (action, subject) = match watched {
+                Watched::Funds(it) => {
+                    (if adds { MoveAction::Deposit } else { MoveAction::Withdraw }, it.asset())
+                }
+                Watched::Position(it) => (if adds { MoveAction::Buy } else { MoveAction::Sell }, it),
+            };
+            // With the time, it is new even to books that were restored, and differs from other nodes' at one hub.
+            self.count += 1;
+            let key = format!("{}-{subject}-{}-{}", action.verb(), cx.now.wall.0, self.count);
+            self.set(cx, watched, Some(Move { key, action, amount }));
+        }
+        self.standing.get(&watched).map(|it| Move { amount, ..it.clone() })
+    }
+
+    /// A warning also ends once nearly all that it asked for has moved, and the next look may give a new one. Less must
+    /// not end it: anyone can send the node a cent, and a script would answer each new warning with a deposit.
+    pub fn note_move(&mut self, cx: &mut Context<'_>, watched: Watched, adds: bool, amount: Total) {
+        let Some(warning) = self.standing.get(&watched).filter(|it| it.action.adds() == adds) else { return };
+        let moved = self.moved.entry(watched).or_default();
+        *moved += amount;
+        if moved.0 * 10 >= warning.amount.0 * 9 {
+            self.set(cx, watched, None);
+        }
+    }
+
+    pub fn note_new_settings(&mut self) {
+        self.outdated = self.standing.keys().copied().collect();
+    }
+
+    pub(super) fn keep_only(&mut self, cx: &mut Context<'_>, is_watched: impl Fn(Watched) -> bool) {
+        let gone = Vec::from_iter(self.standing.keys().copied().filter(|it| !is_watched(*it)));
+        gone.into_iter().for_each(|watched| self.set(cx, watched, None));
+    }
+
+    /// The warning as it was first given, unless this run has told of it.
+    pub(super) fn untold(&mut self, watched: Watched) -> Option<Move> {
+        self.standing.get(&watched).filter(|_| self.told.insert(watched)).cloned()
+    }
+
+    pub fn replay(&mut self, watched: Watched, warning: Option<Move>) {
+        self.told.remove(&watched);
+        self.moved.remove(&watched);
+        match warning {
+            Some(warning) => self.standing.insert(watched, warning),
+            None => self.standing.remove(&watched),
+        };
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
+        self.standing.iter().map(|(watched, warning)| Record::Warning(*watched, Some(warning.clone())))
+    }
+
+    fn set(&mut self, cx: &mut Context<'_>, watched: Watched, warning: Option<Move>) {
+        Record::Warning(watched, warning.clone()).append(cx, Urgency::Now);
+        self.replay(watched, warning);
+    }
+}
