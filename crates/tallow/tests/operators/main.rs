@@ -17,6 +17,7 @@ mod settings;
 mod standbys;
 mod upgrading;
 mod vitals;
+mod week;
 mod world;
 
 use std::fs;

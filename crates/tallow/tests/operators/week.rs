@@ -1,0 +1,101 @@
+//! A week of one-way remittances in a drifting market, with `examples/treasurer.py` as the maker's only staff.
+//!
+//! The week's flow is twice the maker's shillings, and four times its position limits. A day is only its payments, and
+//! a bank that is quicker than half a day is played by waiting until the script has done what was asked.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tallow_money::{Signed, Total};
+use tallow_server::config::{Config, NodeConfig};
+
+use crate::guide::Guide;
+use crate::world::{World, eventually};
+
+/// It trades at the market's price, and is the hub's operator too.
+const BANK: &str = r#"#!/bin/sh
+[ "$1" = deposit ] && cd ../hub && exec tallow ledger deposit "$MAYA_INVITE" "$3" KES --key "$2"
+[ -f "$2" ] || grep -o '0[.][0-9]*' prices.json > "$2"
+cat "$2"
+"#;
+
+fn amount(value: &Value) -> Signed {
+    value.as_str().unwrap().parse().unwrap()
+}
+
+fn sum(list: &Value, field: &str) -> Signed {
+    list.as_array().unwrap().iter().fold(Signed::ZERO, |sum, it| sum + amount(&it[field]))
+}
+
+fn open_the_corridor() -> World {
+    let mut world = World::after_the_guide();
+    Guide::open("two-currencies").follow_until(&mut world, "## Pay\n");
+    world.edit_settings("maya", |it| it.replace("depth = \"200.00\"", "depth = \"2000\""));
+    for (operator, peer, asset) in [
+        ("carol", "maya", "USD"),
+        ("maya", "carol", "USD"),
+        ("maya", "alice", "KES"),
+        ("alice", "maya", "KES"),
+    ] {
+        let hold = if asset == "USD" { 300 } else { 39_000 };
+        world.run(operator, &format!("tallow peer limits {peer} {asset} --hold {hold} --cap {hold}"));
+    }
+    world.run("york", "tallow ledger deposit $CAROL_INVITE 1600 USD --customer main");
+    eventually("Carol has the week's money", || world.balance("carol") == "2100.00");
+    eventually("she has a route", || {
+        world.attempt("carol", "tallow quote $ALICE_ADDRESS 10 USD --auto").is_some()
+    });
+
+    fs::write(world.path("maya/bank"), BANK).unwrap();
+    world.run("maya", "chmod +x bank");
+    let api = NodeConfig::read(&world.path("maya/tallow.toml")).unwrap().api;
+    world.set_variable("TALLOW_URL", &format!("http://{}", api.listen));
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/treasurer.py");
+    world.start("maya", &format!("env TALLOW_TOKEN={} python3 {script} ./bank", api.admin_token.as_str()));
+    eventually("the script follows the events", || world.path("maya/treasurer.cursor").exists());
+    world.run("maya", "tallow treasury set KES --min 40000 --max 160000");
+    world.run("maya", "tallow treasury set USD --min 500 --max 1500");
+    world
+}
+
+#[test]
+fn a_script_that_acts_on_events_keeps_a_one_way_corridor_open_for_a_week() {
+    let mut world = open_the_corridor();
+    for day in 1..=7 {
+        let reading = format!(r#"{{"prices": {{"KES": "0.00{}"}}}}"#, 775 + day);
+        fs::write(world.path("maya/new.json"), reading).unwrap();
+        fs::rename(world.path("maya/new.json"), world.path("maya/prices.json")).unwrap();
+        for half in ["morning", "evening"] {
+            world.run(
+                "carol",
+                &format!("tallow pay $ALICE_ADDRESS 150 USD --atomic --min 18900 --key {half}-{day}"),
+            );
+            if (day, half) == (3, "evening") {
+                world.run("maya", "tallow treasury");
+                world.stop_node("maya", Signal::KILL);
+                world.start("maya", "tallow node");
+            }
+            eventually("nothing is due", || {
+                let view = world.attempt("maya", "tallow treasury --json").unwrap_or_default();
+                view.matches("\"due\": null").count() == 4
+            });
+        }
+    }
+    assert_eq!(world.balance("carol"), "0.00");
+    assert!(!world.log("maya").contains("a person must look"), "{}", world.log("maya"));
+
+    let (trades, income) =
+        (world.json("maya", "tallow maker trades --after 0"), world.json("maya", "tallow income"));
+    let [shillings, dollars] = [0, 1].map(|index| &income["methods"][index]);
+    for (field, method) in [("bought", dollars), ("sold", shillings), ("spread", shillings)] {
+        assert_eq!(sum(&trades, field), amount(&method[field]), "{field}");
+    }
+    assert!(sum(&trades, "bought") > Total::whole(2_099).into());
+    assert!(sum(&world.json("maya", "tallow maker hedges"), "total") > Total::whole(400).into());
+    let profit = world.json("maya", "tallow maker profit");
+    assert!(
+        amount(&profit["spread"]) > Total::whole(2).into() && amount(&profit["revaluation"]) < Signed::ZERO,
+        "{profit}"
+    );
+}
