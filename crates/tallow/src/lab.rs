@@ -197,10 +197,15 @@ impl Up {
 /// It signals only the launcher. A process that was started by hand is its owner's to stop.
 fn down(dir: &Path) -> anyhow::Result<()> {
     let had_launcher = mesh::down(dir)?;
-    let running = Folder::running(dir).into_iter().map(|(name, id)| match id {
-        Some(id) => format!("\n  {name}: stop it with `kill {id}`"),
-        None => format!("\n  {name}"),
-    });
+    // One that is exiting has lost its command line, and may still have its lock.
+    let is_exiting = |id| std::fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|line| line.is_empty());
+    let running =
+        Folder::running(dir).into_iter().filter(|(_, id)| !id.is_some_and(is_exiting)).map(|(name, id)| {
+            match id {
+                Some(id) => format!("\n  {name}: stop it with `kill {id}`"),
+                None => format!("\n  {name}"),
+            }
+        });
     let (running, shown) = (running.collect::<String>(), dir.display());
     ensure!(
         running.is_empty(),
