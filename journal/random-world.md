@@ -91,4 +91,6 @@ Seeds 50,001 to 53,000 ran at 3c0053a3, and 15 failed. The 20,000 clean seeds th
 | 52716 | The world's own receiver panicked at a hostile hop's data | It now refuses such a packet |
 
 At c5f90245, 6 of seeds 60,001 to 64,000 failed. Three looked like kinds above. In 60262 a maker had no money left to reimburse a connector, which is a stated wait.
-In 60874 a hostile hop that posed as the previous release swallowed a bundle, and the payment stayed in doubt where the script expects an end. 63207 looks the same, and was not traced to its end.
+In 60874 a hostile hop that posed as the previous release swallowed a bundle, and the payment stayed in doubt where the script expected an end. The posing played no part: only a new connection asks about an overdue flight.
+63207 looked the same, and was not. A hop had paid an old packet twice more by itself, so the receiver's total did not add up. Both are stated waits, and the scripts now end them.
+Takeover draw 13 once drifted by 6.879312. That build, with only [seed 734's fix](marks.md#a-second-reading) added, runs it clean.
