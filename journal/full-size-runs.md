@@ -9,6 +9,7 @@ One machine of 32 cores cannot hold 10,000 busy nodes: 3,500 collapsed on 14 cor
 3. Do marks and the quicker rounds halve the wait of `remittances-peak.toml` when commits cross a real network?
 4. The peak then refused 3.5%. Was that the code or the machines? One eighth of it on one machine shows no loss against 0873548, so both must run in turn on the same 32.
 5. What is bad in the bad hour at full size while there is CPU to spare, at a fifth of its rate? And what do its 20,000 processes cost when idle?
+6. Once heartbeats go through the gateways, is the network between machines still full, and what limits both scenarios of 10,000 nodes next? One machine has no such network.
 
 ## Runs
 
