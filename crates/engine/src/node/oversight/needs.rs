@@ -245,12 +245,18 @@ impl Node {
                 )
             }
 
-            Request::Hedge(ref hedge @ NewHedge { ref key, amount, asset, .. }) => {
+            Request::Hedge(ref hedge @ NewHedge { ref key, amount, asset, force, .. }) => {
                 check_key(key)?;
                 let summary =
                     format!("Record a hedge of {amount} {asset}, which changes the maker's positions");
-                Need::two(Treasury, Meaning::with(summary, differences("hedge", &(), hedge)))
-                    .unless(is_known(cx, "hedge", own_account(), key))
+                let meaning = Meaning::with(summary, differences("hedge", &(), hedge));
+                // A forced price may make its other side as large as it likes.
+                let need = if force {
+                    Need::two(Treasury, meaning)
+                } else {
+                    Need::counted(Treasury, Purse::Moves, (asset, amount), meaning)
+                };
+                need.unless(is_known(cx, "hedge", own_account(), key))
             }
             Request::SetBudget(method, new) => {
                 let old = self.accounts.budgets.get(method).map(|it| it.terms);
