@@ -4,6 +4,7 @@ use tallow_journal::Context;
 use tallow_money::Total;
 use tallow_wire::PublicKey;
 
+use crate::store::office;
 use crate::store::rows::{self, Tracked};
 use crate::{CustomerDeposit, Fate, Hub, Line, Movement, MovementKey, Posting, Refusal, Trace};
 
@@ -65,6 +66,8 @@ impl Hub {
         self.post(cx, Line { trace: traced.map(|line| Trace::Returns(line.key)), ..refund })?;
         if self.ledger.operators().contains(&to) {
             self.post(cx, Line { posting: Posting { from: Some(to), to: None, ..posting }, ..refund })?;
+            let reference = traced.and_then(|line| office::reference(line.key).find(cx));
+            self.list_withdrawal(cx, (node, refund.key), posting, Some(reference.unwrap_or_default()));
             traced.inspect(|line| {
                 rows::keep_deposit(cx, node, line.key, &Tracked { line: number, returned: true })
             });

@@ -18,7 +18,7 @@ use crate::sessions::Sessions;
 use crate::store::{records, rows};
 use crate::{
     Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, PAGE, Refusal, Reply, Request, Settings,
-    SettingsError, Subscription, ToHub, wire,
+    SettingsError, Subscription, ToHub, office, wire,
 };
 
 /// A hub whose disk is further behind than this takes no more work.
@@ -33,6 +33,8 @@ pub struct Hub {
     pub(crate) operator_in_log: Cell<Option<PublicKey>>,
     /// What its methods carry after the `@`.
     pub(crate) name: Option<Name>,
+    /// Signs the statements of days.
+    pub(crate) key: Option<SecretKey>,
     pub(crate) ledger: Ledger,
     pub(crate) sessions: Sessions,
     pub(crate) budgets: Budgets,
@@ -55,6 +57,7 @@ impl Hub {
             operator_in_log: Cell::default(),
             settings,
             name,
+            key: None,
             ledger,
             sessions,
             budgets,
@@ -73,9 +76,10 @@ impl Hub {
         Self { name, ..self }
     }
 
-    /// With its own key, the hub gives its members the means to prove that it has gone back.
+    /// With its own key, the hub gives its members the means to prove that it has gone back, and what it owes.
     pub fn sealing(mut self, key: &SecretKey) -> Self {
         self.sessions.marks.seal_with(key);
+        self.key = Some(key.clone());
         self
     }
 
@@ -215,6 +219,9 @@ impl Hub {
             {
                 Err(Refusal::NotAllowed)
             }
+            Request::Office(request) if role != Role::Operator && request.member() != Some(caller) => {
+                Err(Refusal::NotAllowed)
+            }
             Request::Status | Request::Report(_) | Request::HandOver { .. } => Ok(()),
             _ if request.may_move_money() && self.ledger.lost_run().is_some() => Err(Refusal::Other {
                 reason: "hub_went_back".parse().expect("it is a name"),
@@ -253,15 +260,17 @@ impl Hub {
             Request::Summary { account } => all_holds_of(*account),
             Request::Balances { .. } | Request::Holds { .. } => Cost::Reading(200),
             Request::Standing { .. } => Cost::Reading(40),
-            Request::Statement { account, after } => {
+            Request::Statement { account, after }
+            | Request::Office(office::Request::References { account, after }) => {
                 Cost::Reading(40 + self.page(*account, *after).count() as u32)
             }
+            Request::Office(_) => Cost::Reading(PAGE as u32),
             _ => Cost::Orders(10),
         }
     }
 
     /// The numbers of the next lines of a statement.
-    fn page(&self, account: PublicKey, after: u64) -> impl Iterator<Item = u64> {
+    pub(crate) fn page(&self, account: PublicKey, after: u64) -> impl Iterator<Item = u64> {
         let last = self.ledger.account(account).map_or(0, |account| account.lines);
         (after..last).take(PAGE).map(|before| before + 1)
     }
@@ -288,6 +297,9 @@ impl Hub {
                 })
             }
             Request::Ping => Reply::Pong,
+            Request::Office(request) => {
+                self.serve_office(cx, request).map_or_else(Reply::Declined, Reply::Office)
+            }
             Request::HandOver { instance } => {
                 self.is_handing_over =
                     self.journal.standby.is_some_and(|it| it.instance == instance && it.can_take_over);

@@ -12,6 +12,7 @@ use tallow_oversight::Oversight;
 use tallow_wire::{PublicKey, WallTime};
 
 use crate::marks::Run;
+use crate::office::Office;
 use crate::staff::InJournal;
 use crate::{Balance, Hold, HoldId, Posting, Refusal, Summary, Totals};
 
@@ -81,6 +82,7 @@ pub struct Ledger {
     lost_run: Option<WallTime>,
     attributions: BTreeMap<(PublicKey, Name), Outside>,
     attributed: BTreeMap<PublicKey, u64>,
+    pub(crate) office: Office,
     pub(crate) oversight: Oversight<InJournal>,
 }
 
@@ -189,6 +191,12 @@ impl Ledger {
 
     pub(crate) fn accounts(&self) -> impl Iterator<Item = (&PublicKey, &Account)> {
         self.accounts.iter()
+    }
+
+    pub(crate) fn keys_after(&self, after: Option<PublicKey>) -> impl Iterator<Item = PublicKey> {
+        self.accounts
+            .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+            .map(|(key, _)| *key)
     }
 
     pub(crate) fn operators(&self) -> &BTreeSet<PublicKey> {

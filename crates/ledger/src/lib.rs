@@ -11,6 +11,7 @@ mod guests;
 mod hub;
 mod ledger;
 mod marks;
+pub mod office;
 mod operators;
 mod orders;
 mod protocol;

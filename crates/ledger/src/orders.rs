@@ -116,6 +116,12 @@ impl Hub {
                 self.post(cx, Line { memo: Some(memo), trace: Some(Trace::Wanted), ..line })?;
             }
         }
+        match (caller == self.settings.operator, posting) {
+            (_, Posting { from: Some(_), amount: Total::ZERO, .. }) => {}
+            (true, _) => self.show_reference(cx, key, posting),
+            (false, Posting { to: None, .. }) => self.list_withdrawal(cx, (caller, key), posting, None),
+            (false, _) => {}
+        }
         rows::keep_movement(cx, caller, key, movement, posting.amount);
         Ok(posting.amount)
     }
@@ -202,6 +208,7 @@ impl Hub {
             }
             _ => (0, 0),
         };
+        self.cut_before(cx, &change);
         self.ledger.apply(&change)?;
         self.sessions.marks.raise(rise);
         records::append(cx, change);

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallow_journal::JournalStatus;
-use tallow_money::{Name, Total};
+use tallow_money::{Name, Signed, Total};
 use tallow_oversight as oversight;
 use tallow_wire::{PublicKey, SecretKey, Signature, WallTime};
 use utoipa::ToSchema;
+
+use crate::office;
 
 /// The most orders in one batch.
 pub const LARGEST_BATCH: usize = 1024;
@@ -253,6 +255,7 @@ pub enum Request {
     },
     /// Operator only.
     Oversight(oversight::Request),
+    Office(office::Request),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -304,6 +307,7 @@ pub enum Standing {
 impl Request {
     pub(crate) fn may_move_money(&self) -> bool {
         matches!(self, Self::DepositFor(_) | Self::Oversight(oversight::Request::Approve(_)))
+            || matches!(self, Self::Office(request) if request.is_final())
             || matches!(self, Self::Batch { orders, .. } if !orders.is_empty())
     }
 
@@ -341,6 +345,7 @@ pub enum Reply {
     Oversight(oversight::Reply),
     /// As `Refused`, with the cause in words.
     Declined(oversight::Refusal),
+    Office(office::Reply),
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.
@@ -367,6 +372,13 @@ impl Line {
     /// Whether it is a deposit or a withdrawal under a key from [`making_good`].
     pub fn makes_good(&self) -> bool {
         (self.posting.from.is_none() || self.posting.to.is_none()) && self.key.starts_with(MAKES_GOOD)
+    }
+
+    /// What it brings the account, and the other party.
+    pub fn as_seen_by(&self, own: PublicKey) -> (Signed, Option<PublicKey>) {
+        let Posting { from, to, amount, .. } = self.posting;
+        let moved = |end| if end == Some(own) { amount.into() } else { Signed::ZERO };
+        (moved(to) - moved(from), if to == Some(own) { from } else { to })
     }
 
     /// It gets its number when it is posted.

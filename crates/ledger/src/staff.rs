@@ -3,10 +3,11 @@
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
 use tallow_oversight::Role::{Accounts, Payments, Treasury};
-use tallow_oversight::{self as oversight, Caller, Keeper, Meaning, Need, Notice, Purse, Served, Who};
+use tallow_oversight::{self as oversight, Caller, Keeper, Meaning, Need, Notice, Purse, Roles, Served, Who};
 use tallow_wire::{Conn, TokenHash};
 
-use crate::store::{records, rows};
+use crate::office::{self, Withdrawal, WithdrawalState};
+use crate::store::{office as stored, records};
 use crate::{CustomerDeposit, Frame, Hub, Movement, MovementKey, Order, Refusal, Reply, Request, ToHub};
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -18,11 +19,11 @@ impl Keeper for InJournal {
     }
 
     fn archive(cx: &mut Context<'_>, key: EntryKey, notice: Notice) {
-        rows::keep_notice(cx, key, &notice);
+        stored::notice(key).keep(cx, &notice);
     }
 
     fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Notice> {
-        rows::find_notice(cx.journal, key)
+        stored::notice(*key).find(cx)
     }
 }
 
@@ -129,12 +130,54 @@ impl Hub {
             }
             Request::HandOver { .. } => Need::one(Treasury),
             Request::DepositFor(CustomerDeposit { transfer_key, node, customer, asset, amount, .. }) => {
-                let summary = format!("Deposit {amount} {asset} for the customer {customer} of {node}");
+                let summary = format!(
+                    "Deposit {amount} {asset} for the customer {customer} of {}",
+                    self.describe(node)
+                );
                 self.moving(cx, transfer_key, Purse::Credits, (asset, amount), summary)
             }
             Request::Batch { ref orders, .. } if let [order] = orders[..] => self.order_need(cx, order),
+            Request::Office(ref request) => self.office_need(cx, request),
             // These are taken apart before they get here.
             Request::Batch { .. } | Request::Oversight(_) => Need::one(Who::Nobody),
+        }
+    }
+
+    fn office_need(&self, cx: &mut Context<'_>, request: &office::Request) -> Need {
+        use office::Request;
+        match *request {
+            Request::References { .. }
+            | Request::DayStatement { .. }
+            | Request::Members { .. }
+            | Request::Member(_)
+            | Request::Withdrawals { .. }
+            | Request::Withdrawal(_)
+            | Request::Days { .. } => Need::NOTHING,
+            Request::NoteReference(_) => Need::one(Who::AnyOf(Roles::of(&[Accounts, Payments]))),
+            Request::Confirm { .. } => Need::one(Payments),
+            Request::Close(_) => Need::one(Treasury),
+            // The old name could then go to another, and take the deposits that are meant for this one.
+            Request::SetName(key, name) => {
+                let summary = format!(
+                    "Rename {} to {}",
+                    self.describe(key),
+                    name.as_ref().map_or("nothing", Name::as_str)
+                );
+                Need::two(Accounts, summary).unless(self.name_of(key).is_none_or(|old| Some(old) == name))
+            }
+            Request::Fail { number, ref reason, .. } => match self.withdrawal(cx, number) {
+                Ok(Withdrawal { state: WithdrawalState::Failed, .. }) | Err(_) => Need::one(Payments),
+                Ok(Withdrawal { member, asset, amount, note, ended_at, .. }) => {
+                    let summary = format!(
+                        "Give {amount} {asset} of withdrawal {number} back to {}",
+                        self.describe(member)
+                    );
+                    let confirmed = ended_at.map(|_| format!("it was confirmed as {note:?}"));
+                    let meaning =
+                        Meaning::with(summary, [format!("reason: {reason:?}")].into_iter().chain(confirmed));
+                    Need::counted(Payments, Purse::Credits, (asset, amount), meaning)
+                }
+            },
         }
     }
 
@@ -168,7 +211,7 @@ impl Hub {
             }
             _ => String::new(),
         };
-        let asset = movement.asset();
+        let (asset, party) = (movement.asset(), self.describe(party));
         self.moving(
             cx,
             key,
@@ -192,7 +235,8 @@ impl Hub {
         {
             return Need::one(role);
         }
-        Need::counted(role, purse, sum, Meaning::from(summary))
+        let reference = stored::reference(key).find(cx).map(|text| format!("reference: {text:?}"));
+        Need::counted(role, purse, sum, Meaning::with(summary, reference))
     }
 }
 

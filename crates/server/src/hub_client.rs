@@ -2,6 +2,7 @@
 //!
 //! Every request may be repeated, so one whose connection drops is sent again until the time is up.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use std::{io, iter, thread};
 
@@ -46,6 +47,17 @@ impl From<Malformed> for HubError {
     fn from(error: Malformed) -> Self {
         Self::Malformed(error.to_string())
     }
+}
+
+/// Puts a request to a hub's office, and gives what the named kind of reply holds.
+#[macro_export]
+macro_rules! office {
+    ($hub:expr, $request:expr => $kind:ident) => {
+        $hub.request(tallow_ledger::Request::Office($request)).and_then(|reply| match reply {
+            tallow_ledger::Reply::Office(tallow_ledger::office::Reply::$kind(value)) => Ok(value),
+            _ => Err($crate::HubError::Malformed("it does not fit the request".into())),
+        })
+    };
 }
 
 /// It dials with a key of its own and acts for the account, so it pushes no other connection of the account's off.
@@ -171,6 +183,14 @@ impl HubClient {
             Ok(_) => Err(mismatch()),
             Err(HubError::Refused(Refusal::Unsupported)) => Ok(None),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Those of one page of a statement, by line. A hub of the release before has none.
+    pub fn references(&mut self, account: PublicKey, after: u64) -> Result<BTreeMap<u64, String>, HubError> {
+        match office!(self, tallow_ledger::office::Request::References { account, after } => References) {
+            Err(HubError::Refused(Refusal::Unsupported)) => Ok(BTreeMap::new()),
+            references => references,
         }
     }
 

@@ -36,6 +36,8 @@ pub const SESSION: Asset = asset!("session.js");
 pub const PLOT: Asset = asset!("plot.js");
 pub const UPLOT: Asset = asset!("vendor/uplot.js");
 pub const UPLOT_STYLE: Asset = asset!("vendor/uplot.css");
+const DIALOG: Asset = asset!("dialog.js");
+const APPROVALS: Asset = asset!("approvals.js");
 
 pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let shared = [STYLE, ICON, DOM, FORMAT, CLIENT, SESSION, PLOT, UPLOT, UPLOT_STYLE];
@@ -43,11 +45,11 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("index.html"),
         asset!("console.js"),
         asset!("names.js"),
-        asset!("dialog.js"),
+        DIALOG,
         asset!("overview.js"),
         asset!("traffic.js"),
         asset!("lanes.js"),
-        asset!("approvals.js"),
+        APPROVALS,
         asset!("books.js"),
         asset!("accounts.js"),
         asset!("history.js"),
@@ -69,6 +71,11 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("network.js"),
     ];
     pages("console", shared.into_iter().chain(own))
+}
+
+pub(crate) fn hub_console<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    let own = [Asset { name: "index.html", ..asset!("hub.html") }, asset!("hub.js")];
+    pages("console", [STYLE, ICON, DOM, FORMAT, CLIENT, SESSION, DIALOG, APPROVALS].into_iter().chain(own))
 }
 
 /// Serves the assets under `/folder/`, and leads there from `/`.

@@ -5,7 +5,7 @@ import { showApprovals } from "./approvals.js";
 import { showBooks } from "./books.js";
 import { accountPath, call, explain, keepFresh, Refused } from "./client.js";
 import { showDesk } from "./desk.js";
-import { badge, byId, el, show } from "./dom.js";
+import { badge, byId, el, revealPage, show } from "./dom.js";
 import { hubOf, nodeOf, shortId } from "./format.js";
 import { showFunding } from "./funding.js";
 import { setOwnId } from "./names.js";
@@ -63,17 +63,8 @@ function openPage() {
   return customer() ? "pay" : Object.hasOwn(PAGES, asked) ? asked : "overview";
 }
 
-/** A page opens without what it read when it was last open, which may be hours old. */
 function reveal() {
-  const open = openPage();
-  for (const page of Object.keys(PAGES)) {
-    const main = byId(`${page}-page`);
-    if (main.hidden && page === open) main.querySelectorAll("[data-read]").forEach((it) => show(it));
-    main.hidden = page !== open;
-  }
-  for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.getAttribute("href") === `#${open}` ? "page" : null;
-  }
+  revealPage(Object.keys(PAGES), openPage());
   document.body.classList.toggle("customer", !!customer());
 }
 

@@ -67,6 +67,21 @@ export function show(parent, ...children) {
       ?.focus({ preventScroll: true });
 }
 
+/**
+ * A page opens without what it read when it was last open, which may be hours old.
+ * @param {string[]} pages @param {string} open
+ */
+export function revealPage(pages, open) {
+  for (const page of pages) {
+    const main = byId(`${page}-page`);
+    if (main.hidden && page === open) main.querySelectorAll("[data-read]").forEach((it) => show(it));
+    main.hidden = page !== open;
+  }
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.getAttribute("href") === `#${open}` ? "page" : null;
+  }
+}
+
 /** @param {HTMLButtonElement} button */
 const purposeOf = ({ name, value }) => `${name} ${value}`;
 

@@ -22,11 +22,11 @@ mod sum;
 mod verify;
 mod voters;
 
-use std::net::{Ipv4Addr, SocketAddr};
 use std::process::ExitCode;
 
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
+use tallow_server::config::local_address;
 use tallow_server::{Direct, run_hub, run_mirror, run_node};
 
 use exit::Exit;
@@ -86,9 +86,9 @@ enum Command {
     Reload(setup::ConfigFile),
     #[command(flatten)]
     Operate(node::NodeCommand),
-    /// Check that a remittance's receipt was signed by its receiver
+    /// Check the signature of a remittance's receipt, or of a hub's statement for a day
     Verify(verify::Verify),
-    /// Operate a hub: status, deposits, withdrawals, balances, holds and statements
+    /// Operate a hub: members, deposits, withdrawals, days, statements and staff
     Ledger(ledger::Ledger),
     /// Run a scenario, or many random ones, in the deterministic simulator
     #[cfg(feature = "lab")]
@@ -138,11 +138,6 @@ impl Command {
             }
         }
     }
-}
-
-/// Where a command on the same machine reaches a listener.
-fn local_address(listen: SocketAddr) -> SocketAddr {
-    if listen.ip().is_unspecified() { (Ipv4Addr::LOCALHOST, listen.port()).into() } else { listen }
 }
 
 /// Whether the command names money that may have moved: by its argument, by a [`Key`], or by a file with keys.

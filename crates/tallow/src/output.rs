@@ -1,5 +1,6 @@
 //! Tables for people and JSON for programs.
 
+mod day;
 mod listing;
 mod totals;
 

@@ -1,22 +1,26 @@
-//! Checks a remittance's receipt. It needs no node.
+//! Checks a remittance's receipt, or a hub's statement for a day. It needs no node.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
+use serde::de::IgnoredAny;
 use tallow_engine::business::SignedStatus;
 
 use crate::exit::Exit;
 use crate::output::{Format, columns, row, timestamp};
 
-/// Far more than any receipt has.
-const MAX_BYTES: u64 = 1 << 16;
+/// Room for a statement of three million lines.
+const MAX_BYTES: u64 = 1 << 30;
 
 #[derive(Args)]
 pub struct Verify {
-    /// What `tallow payment KEY --receipt` printed, which is a payment's `status.receipt` in the API
+    /// What `tallow payment KEY --receipt` printed, which is a payment's `status.receipt` in the API. Or a statement, from
+    /// `tallow hub-statement HUB --day DAY --json`
+    #[arg(value_name = "FILE")]
     receipt: PathBuf,
     #[command(flatten)]
     format: Format,
@@ -27,8 +31,16 @@ impl Verify {
         let (path, mut bytes) = (self.receipt.display(), Vec::new());
         let read = File::open(&self.receipt).and_then(|file| file.take(MAX_BYTES).read_to_end(&mut bytes));
         read.with_context(|| format!("cannot read {path}"))?;
-        let status: SignedStatus = serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0)
-            .with_context(|| format!("{path} is not a receipt"))?;
+        let text = encoding_rs::UTF_8.decode(&bytes).0;
+        if serde_json::from_str::<BTreeMap<String, IgnoredAny>>(&text)
+            .is_ok_and(|fields| fields.contains_key("day"))
+        {
+            return self.format.day_statement(
+                &serde_json::from_str(&text).with_context(|| format!("{path} is not a day's statement"))?,
+            );
+        }
+        let status: SignedStatus =
+            serde_json::from_str(&text).with_context(|| format!("{path} is not a receipt"))?;
         if !status.is_genuine() {
             return Err(Exit::Refused
                 .because("the receiver's node has not signed this: it is forged, or was changed"));

@@ -31,7 +31,9 @@ pub fn note(cx: &mut Context<'_>, trail: &Trail, method: Method, line: &Line) {
 pub fn note_return(cx: &mut Context<'_>, method: Method, line: &Line) {
     let Some(Trace::Returns(key)) = line.trace else { return };
     let (memo, Posting { from, amount, .. }) = (memo_of(method.hub(), key), line.posting);
-    let fits = |it: &LostPayout| (it.to, it.method, it.amount) == (from, method, amount) && it.memo.is_some();
+    let fits = |it: &LostPayout| {
+        (it.to, it.method, it.amount) == (from, method, amount) && it.memo.is_some() == it.to.is_some()
+    };
     if let Some(lost) = memo.find(cx).filter(fits) {
         memo.write(cx, &LostPayout { is_back: true, ..lost });
     }

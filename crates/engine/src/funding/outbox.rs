@@ -447,7 +447,8 @@ impl Outbox {
         }
     }
 
-    /// The payee has sent back the payout with this key, by this deposit. Returns whether that is so, since anyone can
+    /// The payee, or for a withdrawal the hub, has sent back the payout with this key,
+    /// by this deposit. Returns whether that is so, since anyone can
     /// claim it, and the money is a customer's again.
     pub fn came_back(
         &mut self,
@@ -460,7 +461,7 @@ impl Outbox {
         let Some(payout) = Payout::find(cx, &key) else { return false };
         let (account, id) = (payout.account, Id { bytes: key });
         let fits = (payout.to, payout.method, payout.amount) == (deposit.from, method, amount);
-        if !fits || payout.memo.is_none() || payout.is_back() {
+        if !fits || (payout.to.is_some() && payout.memo.is_none()) || payout.is_back() {
             return false;
         }
         // The statement has not shown it leave, but it must have.
@@ -509,7 +510,10 @@ impl Payout {
     }
 
     pub(super) fn sent_back(self) -> Self {
-        let cause = "the payee sent it back: it has no account of that name, or none with room for it";
+        let cause = match self.to {
+            Some(_) => "the payee sent it back: it has no account of that name, or none with room for it",
+            None => "the hub's operator could not pay it out",
+        };
         Self { state: PayoutState::Returned(cause.into()), ..self }
     }
 }

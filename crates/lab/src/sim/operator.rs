@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use futures_channel::oneshot;
 use tallow_journal::{Io, Service};
 use tallow_ledger::{
-    Frame, FromHub, LARGEST_BATCH, Line, Movement, Order, PAGE, Refusal, Reply, Request, ToHub,
+    Frame, FromHub, LARGEST_BATCH, Line, Movement, Order, PAGE, Refusal, Reply, Request, ToHub, office,
 };
 use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time};
@@ -14,6 +15,8 @@ use crate::audit::CashBook;
 
 /// A batch with no answer by then is sent again, which also finds a connection that has died silently.
 const PATIENCE: Duration = Duration::from_millis(500);
+
+type OfficeAnswer = oneshot::Sender<Result<office::Reply, tallow_oversight::Refusal>>;
 
 /// Carries out orders in turn, sending each until the hub has answered it.
 #[derive(Default)]
@@ -32,6 +35,8 @@ struct HubLink {
     cash: CashBook,
     /// The accounts whose statements are to be read, once the orders are done.
     unread: VecDeque<PublicKey>,
+    /// They come last.
+    questions: VecDeque<(office::Request, OfficeAnswer)>,
     /// Orders and pages that have been answered. It is the id of the next request.
     answered: u64,
     send_at: Time,
@@ -45,6 +50,7 @@ impl Operator {
             orders: VecDeque::new(),
             cash: CashBook::default(),
             unread: VecDeque::new(),
+            questions: VecDeque::new(),
             answered: 0,
             send_at: Time(0),
         };
@@ -60,6 +66,17 @@ impl Operator {
         let order =
             Order::Move { key: Default::default(), movement: Movement::Withdraw { account, asset, amount } };
         self.links.get_mut(&hub).expect("it operates every hub").cash.enter(&order, amount);
+    }
+
+    /// The operator has failed such a withdrawal.
+    pub fn take_back(&mut self, hub: PublicKey, account: PublicKey, asset: Name, amount: Total) {
+        let order =
+            Order::Move { key: Default::default(), movement: Movement::Deposit { account, asset, amount } };
+        self.links.get_mut(&hub).expect("it operates every hub").cash.enter(&order, amount);
+    }
+
+    pub fn ask(&mut self, hub: PublicKey, request: office::Request, answer: OfficeAnswer) {
+        self.links.get_mut(&hub).expect("it operates every hub").questions.push_back((request, answer));
     }
 
     pub fn read_statement(&mut self, hub: PublicKey, account: PublicKey) {
@@ -100,6 +117,8 @@ impl Operator {
                 self.statements.entry(link.unread[0]).or_default().extend(&lines);
                 link.unread.pop_front_if(|_| lines.len() < PAGE);
             }
+            Reply::Office(reply) => link.answer(Ok(reply)),
+            Reply::Declined(refusal) => link.answer(Err(refusal)),
             _ => return,
         }
         link.answered += 1;
@@ -109,7 +128,11 @@ impl Operator {
 
 impl HubLink {
     fn is_done(&self) -> bool {
-        self.orders.is_empty() && self.unread.is_empty()
+        self.orders.is_empty() && self.unread.is_empty() && self.questions.is_empty()
+    }
+
+    fn answer(&mut self, answer: Result<office::Reply, tallow_oversight::Refusal>) {
+        _ = self.questions.pop_front().expect("it was asked").1.send(answer);
     }
 
     fn deadline(&self) -> Option<Time> {
@@ -145,6 +168,11 @@ impl Service for Operator {
                     account,
                     after: self.statements.get(&account).map_or(0, Vec::len) as u64,
                 },
+                None if let Some((question, _)) =
+                    link.questions.front().filter(|_| link.orders.is_empty()) =>
+                {
+                    Request::Office(question.clone())
+                }
                 _ => Request::Batch {
                     sequence: 0,
                     orders: link.orders.iter().take(LARGEST_BATCH).copied().collect(),

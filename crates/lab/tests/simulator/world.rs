@@ -26,6 +26,8 @@ const MUST_HAPPEN: &[&str] = &[
     "keys used",
     "hedges recorded",
     "trades added up",
+    "days closed",
+    "withdrawals failed",
     "requests approved",
     "requests turned down",
     "deposits asked for",

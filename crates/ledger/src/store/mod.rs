@@ -3,6 +3,7 @@
 //! Each begins with its version, and every version is read for ever. [`v1`] fixes the bytes, so the protocol's types
 //! are free to change.
 
+pub(crate) mod office;
 pub(crate) mod records;
 pub(crate) mod rows;
 mod v1;

@@ -17,6 +17,10 @@ pub fn append_oversight(cx: &mut Context<'_>, record: &[u8]) {
     cx.journal.append(Urgency::Now, &to_bytes(&Record::Oversight(record.into())));
 }
 
+pub fn append_office(cx: &mut Context<'_>, record: super::office::Record) {
+    cx.journal.append(Urgency::Now, &to_bytes(&Record::Office(record)));
+}
+
 pub fn replay(ledger: &mut Ledger, bytes: &[u8]) -> Result<(), Malformed> {
     let [1, body @ ..] = bytes else { return Err(unknown_version(bytes)) };
     match decode(body)? {
@@ -30,6 +34,7 @@ pub fn replay(ledger: &mut Ledger, bytes: &[u8]) -> Result<(), Malformed> {
         }
         Record::Hold(id, hold) => ledger.set_hold(id.into(), hold.into()),
         Record::Oversight(record) => ledger.oversight.replay(&record)?,
+        Record::Office(record) => ledger.office.apply(record),
         Record::EndOfCheckpoint => {
             if let Some(asset) = ledger.unbalanced_asset() {
                 return Err(Malformed(format!("the checkpoint's {asset} does not add up")));
@@ -52,6 +57,7 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
     });
     let holds = ledger.holds().map(|(id, hold)| Record::Hold(id.into(), hold.into()));
     let first = changes.map(Record::Change).chain(ledger.oversight.checkpoint().map(Record::Oversight));
+    let first = first.chain(ledger.office.checkpoint().map(Record::Office));
     for record in first.chain(accounts).chain(holds).chain([Record::EndOfCheckpoint]) {
         out(&to_bytes(&record));
     }

@@ -6,7 +6,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_journal::{Context, Entry, EntryKey, Journal};
 use tallow_money::Total;
-use tallow_oversight::Notice;
 use tallow_wire::{Malformed, PublicKey, WallTime, decode, encode, sha256};
 
 use super::unknown_version;
@@ -100,15 +99,7 @@ pub fn keep_deposit(cx: &mut Context<'_>, node: PublicKey, key: MovementKey, dep
     Place::Deposit(node, key).store(cx, 1, deposit);
 }
 
-pub fn find_notice(journal: &mut dyn Journal, key: &EntryKey) -> Option<Notice> {
-    journal.find(key).map(|bytes| read_v1(&bytes).expect("the hub reads its own history"))
-}
-
-pub fn keep_notice(cx: &mut Context<'_>, key: EntryKey, notice: &Notice) {
-    cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value: encode(&(1u8, notice)) });
-}
-
-fn read_v1<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+pub(super) fn read_v1<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match bytes {
         [1, body @ ..] => decode(body),
         _ => Err(unknown_version(bytes)),

@@ -17,6 +17,7 @@ pub enum Record {
     EndOfCheckpoint,
     /// Named tokens, the policy and approvals, in a format of their own.
     Oversight(Vec<u8>),
+    Office(super::office::Record),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

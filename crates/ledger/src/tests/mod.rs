@@ -2,6 +2,7 @@ mod connections;
 mod deposits;
 mod formats;
 mod limits;
+mod office;
 mod operators;
 mod staff;
 

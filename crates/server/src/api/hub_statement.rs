@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tallow_engine::Request;
+use tallow_ledger::office::{self, Date, DayStatement};
 use tallow_ledger::{Line, PAGE, Posting, Summary, Totals};
 use tallow_money::{Name, Signed, Total};
 use tallow_wire::{PublicKey, WallTime};
@@ -15,13 +16,13 @@ use utoipa_axum::routes;
 
 use super::auth::Operator;
 use super::extract::{Json, Path, Query};
-use super::{ApiError, Cause, Routes, Shared, ask};
-use crate::{HubClient, HubError};
+use super::{Api, ApiError, Cause, Routes, Shared, ask};
+use crate::{HubClient, HubError, office};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(hub_statement))
+    Routes::new().routes(routes!(hub_statement)).routes(routes!(hub_day))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -70,6 +71,8 @@ pub struct HubLine {
     pub counterparty: Option<PublicKey>,
     /// The account that is to be credited at the receiving node.
     pub memo: Option<Name>,
+    /// The bank's reference, or what has become of a withdrawal.
+    pub reference: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -89,27 +92,69 @@ async fn hub_statement(
     Path(hub): Path<Name>,
     Query(Paging { after }): Query<Paging>,
 ) -> Result<Json<HubStatement>, ApiError> {
-    let endpoint = ask!(api, Request::Settings => Settings).hubs.remove(&hub);
-    let endpoint =
-        endpoint.ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no hub named {hub}")))?;
-    // One at a time, since it draws on the allowance with which the node reads its deposits.
-    let key = api.hub_key.clone().lock_owned().await;
-    let own = key.public();
-    let read = move || {
-        let mut hub = HubClient::new(&key, endpoint, TIMEOUT)?;
-        Ok((hub.summary(own)?, hub.statement_pages(own, after).next().transpose()?.unwrap_or_default()))
+    let read = move |hub: &mut HubClient, own| {
+        let (summary, page) = (hub.summary(own)?, hub.statement_pages(own, after).next().transpose()?);
+        Ok((own, summary, page.unwrap_or_default(), hub.references(own, after)?))
     };
-    let answers: Result<_, HubError> =
-        spawn_blocking(read).await.unwrap_or_else(|error| Err(io::Error::other(error).into()));
-    let (summary, mut page) =
-        answers.map_err(|error| ApiError::new(Cause::Unreachable, error.to_string()))?;
+    let (_, (own, summary, mut page, mut references)) = api.read_hub(hub, read).await?;
     page.retain(|line| summary.as_ref().is_none_or(|summary| line.number <= summary.lines));
     let next = page.last().filter(|_| page.len() == PAGE).map(|last| last.number);
     let totals = summary.as_ref().filter(|_| next.is_none()).map(HubTotals::of);
-    let line = |Line { number, at, posting: Posting { from, to, asset, amount }, memo, .. }| {
-        let moved = |end| if end == Some(own) { amount.into() } else { Signed::ZERO };
-        let counterparty = if to == Some(own) { from } else { to };
-        HubLine { number, at, asset, amount: moved(to) - moved(from), counterparty, memo }
+    let line = |line @ Line { number, at, posting: Posting { asset, .. }, memo, .. }| {
+        let (amount, counterparty) = line.as_seen_by(own);
+        HubLine { number, at, asset, amount, counterparty, memo, reference: references.remove(&number) }
     };
     Ok(Json(HubStatement { lines: page.into_iter().map(line).collect(), next, totals }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DayPage {
+    /// They count from 0.
+    #[serde(default)]
+    pub page: u64,
+}
+
+/// A page of the hub's signed statement for a day that it has closed. The node has checked the signature
+#[utoipa::path(get, path = "/v1/hubs/{hub}/days/{day}", params(DayPage), responses((status = OK, body = DayStatement)))]
+async fn hub_day(
+    _: Operator,
+    State(api): Shared,
+    Path((hub, day)): Path<(Name, Date)>,
+    Query(DayPage { page }): Query<DayPage>,
+) -> Result<Json<DayStatement>, ApiError> {
+    let read = move |hub: &mut HubClient, account| office!(hub, office::Request::DayStatement { account, day, page } => DayStatement);
+    let (key, statement) = api.read_hub(hub, read).await?;
+    if (statement.hub, statement.member.node_id(), statement.day) != (key, api.id, day)
+        || !statement.is_signed_as(page)
+    {
+        return Err(ApiError::new(
+            Cause::Unreachable,
+            "the hub has not signed the statement that was asked for",
+        ));
+    }
+    Ok(Json(*statement))
+}
+
+impl Api {
+    /// `read` is given the node's own key. The hub's comes with its answer.
+    async fn read_hub<T: Send + 'static>(
+        &self,
+        hub: Name,
+        read: impl FnOnce(&mut HubClient, PublicKey) -> Result<T, HubError> + Send + 'static,
+    ) -> Result<(PublicKey, T), ApiError> {
+        let endpoint = ask!(self, Request::Settings => Settings).hubs.remove(&hub);
+        let endpoint =
+            endpoint.ok_or_else(|| ApiError::new(Cause::NotFound, format!("there is no hub named {hub}")))?;
+        // One at a time, since it draws on the allowance with which the node reads its deposits.
+        let key = self.hub_key.clone().lock_owned().await;
+        let read =
+            move || Ok((endpoint.key, read(&mut HubClient::new(&key, endpoint, TIMEOUT)?, key.public())?));
+        let answer = spawn_blocking(read).await.unwrap_or_else(|error| Err(io::Error::other(error).into()));
+        answer.map_err(|error| match error {
+            HubError::Declined(_) => ApiError::new(Cause::NotFound, error),
+            _ => ApiError::new(Cause::Unreachable, error),
+        })
+    }
 }

@@ -15,6 +15,7 @@ mod extract;
 mod files;
 mod health;
 mod history;
+mod hub;
 mod hub_statement;
 mod interledger;
 mod invoices;

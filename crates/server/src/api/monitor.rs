@@ -1,4 +1,4 @@
-//! Health and metrics for a hub or a mirror, which have no other HTTP.
+//! Health and metrics for a hub or a mirror. A hub's API and console are on the same port.
 
 use std::fmt;
 use std::task::Waker;
@@ -13,7 +13,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType::Gauge;
 use tallow_journal::{JournalStatus, MirrorLoad};
-use tallow_wire::TokenHash;
+use tallow_wire::{Endpoint, TokenHash};
 use tokio::sync::watch;
 
 use super::listener::Listener;
@@ -51,6 +51,7 @@ impl Monitor {
     pub fn serve(
         &self,
         config: Option<MonitorConfig>,
+        hub: Option<Endpoint>,
     ) -> impl Future<Output = anyhow::Result<()>> + Send + use<> {
         let process = self.0.handle();
         async move {
@@ -60,7 +61,8 @@ impl Monitor {
                 .route("/health", get(StatusCode::NO_CONTENT))
                 .route("/ready", get(ready))
                 .route("/metrics", get(metrics))
-                .with_state((process, TokenHash::of(token.as_str())));
+                .with_state((process, TokenHash::of(token.as_str())))
+                .merge(hub.map(super::hub::router).unwrap_or_default());
             let settings = watch::Sender::new(ApiSettings::load(ApiConfig::new(listen, token))?);
             match Listener::new(socket, settings.subscribe())?.serve(router).await {}
         }

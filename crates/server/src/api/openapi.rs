@@ -39,8 +39,11 @@ fn for_generators(document: OpenApi) -> serde_json::Value {
 }
 
 fn document() -> OpenApi {
-    let mut document = super::routes().into_openapi();
-    document.info = Info::new("Tallow node", env!("CARGO_PKG_VERSION"));
+    completed(super::routes().into_openapi(), "Tallow node")
+}
+
+pub(super) fn completed(mut document: OpenApi, title: &str) -> OpenApi {
+    document.info = Info::new(title, env!("CARGO_PKG_VERSION"));
     document.security = Some(vec![SecurityRequirement::new(SCHEME, [""; 0])]);
 
     // Types that only a query or an error uses are not collected from the routes.

@@ -12,7 +12,7 @@ mod token;
 
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -217,6 +217,12 @@ impl ProcessConfig {
         self.backup.iter_mut().for_each(|backup| backup.anchor(folder));
     }
 
+    /// Where a client on the same machine finds whichever instance serves.
+    pub fn local_endpoint(&self, key: PublicKey) -> Endpoint {
+        let others = self.instance.and(self.public_address.as_ref()).map(|all| format!(",{all}"));
+        Endpoint { key, address: format!("{}{}", local_address(self.listen), others.unwrap_or_default()) }
+    }
+
     pub fn longest_round(&self) -> Duration {
         Duration::from_millis(self.longest_round_ms.into())
     }
@@ -291,6 +297,11 @@ pub struct FeedConfig {
 
 /// A node keeps one address for each key, so it would look for the mirror at the other's.
 pub(crate) const MIRRORS_KEY: &str = "that is the key of one of this node's mirrors";
+
+/// Where a client on the same machine reaches a listener.
+pub fn local_address(listen: SocketAddr) -> SocketAddr {
+    if listen.ip().is_unspecified() { (Ipv4Addr::LOCALHOST, listen.port()).into() } else { listen }
+}
 
 fn is_http_url(text: &str) -> bool {
     reqwest::Url::parse(text).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))

@@ -2,6 +2,7 @@
 
 mod listing;
 mod movements;
+mod office;
 
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -9,9 +10,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use serde::Serialize;
 use serde_json::json;
 use tallow_journal::JournalStatus;
-use tallow_ledger::{Line, Posting, Refusal, Request};
+use tallow_ledger::office::Date;
+use tallow_ledger::{Line, PAGE, Posting, Refusal, Request};
 use tallow_money::Name;
 use tallow_oversight as oversight;
 use tallow_server::api::{HubTotals, TokenTerms, TokenView};
@@ -20,11 +23,12 @@ use tallow_server::{HubClient, HubError};
 use tallow_wire::{Endpoint, PublicKey};
 
 use self::listing::list;
-use self::movements::{MovementArgs, Owner};
+use self::movements::{MovementArgs, Who};
+use self::office::{OfficeAction, pages};
 use crate::config_edits::{journal_of, problems_in, set_operator};
 use crate::exit::Exit;
 use crate::node::block_on;
-use crate::output::{Format, columns, or_dash, remark, row, timestamp};
+use crate::output::{Format, columns, or_dash, printable, remark, row, timestamp};
 use crate::oversight::{
     Approvals, Decision, Overseer, PolicyAction, TokenAction, new_token, reset_policy, waits,
 };
@@ -80,22 +84,27 @@ enum Action {
     },
     /// List the accounts' balances
     Balances {
-        #[arg(value_parser = owner)]
-        owner: Option<PublicKey>,
+        #[arg(value_parser = Who::read)]
+        owner: Option<Who>,
     },
     /// List the holds
     Holds {
-        #[arg(value_parser = owner)]
-        owner: Option<PublicKey>,
+        #[arg(value_parser = Who::read)]
+        owner: Option<Who>,
     },
     /// List an account's deposits, withdrawals and transfers, and what they come to with its holds
     Statement {
-        #[arg(value_parser = owner)]
-        owner: PublicKey,
+        #[arg(value_parser = Who::read)]
+        owner: Who,
         /// Show only what the lines and the holds come to
         #[arg(long)]
         totals: bool,
+        /// Give the signed statement of this closed day instead
+        #[arg(long, conflicts_with = "totals")]
+        day: Option<Date>,
     },
+    #[command(flatten)]
+    Office(OfficeAction),
     /// Make or revoke a token for one person or program
     #[command(subcommand)]
     Token(TokenAction),
@@ -110,8 +119,12 @@ enum Action {
     Reject(Decision),
 }
 
-fn owner(text: &str) -> anyhow::Result<PublicKey> {
-    Owner::read(text).map(|owner| owner.key)
+#[derive(Serialize)]
+struct ShownLine {
+    #[serde(flatten)]
+    line: Line,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
 }
 
 struct Operator {
@@ -166,7 +179,11 @@ impl Ledger {
             Action::Withdraw(movement) => operator.withdraw(movement),
             Action::Balances { owner } => operator.balances(owner),
             Action::Holds { owner } => operator.holds(owner),
-            Action::Statement { owner, totals } => operator.statement(owner, totals),
+            Action::Statement { owner, totals, day } => operator.find(owner).and_then(|owner| match day {
+                Some(day) => operator.day_statement(owner.key, day),
+                None => operator.statement(owner.key, totals),
+            }),
+            Action::Office(action) => operator.office(action),
             Action::Token(action) => block_on(action.run(&mut operator.hub, &operator.format)),
             Action::Policy(action) => block_on(action.run(&mut operator.hub, &operator.format)),
             Action::Approvals(args) => block_on(args.run(&mut operator.hub, &operator.format)),
@@ -196,9 +213,7 @@ impl Ledger {
 /// Where the hub with this config listens, its name, and the operator that the config names.
 fn hub_in(config: &Path) -> anyhow::Result<(Endpoint, Option<Name>, Option<PublicKey>)> {
     let HubConfig { process, hub, .. } = HubConfig::read(config)?;
-    let others = process.instance.and(process.public_address).map(|all| format!(",{all}"));
-    let address = format!("{}{}", crate::local_address(process.listen), others.unwrap_or_default());
-    Ok((Endpoint { key: read_key(&process.key_file)?.public(), address }, process.name, Some(hub.operator)))
+    Ok((process.local_endpoint(read_key(&process.key_file)?.public()), process.name, Some(hub.operator)))
 }
 
 /// For a request that is safe to repeat as it is.
@@ -269,14 +284,16 @@ impl Operator {
         Err(standby::handover_timed_out())
     }
 
-    fn balances(&mut self, owner: Option<PublicKey>) -> anyhow::Result<()> {
+    fn balances(&mut self, owner: Option<Who>) -> anyhow::Result<()> {
+        let owner = owner.map(|who| self.find(who)).transpose()?.map(|it| it.key);
         let header = ["account", "asset", "available", "deposited", "withdrawn"];
         list(&self.format, header, self.hub.balance_pages(owner), |((account, asset), balance)| {
             row![account, asset, balance.available, balance.deposited, balance.withdrawn]
         })
     }
 
-    fn holds(&mut self, owner: Option<PublicKey>) -> anyhow::Result<()> {
+    fn holds(&mut self, owner: Option<Who>) -> anyhow::Result<()> {
+        let owner = owner.map(|who| self.find(who)).transpose()?.map(|it| it.key);
         let header = ["payer", "payee", "asset", "locked", "funded", "captured", "released"];
         list(&self.format, header, self.hub.hold_pages(owner), |(id, hold)| {
             let (payer, payee) = (format!("{:.12}", id.payer), format!("{:.12}", id.payee));
@@ -290,14 +307,32 @@ impl Operator {
         if only_totals {
             return self.format.hub_totals(totals);
         }
-        let up_to_totals =
-            |page: Vec<Line>| Vec::from_iter(page.into_iter().filter(|line| line.number <= last));
-        let pages = self.hub.statement_pages(owner, 0).map(|page| page.map(up_to_totals));
+        let page = |after: Option<u64>| {
+            let lines =
+                self.hub.statement_pages(owner, after.unwrap_or(0)).next().transpose()?.unwrap_or_default();
+            let mut references = self.hub.references(owner, after.unwrap_or(0))?;
+            let next = lines.last().map(|line| line.number).filter(|_| lines.len() >= PAGE);
+            let lines = lines.into_iter().filter(|line| line.number <= last);
+            Ok((
+                lines.map(|line| ShownLine { line, reference: references.remove(&line.number) }).collect(),
+                next,
+            ))
+        };
         let party = |key: Option<PublicKey>| key.map_or("outside".into(), |key| format!("{key:.12}"));
-        let header = ["line", "time", "from", "to", "amount", "asset", "memo"];
-        list(&self.format, header, pages, |line| {
+        let header = ["line", "time", "from", "to", "amount", "asset", "memo", "reference"];
+        list(&self.format, header, pages(page), |ShownLine { line, reference }| {
+            let reference = printable(&or_dash(reference.as_ref()));
             let Posting { from, to, asset, amount } = line.posting;
-            row![line.number, timestamp(line.at), party(from), party(to), amount, asset, or_dash(line.memo)]
+            row![
+                line.number,
+                timestamp(line.at),
+                party(from),
+                party(to),
+                amount,
+                asset,
+                or_dash(line.memo),
+                reference
+            ]
         })?;
         self.format.hub_totals_after_lines(totals)
     }

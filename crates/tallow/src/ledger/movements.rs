@@ -7,10 +7,11 @@ use anyhow::ensure;
 use clap::Args;
 use serde_json::json;
 use tallow_engine::Payout;
-use tallow_ledger::{CustomerDeposit, Fate, Movement, MovementKey, Refusal, making_good};
+use tallow_ledger::office::{self, MAKE_GOOD, keys_of_reference};
+use tallow_ledger::{CustomerDeposit, Fate, Movement, Refusal, Request};
 use tallow_money::{Name, Total};
-use tallow_server::HubError;
-use tallow_wire::{PublicKey, sha256};
+use tallow_server::{HubError, office};
+use tallow_wire::PublicKey;
 
 use super::Operator;
 use crate::exit::Exit;
@@ -24,14 +25,12 @@ const NODE_PATIENCE: Duration = Duration::from_secs(5);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 /// No two real keys begin or end with this many bytes in common.
 const TELLING_BYTES: usize = 12;
-/// Begins the key of a movement that makes a loss good. With a flag in its place, one key could move money twice.
-const MAKE_GOOD: &str = "make-good:";
 
 #[derive(Args)]
 pub struct MovementArgs {
-    /// A node's invite, or any public key
-    #[arg(value_parser = Owner::read)]
-    owner: Owner,
+    /// A member's name, a node's invite, or any public key
+    #[arg(value_parser = Who::read)]
+    owner: Who,
     #[command(flatten)]
     sum: SumWords,
     #[command(flatten)]
@@ -45,11 +44,21 @@ pub struct Owner {
     is_checked: bool,
 }
 
-impl Owner {
+/// A member, as a command names it.
+#[derive(Clone, Copy)]
+pub enum Who {
+    Key(Owner),
+    Name(Name),
+}
+
+impl Who {
     pub fn read(text: &str) -> anyhow::Result<Self> {
+        if let Some(name) = text.parse().ok().filter(|_| !text.starts_with("tallow-")) {
+            return Ok(Self::Name(name));
+        }
         let is_checked = text.contains('-');
         let key = if is_checked { Invite::of_node(text)?.endpoint.key } else { text.parse()? };
-        Ok(Self { key, is_checked })
+        Ok(Self::Key(Owner { key, is_checked }))
     }
 }
 
@@ -61,13 +70,6 @@ struct Booking {
 }
 
 impl Booking {
-    /// This hash and the steps' numbers are a stored format: with others, an old key would move money again.
-    fn key_of_step(&self, step: u8) -> MovementKey {
-        let hash = sha256(format!("{step} {}", self.key).as_bytes());
-        let key = *hash.first_chunk().expect("a hash is longer than a key");
-        if self.key.starts_with(MAKE_GOOD) { making_good(key) } else { key }
-    }
-
     fn explain(&self, error: HubError) -> anyhow::Error {
         match error {
             HubError::Refused(refusal) if refusal == Refusal::restoring() => Exit::Refused
@@ -126,9 +128,10 @@ impl Operator {
             "a key that begins with {MAKE_GOOD} takes no --customer, whose balance has stood through the loss"
         );
         let waiting = spinner_with_key("Recording", &booking.key);
+        let [deposit_key, transfer_key] = keys_of_reference(&booking.key);
         let fate = self.follow(CustomerDeposit {
-            deposit_key: booking.key_of_step(0),
-            transfer_key: booking.key_of_step(2),
+            deposit_key,
+            transfer_key,
             node: booking.owner.key,
             customer,
             asset: booking.asset,
@@ -202,7 +205,7 @@ impl Operator {
 
     /// The first release tracked no deposit, but the node's statement has the refund, under a key made from its line.
     fn went_back_untracked(&mut self, booking: &Booking) -> bool {
-        let (Some(hub), key) = (self.name, booking.key_of_step(2)) else { return false };
+        let (Some(hub), [_, key]) = (self.name, keys_of_reference(&booking.key)) else { return false };
         let mut lines = self.hub.statement_pages(booking.owner.key, 0).map_while(Result::ok).flatten();
         // Its lines come before any that is traced.
         let deposit = lines.find(|line| line.key == key || line.trace.is_some());
@@ -211,20 +214,39 @@ impl Operator {
         refund.is_some_and(|refund| lines.any(|line| line.key == refund))
     }
 
-    fn booking(&self, args: MovementArgs) -> anyhow::Result<Booking> {
-        let sum = args.sum.sum()?;
+    pub(super) fn find(&mut self, who: Who) -> anyhow::Result<Owner> {
+        match who {
+            Who::Key(owner) => Ok(owner),
+            Who::Name(name) => {
+                let member =
+                    office!(self.hub, office::Request::Member(name) => Member).map_err(super::explain)?;
+                Ok(Owner { key: member.key, is_checked: true })
+            }
+        }
+    }
+
+    fn booking(&mut self, args: MovementArgs) -> anyhow::Result<Booking> {
+        let (sum, is_reference) = (args.sum.sum()?, args.key.given().is_some());
         ensure!(sum.currency.hub.is_none() || sum.currency.hub == self.name, "that method is on another hub");
-        Ok(Booking {
-            owner: args.owner,
+        let booking = Booking {
+            owner: self.find(args.owner)?,
             asset: sum.currency.asset,
             amount: sum.total,
             key: args.key.or_new(),
-        })
+        };
+        let note = Request::Office(office::Request::NoteReference(booking.key.clone()));
+        match is_reference.then(|| self.hub.request(note)).transpose() {
+            // A hub of the release before keeps no references.
+            Ok(_) | Err(HubError::Refused(Refusal::Unsupported)) => Ok(booking),
+            Err(error) => Err(booking.explain(error)),
+        }
     }
 
     fn make(&mut self, booking: &Booking, verb: &str, movement: Movement) -> anyhow::Result<()> {
         let waiting = spinner_with_key("Recording", &booking.key);
-        self.hub.make(booking.key_of_step(0), movement).map_err(|error| booking.explain(error))?;
+        self.hub
+            .make(keys_of_reference(&booking.key)[0], movement)
+            .map_err(|error| booking.explain(error))?;
         drop(waiting);
         self.format.show(&booking.json(), |_| booking.text(verb))
     }

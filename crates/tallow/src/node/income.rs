@@ -2,6 +2,7 @@
 
 use clap::Args;
 use tallow_engine::business::{Earnings, Income, IncomeStatement};
+use tallow_ledger::office::{Date, DayStatement};
 use tallow_money::Name;
 use tallow_server::api::{HubLine, HubStatement};
 
@@ -32,6 +33,9 @@ pub struct AtHub {
     /// Show only what the lines and the holds come to
     #[arg(long, conflicts_with = "after")]
     totals: bool,
+    /// Fetch and check the signed statement of a day that the hub has closed, such as 2027-01-31
+    #[arg(long, conflicts_with_all = ["after", "totals"])]
+    day: Option<Date>,
 }
 
 pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
@@ -72,17 +76,38 @@ pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
 
 impl AtHub {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        if let Some(day) = self.day {
+            let page = async |page: u64| {
+                node.get::<DayStatement>(&format!("/v1/hubs/{}/days/{day}?page={page}", self.hub)).await
+            };
+            let mut whole = page(0).await?;
+            for number in 1..whole.pages() {
+                whole.add_page(page(number).await?);
+            }
+            return node.format.day_statement(&whole);
+        }
         let path = |after| format!("/v1/hubs/{}/statement?after={after}", self.hub);
         if self.totals {
             return node.format.hub_totals(node.get::<HubStatement>(&path(u64::MAX)).await?.totals);
         }
-        let mut listing = node.format.listing(["line", "time", "amount", "asset", "counterparty", "memo"]);
+        let mut listing =
+            node.format.listing(["line", "time", "amount", "asset", "counterparty", "memo", "reference"]);
         let (mut next, mut totals) = (Some(self.after), None);
         while let Some(after) = next.filter(|_| listing.has_reader()) {
             let page: HubStatement = node.get(&path(after)).await?;
-            for line @ HubLine { number, at, asset, amount, counterparty, memo } in &page.lines {
+            for line @ HubLine { number, at, asset, amount, counterparty, memo, reference } in &page.lines {
                 let other = counterparty.map_or_else(|| "outside the hub".into(), |key| key.to_string());
-                listing.add(line, || [row![number, timestamp(*at), amount, asset, other, or_dash(*memo)]])?;
+                listing.add(line, || {
+                    [row![
+                        number,
+                        timestamp(*at),
+                        amount,
+                        asset,
+                        other,
+                        or_dash(*memo),
+                        or_dash(reference.as_ref())
+                    ]]
+                })?;
             }
             (next, totals) = (page.next, page.totals);
         }

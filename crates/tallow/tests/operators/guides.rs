@@ -92,15 +92,25 @@ fn going_live() {
 
 #[test]
 fn running_a_hub() {
-    let mut world = World::after_the_guide();
-    Guide::open("running-a-hub").finish(&mut world);
+    let (mut world, mut guide) = (World::after_the_guide(), Guide::open("running-a-hub"));
+    guide.follow_until(&mut world, "## Pay members' withdrawals");
+    await_output(&world, "alice", "tallow books --json", r#""equity": "1500.00""#);
+    guide.finish(&mut world);
+    let (signed, live) =
+        (world.run("alice", "tallow verify day.json"), world.run("alice", "tallow hub-statement nairobi"));
+    for words in ["wire-7731", "wire-7732", "wire-7733", "2 failed: the bank account is closed"] {
+        assert!(signed.contains(words) && live.contains(words), "{words}: {signed}\n{live}");
+    }
+    assert!(signed.contains("(alice)") && live.contains("paid: wire-7735"), "{signed}\n{live}");
+    world.edit("alice/day.json", |text| text.replace("wire-7731", "wire-7739"));
+    assert!(world.fail("alice", "tallow verify day.json", 3).contains("forged"));
     eventually("the customer has its deposit", || world.balance("alice") == "5772.50");
     eventually("the rest is the node's own", || {
         let sheets = world.json("alice", "tallow books");
         let equity = |method| {
             sheets.as_array().unwrap().iter().find(|it| it["method"] == method).map(|it| &it["equity"])
         };
-        equity("KES@nairobi").is_some_and(|it| it == "1500.00")
+        equity("KES@nairobi").is_some_and(|it| it == "1200.00")
     });
     assert!(world.run("hub", "tallow ledger balances $ALICE_INVITE").contains("150000"));
 }

@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tallow_money::Total;
 
+use crate::guides::await_output;
 use crate::world::{World, eventually, four_free_ports};
 
 /// All that has come into the hub and not left it.
@@ -174,4 +175,27 @@ fn a_hub_that_is_lost_for_good_is_retired_and_the_node_starts_without_it() {
     let status = world.json("alice", "tallow status");
     assert_eq!([&status["hub_accounts"], &status["problems"]], [&Value::Array(Vec::new()); 2]);
     assert_eq!(world.json("alice", "tallow books")[0]["owed_to_customers"], "4972.50");
+}
+
+#[test]
+fn a_node_of_the_release_before_takes_a_failed_withdrawal_for_its_capital() {
+    let Ok(old) = std::env::var("TALLOW_PREVIOUS") else {
+        return eprintln!("SKIPPED: TALLOW_PREVIOUS is not set");
+    };
+    let mut world = World::after_the_guide();
+    world.run_and_note(
+        "olga",
+        &format!("{old} init olga --address 127.0.0.1:{} --hub $HUB_INVITE --no-mirrors", four_free_ports()),
+    );
+    world.start("olga", &format!("{old} node"));
+    let await_equity = |sum| {
+        await_output(&world, "olga", &format!("{old} books --json"), &format!(r#""equity": "{sum}.00""#))
+    };
+    world.run("hub", "tallow ledger deposit $OLGA_INVITE 90 KES");
+    await_equity(90);
+    world.run("olga", &format!("{old} withdraw 40 KES"));
+    await_equity(50);
+    world.run("hub", "tallow ledger fail 1 --reason closed");
+    await_equity(90);
+    world.run("olga", &format!("{old} withdraw 90 KES"));
 }

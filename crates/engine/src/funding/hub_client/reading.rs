@@ -7,6 +7,7 @@ use tallow_wire::{PublicKey, earliest};
 
 use super::HubClient;
 use crate::accounts::Cause;
+use crate::business::HubDeposit;
 use crate::funding::deposits::Owner;
 use crate::funding::outbox::{NoRoom, key_of};
 use crate::funding::refunds::line_of;
@@ -133,6 +134,13 @@ impl HubClient {
             is_posted = true;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
             self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
+        } else if let Some(Trace::Returns(withdrawal)) = line.trace.filter(|_| change > 0)
+            && let Some(account) = self.accounts.get_mut(&method.asset())
+            && let deposit = (HubDeposit { line: line.number, from: None, rewinds: self.trail.rewinds() })
+            && account.outbox.came_back(cx, parts, withdrawal, (method, amount), deposit)
+        {
+            is_posted = true;
+            Owner::Customer
         } else if is_to_stranger && parts.accounts.note_lost_return(cx, method, line) {
             (self.deposits.owes_report, is_posted) = (true, true);
             Owner::Sender
@@ -151,7 +159,7 @@ impl HubClient {
             && line.number <= self.progress.doubted.last;
         if is_lost_payout {
             lost_payouts::note(cx, &self.trail, method, line);
-        } else if is_unknown && is_receipt {
+        } else if is_unknown && change > 0 {
             lost_payouts::note_return(cx, method, line);
         }
         // A withdrawal is not ordered again, since the hub's operator may have handed the money out.

@@ -29,9 +29,10 @@ fn any_memo() -> Option<Name> {
     one_of(&[None, Some(customer()), Some(own_account()), "nobody".parse().ok()])
 }
 
-/// All have one amount, so that a forged line often fits one.
+/// All have one amount, so that a forged line often fits one. The first is a withdrawal.
 fn payout(number: u8) -> Payout {
-    let (key, to, memo) = (number.to_string(), Some(key(WALLET)), Some(customer()));
+    let (key, to, memo) =
+        (number.to_string(), (number > 0).then(|| key(WALLET)), (number > 0).then(customer));
     let (at, state) = (WallTime(0), PayoutState::Pending);
     Payout { account: customer(), key, method: method(), amount: usd("10"), to, memo, at, state }
 }

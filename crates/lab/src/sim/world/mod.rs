@@ -10,6 +10,7 @@ mod bills;
 mod books;
 mod counter;
 mod crowds;
+mod days;
 mod dealing;
 mod desk;
 mod edge;
@@ -46,7 +47,7 @@ pub type Counts = BTreeMap<&'static str, u64>;
 pub(super) type Script = (&'static str, fn(Stage) -> LocalBoxFuture<'static, anyhow::Result<()>>);
 
 /// They run side by side. A run leaves each out one time in four, since a busy one can hide what another would show.
-const SCRIPTS: [Script; 13] = [
+const SCRIPTS: &[Script] = &[
     ("trading", |stage| Box::pin(trading::play(stage))),
     ("edge", |stage| Box::pin(edge::play(stage))),
     ("crowds", |stage| Box::pin(crowds::play(stage))),
@@ -60,6 +61,7 @@ const SCRIPTS: [Script; 13] = [
     ("underwriting", |stage| Box::pin(underwriting::play(stage))),
     ("backups", |stage| Box::pin(backups::play(stage))),
     ("approvals", |stage| Box::pin(approvals::play(stage))),
+    ("days", |stage| Box::pin(days::play(stage))),
 ];
 
 /// Only in the second act.
@@ -153,7 +155,7 @@ impl World {
 
     pub(super) fn scripts(&self, act: &Act) -> Vec<Script> {
         let mut dice = self.plan.rng("scripts", act.number);
-        let drawn = SCRIPTS.into_iter().filter(|_| dice.random_ratio(3, 4));
+        let drawn = SCRIPTS.iter().copied().filter(|_| dice.random_ratio(3, 4));
         drawn.chain(ROLLBACKS.into_iter().filter(|_| !act.put_back.is_empty())).collect()
     }
 

@@ -1,0 +1,182 @@
+//! Money that a member has taken off the ledger, and that the operator owes it outside until it confirms or fails that.
+
+use std::collections::BTreeMap;
+
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use tallow_journal::Context;
+use tallow_money::{Name, Total};
+use tallow_oversight::Refusal;
+use tallow_wire::{PublicKey, WallTime, encode, sha256};
+use utoipa::ToSchema;
+
+use super::{LONGEST_REFERENCE, Record};
+use crate::store::office::{self, Ending, Exit, Remark};
+use crate::{Hub, Line, MovementKey, Posting, Trace};
+
+const WITHDRAWALS_PER_PAGE: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Withdrawal {
+    /// They count from 1.
+    pub number: u64,
+    pub member: PublicKey,
+    pub name: Option<Name>,
+    /// The member's idempotency key. A node's events have it as the payout's `subject`.
+    pub key: String,
+    pub asset: Name,
+    pub amount: Total,
+    pub at: WallTime,
+    /// If it is a deposit that the node has sent back: its reference, which may be empty. It is owed to whoever paid it in.
+    pub returns: Option<String>,
+    pub state: WithdrawalState,
+    /// The bank's reference, or why it failed.
+    pub note: String,
+    pub ended_at: Option<WallTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WithdrawalState {
+    Pending,
+    Confirmed,
+    /// The member has the money back.
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WithdrawalPage {
+    /// Oldest first.
+    pub withdrawals: Vec<Withdrawal>,
+    /// The `after` of the next page.
+    pub next: Option<u64>,
+    /// What all that are pending come to, by asset.
+    pub owed: BTreeMap<Name, Total>,
+}
+
+impl Hub {
+    /// For the member's last line.
+    pub(crate) fn list_withdrawal(
+        &mut self,
+        cx: &mut Context<'_>,
+        (member, key): (PublicKey, MovementKey),
+        Posting { asset, amount, .. }: Posting,
+        returns: Option<String>,
+    ) {
+        let number = self.ledger.office.withdrawals + 1;
+        office::exit(number)
+            .keep(cx, &Exit { member, key, asset, amount, at: cx.now.wall, returns, ending: None });
+        self.remark(cx, member, Remark::Withdrawal(number));
+        self.record(cx, Record::Pending(number, number));
+        self.record(cx, Record::Owed(asset, self.owed(asset) + amount));
+    }
+
+    pub(super) fn owed(&self, asset: Name) -> Total {
+        self.ledger.office.owed.get(&asset).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn withdrawal(&self, cx: &mut Context<'_>, number: u64) -> Result<Withdrawal, Refusal> {
+        let Exit { member, key, asset, amount, at, returns, ending } = find(cx, number)?;
+        let (state, note, ended_at) = match ending {
+            None => (WithdrawalState::Pending, String::new(), None),
+            Some(Ending { has_failed: false, note, at }) => (WithdrawalState::Confirmed, note, Some(at)),
+            Some(Ending { has_failed: true, note, at }) => (WithdrawalState::Failed, note, Some(at)),
+        };
+        let (name, key) = (self.name_of(member), HEXLOWER.encode(&key));
+        Ok(Withdrawal { number, member, name, key, asset, amount, at, returns, state, note, ended_at })
+    }
+
+    pub(super) fn withdrawals(&self, cx: &mut Context<'_>, after: u64) -> WithdrawalPage {
+        let (pending, from) = (&self.ledger.office.pending, after.saturating_add(1));
+        let runs = pending.range(..from).next_back().into_iter().chain(pending.range(from..));
+        let mut numbers = runs.flat_map(|(first, last)| from.max(*first)..=*last);
+        let page = Vec::from_iter(numbers.by_ref().take(WITHDRAWALS_PER_PAGE));
+        WithdrawalPage {
+            next: numbers.next().and(page.last().copied()),
+            withdrawals: page.into_iter().filter_map(|number| self.withdrawal(cx, number).ok()).collect(),
+            owed: self.ledger.office.owed.clone(),
+        }
+    }
+
+    pub(super) fn confirm(
+        &mut self,
+        cx: &mut Context<'_>,
+        number: u64,
+        reference: String,
+    ) -> Result<Withdrawal, Refusal> {
+        check_note("reference", &reference)?;
+        let exit = find(cx, number)?;
+        match &exit.ending {
+            None => {
+                self.end(cx, number, exit, Ending { has_failed: false, note: reference, at: cx.now.wall })
+            }
+            Some(Ending { has_failed: true, .. }) => {
+                return Err(Refusal::Invalid("it has failed, and the member has the money back".into()));
+            }
+            Some(Ending { note, .. }) if *note != reference => {
+                return Err(Refusal::Invalid(format!(
+                    "it was already confirmed as {note:?}: see that it was not paid twice"
+                )));
+            }
+            Some(_) => {}
+        }
+        self.withdrawal(cx, number)
+    }
+
+    pub(super) fn fail(
+        &mut self,
+        cx: &mut Context<'_>,
+        number: u64,
+        reason: String,
+        came_back: bool,
+    ) -> Result<Withdrawal, Refusal> {
+        check_note("reason", &reason)?;
+        let exit @ Exit { member, key, asset, amount, .. } = find(cx, number)?;
+        match &exit.ending {
+            _ if exit.returns.is_some() => {
+                return Err(Refusal::Invalid(
+                    "that is a deposit which its node refused: confirm it once you have returned it, or deposited it anew".into(),
+                ));
+            }
+            Some(Ending { has_failed: true, .. }) => return self.withdrawal(cx, number),
+            Some(Ending { note, .. }) if !came_back => {
+                return Err(Refusal::Invalid(format!(
+                    "it was confirmed as {note:?}: if the bank has sent that back, add --came-back"
+                )));
+            }
+            _ => {}
+        }
+        // Its key follows from the withdrawal's, so a node knows it again if a restored hub fails that once more.
+        let own_key =
+            *sha256(&encode(&("failed withdrawal", key))).first_chunk().expect("a hash is longer than a key");
+        let line = Line::new(cx.now.wall, own_key, Posting { from: None, to: Some(member), asset, amount });
+        let posted = self
+            .check_amount(asset, amount)
+            .and_then(|()| self.post(cx, Line { trace: Some(Trace::Returns(key)), ..line }));
+        posted.map_err(|refusal| Refusal::Invalid(refusal.to_string()))?;
+        self.remark(cx, member, Remark::Text(format!("withdrawal {number} failed: {reason}")));
+        self.end(cx, number, exit, Ending { has_failed: true, note: reason, at: cx.now.wall });
+        self.withdrawal(cx, number)
+    }
+
+    fn end(&mut self, cx: &mut Context<'_>, number: u64, exit: Exit, ending: Ending) {
+        if exit.ending.is_none() {
+            self.record(cx, Record::Settled(number));
+            self.record(cx, Record::Owed(exit.asset, self.owed(exit.asset) - exit.amount));
+        }
+        office::exit(number).keep(cx, &Exit { ending: Some(ending), ..exit });
+    }
+}
+
+fn find(cx: &mut Context<'_>, number: u64) -> Result<Exit, Refusal> {
+    office::exit(number).find(cx).ok_or_else(|| Refusal::NotFound(format!("there is no withdrawal {number}")))
+}
+
+fn check_note(what: &str, text: &str) -> Result<(), Refusal> {
+    let fits = !text.trim().is_empty() && text.len() <= LONGEST_REFERENCE;
+    if fits {
+        Ok(())
+    } else {
+        Err(Refusal::Invalid(format!("the {what} has 1 to {LONGEST_REFERENCE} bytes")))
+    }
+}

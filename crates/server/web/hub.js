@@ -1,0 +1,237 @@
+// A hub's console: the withdrawals to pay, the days, the members and approvals.
+
+import { showApprovals } from "./approvals.js";
+import { call, ignoreUnknownName, keepFresh, refreshNow } from "./client.js";
+import { ask } from "./dialog.js";
+import { badge, button, byId, card, el, elWith, facts, onPress, revealPage, show, table } from "./dom.js";
+import { exact, inFull, shortId, when } from "./format.js";
+
+const ROWS = 50;
+
+/** Turns the pages of one list. @param {HTMLElement} parent */
+function pager(parent) {
+  /** Where each page after the first began. @type {string[]} */
+  const cursors = [];
+  onPress(parent, {
+    next: (after) => (after !== cursors.at(-1) && cursors.push(after), refreshNow()),
+    previous: () => (cursors.pop(), refreshNow()),
+  });
+  return {
+    query: () => (cursors.length > 0 ? `?after=${cursors.at(-1)}` : ""),
+    /** @param {string[]} ids Of all that the hub gave, which may be more than is shown. @param {unknown} next */
+    buttons: (ids, next) =>
+      el(
+        "div.buttons",
+        cursors.length > 0 && button("Previous", "previous", ""),
+        (ids.length > ROWS || !!next) && button("Next", "next", ids[Math.min(ROWS, ids.length) - 1]),
+      ),
+  };
+}
+
+/** @param {Record<string, string>} amounts By asset. */
+const sums = (amounts) => Object.entries(amounts).map(([asset, amount]) => inFull(amount, asset));
+
+/** @param {string} name @param {string} label @param {string} [value] */
+const textField = (name, label, value = "") => [{ name, label, value, isText: true }];
+
+/** @type {Hub.Withdrawal[]} */
+let withdrawals = [];
+const withdrawalPages = pager(byId("withdrawals"));
+
+/** @param {Hub.Withdrawal} withdrawal */
+const owedTo = ({ name, member, returns }) => [
+  name ?? shortId(member),
+  returns !== null &&
+    el("span.memo.note", "refused the deposit ", el("bdi", returns), ", which is its payer's"),
+];
+
+/** @param {Hub.Withdrawal} it */
+const withdrawalRow = (it) => [
+  it.number,
+  el("span.note", when(it.at)),
+  owedTo(it),
+  inFull(it.amount, it.asset),
+  [
+    button("Confirm", "confirm", String(it.number)),
+    it.returns === null && button("Fail", "fail", String(it.number)),
+  ],
+];
+
+/** @param {Hub.Day} closed */
+const dayRows = ({ day, closed_at: at, assets }) =>
+  assets.map((it) => [
+    day,
+    el("span.note", when(at)),
+    ...[it.available, it.in_holds, it.pending_withdrawals].map(exact),
+    inFull(it.owed, it.asset),
+  ]);
+
+async function showDay() {
+  /** @type {[{ withdrawals: Hub.Withdrawal[], next: number | null, owed: Record<string, string> }, Hub.Day[]]} */
+  const [page, days] = await Promise.all([
+    call(`/v1/withdrawals${withdrawalPages.query()}`),
+    call("/v1/days"),
+  ]);
+  withdrawals = page.withdrawals.slice(0, ROWS);
+  show(
+    byId("withdrawals"),
+    card(
+      ["Withdrawals to pay", el("span.note", sums(page.owed).join(", "))],
+      table(
+        ["Number", "Time", "~Member", ">Amount", ">"],
+        withdrawals.map(withdrawalRow),
+        "None is pending.",
+      ),
+      withdrawalPages.buttons(
+        page.withdrawals.map((it) => String(it.number)),
+        page.next,
+      ),
+    ),
+  );
+  const heads = ["Day", "~Closed", ">Available", ">In holds", ">Pending withdrawals", ">Owed in all"];
+  show(
+    byId("days"),
+    card(
+      ["Days", el("span.note", "what the bank should show")],
+      table(heads, days.flatMap(dayRows), "None has been closed."),
+      el("div.buttons", button("Close a day", "close", "")),
+    ),
+  );
+}
+
+/** @param {"Confirm" | "Fail"} verb @param {string} text @param {string} field @param {string} label */
+const settling = (verb, text, field, label) => (/** @type {string} */ number) => {
+  const it = withdrawals.find((other) => String(other.number) === number);
+  if (!it) return;
+  const subject = [
+    facts([
+      ["Member", owedTo(it)],
+      ["Amount", inFull(it.amount, it.asset)],
+    ]),
+  ];
+  ask(
+    { title: `${verb} withdrawal ${number}`, text, verb, subject, fields: textField(field, label) },
+    (typed) => call(`/v1/withdrawals/${number}/${verb.toLowerCase()}`, { [field]: typed[field] ?? "" }),
+  );
+};
+
+onPress(byId("withdrawals"), {
+  confirm: settling(
+    "Confirm",
+    "You have paid it, so it leaves the list.",
+    "reference",
+    "The bank's reference",
+  ),
+  fail: settling(
+    "Fail",
+    "The member gets the money back, so be sure that the bank has not paid it.",
+    "reason",
+    "Reason",
+  ),
+});
+
+onPress(byId("days"), {
+  close() {
+    const [today, text] = [
+      new Date().toLocaleDateString("sv"),
+      "It ends now, for good. Whatever is booked later belongs to the next.",
+    ];
+    ask(
+      { title: "Close a day", text, verb: "Close the day", fields: textField("day", "Day", today) },
+      ({ day = today }) => call(`/v1/days/${encodeURIComponent(day)}`, {}, "PUT"),
+    );
+  },
+});
+
+/** @type {Hub.Member[]} */
+let members = [];
+let lastDay = "";
+const [memberPages, search] = [
+  pager(byId("member-list")),
+  /** @type {HTMLInputElement} */ (byId("member-search")),
+];
+search.addEventListener("input", refreshNow);
+
+/** @param {Hub.Member} member */
+const memberRow = ({ key, name, connected, available }) => [
+  [name ?? el("span.note", "no name"), " ", connected && badge("connected", "good")],
+  shortId(key),
+  sums(available).map((sum) => el("div", sum)),
+  [button("Name", "rename", key), !!lastDay && button("Statement", "statement", key)],
+];
+
+async function showMembers() {
+  const name = search.value.trim();
+  const find = async () => ({
+    members: [(await call(`/v1/names/${encodeURIComponent(name)}`).catch(ignoreUnknownName)) ?? []].flat(),
+  });
+  /** @type {[{ members: Hub.Member[], next?: string }, Hub.Day[]]} */
+  const [page, days] = await Promise.all([
+    name ? find() : call(`/v1/members${memberPages.query()}`),
+    call("/v1/days"),
+  ]);
+  [members, lastDay] = [page.members.slice(0, ROWS), days[0]?.day ?? ""];
+  show(
+    byId("member-list"),
+    table(
+      ["~Name", "Key", ">Available", ">"],
+      members.map(memberRow),
+      name ? "No member has that name." : "There are none.",
+    ),
+    !name &&
+      memberPages.buttons(
+        page.members.map((it) => it.key),
+        page.next,
+      ),
+  );
+}
+
+/** @param {string} key @param {string} day */
+async function download(key, day) {
+  const path = `/v1/members/${key}/days/${encodeURIComponent(day)}`;
+  const whole = await call(path);
+  while (whole.lines.length < whole.line_count) {
+    const page = await call(`${path}?page=${whole.signatures.length}`);
+    whole.lines.push(...page.lines);
+    whole.signatures.push(...page.signatures);
+  }
+  const href = URL.createObjectURL(new Blob([JSON.stringify(whole, null, 2)], { type: "application/json" }));
+  elWith("a", { href, download: `${whole.name ?? key}-${whole.day}.json` }).click();
+  URL.revokeObjectURL(href);
+}
+
+onPress(byId("member-list"), {
+  rename(key) {
+    const old = members.find((it) => it.key === key)?.name ?? "";
+    const question = {
+      title: "Name a member",
+      text: "Commands take the name in place of the key.",
+      verb: "Save",
+    };
+    ask(
+      { ...question, subject: [el("code.memo", key)], fields: textField("name", "Name", old) },
+      ({ name = old }) => call(`/v1/members/${key}`, { name }, "PUT"),
+    );
+  },
+  statement(key) {
+    const question = {
+      title: "A day's statement",
+      text: "It is signed, and tallow verify checks it.",
+      verb: "Download",
+    };
+    ask({ ...question, fields: textField("day", "Day", lastDay) }, ({ day = lastDay }) => download(key, day));
+  },
+});
+
+/** @type {Record<string, () => Promise<void>>} */
+const PAGES = { day: showDay, members: showMembers, approvals: showApprovals };
+
+function reveal() {
+  const asked = location.hash.slice(1);
+  const open = Object.hasOwn(PAGES, asked) ? asked : "day";
+  revealPage(Object.keys(PAGES), open);
+  return open;
+}
+
+addEventListener("hashchange", reveal);
+await keepFresh(() => PAGES[reveal()]());

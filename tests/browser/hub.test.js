@@ -1,0 +1,102 @@
+// A hub's day in its console.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { appendFileSync } from "node:fs";
+import { test } from "node:test";
+import { units, USD } from "../interop/support/mesh.js";
+import { eventually, freePorts, HOST } from "../interop/support/processes.js";
+import {
+  assertFits,
+  assertStaysText,
+  confirm,
+  fill,
+  goTo,
+  HOSTILE,
+  open,
+  PHONE,
+  press,
+  screenshot,
+  setUp,
+  shown,
+  TALLOW,
+} from "./support.js";
+
+const { mesh, browser } = await setUp();
+const [hub, address] = [await mesh.addHub(USD), `${HOST}:${await freePorts(1)}`];
+const { token } = hub.ledger("token", "add", "clerk");
+await hub.stop();
+appendFileSync(hub.config, `[monitor]\nlisten = "${address}"\ntoken = "only-for-the-metrics"\n`);
+hub.start();
+const node = await mesh.addNode("west", [hub]);
+const amina = await node.openAccount("amina", { method: USD }, "500");
+
+const pageOf = (t, as, options) => open(t, browser, `http://${address}/console/#token=${as}`, options);
+const withdraw = (amount) => node.call("POST", "/v1/accounts/amina/withdrawals", { key: amount, amount });
+
+async function settle(page, hasText, verb, values) {
+  await page.locator("#withdrawals tr", { hasText }).getByRole("button", { name: verb }).click();
+  await fill(page, values);
+  await confirm(page, verb);
+}
+
+test("the metrics' token does not open the console", async (t) => {
+  await shown(await pageOf(t, "only-for-the-metrics"), "#complaint", "does not open");
+});
+
+test("a clerk names a member, settles its withdrawals, closes the day and gets its signed statement", async (t) => {
+  const page = await pageOf(t, token);
+  await goTo(page, "Members");
+  await press(page, "Name");
+  await fill(page, { name: "west-ltd" });
+  await confirm(page, "Save");
+  await shown(page, "#member-list", "west-ltd");
+
+  await withdraw("30");
+  await withdraw("70");
+  assert.throws(() =>
+    hub.ledger("deposit", "west-ltd", "5", "USD", "--customer", "nobody", "--key", HOSTILE),
+  );
+  await goTo(page, "Day");
+  await shown(page, "#withdrawals h2", "105.00 USD");
+  await assertStaysText(page, "#withdrawals");
+  await screenshot(page, "hub");
+  await settle(page, "30.00", "Confirm", { reference: "123.456" });
+  await settle(page, "70.00", "Fail", { reason: "account closed" });
+  await shown(page, "#withdrawals h2", /pay5\.00 USD/);
+  await eventually(async () => assert.equal(await amina.balance(), units("470")));
+
+  await press(page, "Close a day");
+  await confirm(page, "Close the day");
+  await shown(page, "#days", /9,999,970\.00.*5\.00.*9,999,975\.00 USD/);
+  await goTo(page, "Members");
+  await page
+    .locator("#member-list tr", { hasText: "west-ltd" })
+    .getByRole("button", { name: "Statement" })
+    .click();
+  const [download] = await Promise.all([page.waitForEvent("download"), confirm(page, "Download")]);
+  assert.match(
+    String(execFileSync(TALLOW, ["verify", await download.path()])),
+    /failed: account closed[^]*9999970\.00/,
+  );
+});
+
+test("under a policy a large withdrawal fails only once a second person agrees", async (t) => {
+  const ann = hub.ledger("token", "new");
+  hub.ledger("token", "add", "ann", "--role", "approver", "--hash", ann.hash);
+  hub.ledger("policy", "set");
+  await withdraw("200");
+  const page = await pageOf(t, token, PHONE);
+  await shown(page, "#withdrawals", "200.00");
+  await assertFits(page, "a hub's day");
+  await settle(page, "200.00", "Fail", { reason: "no such bank" });
+  await shown(page, "dialog", "It will be done once it is approved");
+  assert.equal(await amina.balance(), units("270"));
+
+  const second = await pageOf(t, ann.token);
+  await goTo(second, "Approvals");
+  await press(second, "Approve");
+  await shown(second, "dialog", /200\.00 USD.*west-ltd/);
+  await confirm(second, "Approve");
+  await eventually(async () => assert.equal(await amina.balance(), units("470")));
+});
