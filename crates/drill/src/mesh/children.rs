@@ -36,22 +36,24 @@ pub fn tether() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Runs this program again. The child is tied to the calling thread, so call it on one that lasts.
+pub fn spawn(process: Instance, arguments: &[OsString], log: &Path) -> anyhow::Result<Child> {
+    let log = File::options().create(true).append(true).open(log)?;
+    Command::new(std::env::current_exe()?)
+        .args(arguments)
+        .env(LAUNCHER, std::process::id().to_string())
+        // Ctrl-C reaches only the launcher, which stops the others in order.
+        .process_group(0)
+        .stdin(Stdio::null())
+        .stdout(log.try_clone()?)
+        .stderr(log)
+        .spawn()
+        .with_context(|| format!("cannot start {process}"))
+}
+
 impl Children {
-    /// Runs this program again. The child is tied to the calling thread, so call it on one that lasts.
-    pub fn start(&mut self, process: Instance, arguments: &[OsString], log: &Path) -> anyhow::Result<()> {
-        let log = File::options().create(true).append(true).open(log)?;
-        let child = Command::new(std::env::current_exe()?)
-            .args(arguments)
-            .env(LAUNCHER, std::process::id().to_string())
-            // Ctrl-C reaches only the launcher, which stops the others in order.
-            .process_group(0)
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()
-            .with_context(|| format!("cannot start {process}"))?;
+    pub fn add(&mut self, process: Instance, child: Child) {
         assert!(self.0.insert(process, child).is_none(), "{process} was started twice");
-        Ok(())
     }
 
     pub fn id(&self, process: impl Into<Instance>) -> Option<u32> {

@@ -130,7 +130,9 @@ impl Mesh {
 
     pub fn start(&self, instance: Instance) -> anyhow::Result<()> {
         let folder = self.folder.of(instance);
-        self.children().start(instance, &(self.arguments)(instance.process, &folder), &folder.log())
+        let child = children::spawn(instance, &(self.arguments)(instance.process, &folder), &folder.log())?;
+        self.children().add(instance, child);
+        Ok(())
     }
 
     /// Starts every process, and the makers' feeds. Nodes wait for `accounts_open`, but only a little:
@@ -141,8 +143,9 @@ impl Mesh {
         let (nodes, others): (Vec<_>, Vec<_>) = first.partition(|it| matches!(it.process, Process::Node(_)));
         others.into_iter().try_for_each(|process| self.start(process))?;
         timeout(SLOWEST_ANSWER, accounts_open).await.ok();
-        for node in nodes {
-            self.start(node)?;
+        // One thread would get ever less of the machine, while those that it has started dial the rest in vain.
+        for some in nodes.chunks(rayon::current_num_threads() * 4) {
+            some.into_par_iter().try_for_each(|node| self.start(*node))?;
             tokio::task::yield_now().await;
         }
         for maker in self.nodes().filter(|&node| self.plan.nodes[node].is_maker()) {

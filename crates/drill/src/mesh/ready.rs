@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
 use tallow_engine::Status;
 use tallow_lab::plan::customer;
 use tallow_server::api::Destination;
@@ -12,7 +12,9 @@ use tallow_wire::WallTime;
 use super::{Mesh, Stage};
 
 const PAUSE: Duration = Duration::from_millis(100);
-const AT_ONCE: usize = 8;
+/// A look at a node's status makes it ping its peers. So once this many are not ready, the rest are left alone.
+const AT_ONCE: usize = 16;
+const TELL_EVERY: Duration = Duration::from_secs(10);
 /// Some networks are never quite ready: one that is short of money, say. They start once nothing has
 /// improved for this long.
 const STALLED: Duration = Duration::from_secs(20);
@@ -30,20 +32,32 @@ impl Mesh {
     pub async fn ready(&self) -> anyhow::Result<()> {
         let began = Instant::now();
         let (mut waiting, mut best, mut improved) = (self.nodes().collect::<Vec<_>>(), (0, 0), began);
+        let mut told = began;
         while !waiting.is_empty() {
-            let checks = stream::iter(waiting).map(|node| self.check(node)).buffered(AT_ONCE);
-            let unready: Vec<_> = checks.filter_map(async |check| check.err()).collect().await;
-            let progress = (usize::MAX - unready.len(), unready.iter().map(|node| node.progress).sum());
+            let mut unready = Vec::new();
+            while unready.len() < AT_ONCE && !waiting.is_empty() {
+                let checks = waiting.drain(..AT_ONCE.min(waiting.len())).map(|node| self.check(node));
+                unready.extend(join_all(checks).await.into_iter().filter_map(Result::err));
+            }
+            waiting.splice(..0, unready.iter().map(|unready| unready.node));
+            if let Some(Unready { node, lacks, .. }) = unready.first().filter(|_| told.elapsed() > TELL_EVERY)
+            {
+                eprintln!("waiting for up to {} nodes; node{node} {lacks}", waiting.len());
+                told = Instant::now();
+            }
+            let progress = (usize::MAX - waiting.len(), unready.iter().map(|node| node.progress).sum());
             if progress > best || !self.roll.behind(Stage::Launched).is_empty() {
                 (best, improved) = (progress.max(best), Instant::now());
             }
             if let Some(Unready { node, lacks, .. }) =
                 unready.first().filter(|_| improved.elapsed() > STALLED)
             {
-                eprintln!("warning: going on with {} nodes not ready; node{node} {lacks}", unready.len());
+                eprintln!(
+                    "warning: going on with up to {} nodes not ready; node{node} {lacks}",
+                    waiting.len()
+                );
                 break;
             }
-            waiting = unready.iter().map(|unready| unready.node).collect();
             self.pause(began, Stage::Launched).await?;
         }
         Ok(())

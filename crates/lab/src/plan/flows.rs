@@ -9,6 +9,7 @@ use tallow_wire::NodeId;
 
 use super::Plan;
 use super::fees::{SWAP_COST, fee};
+use crate::scenario::Sizing;
 
 /// Payments sampled for each node in the network. Busy senders get more of them than quiet ones.
 const SAMPLES_PER_NODE: f64 = 40.0;
@@ -113,6 +114,10 @@ impl<'a> Survey<'a> {
             let (to, method) = (plan.nodes[receiver].id, plan.home(receiver).name);
             let Some(first) = choices.path(to, method, &[]) else { continue };
             self.walk(sender, receiver, &first, |place| found.entry(place).or_default().first.add(flow));
+            // Second choices are most of the work, and only planned limits allow for them.
+            if plan.scenario.limits.sizing == Sizing::Operator {
+                continue;
+            }
             let Some(second) = choices.path(to, method, &[first]) else { continue };
             self.walk(sender, receiver, &second, |place| found.entry(place).or_default().second.add(flow));
         }
