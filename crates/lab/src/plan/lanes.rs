@@ -1,5 +1,5 @@
 //! Which methods each link carries, so that every node reaches the makers in its own method by several
-//! disjoint ways, and can swap to itself.
+//! ways, and can swap to itself.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -55,6 +55,8 @@ pub fn lay(network: &Network, nodes: &mut [PlannedNode]) -> Vec<Lane> {
         let mut exits: Vec<_> = planned.peers.iter().map(|&peer| &ways[peer]).collect();
         exits.retain(|way| !way.is_empty() && !way.contains(&node));
         exits.sort_by_key(|way| way.len());
+        let apart = network.disjoint_ways.then(|| disjoint_ways(nodes, core, node));
+        let exits = apart.as_ref().map_or(exits, Vec::from_iter);
         for (rank, way) in exits.into_iter().take(ANCHORS).enumerate() {
             for (&from, &to) in [node].iter().chain(way).zip(way) {
                 lay(from, to, planned.home);
@@ -70,6 +72,26 @@ pub fn lay(network: &Network, nodes: &mut [PlannedNode]) -> Vec<Lane> {
     }
     let idle = |(ends, method)| Lane { method, ends, hold: [Total::ZERO; 2], flows: Default::default() };
     laid.into_iter().map(idle).collect()
+}
+
+/// Each is the shortest from a peer to a maker that keeps off those before it.
+fn disjoint_ways(nodes: &[PlannedNode], core: usize, node: usize) -> Vec<Vec<usize>> {
+    let mut taken = BTreeSet::from([node]);
+    let next = || {
+        let (mut seen, mut ways) = (taken.clone(), VecDeque::from([Vec::new()]));
+        while let Some(way) = ways.pop_front() {
+            for &peer in nodes[*way.last().unwrap_or(&node)].peers.iter().filter(|peer| seen.insert(**peer)) {
+                let longer = [&way[..], &[peer]].concat();
+                if peer < core {
+                    taken.extend(&longer);
+                    return Some(longer);
+                }
+                ways.push_back(longer);
+            }
+        }
+        None
+    };
+    std::iter::from_fn(next).take(ANCHORS).collect()
 }
 
 /// For each node, the nodes from itself to its nearest maker. Empty if it reaches none.

@@ -76,6 +76,9 @@ pub struct Network {
     /// How often an operator somewhere changes a fee or closes a lane for a while.
     #[serde(default)]
     pub changes_per_s: f64,
+    /// A node's ways to the makers share no node, as far as its peers allow.
+    #[serde(default)]
+    pub disjoint_ways: bool,
 }
 
 /// Which processes have a standby. Without mirrors none can.
