@@ -30,6 +30,9 @@ const PULLS_PER_SECOND: u32 = 2;
 const PULLS_AT_ONCE: u32 = 32;
 /// The gap between summaries doubles while the table keeps changing, from the first to the second.
 const SUMMARY_GAPS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
+/// While the table keeps growing even so, peers are told in turn: this many at a time, or one such part of them all. More
+/// would only wake nodes that cannot pull any faster. All are told once it has stood still for a gap.
+const TOLD_IN_TURN: (usize, usize) = (3, 6);
 /// Once a round has served this many bytes, other requests wait for the next.
 const ROUND_BYTES: usize = 256 << 10;
 /// A table that had to drop nodes lists its peers' again this much later, for any that have gained standing.
@@ -69,6 +72,8 @@ struct Told {
     /// Before the next time.
     gap: Duration,
     has_left_some_out: bool,
+    /// While they are told in turn, how many turns there have been.
+    turns: usize,
 }
 
 impl Gossip {
@@ -218,27 +223,31 @@ impl Gossip {
     fn tell(&mut self, now: Time, table: &Table, send: Send<'_>) -> Option<Time> {
         let (head, nodes, told) = (table.head(), table.len(), self.told);
         let (has_changed, is_routine) = (head != told.head, self.routine_summaries.next_turn() <= now);
-        let is_due = (has_changed || (told.has_left_some_out && is_routine)) && told.at + told.gap <= now;
-        let has_new_nodes = has_changed && nodes != told.nodes;
+        let has_more = has_changed || told.turns > 0 || (told.has_left_some_out && is_routine);
+        let (is_due, has_grown) = (has_more && told.at + told.gap <= now, has_changed && nodes != told.nodes);
+        let has_new_nodes = has_grown || told.turns > 0;
         if is_due {
             let (shortest, longest) = SUMMARY_GAPS;
             let was_quiet = now.since(told.at) > longest * 2;
             let gap = if was_quiet { shortest } else { (told.gap * 2).clamp(shortest, longest) };
-            self.told = Told { head, nodes, at: now, gap, has_left_some_out: !is_routine && !has_new_nodes };
+            let turns = if has_grown && gap * 4 > longest { told.turns + 1 } else { 0 };
+            self.told =
+                Told { head, nodes, at: now, gap, turns, has_left_some_out: !is_routine && !has_new_nodes };
             if is_routine && !has_new_nodes {
                 self.routine_summaries.spend(now, pace::summary_gap(nodes));
             }
         }
         let (summary, tells_all) =
             (Summary { head, digest: table.digest(), nodes: nodes as u32 }, is_routine || has_new_nodes);
-        let guidance = Some(self.guidance);
-        for (peer, connection) in self.connections() {
+        let (guidance, turn) = (Some(self.guidance), self.told.turns);
+        let lap = if turn == 0 { 1 } else { (table.peers / TOLD_IN_TURN.0).clamp(1, TOLD_IN_TURN.1) };
+        for (place, (peer, connection)) in self.connections().enumerate() {
             if std::mem::take(&mut connection.lacks_own)
                 && let Some(own) = table.get(table.home)
             {
                 send(peer, &Message::Own(own.bytes()).encode());
             }
-            let is_its_turn = is_due && (tells_all || connection.is_waiting());
+            let is_its_turn = is_due && (place + turn) % lap == 0 && (tells_all || connection.is_waiting());
             let is_followed = connection.guidance.is_none_or(|peer| peer.follows(guidance));
             if !is_followed {
                 connection.told = None;
@@ -248,7 +257,7 @@ impl Gossip {
         }
         let soonest = self.told.at + self.told.gap;
         match self.told {
-            told if told.head != head => Some(soonest),
+            told if told.head != head || told.turns > 0 => Some(soonest),
             told => told.has_left_some_out.then(|| soonest.max(self.routine_summaries.next_turn())),
         }
     }

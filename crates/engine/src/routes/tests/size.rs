@@ -207,3 +207,23 @@ fn each_own_lane_is_offered_once_while_they_are_full_though_the_searches_are_use
     offered.sort_unstable();
     assert_eq!(offered, map.peers(0));
 }
+
+#[test]
+fn a_table_that_keeps_growing_is_told_to_peers_in_turn_and_to_all_once_it_stops() {
+    let mut star = Map::new(31);
+    (1..=30).for_each(|leaf| star.chain(&[0, leaf], USD));
+    let (mut hub, mut new, mut summaries) = (star.informed(0), strangers(200), 0);
+    let mut told = HashMap::new();
+    for now in (0..230).map(|tenth| after(tenth * 100)) {
+        new.pop().into_iter().for_each(|stranger| _ = hub.table.admit(stranger));
+        hub.gossip.wake(now.time);
+        hub.poll(now, &mut |peer, bytes| {
+            if let Ok(Some(Message::Summary(summary))) = Message::decode(bytes) {
+                summaries += 1;
+                told.insert(peer, summary.nodes);
+            }
+        });
+    }
+    assert!(summaries <= 30 * 10, "{summaries}");
+    assert_eq!(Vec::from_iter(told.into_values()), [231; 30]);
+}
