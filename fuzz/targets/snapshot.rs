@@ -14,6 +14,7 @@ fuzz_target!(|input: ([Number; 3], [[Number; 3]; 2], Vec<Damage>, Number)| {
         mid: Price::from_steps(mid.amount().0.into()),
         room: Sides { bid: bid.amount(), ask: ask.amount() },
         limited_by: Default::default(),
+        leaning: None,
         spreads: Some([bid, ask].map(|it| Ppm(it.small().min(spread.small())))),
     };
     let board = Board {

@@ -96,11 +96,14 @@ fn main() {
         let (from, to) = pair(index);
         black_box(reader.quote(now, maker_id, from, to, amount).unwrap());
     });
-    time("convert and settle", MANY, |index| {
-        let (from, to) = pair(index);
-        let fill = maker.convert(now, from, to, amount).unwrap();
-        maker.settle(fill);
-    });
+    for what in ["convert and settle", "the same, and sum it into a trade"] {
+        time(what, MANY, |index| {
+            let (from, to) = pair(index);
+            let fill = maker.convert(now, from, to, amount).unwrap();
+            maker.settle(fill);
+        });
+        maker.begin_trades();
+    }
 
     let Ok(Message::Push(parcel)) = decode(&pushes[SECONDS - 1]) else { unreachable!("the maker pushed it") };
     let mut snapshot = Sealed::split(parcel.bytes).and_then(|sealed| sealed.open()).unwrap();

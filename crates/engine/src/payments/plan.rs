@@ -97,6 +97,8 @@ pub(super) struct Plan {
     pub delivered: Amount,
     /// What would arrive if no maker gave more than others confirm, nor less than they would give. A slippage counts from it.
     pub credible: Amount,
+    /// Before a payment in pieces begins: how much less its last may deliver, as it moves the makers' positions.
+    pub lean: Ppm,
 }
 
 pub(super) enum Stuck {
@@ -365,6 +367,10 @@ impl Surveyor<'_, '_> {
                 "the minimum leaves no room for each piece to be rounded down: ask for a little less";
             return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
         }
+        if plan.lean > Ppm(0) && plan.ends_under_minimum(shipment) {
+            let message = "the maker's price would lean under the minimum before the last piece: lower the minimum, or pay less";
+            return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
+        }
         if let (Some(account), Some(first)) = (shipment.account, plan.amounts.first()) {
             let from = Party::Account(account, shipment.want.from);
             let load = Load::of(*first, plan.parts.into());
@@ -449,7 +455,18 @@ impl Surveyor<'_, '_> {
         {
             return Err(Unfit::Size(2, too_large()));
         }
-        Ok(Plan { path: path.clone(), value, parts: parts as u16, amounts, delivered, credible })
+        let lean = self.lean_of(path, shipment, value, &amounts);
+        Ok(Plan { path: path.clone(), value, parts: parts as u16, amounts, delivered, credible, lean })
+    }
+
+    fn lean_of(&self, path: &Path, shipment: &Shipment<'_>, value: Amount, amounts: &[Amount]) -> Ppm {
+        let Some(all) = shipment.unbegun.filter(|all| *all > value.total()) else { return Ppm(0) };
+        let arrivals = stops(self.home, path, &shipment.want).zip([&value].into_iter().chain(amounts));
+        let leans = arrivals.filter(|((_, from, to), _)| from != to).map(|((maker, from, to), taken)| {
+            let total = all.scale(taken.total(), value.total(), Round::Down).unwrap_or_default();
+            self.prices.lean_after(self.cx.now, maker, (from, to), total).0
+        });
+        Ppm(leans.sum())
     }
 
     /// Does what each node on the path will do: takes its fee if it relays, then converts. It gives a plan's `amounts`,
@@ -640,6 +657,19 @@ impl Plan {
 
     pub fn is_dust(&self) -> bool {
         self.value > Amount::ZERO && self.stages().any(|amount| amount < SMALLEST_SAMPLE)
+    }
+
+    /// What the payment's last piece of this size may deliver.
+    pub fn delivered_last(&self) -> Amount {
+        self.lean.take_from(self.delivered)
+    }
+
+    fn ends_under_minimum(&self, shipment: &Shipment<'_>) -> bool {
+        let last = self.delivered_last();
+        shipment.slippage.is_some_and(|slippage| last < slippage.take_from(self.credible))
+            || shipment
+                .minimum
+                .is_some_and(|(least, all)| self.scaled(last, all).is_some_and(|whole| whole < least))
     }
 
     /// What the bundle is worth at its start, on each lane, and at its end.

@@ -301,7 +301,7 @@ impl Payments {
             Some(QuotedHop { node: step.node, method: step.method, amount: plan.scaled(*expected, sent)? })
         });
         let rounding = if plan.value.total() < sent { plan.rounding(sent, 2) } else { Total::ZERO };
-        let delivered = plan.scaled(plan.delivered, sent)?.saturating_sub(rounding);
+        let delivered = plan.scaled(plan.delivered_last(), sent)?.saturating_sub(rounding);
         let (amount, expires_at) = (sent + fee, cx.now.wall + LIFETIME);
         let (whole, slipped) = (left_after(Ppm(0)), left_after(DEFAULT_SLIPPAGE));
         let (delivered, minimum, maximum) = match deliver {

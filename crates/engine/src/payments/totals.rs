@@ -119,6 +119,7 @@ mod tests {
             amounts: Vec::new(),
             delivered: value,
             credible: value,
+            lean: Default::default(),
         };
         let attempt = progress.next_attempt(&plan, None, false).unwrap();
         progress.launched(attempt);

@@ -12,6 +12,7 @@ use super::Price;
 /// A board has at most this many ladders and other prices together.
 pub const MAX_PRICES: usize = 64;
 pub const RUNGS: u32 = 4;
+pub(super) const MAX_LEAN: Ppm = Ppm(100_000);
 pub(super) const MILLION: u128 = Ppm::WHOLE.0 as u128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +46,17 @@ pub struct Ladder {
     /// From the mid price to the best bid and to the best ask, in place of the shape's. It travels in the extension.
     #[serde(skip)]
     pub spreads: Option<[Ppm; 2]>,
+    /// So does this, from which a sender foresees what its own payment does to the prices.
+    #[serde(skip)]
+    pub leaning: Option<Leaning>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaning {
+    /// The position limit, in the maker's unit.
+    pub limit: Amount,
+    /// The lean there.
+    pub most: Ppm,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +131,7 @@ pub(super) struct Swap {
 
 impl Ladder {
     pub fn new(method: Method, mid: Option<Price>, room: Sides) -> Self {
-        Self { method, mid, room, limited_by: Default::default(), spreads: None }
+        Self { method, mid, room, limited_by: Default::default(), spreads: None, leaning: None }
     }
 }
 
@@ -174,6 +186,7 @@ impl Board {
         self.shape.is_sound()
             && self.ladders.len() + self.others.len() <= MAX_PRICES
             && self.ladders.is_sorted_by(|a, b| a.method < b.method)
+            && self.ladders.iter().filter_map(|it| it.leaning).all(|it| it.most <= MAX_LEAN)
             && self.ladders.iter().flat_map(|it| self.spreads(it)).all(|spread| spread <= self.shape.spread)
     }
 

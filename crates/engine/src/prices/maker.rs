@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tallow_journal::Urgency;
-use tallow_money::{Amount, Method, Name, Total};
+use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Now, SecretKey, Time};
 
 use super::Prices;
-use super::board::{Board, Ladder, Limit, MAX_PRICES, Refusal, Shape, Sides};
+use super::board::{Board, Ladder, Leaning, Limit, MAX_PRICES, Refusal, Shape, Sides};
 use super::cache::Cache;
 use super::port::{Halt, Port, PriceEvent, Record};
 use super::price::Reading;
@@ -268,6 +268,10 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk) -> Board {
             room: offered.unwrap_or_default(),
             limited_by: limits.map(|limit| stop.unwrap_or(limit)),
             spreads: is_uneven.then(|| spreads(&method)),
+            leaning: mid.filter(|_| settings.lean_ppm > Ppm(0)).map(|mid| Leaning {
+                limit: worth(settings.position_limit(method.asset()), mid).saturating_amount(),
+                most: settings.lean_ppm,
+            }),
         }
     };
     let listed: BTreeSet<_> = settings.methods.iter().map(Method::asset).chain([settings.unit]).collect();

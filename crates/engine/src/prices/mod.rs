@@ -36,7 +36,7 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, earliest};
 
-pub use board::{Board, Ladder, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
+pub use board::{Board, Ladder, Leaning, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
 pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
 pub(crate) use desk::{Desk, Made, Position, Valuation};
 use exchange::Exchange;
@@ -333,14 +333,23 @@ impl Prices {
         }
     }
 
-    /// What a maker keeps of a swap at the top of its ladders.
-    pub fn cost_of(&self, now: Now, maker: NodeId, (from, to): (Method, Method)) -> Ppm {
+    /// How much dearer a maker may become while it converts `total` in pieces.
+    pub fn lean_after(&self, now: Now, maker: NodeId, pair: (Method, Method), total: Total) -> Ppm {
+        self.live_board(now, maker).and_then(|board| board.lean_after(pair, total)).unwrap_or_default()
+    }
+
+    fn live_board(&self, now: Now, maker: NodeId) -> Option<&Board> {
         let held = if maker == self.id {
             self.maker.live(now.time)
         } else {
             self.exchange.cache.live(now.time, maker)
         };
-        let Some(board) = held.map(|held| &held.snapshot.board) else { return Ppm(0) };
+        held.map(|held| &held.snapshot.board)
+    }
+
+    /// What a maker keeps of a swap at the top of its ladders.
+    pub fn cost_of(&self, now: Now, maker: NodeId, (from, to): (Method, Method)) -> Ppm {
+        let Some(board) = self.live_board(now, maker) else { return Ppm(0) };
         let [bid, ask] =
             [board.spreads_of(from.asset())[0], board.spreads_of(to.asset())[1]].map(|it| u128::from(it.0));
         Ppm(((bid + ask) * board::MILLION / (board::MILLION + ask)) as u32)

@@ -9,12 +9,11 @@ use tallow_wire::NodeId;
 use utoipa::ToSchema;
 
 use super::Price;
-use super::board::{Board, Ladder, MAX_PRICES, RUNGS, Shape, Sides};
+use super::board::{Board, Ladder, MAX_LEAN, MAX_PRICES, RUNGS, Shape, Sides};
 use super::snapshot::{MAX_SNAPSHOT_BYTES, MAX_VALIDITY, Snapshot};
 use super::spreads::Spreads;
 
 const MAX_FOLLOWED: usize = 15;
-const MAX_LEAN: Ppm = Ppm(100_000);
 pub const MIN_REPRICE_MS: u32 = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use tallow_money::Ppm;
 use tallow_wire::{
     Malformed, NodeId, Now, PublicKey, SecretKey, Signature, Time, WallTime, decode, encode, take,
 };
@@ -99,11 +98,10 @@ impl<'a> Message<'a> {
 }
 
 impl Snapshot {
-    /// The ladders' own spreads are left out of a board that fills a snapshot by itself.
+    /// The ladders' own spreads and leanings are left out of a board that leaves no room for them.
     pub fn seal(&self, key: &SecretKey) -> Vec<u8> {
-        let spreads: Option<Vec<_>> = self.board.ladders.iter().map(|ladder| ladder.spreads).collect();
-        let extended = spreads.map(|spreads| self.seal_extended(key, &encode(&spreads)));
-        extended
+        let extension = Vec::from_iter(self.board.ladders.iter().map(|it| (it.spreads, it.leaning)));
+        Some(self.seal_extended(key, &encode(&extension)))
             .filter(|bytes| bytes.len() <= MAX_SNAPSHOT_BYTES)
             .unwrap_or_else(|| self.seal_extended(key, &[]))
     }
@@ -137,8 +135,12 @@ impl<'a> Sealed<'a> {
 
     pub fn open(&self) -> Option<Snapshot> {
         let mut board: Board = decode(self.board).ok()?;
-        let spreads: Vec<[Ppm; 2]> = take(&mut { self.extension }).unwrap_or_default();
-        board.ladders.iter_mut().zip(spreads).for_each(|(ladder, spreads)| ladder.spreads = Some(spreads));
+        let extension: Vec<_> = take(&mut { self.extension }).unwrap_or_default();
+        board
+            .ladders
+            .iter_mut()
+            .zip(extension)
+            .for_each(|(ladder, own)| (ladder.spreads, ladder.leaning) = own);
         board.is_sound().then_some(Snapshot { head: self.head, board })
     }
 }

@@ -4,12 +4,12 @@
 //! feed's price, so no run of swaps gains anything from it.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Name, Ppm, Round, Total};
+use tallow_money::{Method, Name, Ppm, Round, Signed, Total};
 use utoipa::ToSchema;
 
-use super::board::{MILLION, Shape};
+use super::board::{Board, Ladder, Leaning, MILLION, Shape};
 use super::price::Price;
-use super::risk::positive;
+use super::risk::{positive, worth};
 use super::settings::MakerSettings;
 use super::source::Mids;
 
@@ -37,21 +37,40 @@ impl MakerSettings {
 
     /// The same as they are quoted.
     pub(super) fn quoted_spreads(&self, asset: Name, position: i128, mids: &Mids) -> [Ppm; 2] {
-        let (own, feed, lean) =
-            (self.spreads_of(asset), feed_spreads(asset, mids), self.lean(asset, position));
+        let (own, feed, lean) = (
+            self.spreads_of(asset),
+            feed_spreads(asset, mids),
+            lean(self.lean_ppm, self.position_limit(asset), position),
+        );
         [(0, lean), (1, -lean)].map(|(side, lean)| {
             let spread = feed[side] + positive(i128::from(own[side].0) + lean).0;
             Ppm(spread.min(Shape::widest_spread(self.step_ppm)) as u32)
         })
     }
+}
 
-    /// In millionths, with the position's sign.
-    fn lean(&self, asset: Name, position: i128) -> i128 {
-        let limit = self.position_limit(asset);
-        let level = Total(limit.0 / LEVEL_PART);
-        let beyond = Total(position.unsigned_abs()).min(limit).saturating_sub(level);
-        Total(self.lean_ppm.0.into()).share(beyond, limit - level, Round::Down).0 as i128 * position.signum()
+impl Board {
+    /// How much dearer the last of `total` may be than the first, since its pieces move the maker's positions.
+    pub(super) fn lean_after(&self, (from, to): (Method, Method), total: Total) -> Option<Ppm> {
+        let (bid, ask) = (&self.ladders[self.find(from).ok()?], &self.ladders[self.find(to).ok()?]);
+        let value = if from.asset() == to.asset() { 0 } else { Signed::from(worth(total, bid.mid?)).0 };
+        let rise = |ladder: &Ladder, change: i128| {
+            let Some(Leaning { limit, most }) = ladder.leaning else { return 0 };
+            let position = i128::from(limit.0) - i128::from(ladder.room.bid.0);
+            let rise =
+                lean(most, limit.total(), position + change).abs_diff(lean(most, limit.total(), position));
+            // The maker rounds its own.
+            rise as u32 + u32::from(rise > 0)
+        };
+        Some(Ppm(rise(bid, value) + rise(ask, -value)))
     }
+}
+
+/// In millionths, with the position's sign.
+fn lean(most: Ppm, limit: Total, position: i128) -> i128 {
+    let level = Total(limit.0 / LEVEL_PART);
+    let beyond = Total(position.unsigned_abs()).min(limit).saturating_sub(level);
+    Total(most.0.into()).share(beyond, limit - level, Round::Down).0 as i128 * position.signum()
 }
 
 /// In millionths, rounded in the maker's favour.

@@ -323,6 +323,7 @@ impl Mesh {
             mid: mid.parse().ok(),
             room: depth,
             limited_by: Default::default(),
+            leaning: None,
             spreads: None,
         };
         Snapshot {

@@ -87,6 +87,7 @@ fn board(plan: &Plan, node: usize) -> Option<(NodeId, Board)> {
     let terms = plan.maker_settings(node)?;
     let mut ladders = Vec::from_iter(plan.traded(node).into_iter().map(|method| Ladder {
         limited_by: Default::default(),
+        leaning: None,
         spreads: None,
         method: plan.methods[method].name,
         mid: Price::from_steps((plan.methods[method].usd * Price::STEPS as f64) as u128),

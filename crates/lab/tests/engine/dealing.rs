@@ -2,16 +2,16 @@
 
 use tallow_engine::business::{Profit, Request as Business};
 use tallow_engine::prices::{HedgeSide, NewHedge, Trade};
-use tallow_engine::{PaymentState, Refusal, Reply, Request};
+use tallow_engine::{Address, Minimum, Mode, Order, PaymentState, Refusal, Reply, Request};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_ledger::Movement;
-use tallow_money::{Signed, Total};
+use tallow_money::{Ppm, Signed, Total};
 use tallow_wire::WallTime;
 
 use crate::income::{EVER, income};
-use crate::selling::{ask, crash};
+use crate::selling::{ask, assert_failed, crash};
 use crate::support::*;
 use crate::swaps::*;
 
@@ -158,4 +158,30 @@ fn a_hedge_that_is_likely_a_slip_is_refused_by_name() {
     ask(&mut rig, MAKER, Business::Hedge(good.clone())).unwrap();
     let other = ask(&mut rig, MAKER, Business::Hedge(NewHedge { side: HedgeSide::Sell, ..good }));
     assert!(matches!(other, Err(Refusal::KeyReused(_))));
+}
+
+#[test]
+fn a_payment_in_pieces_foresees_the_lean_that_it_causes() {
+    let mut layout = market_layout();
+    // So that it takes several repricings.
+    let terms = layout.settings[MAKER].maker.as_mut().unwrap();
+    (terms.depth, terms.step_ppm) = (units(1_000), Ppm(0));
+    let mut rig = layout.start(1);
+    let send = |rig: &mut Rig, minimum| {
+        let order = Order { mode: Mode::Auto, timeout_s: 30, minimum, ..in_euros(rig, 2, units(6_000)) };
+        let ticket = rig.begin(0, order);
+        while rig.reply(ticket).is_none() {
+            price_the_euro(rig, "1");
+        }
+        rig.payment(ticket)
+    };
+    price_the_euro(&mut rig, "1");
+    for at_first_price in [Minimum::Slippage(Ppm(0)), Minimum::Amount(Total::whole(5_993))] {
+        assert_failed(&send(&mut rig, at_first_price), "would lean");
+    }
+    let to = Address { method: euros(), ..Rig::address(2) };
+    let request = Request::Quote { from: Rig::method(), to, amount: Total::whole(6_000), mode: Mode::Auto };
+    let Ok(Reply::Quote(quote)) = rig.ask(0, request) else { panic!("no quote") };
+    assert!(quote.delivered > Total::whole(5_987), "{quote:?}");
+    assert_eq!(send(&mut rig, Minimum::Amount(quote.delivered)).state, PaymentState::Complete);
 }

@@ -31,6 +31,7 @@ fn pick(map: &Map, routes: &mut Routes, millis: u64, prices: &[&str]) -> (Path, 
                 mid: mid.parse().ok(),
                 room: depth,
                 limited_by: Default::default(),
+                leaning: None,
                 spreads: None,
             })
             .into(),
