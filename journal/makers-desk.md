@@ -50,3 +50,22 @@ The lean lowers no minimum that a slippage sets, since a lying maker could state
 
 A deposit already works a position off. A hedge that only moved the position would count twice when its money came, and the maker could then pass its limit by that much.
 So a hedge leaves an undelivered amount, which deposits meet first. Its cost counts in the loss, which is the only way that a feed which is wrong for good ever shows.
+
+## Timings
+
+Real processes with no mirrors, a debug build, a crowded machine, three runs each. All are in ms.
+
+| | 2 trades, 3 hedges | 1,233 trades, 9,467 hedges |
+|---|---|---|
+| Record a hedge | 24 to 27 | 10 to 13 |
+| `GET` the latest 20 trades | 14 to 23 | 3 to 7 |
+| `GET` all trades | 23 | 12 to 20 |
+| `GET` all hedges | 3 to 5 | 54 to 60 |
+| `GET` the profit | 13 to 24 | 1 to 5 |
+| `GET` the treasury | 18 to 31 | 4 to 13 |
+| `export trades` | 49 to 54 | 41 to 47 |
+| `maker hedges` | 20 to 30 | 174 to 191 |
+| `maker profit` | 52 to 55 | 27 to 46 |
+| `treasury` | 53 to 54 | 53 to 77 |
+
+Several were slower while small, so the machine's load outweighed the size.

@@ -75,6 +75,14 @@ fn side(word: String) -> HedgeSide {
     if word == "buy" { HedgeSide::Buy } else { HedgeSide::Sell }
 }
 
+/// As the maker spells it, if it trades it.
+async fn spelt(node: &Node, typed: Option<Name>) -> anyhow::Result<Option<Name>> {
+    let Some(typed) = typed else { return Ok(None) };
+    let limits = node.settings().await?.maker.map(|maker| maker.position_limits).unwrap_or_default();
+    let alike = limits.into_keys().filter(|asset| asset.as_str().eq_ignore_ascii_case(typed.as_str()));
+    Ok(alike.max_by_key(|asset| *asset == typed).or(Some(typed)))
+}
+
 impl DeskAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         match self {
@@ -129,16 +137,9 @@ impl RecordHedge {
     async fn run(self, node: &Node) -> anyhow::Result<()> {
         let Self { side, sum, at: price, against, settled, force, key } = self;
         let (sum, key) = (sum.sum()?, key.or_new());
-        let new = NewHedge {
-            key,
-            side,
-            amount: sum.total,
-            asset: sum.currency.asset,
-            price,
-            against,
-            settled,
-            force,
-        };
+        let asset = spelt(node, Some(sum.currency.asset)).await?.unwrap_or(sum.currency.asset);
+        let against = spelt(node, against).await?;
+        let new = NewHedge { key, side, amount: sum.total, asset, price, against, settled, force };
         let hedge =
             node.client.post("/v1/maker/hedges", &new).await.map_err(|it| explain_with_key(it, &new.key))?;
         node.format.show(&hedge, |hedge| table(HEDGE_HEADER, [hedge_cells(hedge)]))
@@ -166,7 +167,7 @@ async fn hedges(node: &Node, period: &Period) -> anyhow::Result<()> {
 }
 
 async fn profit(node: &Node, unit: Option<Name>, period: &Period) -> anyhow::Result<()> {
-    let unit = unit.map(|unit| format!("unit={unit}")).unwrap_or_default();
+    let unit = spelt(node, unit).await?.map(|unit| format!("unit={unit}")).unwrap_or_default();
     let profit = node.get(&format!("/v1/maker/profit?{unit}{}", period.query())).await?;
     node.format.show(&profit, |it: &Profit| {
         let lines = columns([

@@ -45,7 +45,7 @@ fn two_currencies() {
     guide.follow_until(&mut world, "## Hedge");
     eventually("the positions are worked off", || largest_position(&world) < Total::whole(2));
     guide.finish(&mut world);
-    assert_eq!(world.json("maya", "tallow maker profit")["hedging"], "-0.05");
+    assert_eq!(world.json("maya", "tallow maker profit --unit usd")["hedging"], "-0.05");
     assert_eq!(world.json("maya", "tallow maker hedges")[0]["total"], "38.80");
     let trades = world.run("maya", "tallow export trades");
     let bought = trades.lines().skip(1).map(|line| line.split(',').nth(3).unwrap().parse::<Total>().unwrap());
