@@ -1,6 +1,7 @@
 //! Scenarios, the simulator, hostile peers and the audit.
 
 pub mod audit;
+pub mod firm;
 pub mod hostile;
 mod kind;
 pub mod layer;

@@ -109,10 +109,6 @@ fn play(file: &Path, edits: &[String], hardware: Hardware) -> anyhow::Result<Out
     let text = scenario::edit(&read_scenario(file)?, edits)?;
     let options = Options { hardware, ..Options::default() };
     let plan = Plan::new(text.parse()?, 1);
-    anyhow::ensure!(
-        !plan.scenario.traffic.remittances,
-        "only `tallow drill` sends a scenario's traffic as remittances"
-    );
     sim::run(&plan, options).map_err(|cause| anyhow!(cause))
 }
 

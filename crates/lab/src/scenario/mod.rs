@@ -190,7 +190,7 @@ pub struct Traffic {
     /// For how long after it was due a client sends a payment again that was refused as busy.
     #[serde(default)]
     pub retry_s: f64,
-    /// Each payment checks its payee, pays a firm quote, and is paid out. Only a drill sends such payments.
+    /// Each payment checks its payee, pays a firm quote, and is paid out.
     #[serde(default)]
     pub remittances: bool,
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tallow_engine::business::{self, BudgetTerms, CheckResult, Id, Remit, USUAL_COVER, USUAL_MARGIN};
 use tallow_engine::{
     AccountView, LoggedAttempt, Minimum, Order, PaymentState, Refusal, Reply, Request, Ticket, prices,
 };
@@ -10,6 +11,7 @@ use tallow_money::Total;
 
 use super::mesh::Mesh;
 use crate::audit::{Evidence, least_share};
+use crate::firm;
 use crate::market::Market;
 use crate::plan::{Lane, Plan, Process, customer};
 use crate::report::{Answer, Tally, cause_of};
@@ -53,6 +55,9 @@ struct Customer {
 #[derive(Clone)]
 enum Ask {
     Pay(Payment),
+    /// One step of a remittance at its sender.
+    Remit(Payment, Box<Request>),
+    Take(Id),
     /// With the minimum that it states, if it has no slippage.
     Probe(Payment, Option<Total>),
     Repeat(Payment, Box<tallow_engine::Payment>),
@@ -81,7 +86,7 @@ impl<'a> Clients<'a> {
 
     pub fn pay(&mut self, mesh: &mut Mesh, payment: Payment) {
         if payment.counts(self.plan) || mesh.is_ready(Process::Node(payment.sender)) {
-            self.ask(mesh, payment.sender, Ask::Pay(payment));
+            self.begin(mesh, payment);
         } else {
             self.tally.exclude(self.plan, &payment, &Answer::default());
         }
@@ -93,7 +98,32 @@ impl<'a> Clients<'a> {
 
     pub fn retry(&mut self, mesh: &mut Mesh) {
         if let Some((_, payment)) = self.retries.pop_first() {
-            self.ask(mesh, payment.sender, Ask::Pay(payment));
+            self.begin(mesh, payment);
+        }
+    }
+
+    fn begin(&mut self, mesh: &mut Mesh, payment: Payment) {
+        let ask = if self.plan.scenario.traffic.remittances {
+            let order = payment.firm_order(self.plan);
+            let check = Remit::Check { from: order.from, to: order.to, payee: Some(firm::payee()) };
+            Ask::Remit(payment, Request::Remit(customer(), check).into())
+        } else {
+            Ask::Pay(payment)
+        };
+        self.ask(mesh, payment.sender, ask);
+    }
+
+    pub fn open_firms(&mut self, mesh: &mut Mesh) {
+        for node in 0..self.customers.len() {
+            let amount = firm::budget(self.plan, node);
+            let terms = BudgetTerms { amount, cover_ppm: USUAL_COVER, margin_ppm: USUAL_MARGIN };
+            for request in [
+                business::Request::SetBudget(self.plan.home(node).name, terms).into(),
+                Request::Remit(customer(), Remit::SetHolder(Some(firm::HOLDER.into()))),
+                Request::Remit(customer(), Remit::SetPaysOut(true)),
+            ] {
+                self.operate(mesh, node, request.into());
+            }
         }
     }
 
@@ -148,7 +178,7 @@ impl<'a> Clients<'a> {
     pub fn is_idle(&self) -> bool {
         self.retries.is_empty()
             && self.customers.iter().flat_map(|customer| customer.asked.values()).all(|ask| match ask {
-                Ask::Pay(payment) => !payment.is_honest(self.plan),
+                Ask::Pay(payment) | Ask::Remit(payment, _) => !payment.is_honest(self.plan),
                 _ => false,
             })
     }
@@ -158,11 +188,11 @@ impl<'a> Clients<'a> {
         let asked = self.customers.iter_mut().flat_map(|customer| std::mem::take(&mut customer.asked));
         let mut unended = Vec::new();
         for (_, ask) in asked.collect::<Vec<_>>() {
-            if let Ask::Pay(payment) | Ask::Probe(payment, _) = ask {
+            if let Ask::Pay(payment) | Ask::Remit(payment, _) | Ask::Probe(payment, _) = ask {
                 self.evidence.add_doubt(self.plan, &payment);
                 unended.push(payment);
             }
-            if let Ask::Pay(payment) = ask {
+            if let Ask::Pay(payment) | Ask::Remit(payment, _) = ask {
                 self.count(&payment, &Answer { at, ..Answer::default() });
             }
         }
@@ -190,18 +220,24 @@ impl<'a> Clients<'a> {
         let Some(ask) = self.customers[node].asked.remove(&ticket) else { return };
         match (ask, reply) {
             // A jump of time ends any wait.
-            (ask @ (Ask::Pay(_) | Ask::Probe(..)), Ok(Reply::Payment(told)))
+            (ask @ (Ask::Pay(_) | Ask::Remit(..) | Ask::Probe(..)), Ok(Reply::Payment(told)))
                 if told.state == PaymentState::Pending =>
             {
                 self.ask(mesh, node, ask);
             }
             (Ask::Pay(payment), Ok(Reply::Payment(told))) => self.on_end(at, payment, told),
-            (Ask::Pay(payment), Err(Refusal::Busy(_)))
+            (Ask::Remit(payment, _), Ok(reply)) => self.remit(mesh, at, payment, reply),
+            (Ask::Take(id), Ok(_)) => {
+                let paid_out = Remit::PaidOut { id, reference: firm::reference(id) };
+                self.operate(mesh, node, Request::Remit(customer(), paid_out).into());
+            }
+            (ask @ Ask::Take(_), Err(Refusal::Busy(_))) => self.ask(mesh, node, ask),
+            (Ask::Pay(payment) | Ask::Remit(payment, _), Err(Refusal::Busy(_)))
                 if let Some(next) = payment.retry_at(self.plan, at) =>
             {
                 self.retries.insert((next, ticket), payment);
             }
-            (Ask::Pay(payment), Err(refusal)) => {
+            (Ask::Pay(payment) | Ask::Remit(payment, _), Err(refusal)) => {
                 let (code, cause) = (Some(code_of(&refusal)), &refusal.to_string());
                 tracing::debug!(?at, ?payment, cause, "a payment was refused");
                 self.count(&payment, &Answer { at, code, cause, ..Answer::default() });
@@ -240,6 +276,26 @@ impl<'a> Clients<'a> {
             }
             _ => {}
         }
+    }
+
+    /// Takes a remittance's next step.
+    fn remit(&mut self, mesh: &mut Mesh, at: Duration, payment: Payment, reply: Reply) {
+        let next = match reply {
+            Reply::Check(check) if check.result == CheckResult::Match => {
+                business::Request::QuoteFirm(payment.firm_order(self.plan).into()).into()
+            }
+            Reply::FirmQuote(quote) => {
+                Request::Pay { order: payment.order_for(self.plan, &quote), wait: WAIT }
+            }
+            Reply::Payment(told) => {
+                if let (PaymentState::Complete, Some(id)) = (told.state, told.id) {
+                    self.ask(mesh, payment.receiver, Ask::Take(id));
+                }
+                return self.on_end(at, payment, told);
+            }
+            _ => return self.count(&payment, &Answer { at, code: Some("Unchecked"), ..Answer::default() }),
+        };
+        self.ask(mesh, payment.sender, Ask::Remit(payment, next.into()));
     }
 
     fn ask(&mut self, mesh: &mut Mesh, node: usize, ask: Ask) {
@@ -302,6 +358,10 @@ impl<'a> Clients<'a> {
             },
         );
 
+        // A remittance gains a status after its end, and nobody would pay a probe out.
+        if self.plan.scenario.traffic.remittances {
+            return;
+        }
         let Customer { confirmed, proven, .. } = &mut self.customers[payment.sender];
         if told.state == PaymentState::Complete
             && payment.is_honest(self.plan)
@@ -360,7 +420,10 @@ impl Ask {
                 to: Some(plan.wallet(node)),
                 memo: None,
             },
-            Self::Operate(ref request) => Request::clone(request),
+            Self::Take(id) => {
+                Request::Remit(customer(), Remit::Take { id, key: firm::CLERK.into(), amount: None })
+            }
+            Self::Operate(ref request) | Self::Remit(_, ref request) => Request::clone(request),
             Self::Status => Request::Status,
             Self::Surplus | Self::Balance => Request::Account(customer()),
         }

@@ -28,6 +28,12 @@ fn p99s_ms(report: &Report) -> Vec<f64> {
 }
 
 #[test]
+fn every_payment_can_be_checked_firm_and_paid_out() {
+    let report = clean_run(&["traffic.remittances = true".into(), "traffic.seconds = 1".into()]);
+    assert_eq!(report.fulfilled, report.offered, "{report}");
+}
+
+#[test]
 fn payments_go_round_a_maker_that_limps() {
     let p99s = p99s_ms(&strike_busiest("kind = 'limp', share = 0.667, ms = 1000"));
     assert!(p99s[FROM_S + 2..].iter().all(|p99| *p99 < 2.0 * p99s[0].max(p99s[1])), "{p99s:?}");

@@ -163,6 +163,10 @@ impl<'a> Run<'a> {
             }
             run.mesh.operator().is_done() && !run.prepared.contains(&false)
         });
+        if self.plan.scenario.traffic.remittances {
+            self.clients.open_firms(&mut self.mesh);
+            self.wait(LONGEST_START, |run| run.clients.is_idle());
+        }
         *self.origin.insert(self.mesh.now())
     }
 
