@@ -20,6 +20,8 @@ use crate::store::{Cover, Party, Record, Recourse, Side};
 
 const LIFETIME: Duration = Duration::from_secs(86_400);
 const CRUMB: u128 = 10_000;
+/// Without it, any move of a price on the way has the bundle refused. See `journal/payees.md`.
+const CUSHION: Ppm = Ppm(200);
 
 impl Entry for Recourse {
     fn record(key: EntryKey, entry: Option<Self>) -> Record<'static> {
@@ -105,6 +107,13 @@ impl Progress {
     /// Its rounding would look like a false price, and it is too little to be worth a lie.
     pub(super) fn lacks_only_a_crumb(&self) -> bool {
         self.lacking().is_some_and(|lacking| lacking.0 < self.payment.delivered.0 / CRUMB)
+    }
+
+    /// What a firm quote's bundles are planned to deliver beyond its amount. The operator pays it, and the receiver's
+    /// node keeps what is left of it.
+    pub(super) fn cushion(&self) -> Total {
+        let has_price = self.subsidy() > Total::ZERO && self.payment.order.from != self.exit().1;
+        self.lacking().filter(|_| has_price).map_or(Total::ZERO, |lacking| share_of(lacking, CUSHION))
     }
 
     /// The part of `sent` that the account has paid.

@@ -181,7 +181,7 @@ impl Payments {
             return host.plan_toward(
                 cx,
                 &Shipment { value: unsent, unbegun, ..shipment },
-                wanted,
+                wanted + sending.progress.cushion(),
                 (sending.window.total(), sending.may_stripe_exact()),
             );
         }

@@ -486,6 +486,17 @@ fn a_firm_quote_keeps_its_fee_and_its_collector_when_the_accounts_fee_is_removed
 }
 
 #[test]
+fn a_firm_quote_goes_at_its_first_try_though_a_little_less_arrives_than_was_planned() {
+    let mut corridor = Corridor::far(9);
+    let quote = corridor.quote("q", Fixed::Paid(sum("200"))).unwrap();
+    for relay in 1..MAKER {
+        corridor.rig.send(relay, Request::Change(Change::Fee(Ppm(150))));
+    }
+    let payment = corridor.pay(&paying("p", &quote));
+    assert_eq!((payment.attempts, payment.sent, corridor.got()), (1, quote.amount, quote.delivered));
+}
+
+#[test]
 fn past_its_cover_a_firm_quote_moves_nothing_and_stays_open_until_it_expires() {
     let mut corridor = Corridor::new(10, 1_000);
     let quote = corridor.quote("q", Fixed::Delivered(sum("2000"))).unwrap();
