@@ -17,7 +17,7 @@ pub(crate) const INVITATION_MARK: &str = "~s";
 const MAX_LENGTH: usize = 101;
 
 /// One account's balance in one method at one node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Address {
     pub node: NodeId,
     pub method: Method,

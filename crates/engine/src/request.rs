@@ -244,6 +244,7 @@ pub enum Reply {
     /// With the cursor of the next page, if there is one.
     Pending(Vec<Payment>, Option<PendingCursor>),
     FirmQuote(Box<business::FirmQuote>),
+    CheckedQuote(Box<business::FirmQuote>, business::Check),
     Budgets(Vec<business::Budget>),
     /// With the cursor of the next page, if there may be one.
     Awaited(Vec<Payment>, Option<business::Id>),

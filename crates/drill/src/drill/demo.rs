@@ -123,12 +123,13 @@ async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
         remittances::set_budget(mesh, sender),
         remittances::set_paying_out(mesh, receiver, true)
     )?;
-    let firm = mesh.ask(sender, |api| remittances::quote(api, plan, &payment)).await?;
+    let firm =
+        mesh.ask(sender, |api| async { remittances::Firm::new(api).quote(plan, &payment).await }).await?;
     ensure!(
         firm.check.is_some_and(|check| check.result == CheckResult::Match),
         "the payee was not confirmed"
     );
-    let order = Order { packet: None, ..remittances::order(plan, &payment, &firm.quote) };
+    let order = Order { packet: None, ..payment.order_for(plan, &firm.quote) };
     println!(
         "\n   Checked    node{receiver} confirms that the account is {}'s.",
         order.payee.as_ref().context("no payee")?
@@ -156,7 +157,7 @@ async fn pay_out(
     told: tallow_engine::Payment,
 ) -> anyhow::Result<()> {
     let id = told.id.context("a payment that has arrived has an id")?;
-    mesh.ask(receiver, |api| remittances::hand_over(api, id)).await?;
+    mesh.ask(receiver, |api| async move { remittances::Firm::new(api).hand_over(id).await }).await?;
     let path = format!("/v1/accounts/{}/payments/{}/refresh", customer(), told.order.key);
     let told: tallow_engine::Payment = mesh.ask(sender, |api| api.post(&path, &())).await?;
     let receipt = told.status.context("the sender has no status")?.receipt;

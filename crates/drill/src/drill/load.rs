@@ -23,13 +23,13 @@ use tokio::time::sleep;
 
 use super::notes::Notes;
 use super::progress::Progress;
-use super::remittances;
+use super::remittances::Firm;
 use crate::mesh::{Mesh, runtime};
 
 /// One thread is given about this many payments a second.
 const THREAD_RATE: f64 = 12_000.0;
-/// A remittance takes three requests of its own.
-const THREAD_RATE_OF_REMITTANCES: f64 = 1_500.0;
+/// A remittance takes four lines.
+const THREAD_RATE_OF_REMITTANCES: f64 = 2_500.0;
 const MAX_THREADS: usize = 16;
 /// Between tries at a node that is down or busy.
 const RETRY: Duration = Duration::from_millis(50);
@@ -214,21 +214,22 @@ impl Load {
     }
 
     fn act_as_firms(self: Rc<Self>, apis: BTreeMap<usize, Client>) {
-        for (&node, api) in &apis {
-            spawn_local(remittances::run_backend(self.mesh.clone(), node, api.clone()));
+        let firms = BTreeMap::from_iter(apis.iter().map(|(&node, api)| (node, Rc::new(Firm::new(api)))));
+        for (&node, firm) in &firms {
+            spawn_local(firm.clone().run_backend(self.mesh.clone(), node));
         }
         let (to_quote, mut asks) = mpsc::unbounded_channel();
         self.to_quote.get_or_init(|| to_quote);
         spawn_local(async move {
             while let Some(ask) = asks.recv().await {
-                spawn_local(self.clone().quote(apis[&ask.payment.sender].clone(), ask));
+                spawn_local(self.clone().quote(firms[&ask.payment.sender].clone(), ask));
             }
         });
     }
 
     /// Only a payee whose name matches is paid.
-    async fn quote(self: Rc<Self>, api: Client, ask @ Ask { payment, .. }: Ask) {
-        match remittances::quote(&api, &self.mesh.plan, &payment).await {
+    async fn quote(self: Rc<Self>, firm: Rc<Firm>, ask @ Ask { payment, .. }: Ask) {
+        match firm.quote(&self.mesh.plan, &payment).await {
             Ok(it) if it.check.as_ref().is_some_and(|check| check.result == CheckResult::Match) => {
                 self.quotes.borrow_mut().insert((payment.sender, payment.number), it.quote);
                 self.ask(ask);
@@ -248,7 +249,7 @@ impl Load {
         let (plan, payment) = (&self.mesh.plan, &ask.payment);
         let order = match (self.to_quote.get(), self.quotes.borrow().get(&(payment.sender, payment.number))) {
             (None, _) => payment.order(plan),
-            (_, Some(quote)) => remittances::order(plan, payment, quote),
+            (_, Some(quote)) => payment.order_for(plan, quote),
             (Some(to_quote), None) => return to_quote.send(ask).unwrap_or_default(),
         };
         let sender = &mut *self.senders[&ask.payment.sender].borrow_mut();

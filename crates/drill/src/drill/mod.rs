@@ -15,6 +15,7 @@ mod load;
 mod losses;
 mod meter;
 mod notes;
+mod pipe;
 mod progress;
 mod record;
 mod remittances;

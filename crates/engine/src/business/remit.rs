@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_money::{Method, Total};
 
-use super::{Finding, Id, PayeeDetails, ReviewCursor, WayBack};
+use super::{Finding, FirmOrder, Id, PayeeDetails, ReviewCursor, WayBack};
 use crate::address::Address;
 
 #[derive(Clone, Debug)]
@@ -19,6 +19,9 @@ pub enum Remit {
         to: Address,
         payee: Option<PayeeDetails>,
     },
+    /// That check, and then a firm quote unless there is no such account.
+    /// Answers [`crate::Reply::CheckedQuote`], or without a payee [`crate::Reply::FirmQuote`].
+    Quote(Box<FirmOrder>, Option<PayeeDetails>),
     /// Asks the receiver for the status of the payment with this key. Answers [`crate::Reply::Payment`].
     Refresh(String),
     /// Answers [`crate::Reply::OpenChecks`] as soon as there is one, or after this long.

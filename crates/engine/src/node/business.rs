@@ -163,7 +163,7 @@ impl Node {
                 return Ok(None);
             }
             Request::QuoteFirm(order) => {
-                self.with_payments(|payments, host| payments.quote_firm(cx, host, ticket, order))?;
+                self.with_payments(|payments, host| payments.quote_firm(cx, host, ticket, order, None))?;
                 return Ok(None);
             }
             Request::FirmQuote { account, key } => {

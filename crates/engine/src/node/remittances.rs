@@ -35,8 +35,11 @@ impl Node {
                 Ok(Some(Reply::Done))
             }
             Remit::Check { from, to, payee } => self.with_payments(|payments, host| {
-                payments.check(cx, host, (ticket, account), (from, to), payee)
+                payments.check(cx, host, (ticket, account), (from, to), payee).map(|()| None)
             }),
+            Remit::Quote(order, payee) => self
+                .with_payments(|payments, host| payments.check_and_quote(cx, host, ticket, order, payee))
+                .map(|()| None),
             Remit::Refresh(key) => {
                 let Reply::Payment(payment) = self.payments.find(cx, account, &key)? else {
                     unreachable!("it finds payments")

@@ -1,7 +1,7 @@
 //! A customer's questions to a receiver: a check, a status, or a cancellation. Each is asked until it is answered, or its
 //! few seconds are up. None survives a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use tallow_journal::Context;
@@ -13,7 +13,7 @@ use super::host::Host;
 use super::notes::{Answer, Asker, Note};
 use super::orders::KIND;
 use crate::address::Address;
-use crate::business::{Check, CheckResult, PayeeDetails, check_name};
+use crate::business::{Check, CheckResult, FirmOrder, PayeeDetails, check_name};
 use crate::history::{Activity, Payment, PaymentState};
 use crate::origin::Recall;
 use crate::request::{Output, Refusal, Reply, Ticket};
@@ -27,12 +27,30 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const SILENCE: Duration = Duration::from_secs(1);
 /// After a note that was lost or put off. It grows with each.
 const PAUSE: Duration = Duration::from_millis(25);
+const FOUND_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Inquiries {
     open: BTreeMap<Ticket, Inquiry>,
     by_account: BTreeMap<Name, usize>,
     timers: Timers<Ticket>,
+    found: Found,
+}
+
+/// The accounts whose nodes have just said that they exist. A run of quotes for one need not each ask.
+#[derive(Debug, Default)]
+struct Found {
+    addresses: HashSet<Address>,
+    until: Time,
+}
+
+impl Found {
+    fn at(&mut self, now: Time) -> &mut HashSet<Address> {
+        if now >= self.until {
+            *self = Self { addresses: HashSet::new(), until: now + FOUND_FOR };
+        }
+        &mut self.addresses
+    }
 }
 
 #[derive(Debug)]
@@ -42,6 +60,8 @@ struct Inquiry {
     note: Note,
     /// Of the payment that it is about, unless it is a check.
     key: Option<String>,
+    /// It follows a check.
+    quote: Option<Box<FirmOrder>>,
     until: Time,
     tries: u32,
     due: Option<Time>,
@@ -55,7 +75,17 @@ impl Inquiries {
 
 impl Inquiry {
     fn new(now: Time, account: Name, ends: (Method, Address), note: Note) -> Self {
-        Self { account, ends, note, key: None, until: now + PATIENCE, tries: 0, due: None }
+        Self { account, ends, note, key: None, quote: None, until: now + PATIENCE, tries: 0, due: None }
+    }
+
+    fn check(
+        now: Time,
+        account: Name,
+        ends: (Method, Address),
+        payee: Option<PayeeDetails>,
+    ) -> Result<Self, Refusal> {
+        payee.iter().try_for_each(|payee| payee.check()).map_err(Refusal::Invalid)?;
+        Ok(Self::new(now, account, ends, Note::Check(payee)))
     }
 }
 
@@ -67,13 +97,21 @@ impl Payments {
         (ticket, account): (Ticket, Name),
         (from, to): (Method, Address),
         payee: Option<PayeeDetails>,
-    ) -> Result<Option<Reply>, Refusal> {
-        payee.iter().try_for_each(|payee| payee.check()).map_err(Refusal::Invalid)?;
-        if host.knows_remittances(to.node) == Some(false) {
-            return Ok(Some(Reply::Check(Check::default())));
-        }
-        let inquiry = Inquiry::new(cx.now.time, account, (from, to), Note::Check(payee));
-        self.begin_inquiry(cx, host, ticket, inquiry).map(|()| None)
+    ) -> Result<(), Refusal> {
+        self.begin_inquiry(cx, host, ticket, Inquiry::check(cx.now.time, account, (from, to), payee)?)
+    }
+
+    /// The quote is made in the round that brings the check's answer.
+    pub(crate) fn check_and_quote(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        ticket: Ticket,
+        order: Box<FirmOrder>,
+        payee: Option<PayeeDetails>,
+    ) -> Result<(), Refusal> {
+        let check = Inquiry::check(cx.now.time, order.account, (order.from, order.to), payee)?;
+        self.begin_inquiry(cx, host, ticket, Inquiry { quote: Some(order), ..check })
     }
 
     /// The caller gets the payment as it stands once the receiver has answered, or has not in time.
@@ -129,16 +167,21 @@ impl Payments {
     }
 
     fn inquire(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, ticket: Ticket) {
-        let (now, Inquiries { open, timers, .. }) = (cx.now.time, &mut self.inquiries);
+        let (now, Inquiries { open, timers, found, .. }) = (cx.now.time, &mut self.inquiries);
         let inquiry = open.get_mut(&ticket).expect("an inquiry that ends cancels its timer");
         // Every quote asks whether the account exists, and must not wait long for a receiver that is down.
-        let is_spent = inquiry.tries > 0 && matches!(inquiry.note, Note::Check(None));
+        let (from, to) = inquiry.ends;
+        let is_spent = match inquiry.note {
+            Note::Check(None) if inquiry.tries > 0 || found.at(now).contains(&to) => true,
+            Note::Check(_) => host.knows_remittances(to.node) == Some(false),
+            _ => false,
+        };
         if now >= inquiry.until || is_spent || host.parts.is_draining {
             return self.end_inquiry(cx, host, ticket, Check::default());
         }
         inquiry.tries += 1;
         timers.reset(&mut inquiry.due, Some(inquiry.until.min(now + SILENCE)), ticket);
-        let ((from, to), note) = (inquiry.ends, inquiry.note.clone());
+        let note = inquiry.note.clone();
         if !self.send_note(cx, host, from, &to, note, Asker::Inquiry(ticket)) {
             self.hear_inquiry(cx, host, ticket, None);
         }
@@ -151,10 +194,11 @@ impl Payments {
         ticket: Ticket,
         answer: Option<Answer>,
     ) {
-        let Inquiries { open, timers, .. } = &mut self.inquiries;
+        let Inquiries { open, timers, found, .. } = &mut self.inquiries;
         let Some(inquiry) = open.get_mut(&ticket) else { return };
         match (answer, &inquiry.key) {
             (Some(Answer::Check(check, decimals)), None) => {
+                found.at(cx.now.time).extend((!check.no_account).then_some(inquiry.ends.1));
                 decimals.into_iter().for_each(|it| self.remittances.note_decimals(&inquiry.ends.1, it));
                 self.end_inquiry(cx, host, ticket, within_limits(check));
             }
@@ -173,19 +217,35 @@ impl Payments {
     }
 
     fn end_inquiry(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, ticket: Ticket, check: Check) {
-        let Inquiries { open, by_account, timers } = &mut self.inquiries;
-        let Inquiry { account, key, mut due, .. } = open.remove(&ticket).expect("it is open");
+        let Inquiries { open, by_account, timers, .. } = &mut self.inquiries;
+        let Inquiry { account, note, key, quote, mut due, .. } = open.remove(&ticket).expect("it is open");
         timers.reset(&mut due, None, ticket);
         if let Some(count @ 2..) = by_account.remove(&account) {
             by_account.insert(account, count - 1);
         }
-        match key {
-            Some(key) => {
+        match (key, quote) {
+            (Some(key), _) => {
                 let reply = self.find(cx, account, &key);
                 host.parts.gate.reply(cx, ticket, reply);
             }
-            None => host.parts.gate.pass(Output::Reply(ticket, Ok(Reply::Check(check)))),
+            (_, None) => host.parts.gate.pass(Output::Reply(ticket, Ok(Reply::Check(check)))),
+            (_, Some(order)) => {
+                let quoted = check
+                    .for_quote(matches!(note, Note::Check(Some(_))))
+                    .and_then(|check| self.quote_firm(cx, host, ticket, order, check));
+                quoted.unwrap_or_else(|refusal| host.parts.gate.reply(cx, ticket, Err(refusal)));
+            }
         }
+    }
+}
+
+impl Check {
+    /// A quote is refused if its receiver has no such account. Without a payee there is no more to say.
+    pub fn for_quote(self, has_payee: bool) -> Result<Option<Self>, Refusal> {
+        if self.no_account {
+            return Err(Refusal::Unreachable("the receiver has no such account".into()));
+        }
+        Ok(has_payee.then_some(self))
     }
 }
 

@@ -78,7 +78,7 @@ pub(super) struct Asked {
 }
 
 impl Payments {
-    /// The answer leaves once all that this round has journalled is durable.
+    /// Any answer but a check's leaves once all that this round has journalled is durable.
     fn answer_note(
         &mut self,
         cx: &mut Context<'_>,
@@ -189,8 +189,10 @@ impl Payments {
     ) -> Result<Reception, Rejection> {
         host.parts.charge_errand(cx.now.time, delivery.passage.upstream)?;
         let from = sender_of(delivery.bundle.destination).expect("the envelope was made from it");
+        let reception =
+            if matches!(note, Note::Check(_)) { Reception::Answered } else { Reception::Declined };
         let data = envelope.seal_answer(&self.answer_note(cx, host, delivery, from, note));
-        Ok(Reception::Declined(Reject { data, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") }))
+        Ok(reception(Reject { data, ..Reject::new(Code::F99_APPLICATION_ERROR, "", "") }))
     }
 
     /// Ignores an outcome that is not a note's.

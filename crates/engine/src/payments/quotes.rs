@@ -12,7 +12,7 @@ use super::plan::{Plan, Shipment, Stuck};
 use super::remittances::Remittances;
 use super::seals::Subject;
 use crate::address::Address;
-use crate::business::{FirmOrder, Fixed, Tariff};
+use crate::business::{Check, FirmOrder, FirmQuote, Fixed, Tariff};
 use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
@@ -54,6 +54,8 @@ pub(super) struct Enquiry {
     /// It has waited before, and keeps its place.
     has_place: bool,
     firm: Option<Box<FirmOrder>>,
+    /// Of a firm quote's payee.
+    check: Option<Check>,
 }
 
 impl Enquiry {
@@ -86,6 +88,7 @@ impl Enquiry {
             notes: 0,
             has_place,
             firm: None,
+            check: None,
         })
     }
 
@@ -98,6 +101,13 @@ impl Enquiry {
     /// Its amount is what is to arrive.
     fn exact(self) -> Self {
         Self { deliver: Some(self.amount), amount: Total::ZERO, ..self }
+    }
+}
+
+fn firm_reply(quote: Box<FirmQuote>, check: Option<Check>) -> Reply {
+    match check {
+        Some(check) => Reply::CheckedQuote(quote, check),
+        None => Reply::FirmQuote(quote),
     }
 }
 
@@ -144,23 +154,24 @@ impl Payments {
         host: &mut Host<'_>,
         ticket: Ticket,
         order: Box<FirmOrder>,
+        check: Option<Check>,
     ) -> Result<(), Refusal> {
         if let Some(first) = self.check_firm(host, &order)? {
-            host.parts.gate.reply(cx, ticket, Ok(Reply::FirmQuote(first)));
+            host.parts.gate.reply(cx, ticket, Ok(firm_reply(first, check)));
             return Ok(());
         }
         let (Fixed::Paid(amount) | Fixed::Delivered(amount)) = order.fixed;
         let enquiry =
             Enquiry::new(host, ticket, (Some(order.account), order.from, order.to, amount), Mode::Atomic)?;
         let enquiry = if let Fixed::Paid(_) = order.fixed { enquiry.less_fee()? } else { enquiry.exact() };
-        self.enquire(cx, host, Enquiry { firm: Some(order), ..enquiry });
+        self.enquire(cx, host, Enquiry { firm: Some(order), check, ..enquiry });
         Ok(())
     }
 
     /// The enquiry has a confirmed price. It may yet have to ask what its receiver's hub can pay out.
     fn make_firm(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, plan: &Plan, mut enquiry: Enquiry) {
         let Enquiry { ticket, from, to, tariff, amount, .. } = enquiry;
-        let own = host.funding.decimals_of(to.method).ok().flatten();
+        let (own, check) = (host.funding.decimals_of(to.method).ok().flatten(), enquiry.check.clone());
         let unreachable = |cause: &str| Err(Refusal::Unreachable(cause.into()));
         let quote =
             if let Some(decimals) = own.or(self.remittances.decimals.get(&(to.node, to.method)).copied()) {
@@ -174,7 +185,7 @@ impl Payments {
                 }
                 unreachable("the receiver has not said to how many decimals its hub keeps the asset")
             };
-        host.parts.gate.reply(cx, ticket, quote.map(Reply::FirmQuote));
+        host.parts.gate.reply(cx, ticket, quote.map(|quote| firm_reply(quote, check)));
     }
 
     pub(super) fn hear_decimals(

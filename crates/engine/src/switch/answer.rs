@@ -176,6 +176,7 @@ impl Switch {
                 self.fulfill(cx, parts, passage, (Party::Account(account, to.method), None), proofs);
                 self.traffic.packets_received += passage.parts as u64;
             }
+            Reception::Answered(reject) => self.reject(cx, parts, passage.upstream, reject.into()),
             Reception::Declined(reject) => {
                 parts
                     .gate

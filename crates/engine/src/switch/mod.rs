@@ -123,6 +123,8 @@ pub(crate) enum Reception {
     },
     /// The sender will rely on this, so it waits for the disk as a Fulfill does.
     Declined(Reject),
+    /// It confirms nothing, so it leaves at once.
+    Answered(Reject),
 }
 
 #[derive(Debug)]

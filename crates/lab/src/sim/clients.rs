@@ -104,9 +104,8 @@ impl<'a> Clients<'a> {
 
     fn begin(&mut self, mesh: &mut Mesh, payment: Payment) {
         let ask = if self.plan.scenario.traffic.remittances {
-            let order = payment.firm_order(self.plan);
-            let check = Remit::Check { from: order.from, to: order.to, payee: Some(firm::payee()) };
-            Ask::Remit(payment, Request::Remit(customer(), check).into())
+            let quote = Remit::Quote(payment.firm_order(self.plan).into(), Some(firm::payee()));
+            Ask::Remit(payment, Request::Remit(customer(), quote).into())
         } else {
             Ask::Pay(payment)
         };
@@ -281,10 +280,7 @@ impl<'a> Clients<'a> {
     /// Takes a remittance's next step.
     fn remit(&mut self, mesh: &mut Mesh, at: Duration, payment: Payment, reply: Reply) {
         let next = match reply {
-            Reply::Check(check) if check.result == CheckResult::Match => {
-                business::Request::QuoteFirm(payment.firm_order(self.plan).into()).into()
-            }
-            Reply::FirmQuote(quote) => {
+            Reply::CheckedQuote(quote, check) if check.result == CheckResult::Match => {
                 Request::Pay { order: payment.order_for(self.plan, &quote), wait: WAIT }
             }
             Reply::Payment(told) => {

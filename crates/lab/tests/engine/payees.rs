@@ -99,6 +99,24 @@ fn cancel(key: &str) -> Request {
 }
 
 #[test]
+fn that_an_account_exists_is_remembered_for_a_second_and_its_payees_never_are() {
+    let mut rig = Rig::line(3).start(1);
+    let to = Address { account: "shop".parse().unwrap(), ..Rig::address(2) };
+    let exists = |rig: &mut Rig, payee| {
+        let ticket = rig.send(0, Request::Remit(customer(), Remit::Check { from: Rig::method(), to, payee }));
+        !checked(rig, ticket).no_account
+    };
+    assert!(!exists(&mut rig, None));
+    for terms in [Some(Account::new(Rig::method(), "shop")), None] {
+        rig.ask(2, Request::Change(Change::Account(to.account, terms))).unwrap();
+        assert!(exists(&mut rig, None));
+    }
+    assert!(!exists(&mut rig, Some(details(NAME, ""))));
+    rig.run(SECOND);
+    assert!(!exists(&mut rig, None));
+}
+
+#[test]
 fn a_check_is_held_against_the_holder_and_reveals_only_a_close_name() {
     let mut rig = Rig::line(3).start(1);
     assert_eq!(check(&mut rig, NAME, ""), (CheckResult::Unknown, None));

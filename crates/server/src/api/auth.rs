@@ -189,6 +189,10 @@ impl Sender {
         Ok(Self { name, home, caller })
     }
 
+    pub fn is_owner(&self) -> bool {
+        matches!(self.caller, Caller::Owner(_))
+    }
+
     pub fn renew(&mut self, api: &Api) -> Result<(), ApiError> {
         self.home = self.caller.renew(api, self.name)?.map_or(self.home, |account| account.method);
         Ok(())

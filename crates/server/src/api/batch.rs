@@ -1,4 +1,4 @@
-//! Many payments in one request: a line in for each, and a line out as each ends.
+//! Many payments or other orders in one request: a line in for each, and a line out as each ends.
 //!
 //! Both directions stream, so the request may be a file or may stay open for days. Whatever is ready
 //! goes to the engine in one hand-over and to the client in one write. An account's batches take turns, so
@@ -11,14 +11,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use axum::Extension;
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::State;
+use axum::extract::FromRequestParts;
 use axum::http::header;
-use axum::response::IntoResponse;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::{Check, Review};
 use tallow_engine::{Payment, Refusal, Reply, Request};
 use tokio::task::yield_now;
 use utoipa::ToSchema;
@@ -30,7 +31,7 @@ use super::health::LONG_STALL;
 use super::lines::{Lines, write_line};
 use super::payments::Wait;
 use super::shares::Share;
-use super::{Api, ApiError, Cause, NewPayment, Problem, Routes, Shared, UNBUFFERED};
+use super::{Api, ApiError, Cause, CheckedQuote, NewPayment, Problem, Routes, UNBUFFERED};
 use crate::Labelled;
 use crate::inline::Task;
 
@@ -52,24 +53,37 @@ pub fn routes() -> Routes {
     Routes::new().routes(routes!(batch))
 }
 
-/// What became of one line: a payment, or the reason why there is none.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+/// What became of one line: what its kind of batch gives, or an `error`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Outcome {
     /// Counts the request's lines from 0, blank ones included.
     pub line: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payment: Option<Payment>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub check: Option<Check>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quote: Option<Box<CheckedQuote>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub review: Option<Box<Review>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
 }
 
-struct Batch {
-    api: Arc<Api>,
-    sender: Sender,
-    share: Arc<Share>,
+/// Whose batch it is, and what serves it.
+pub struct Opening {
+    pub(super) api: Arc<Api>,
+    pub sender: Sender,
     task: Arc<Task>,
+}
+
+type Parse = dyn Fn(&Opening, &[u8]) -> Result<Request, ApiError> + Send;
+
+struct Batch {
+    of: Opening,
+    parse: Box<Parse>,
+    share: Arc<Share>,
     turns: u64,
-    wait: Duration,
     /// `None` once nothing more will be read.
     input: Option<BodyDataStream>,
     lines: Lines,
@@ -81,14 +95,32 @@ struct Batch {
     output: Vec<u8>,
 }
 
+impl Outcome {
+    fn of(line: u64, reply: Reply) -> Self {
+        let blank = Self { line, ..Self::default() };
+        match reply {
+            Reply::Payment(mut payment) => {
+                // The route would be a third of the line. The payment shows it when it is looked up.
+                if !payment.met_refusal() {
+                    payment.attempt_log.clear();
+                }
+                Self { payment: Some(*payment), ..blank }
+            }
+            Reply::Check(check) => Self { check: Some(check), ..blank },
+            Reply::Review(review) => Self { review: Some(review), ..blank },
+            quote => Self { quote: Some(CheckedQuote::of(quote).into()), ..blank },
+        }
+    }
+}
+
 impl Batch {
     /// The next outcomes, or `None` after the last.
     async fn next(&mut self) -> Option<Vec<u8>> {
         loop {
             let can_submit = poll_fn(|cx| self.poll_progress(cx)).await;
             self.turns += u64::from(can_submit);
-            self.task.allow_inline(self.turns >= TURNS_BEFORE_INLINE);
-            if can_submit && self.task.is_inline() {
+            self.of.task.allow_inline(self.turns >= TURNS_BEFORE_INLINE);
+            if can_submit && self.of.task.is_inline() {
                 // The budget for inline work keeps this from crowding anyone out.
                 self.submit_lines();
             } else if can_submit {
@@ -99,8 +131,8 @@ impl Batch {
             }
             if !can_submit {
                 // The connection's next request may be a slow one.
-                self.task.allow_inline(false);
-                poll_fn(|_| self.task.pace()).await;
+                self.of.task.allow_inline(false);
+                poll_fn(|_| self.of.task.pace()).await;
                 return None;
             }
         }
@@ -131,7 +163,7 @@ impl Batch {
 
     /// Ready once there are lines to submit, which it says, or outcomes to write, or nothing left to do.
     fn poll_progress(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
-        ready!(self.task.pace());
+        ready!(self.of.task.pace());
         self.gather_outcomes(cx);
         let has_room = self.room() > 0;
         while has_room && !self.lines.has_line() && self.read_more(cx) {}
@@ -146,15 +178,8 @@ impl Batch {
             && let Poll::Ready(Some((line, reply))) = self.open.poll_next_unpin(cx)
         {
             match reply {
-                Ok(Ok(Reply::Payment(mut payment))) => {
-                    // The route would be a third of the line. The payment shows it when it is looked up.
-                    if !payment.met_refusal() {
-                        payment.attempt_log.clear();
-                    }
-                    write_line(&mut self.output, &Outcome { line, payment: Some(*payment), error: None });
-                }
-                Ok(Ok(other)) => unreachable!("expected Reply::Payment, got {other:?}"),
-                Ok(Err(refusal)) => self.refuse(line, self.api.explain(refusal)),
+                Ok(Ok(reply)) => write_line(&mut self.output, &Outcome::of(line, reply)),
+                Ok(Err(refusal)) => self.refuse(line, self.of.api.explain(refusal)),
                 Err(unavailable) => self.refuse(line, unavailable.into()),
             }
         }
@@ -164,7 +189,7 @@ impl Batch {
             }
         }
         self.share.open.fetch_sub(before - self.open.len(), Relaxed);
-        self.task.count(before - self.open.len());
+        self.of.task.count(before - self.open.len());
     }
 
     /// How many more payments it may open.
@@ -197,7 +222,7 @@ impl Batch {
     }
 
     fn submit_lines(&mut self) {
-        if let Err(revoked) = self.sender.renew(&self.api) {
+        if let Err(revoked) = self.of.sender.renew(&self.of.api) {
             return self.stop_reading(revoked);
         }
         let (mut numbers, mut requests) = (Vec::new(), Vec::new());
@@ -205,7 +230,7 @@ impl Batch {
         for line in (self.next_line..).take(LINES_AT_ONCE.min(self.room())) {
             let Some(text) = self.lines.pop() else { break };
             self.next_line += 1;
-            self.task.count(1);
+            self.of.task.count(1);
             match self.request(text.trim_ascii()) {
                 Ok(Some(request)) => {
                     numbers.push(line);
@@ -219,7 +244,7 @@ impl Batch {
             }
         }
         if !requests.is_empty() {
-            match self.api.node.submit(requests) {
+            match self.of.api.node.submit(requests) {
                 Ok(replies) => {
                     self.share.open.fetch_add(replies.len(), Relaxed);
                     self.open
@@ -233,32 +258,19 @@ impl Batch {
     fn request(&self, text: &[u8]) -> Result<Option<Request>, ApiError> {
         match text.len() {
             0 => Ok(None),
-            1..=MAX_LINE => {
-                let new = parse_json::<NewPayment>(text)?;
-                new.into_request(&self.api, &self.sender, self.wait, |it| self.prepare(it)).map(Some)
-            }
+            1..=MAX_LINE => (self.parse)(&self.of, text).map(|request| Some(self.of.sender.own(request))),
             _ => Err(line_too_long()),
         }
     }
 
-    /// Takes what work it can off the logic's thread, unless this is that thread.
-    fn prepare(&self, request: Request) -> Request {
-        match (request, self.api.preparer.get().filter(|_| !self.task.is_inline())) {
-            (Request::Pay { order, wait }, Some(preparer)) => {
-                Request::PayPrepared { order: preparer.prepare(order).into(), wait }
-            }
-            (request, _) => request,
-        }
-    }
-
     fn refuse(&mut self, line: u64, ApiError { error }: ApiError) {
-        write_line(&mut self.output, &Outcome { line, payment: None, error: Some(error) });
+        write_line(&mut self.output, &Outcome { line, error: Some(error), ..Outcome::default() });
     }
 }
 
 impl Drop for Batch {
     fn drop(&mut self) {
-        self.task.allow_inline(false);
+        self.of.task.allow_inline(false);
         self.share.open.fetch_sub(self.open.len(), Relaxed);
     }
 }
@@ -278,36 +290,61 @@ fn line_too_long() -> ApiError {
     request_body(content = NewPayment, content_type = "application/x-ndjson"),
     responses((status = OK, body = Outcome, content_type = "application/x-ndjson")),
 )]
-async fn batch(
-    sender: Sender,
-    State(api): Shared,
-    Query(wait): Query<Wait>,
-    Extension(task): Extension<Arc<Task>>,
-    body: Body,
-) -> Result<impl IntoResponse, ApiError> {
-    let has_length = body.size_hint().exact().is_some();
-    let mut batch = Batch {
-        share: api.shares.of(sender.name),
-        stalls: stream::unfold(api.clone(), async |api| Some((api.stall(LONG_STALL).await, api))).boxed(),
-        api,
-        sender,
-        task,
-        turns: 0,
-        wait: wait.duration()?,
-        input: Some(body.into_data_stream()),
-        lines: Lines::default(),
-        next_line: 0,
-        open: FuturesUnordered::new(),
-        output: Vec::new(),
-    };
-    // A client that sent `Expect: 100-continue` is told to go on only if the body is read before the answer starts.
-    poll_fn(|cx| Poll::Ready(batch.read_more(cx))).await;
-    yield_now().await;
-    // A proxy gathers a request and sends it with its length, and sends no more of it once the answer has begun.
-    if has_length {
-        batch.read_ahead().await;
+async fn batch(batch: Opening, Query(wait): Query<Wait>, body: Body) -> Result<Response, ApiError> {
+    let wait = wait.duration()?;
+    let served = batch.serve(body, move |batch, line| {
+        parse_json::<NewPayment>(line)?.into_request(&batch.api, &batch.sender, wait, |it| batch.prepare(it))
+    });
+    Ok(served.await)
+}
+
+impl FromRequestParts<Arc<Api>> for Opening {
+    type Rejection = ApiError;
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let task = request.extensions.get().cloned().expect("the listener gives each request its task");
+        Ok(Self { sender: Sender::from_request_parts(request, api).await?, api: api.clone(), task })
     }
-    let outcomes =
-        stream::unfold(batch, async |mut batch| Some((batch.next().await?, batch))).map(Ok::<_, Infallible>);
-    Ok(([(header::CONTENT_TYPE, NDJSON), UNBUFFERED], Body::from_stream(outcomes)))
+}
+
+impl Opening {
+    /// Takes what work it can off the logic's thread, unless this is that thread.
+    fn prepare(&self, request: Request) -> Request {
+        match (request, self.api.preparer.get().filter(|_| !self.task.is_inline())) {
+            (Request::Pay { order, wait }, Some(preparer)) => {
+                Request::PayPrepared { order: preparer.prepare(order).into(), wait }
+            }
+            (request, _) => request,
+        }
+    }
+
+    pub(super) async fn serve(
+        self,
+        body: Body,
+        parse: impl Fn(&Self, &[u8]) -> Result<Request, ApiError> + Send + 'static,
+    ) -> Response {
+        let has_length = body.size_hint().exact().is_some();
+        let mut batch = Batch {
+            share: self.api.shares.of(self.sender.name),
+            stalls: stream::unfold(self.api.clone(), async |api| Some((api.stall(LONG_STALL).await, api)))
+                .boxed(),
+            of: self,
+            parse: Box::new(parse),
+            turns: 0,
+            input: Some(body.into_data_stream()),
+            lines: Lines::default(),
+            next_line: 0,
+            open: FuturesUnordered::new(),
+            output: Vec::new(),
+        };
+        // A client that sent `Expect: 100-continue` is told to go on only if the body is read before the answer starts.
+        poll_fn(|cx| Poll::Ready(batch.read_more(cx))).await;
+        yield_now().await;
+        // A proxy gathers a request and sends it with its length, and sends no more of it once the answer has begun.
+        if has_length {
+            batch.read_ahead().await;
+        }
+        let outcomes = stream::unfold(batch, async |mut batch| Some((batch.next().await?, batch)))
+            .map(Ok::<_, Infallible>);
+        ([(header::CONTENT_TYPE, NDJSON), UNBUFFERED], Body::from_stream(outcomes)).into_response()
+    }
 }

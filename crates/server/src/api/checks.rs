@@ -1,7 +1,9 @@
 //! The routes for checking a payee. They write nothing, so they are not among the operator's recorded actions.
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Check, Finding, Id, OpenCheck, PayeeDetails, Remit};
 use tallow_engine::{Address, Request};
@@ -10,12 +12,16 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Customer;
-use super::extract::{Json, Path, Query};
+use super::batch::Opening;
+use super::extract::{Json, Path, Query, parse_json};
 use super::payments::Wait;
-use super::{Api, ApiError, Cause, Routes, Shared, ask};
+use super::{Api, ApiError, Outcome, Routes, Shared, ask};
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(check_payee, open_checks)).routes(routes!(answer_check))
+    Routes::new()
+        .routes(routes!(check_payee, open_checks))
+        .routes(routes!(answer_check))
+        .routes(routes!(batch_of_checks))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -41,7 +47,6 @@ struct Listen {
 }
 
 impl Api {
-    /// For a quote, which is refused if the receiver says that it has no such account. Without a payee there is no more to say.
     pub(super) async fn check_for_quote(
         &self,
         account: Name,
@@ -50,10 +55,7 @@ impl Api {
     ) -> Result<Option<Check>, ApiError> {
         let is_wanted = payee.is_some();
         let check = ask!(self, Request::Remit(account, Remit::Check { from, to, payee }) => Check);
-        if check.no_account {
-            return Err(ApiError::new(Cause::Unreachable, "the receiver has no such account"));
-        }
-        Ok(is_wanted.then_some(check))
+        Ok(check.for_quote(is_wanted)?)
     }
 }
 
@@ -68,6 +70,25 @@ async fn check_payee(
 ) -> Result<Json<Check>, ApiError> {
     let check = Remit::Check { from: sender.account.method, to, payee: Some(payee) };
     Ok(Json(ask!(api, Request::Remit(sender.name, check) => Check)))
+}
+
+/// Check many payees, one JSON object to a line
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/batches/checks",
+    request_body(content = NewCheck, content_type = "application/x-ndjson"),
+    responses((status = OK, body = Outcome, content_type = "application/x-ndjson")),
+)]
+async fn batch_of_checks(batch: Opening, body: Body) -> impl IntoResponse {
+    batch
+        .serve(body, |batch, line| {
+            let NewCheck { to, payee } = parse_json(line)?;
+            Ok(Request::Remit(
+                batch.sender.name,
+                Remit::Check { from: batch.sender.home, to, payee: Some(payee) },
+            ))
+        })
+        .await
 }
 
 /// The checks that wait for the backend of an account that pays out

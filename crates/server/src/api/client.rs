@@ -243,14 +243,23 @@ impl Client {
         account: Name,
         payments: P,
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<P>, ClientError> {
+        self.ask_all(format!("/v1/accounts/{account}/batches"), payments).await
+    }
+
+    /// The same for any kind of batch.
+    pub async fn ask_all<L: Stream<Item: Serialize + Send> + Send + 'static>(
+        &self,
+        path: String,
+        lines: L,
+    ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<L>, ClientError> {
         let unanswered = Arc::new(AtomicUsize::new(0));
         let sent = unanswered.clone();
         // Each burst gets room for the most lines, so they are boxed.
-        let body = payments.map(Box::new).ready_chunks(LINES_AT_ONCE).map(move |burst| {
+        let body = lines.map(Box::new).ready_chunks(LINES_AT_ONCE).map(move |burst| {
             sent.fetch_add(burst.len(), Relaxed);
             Ok::<_, Infallible>(lines_of(&burst))
         });
-        self.batch(account, None, Body::wrap_stream(body), unanswered).await
+        self.batch(path, Body::wrap_stream(body), unanswered).await
     }
 
     /// The same for payments that are all at hand, in a request that any proxy can pass on. One that has not ended
@@ -261,13 +270,17 @@ impl Client {
         wait_s: u32,
         payments: &[NewPayment],
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<>, ClientError> {
-        self.batch(account, Some(wait_s), lines_of(payments).into(), Arc::new(payments.len().into())).await
+        self.batch(
+            format!("/v1/accounts/{account}/batches?wait_s={wait_s}"),
+            lines_of(payments).into(),
+            Arc::new(payments.len().into()),
+        )
+        .await
     }
 
     async fn batch(
         &self,
-        account: Name,
-        wait_s: Option<u32>,
+        path: String,
         body: Body,
         unanswered: Arc<AtomicUsize>,
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<>, ClientError> {
@@ -275,9 +288,7 @@ impl Client {
             self.get::<()>("/ready").await?;
         }
         let turn = self.instances.turn();
-        let request = self
-            .request(turn, Verb::POST, &format!("/v1/accounts/{account}/batches"))
-            .query(&[("wait_s", wait_s)]);
+        let request = self.request(turn, Verb::POST, &path);
         let request = send(request.header(header::CONTENT_TYPE, NDJSON).body(body));
         let response = tokio::select! {
             response = request => response?,

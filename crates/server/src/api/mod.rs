@@ -34,6 +34,7 @@ mod paging;
 mod payments;
 mod pieces;
 mod places;
+mod remittance_batches;
 mod remittances;
 mod reviews;
 mod search;
@@ -86,6 +87,7 @@ pub use operator::{Capital, Fee, Freeze, Handover, LostSettlement, Retirement, W
 pub use payments::Enquiry;
 pub use payments::pending::PendingPage;
 pub use payments::repeats::RepeatCheck;
+pub use remittance_batches::PayoutStep;
 pub use remittances::{AccountHolder, NotPaidOut, PaidOut, PayingOut, Taking};
 pub use reviews::{Return, ReviewPage, Screening};
 pub use search::Search;
@@ -222,6 +224,7 @@ fn recorded_routes() -> Routes {
         .merge(underwriting::routes())
         .merge(payments::routes())
         .merge(batch::routes())
+        .merge(remittance_batches::routes())
         .merge(files::routes())
         .merge(invoices::routes())
         .merge(hub_statement::routes())

@@ -161,7 +161,7 @@ pub async fn record(State(api): Shared, request: extract::Request, next: Next) -
 /// What is recorded of a body, and the body again.
 async fn show(path: &str, body: Body) -> Result<(String, Body), ApiError> {
     // A batch may never end. Its payments are in the account's history. The engine records what a file changes.
-    if path.ends_with("/batches") || path == super::settings_file::PATH {
+    if path.split('/').nth(4) == Some("batches") || path == super::settings_file::PATH {
         return Ok((String::new(), body));
     }
     let body = read_body(body).await?;

@@ -4,7 +4,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{
-    Budget, BudgetTerms, Check, FirmOrder, FirmQuote, Fixed, PayeeDetails, Request, USUAL_COVER, USUAL_MARGIN,
+    Budget, BudgetTerms, Check, FirmOrder, FirmQuote, Fixed, PayeeDetails, Remit, Request, USUAL_COVER,
+    USUAL_MARGIN,
 };
 use tallow_engine::{Payee, Payment, Reply};
 use tallow_money::{Method, Name, Ppm, Total};
@@ -15,7 +16,7 @@ use super::auth::{Customer, Operator, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::paging::{Paging, cursor_text};
 use super::payments::pending::PendingPage;
-use super::{ApiError, Cause, Destination, Routes, Shared, ask};
+use super::{Api, ApiError, Cause, Destination, Routes, Shared, ask};
 
 const USUAL_LIFETIME_S: u32 = 1_800;
 
@@ -97,26 +98,47 @@ async fn quote_firm(
     key: KeyHeader,
     Json(new): Json<NewFirmQuote>,
 ) -> Result<Json<CheckedQuote>, ApiError> {
-    let (account, key, unfunded) = (customer.name, key.or_field(new.key)?, new.unfunded);
-    let Payee::Mesh(to) = new.to.payee(&api, account) else {
-        return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
-    };
-    let fixed = match (new.amount, new.deliver) {
-        (Some(amount), None) => Fixed::Paid(amount),
-        (None, Some(deliver)) => Fixed::Delivered(deliver),
-        _ => return Err(ApiError::invalid("give one of amount and deliver")),
-    };
-    let (from, expires_in_s) =
-        (new.from.unwrap_or(customer.account.method), new.expires_in_s.unwrap_or(USUAL_LIFETIME_S));
-    if customer.is_owner() && (unfunded || expires_in_s > USUAL_LIFETIME_S) {
-        let cause =
-            format!("only the operator gives a quote that is unfunded, or lasts over {USUAL_LIFETIME_S} s");
-        return Err(ApiError::new(Cause::Forbidden, cause));
+    let new = NewFirmQuote { key: key.or_field(new.key)?, ..new };
+    let request = new.into_request(&api, (customer.name, customer.account.method), customer.is_owner())?;
+    Ok(Json(CheckedQuote::of(api.ask_with_hub(request).await?)))
+}
+
+impl NewFirmQuote {
+    pub(super) fn into_request(
+        self,
+        api: &Api,
+        (account, home): (Name, Method),
+        is_owner: bool,
+    ) -> Result<tallow_engine::Request, ApiError> {
+        let Self { key, from, to, amount, deliver, expires_in_s, unfunded, payee } = self;
+        let Payee::Mesh(to) = to.payee(api, account) else {
+            return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
+        };
+        let fixed = match (amount, deliver) {
+            (Some(amount), None) => Fixed::Paid(amount),
+            (None, Some(deliver)) => Fixed::Delivered(deliver),
+            _ => return Err(ApiError::invalid("give one of amount and deliver")),
+        };
+        let (from, expires_in_s) = (from.unwrap_or(home), expires_in_s.unwrap_or(USUAL_LIFETIME_S));
+        if is_owner && (unfunded || expires_in_s > USUAL_LIFETIME_S) {
+            let cause = format!(
+                "only the operator gives a quote that is unfunded, or lasts over {USUAL_LIFETIME_S} s"
+            );
+            return Err(ApiError::new(Cause::Forbidden, cause));
+        }
+        let order = FirmOrder { account, key, from, to, fixed, expires_in_s, unfunded };
+        Ok(tallow_engine::Request::Remit(account, Remit::Quote(order.into(), payee)))
     }
-    let order = Box::new(FirmOrder { account, key, from, to, fixed, expires_in_s, unfunded });
-    let check = api.check_for_quote(account, (from, to), new.payee).await?;
-    let quote = *ask!(api.ask_with_hub(Request::QuoteFirm(order).into()) => FirmQuote);
-    Ok(Json(CheckedQuote { quote, check }))
+}
+
+impl CheckedQuote {
+    pub(super) fn of(reply: Reply) -> Self {
+        match reply {
+            Reply::FirmQuote(quote) => Self { quote: *quote, check: None },
+            Reply::CheckedQuote(quote, check) => Self { quote: *quote, check: Some(check) },
+            other => unreachable!("expected a firm quote, got {other:?}"),
+        }
+    }
 }
 
 /// One firm quote that is open, by its key

@@ -247,7 +247,17 @@ impl Dispatcher {
         }
         if (1..=MAX_DIRECT_REPLIES).contains(&round.replies.len()) && self.inline.has_connections() {
             // Other replies may have to wait until the API has taken in the outputs before them.
-            let is_direct = |answer: &Answer| matches!(answer, Ok(Reply::Payment(_)) | Err(Refusal::Busy(_)));
+            let is_direct = |answer: &Answer| {
+                matches!(
+                    answer,
+                    Ok(Reply::Payment(_)
+                        | Reply::Check(_)
+                        | Reply::FirmQuote(_)
+                        | Reply::CheckedQuote(..)
+                        | Reply::Review(_))
+                        | Err(Refusal::Busy(_))
+                )
+            };
             let direct = round.replies.extract_if(.., |(_, answer)| is_direct(answer));
             self.inline.write(|| direct.for_each(|(caller, answer)| drop(caller.send(answer))));
         }

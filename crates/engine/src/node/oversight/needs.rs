@@ -140,9 +140,11 @@ impl Node {
             Request::Remit(account, request) => match request {
                 Remit::Check { .. } | Remit::OpenChecks(_) | Remit::List { .. } => Need::NOTHING,
                 Remit::SetHolder(_) | Remit::SetPaysOut(_) => Need::one(Accounts),
-                Remit::Refresh(_) | Remit::AnswerCheck(..) | Remit::Take { .. } | Remit::PaidOut { .. } => {
-                    Need::one(Payments)
-                }
+                Remit::Quote(..)
+                | Remit::Refresh(_)
+                | Remit::AnswerCheck(..)
+                | Remit::Take { .. }
+                | Remit::PaidOut { .. } => Need::one(Payments),
                 Remit::Return { id, way, .. } => returning(cx, Payments, (*account, *id), way)?,
             },
         })

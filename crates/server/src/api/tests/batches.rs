@@ -43,6 +43,32 @@ async fn each_outcome_comes_as_its_payment_ends_while_the_request_is_still_open(
 }
 
 #[tokio::test]
+async fn a_batch_of_a_remittances_steps_allows_no_more_than_their_own_routes() {
+    let rig = Rig::start().await;
+    let post = |kind, token, line: &str| {
+        outcomes_of(rig.request(Verb::POST, &format!("{BATCHES}/{kind}"), token).body(line.to_owned()))
+    };
+    let unfunded = r#"{"key": "q", "to": "USD@york", "amount": "5", "unfunded": true}"#;
+    assert_eq!(post("quotes", AMINA, unfunded).await, [(0, Some(Cause::Forbidden))]);
+    let both = format!(r#"{{"id": "{:032}", "take": {{"key": "k"}}, "paid_out": {{"reference": "r"}}}}"#, 1);
+    assert_eq!(post("remittances", AMINA, &both).await, [(0, Some(Cause::Invalid))]);
+
+    let check = format!(r#"{{"to": "g.tallow.{}.USD.york.shop", "payee": {{"name": "B"}}}}"#, "a".repeat(26));
+    let outcomes = tokio::spawn(post("checks", ADMIN, &check));
+    let mut is_judged = None;
+    while is_judged.is_none() {
+        rig.bell.0.notified().await;
+        for (request, caller) in rig.requests.take() {
+            if let Request::Remit(..) = request.inner() {
+                is_judged = Some(matches!(request, Request::By(..)));
+            }
+            caller.unwrap().send(Ok(Reply::Check(Default::default()))).unwrap();
+        }
+    }
+    assert_eq!((is_judged, outcomes.await.unwrap()), (Some(true), vec![(0, None)]));
+}
+
+#[tokio::test]
 async fn a_bad_line_spoils_only_itself() {
     let rig = Rig::start().await;
     let body = format!("\u{feff}{}\r\n\r\nnonsense\r\n{}", line("first"), line("unterminated"));
