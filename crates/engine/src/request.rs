@@ -350,6 +350,13 @@ pub enum Output {
 }
 
 impl Request {
+    /// For a caller that named no method. A prepared order says so itself, which spares the logic a cold box.
+    pub fn defaulted(mut self) -> Self {
+        let Self::PayPrepared { order, .. } = &mut self else { return Self::Defaulted(self.into()) };
+        order.is_defaulted = true;
+        self
+    }
+
     /// Whoever asks.
     pub fn inner(&self) -> &Self {
         if let Self::By(_, request) = self { request } else { self }

@@ -335,9 +335,11 @@ impl Node {
             Request::Pay { order, wait } => self
                 .with_payments(|payments, host| payments.pay(cx, host, ticket, order.into(), None, wait))
                 .map(later),
-            Request::PayPrepared { order, wait } => self
-                .with_payments(|payments, host| payments.pay(cx, host, ticket, *order, None, wait))
-                .map(later),
+            Request::PayPrepared { mut order, wait } => {
+                self.recall_prepared(cx, &mut order);
+                self.with_payments(|payments, host| payments.pay(cx, host, ticket, *order, None, wait))
+                    .map(later)
+            }
             Request::PayOutside { order, details, wait } => self
                 .with_payments(|payments, host| {
                     payments.pay(cx, host, ticket, order.into(), Some(*details), wait)

@@ -7,6 +7,7 @@ use super::Node;
 use crate::accounts::Free;
 use crate::business::{self, Id, Invoice};
 use crate::history::Activity;
+use crate::payments::PreparedOrder;
 use crate::request::{Refusal, Request, check_key};
 use crate::store::{Memo, entry_key};
 
@@ -20,9 +21,6 @@ impl Node {
             Request::Pay { order, .. } | Request::PayOutside { order, .. } => {
                 (order.account, self.payments.method_of(cx, order), &mut order.from)
             }
-            Request::PayPrepared { order, .. } => {
-                (order.order().account, self.payments.method_of(cx, order.order()), order.method_mut())
-            }
             Request::Credit { account, key, method, .. } => {
                 (*account, of_row(cx, "credit", *account, key), method)
             }
@@ -35,6 +33,15 @@ impl Node {
             }
             _ => return,
         };
+        Self::restore_method(cx, account, first, method);
+    }
+
+    pub(super) fn recall_prepared(&mut self, cx: &mut Context<'_>, order: &mut PreparedOrder) {
+        let first = order.is_defaulted.then(|| self.payments.method_under(cx, order.key)).flatten();
+        Self::restore_method(cx, order.order().account, first, order.method_mut());
+    }
+
+    fn restore_method(cx: &mut Context<'_>, account: Name, first: Option<Method>, method: &mut Method) {
         *method =
             first.filter(|first| first != method && Self::was_home(cx, account, *first)).unwrap_or(*method);
     }

@@ -39,7 +39,7 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        PreparedOrder { order, key, sealing, is_remainder }: PreparedOrder,
+        PreparedOrder { order, key, sealing, is_remainder, .. }: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
@@ -180,7 +180,10 @@ impl Payments {
 
     /// The method that the order's key was first used with.
     pub(crate) fn method_of(&self, cx: &mut Context<'_>, order: &Order) -> Option<Method> {
-        let entry = order.entry_key();
+        self.method_under(cx, order.entry_key())
+    }
+
+    pub(crate) fn method_under(&self, cx: &mut Context<'_>, entry: EntryKey) -> Option<Method> {
         let pending = self.sending.get(&entry).map(|sending| sending.progress.payment.order.from);
         pending.or_else(|| Some(Activity::find(cx, &entry)?.balance()?.1))
     }

@@ -38,10 +38,12 @@ pub(super) struct Receiver {
 #[derive(Debug)]
 pub struct PreparedOrder {
     pub(super) order: Order,
-    pub(super) key: EntryKey,
+    pub(crate) key: EntryKey,
     pub(super) sealing: Option<Sealing>,
     /// It finishes an earlier payment, which has paid the fixed part of the fee.
     pub(super) is_remainder: bool,
+    /// Its caller named no method.
+    pub(crate) is_defaulted: bool,
 }
 
 #[derive(Debug)]
@@ -60,8 +62,8 @@ impl Preparer {
     }
 
     pub fn prepare(&self, order: Order) -> PreparedOrder {
-        let PreparedOrder { order, key, .. } = order.into();
-        PreparedOrder { sealing: self.sealing(&order, &key), order, key, is_remainder: false }
+        let plain = PreparedOrder::from(order);
+        PreparedOrder { sealing: self.sealing(&plain.order, &plain.key), ..plain }
     }
 
     fn sealing(&self, order: &Order, key: &EntryKey) -> Option<Sealing> {
@@ -124,13 +126,13 @@ impl PreparedOrder {
 
 impl From<Order> for PreparedOrder {
     fn from(order: Order) -> Self {
-        Self { key: order.entry_key(), order, sealing: None, is_remainder: false }
+        Self { key: order.entry_key(), order, sealing: None, is_remainder: false, is_defaulted: false }
     }
 }
 
 impl Clone for PreparedOrder {
     /// The keys cannot be copied, so the copy's are left to the node.
     fn clone(&self) -> Self {
-        self.order.clone().into()
+        Self { is_defaulted: self.is_defaulted, ..self.order.clone().into() }
     }
 }

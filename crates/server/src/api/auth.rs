@@ -202,7 +202,7 @@ impl Sender {
     pub fn request(&self, named: Option<Method>, make: impl FnOnce(Method) -> Request) -> Request {
         self.own(match named {
             Some(method) => make(method),
-            None => Request::Defaulted(Box::new(make(self.home))),
+            None => make(self.home).defaulted(),
         })
     }
 
