@@ -155,6 +155,10 @@ impl Envelope {
         Self::new(hmac(agreed, destination.as_bytes()))
     }
 
+    pub fn rest(&mut self) {
+        self.keys.rest();
+    }
+
     pub fn with_condition(&self, data: Vec<u8>) -> SealedPart {
         SealedPart { condition: sha256(&self.preimage(&data)), data }
     }

@@ -307,6 +307,7 @@ impl Payments {
             None => true,
         };
 
+        sending.envelope.iter_mut().for_each(|keys| keys.1.rest());
         (sending.tried_value, sending.hops) = (attempt.value, attempt.route.len() as u8);
         sending.began_at.get_or_insert(now);
         sending.largest_piece = sending.largest_piece.max(attempt.value);

@@ -1,6 +1,7 @@
 //! The encryption and the preimages of one STREAM connection.
 
 use std::fmt;
+use std::sync::OnceLock;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use hmac::{Hmac, KeyInit, Mac};
@@ -11,20 +12,32 @@ use super::{Kind, Packet};
 const IV: usize = 12;
 const TAG: usize = 16;
 
-/// What derives from a shared secret, expanded once.
+/// What derives from a shared secret.
 pub struct Keys {
-    encryption: LessSafeKey,
+    encryption: [u8; 32],
+    /// Made where it is first used.
+    cipher: OnceLock<LessSafeKey>,
     fulfillment: Hmac<Sha256>,
 }
 
 impl Keys {
     pub fn new(shared_secret: &[u8; 32]) -> Self {
         let secret = keyed(shared_secret);
-        let encryption = UnboundKey::new(&AES_256_GCM, &sign(&secret, b"ilp_stream_encryption"));
         Self {
-            encryption: LessSafeKey::new(encryption.expect("SHA-256 gives an AES-256 key")),
+            encryption: sign(&secret, b"ilp_stream_encryption"),
+            cipher: OnceLock::new(),
             fulfillment: keyed(&sign(&secret, b"ilp_stream_fulfillment")),
         }
+    }
+
+    /// For keys that will lie unused for a while: the cipher's tables are made again sooner than they are fetched.
+    pub fn rest(&mut self) {
+        self.cipher.take();
+    }
+
+    fn cipher(&self) -> &LessSafeKey {
+        let key = || UnboundKey::new(&AES_256_GCM, &self.encryption).expect("SHA-256 gives an AES-256 key");
+        self.cipher.get_or_init(|| LessSafeKey::new(key()))
     }
 
     /// Gives the IV, the tag and then the ciphertext. Neither end may use one IV for two plaintexts.
@@ -43,7 +56,7 @@ impl Keys {
         plaintext(&mut sealed);
         let (header, text) = sealed.split_at_mut(IV + TAG);
         let tag =
-            self.encryption.seal_in_place_separate_tag(Nonce::assume_unique_for_key(iv), Aad::empty(), text);
+            self.cipher().seal_in_place_separate_tag(Nonce::assume_unique_for_key(iv), Aad::empty(), text);
         header[IV..].copy_from_slice(tag.expect("a packet is far below the limit of AES-GCM").as_ref());
         sealed
     }
@@ -52,7 +65,7 @@ impl Keys {
         let (iv, rest) = sealed.split_first_chunk::<IV>()?;
         let (tag, ciphertext) = rest.split_first_chunk::<TAG>()?;
         let mut text = [ciphertext, tag].concat();
-        self.encryption.open_in_place(Nonce::assume_unique_for_key(*iv), Aad::empty(), &mut text).ok()?;
+        self.cipher().open_in_place(Nonce::assume_unique_for_key(*iv), Aad::empty(), &mut text).ok()?;
         text.truncate(ciphertext.len());
         Some(text)
     }
