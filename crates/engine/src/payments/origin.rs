@@ -67,7 +67,7 @@ impl Progress {
 impl Host<'_> {
     /// `None` until the node's announcement has come.
     pub(super) fn knows_remittances(&mut self, node: NodeId) -> Option<bool> {
-        Some(node == self.parts.id || self.parts.routes.node(node)?.knows_remittances)
+        Some(node == self.parts.id || self.parts.routes.knows_remittances(node)?)
     }
 
     /// A receiver of 0873548 would take the money, and never see whom it is for.

@@ -4,6 +4,7 @@
 //! So a quote is first held against what a few other makers last said. Keys are free and peers are not, so all the
 //! makers behind one peer have one vote, and none that shares a node with the quote's route can vouch for it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -67,7 +68,11 @@ struct Opinion {
     /// Its snapshot's expiry, by both clocks.
     until: Time,
     expires: WallTime,
+    /// What it made of the last quote. One plan asks that up to four times.
+    last: Cell<Option<(Swap, Option<Worth>)>>,
 }
+
+type Swap = (Amount, Method, Method);
 
 #[derive(Default)]
 pub(super) struct Panel {
@@ -126,6 +131,7 @@ impl Opinion {
             shape: board.shape,
             until,
             expires,
+            last: Cell::default(),
         }
     }
 
@@ -152,7 +158,13 @@ impl Opinion {
     }
 
     fn worth(&self, quoted: &Quoted<'_>) -> Option<Worth> {
-        self.convert(Worth::of(quoted), quoted.from.asset(), quoted.to.asset())
+        let swap = (quoted.taken, quoted.from, quoted.to);
+        if let Some((_, worth)) = self.last.get().filter(|(last, _)| *last == swap) {
+            return worth;
+        }
+        let worth = self.convert(Worth::of(quoted), quoted.from.asset(), quoted.to.asset());
+        self.last.set(Some((swap, worth)));
+        worth
     }
 }
 

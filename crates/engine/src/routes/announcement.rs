@@ -46,6 +46,7 @@ pub(super) struct Announcement {
     pub node: NodeId,
     pub hash: [u8; 16],
     pub methods: u8,
+    marks: u8,
     sequence: u64,
     bytes: Arc<[u8]>,
     genuine: OnceLock<bool>,
@@ -77,6 +78,7 @@ impl Announcement {
             node: body.key.node_id(),
             hash: *sha256(bytes).first_chunk().expect("SHA-256 is 32 bytes"),
             methods: body.terms.methods.len() as u8,
+            marks: body.extension.first().copied().unwrap_or(0),
             sequence: body.sequence,
             bytes: bytes.into(),
             genuine: OnceLock::new(),
@@ -118,10 +120,15 @@ impl Announcement {
         self.genuine.get() == Some(&false)
     }
 
+    /// Each bundle asks this of every hop, so it decodes nothing.
+    pub fn knows_remittances(&self) -> Option<bool> {
+        self.is_genuine().then_some(self.marks & KNOWS_REMITTANCES != 0)
+    }
+
     pub fn info(&self) -> Option<NodeInfo> {
-        let Body { key, exchange_key, sequence, terms, extension } = self.body();
-        let [keeps_records, knows_remittances] = [KEEPS_RECORDS, KNOWS_REMITTANCES]
-            .map(|mark| extension.first().is_some_and(|bits| bits & mark != 0));
+        let Body { key, exchange_key, sequence, terms, .. } = self.body();
+        let [keeps_records, knows_remittances] =
+            [KEEPS_RECORDS, KNOWS_REMITTANCES].map(|mark| self.marks & mark != 0);
         self.is_genuine().then_some(NodeInfo {
             key,
             exchange_key,

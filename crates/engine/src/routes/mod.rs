@@ -189,6 +189,10 @@ impl Routes {
         self.table.get(node)?.info()
     }
 
+    pub fn knows_remittances(&self, node: NodeId) -> Option<bool> {
+        self.table.get(node)?.knows_remittances()
+    }
+
     /// [`Routes::find_for`] a bundle of nothing.
     pub fn find(
         &mut self,
