@@ -29,6 +29,8 @@ pub struct Payment {
     pub number: u64,
     /// On the run's clock.
     pub due: Duration,
+    /// How long after that its client last sent it again, because it was refused as busy.
+    pub put_off: Duration,
     pub packets: u32,
     /// What each packet carries.
     pub packet: Amount,
@@ -50,6 +52,7 @@ impl Payment {
             receiver: plan.demand.draw_receiver(sender, rng),
             number: 0,
             due: Duration::ZERO,
+            put_off: Duration::ZERO,
             packets,
             packet: packet
                 .min(Total((u64::MAX / u64::from(packets)).into()).round_to(method.decimals, Round::Down))
@@ -122,6 +125,10 @@ impl Payment {
     pub fn retry_at(&self, plan: &Plan, refused: Duration) -> Option<Duration> {
         let next = refused + refused.saturating_sub(self.due).max(FIRST_RETRY);
         (next < self.due + Duration::from_secs_f64(plan.scenario.traffic.retry_s)).then_some(next)
+    }
+
+    pub fn retried(self, at: Duration) -> Self {
+        Self { put_off: at.saturating_sub(self.due), ..self }
     }
 
     /// The same as [`Payment::counts`] for the hubs of its two methods.

@@ -118,6 +118,7 @@ async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
         packets: 1,
         packet: quote.amount.saturating_amount(),
         whole: true,
+        put_off: std::time::Duration::ZERO,
     };
     tokio::try_join!(
         remittances::set_budget(mesh, sender),

@@ -272,7 +272,8 @@ impl Load {
                 held.into_iter().for_each(|payment| self.ask(Ask { payment, has_waited: true }));
                 let now = self.mesh.clock.now();
                 let due = Vec::from_iter(sender.borrow_mut().retries.extract_if(.., |(at, _)| *at <= now));
-                due.into_iter().for_each(|(_, payment)| self.ask(Ask { payment, has_waited: false }));
+                due.into_iter()
+                    .for_each(|(_, it)| self.ask(Ask { payment: it.retried(now), has_waited: false }));
             }
             self.progress.borrow_mut().count(&self.mesh);
         }

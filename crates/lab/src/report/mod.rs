@@ -36,6 +36,11 @@ pub struct Report {
     pub latency_ms: Latency,
     /// Without the packets that were refused, which are quick.
     pub fulfilled_latency_ms: Latency,
+    /// From the client's last try, for payments that arrived, and for those of which nothing did.
+    #[serde(default)]
+    pub accepted_latency_ms: Latency,
+    #[serde(default)]
+    pub refused_latency_ms: Latency,
     /// From a machine's loss until each of its nodes and hubs that has a standby commits again.
     #[serde(default)]
     pub failover_ms: Failover,

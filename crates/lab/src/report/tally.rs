@@ -40,6 +40,8 @@ pub struct Tally {
     seconds: BTreeMap<u32, Packets>,
     hubs_up: Packets,
     fulfilled_latency_us: Histogram,
+    accepted_latency_us: Histogram,
+    refused_latency_us: Histogram,
     senders: BTreeMap<usize, Served>,
     unanswered: u64,
     excluded: u64,
@@ -127,6 +129,9 @@ impl Tally {
         let fulfilled = u64::from(answer.fulfilled).min(offered);
         sender.fulfilled += fulfilled;
         answer.time(payment, fulfilled, &mut self.fulfilled_latency_us);
+        let last_try =
+            if fulfilled > 0 { &mut self.accepted_latency_us } else { &mut self.refused_latency_us };
+        last_try.add(answer.at.saturating_sub(payment.due + payment.put_off).as_micros() as i64, 1);
         self.hops += fulfilled * u64::from(answer.hops);
         self.sealed += u64::from(answer.sealed);
         if let Some(cost_ppm) = answer.cost_ppm {
@@ -161,6 +166,8 @@ impl Tally {
         }
         self.hubs_up.merge(&other.hubs_up);
         self.fulfilled_latency_us.merge(&other.fulfilled_latency_us);
+        self.accepted_latency_us.merge(&other.accepted_latency_us);
+        self.refused_latency_us.merge(&other.refused_latency_us);
         self.unanswered += other.unanswered;
         self.excluded += other.excluded;
         self.hops += other.hops;
@@ -198,6 +205,8 @@ impl Tally {
             mean_hops: ratio(self.hops, all.fulfilled),
             latency_ms: latency_ms(&all.latency_us),
             fulfilled_latency_ms: latency_ms(&self.fulfilled_latency_us),
+            accepted_latency_ms: latency_ms(&self.accepted_latency_us),
+            refused_latency_ms: latency_ms(&self.refused_latency_us),
             rejected: all.rejected,
             payments: Payments {
                 offered: self.payments,
@@ -246,7 +255,16 @@ mod tests {
     const SMALL: &str = "nodes = 10\nhubs = 1\nmethods = 2\ncountries = 2";
 
     fn payment(sender: usize, due: Duration) -> Payment {
-        Payment { sender, receiver: 9, number: 0, due, packets: 4, packet: Amount(1), whole: false }
+        Payment {
+            sender,
+            receiver: 9,
+            number: 0,
+            due,
+            put_off: Duration::ZERO,
+            packets: 4,
+            packet: Amount(1),
+            whole: false,
+        }
     }
 
     fn answer(after_ms: u64, fulfilled: u32) -> Answer<'static> {

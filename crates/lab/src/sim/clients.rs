@@ -234,7 +234,7 @@ impl<'a> Clients<'a> {
             (Ask::Pay(payment) | Ask::Remit(payment, _), Err(Refusal::Busy(_)))
                 if let Some(next) = payment.retry_at(self.plan, at) =>
             {
-                self.retries.insert((next, ticket), payment);
+                self.retries.insert((next, ticket), payment.retried(next));
             }
             (Ask::Pay(payment) | Ask::Remit(payment, _), Err(refusal)) => {
                 let (code, cause) = (Some(code_of(&refusal)), &refusal.to_string());
