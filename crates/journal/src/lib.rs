@@ -21,6 +21,7 @@ mod seal;
 mod service;
 mod settings;
 mod store;
+mod watch;
 
 pub use disk::{Completion, Disk, FileId, Write};
 pub use failure::{is_damage, is_fenced, is_outgrown};
@@ -37,3 +38,4 @@ pub use process::{
 pub use protocol::MachineId;
 pub use service::{Io, Service};
 pub use settings::{Eager, JournalSettings, Sizes, StandbySettings};
+pub use watch::Watch;

@@ -18,6 +18,7 @@ use crate::log::{Mark, Tail};
 use crate::parcel::Secret;
 use crate::seal::LEAST_SEALED_BYTES;
 use crate::store::Summary;
+use crate::watch::Spell;
 
 /// Archives and logs are read in pieces of this size, so that no commit queues behind one for long.
 pub const PIECE_BYTES: u64 = 256 << 10;
@@ -117,8 +118,23 @@ pub enum Request<'a> {
         time: Time,
         follows_poll: bool,
     },
+    /// For the journal's other instances.
+    Tell(Word),
     #[serde(other)]
     Unknown,
+}
+
+/// What instances say to each other. It decides when a primary steps down, and never what is safe.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Word {
+    /// Asks each standby to watch its own machine. The journal has lately moved so many times for that reason.
+    Starved {
+        moves: u8,
+    },
+    Watched {
+        instance: u8,
+        spell: Spell,
+    },
 }
 
 /// A [`Tail`] as it is read from a client.
@@ -208,6 +224,10 @@ pub enum Reply<'a> {
     Timed(Report, Condition, Option<Time>, Option<MachineId>),
     /// Half of the silence that would unseat this primary has passed, so its gateway may be losing its heartbeats.
     Unheard,
+    /// How long the mirror's syncs take, or zero once they are quick again. It comes before the news of one.
+    SlowSyncs(Duration),
+    /// What another instance has said in a [`Request::Tell`].
+    Told(Word),
     #[serde(other)]
     Unknown,
 }

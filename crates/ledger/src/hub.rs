@@ -96,6 +96,10 @@ impl Hub {
         &self.journal
     }
 
+    pub fn hand_over(&mut self) {
+        self.is_handing_over = true;
+    }
+
     /// It takes no more work, and waits for its process to step down.
     pub fn is_handing_over(&self) -> bool {
         self.is_handing_over

@@ -11,7 +11,9 @@ use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
 use tallow_lab::audit::{Evidence, conclude};
 use tallow_lab::plan::{Instance, Plan, Process};
-use tallow_lab::report::{Cpu, Gauges, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers};
+use tallow_lab::report::{
+    Cpu, Gauges, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers, list_takeovers,
+};
 use tallow_wire::{WallTime, decode, encode};
 
 use crate::mesh::LastWords;
@@ -139,6 +141,7 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     all.starts.sort_unstable();
     let starts = Vec::from_iter(all.starts.iter().map(|(at, instance)| (at.since(all.run.start), *instance)));
     (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
+    report.takeovers_s = list_takeovers(&starts);
     for (_, instance) in starts.iter().filter(|(_, instance)| plan.nodes_move() && instance.number > 1) {
         if let Process::Node(node) = instance.process {
             all.evidence.dismiss_witness(node);

@@ -19,7 +19,7 @@ use crate::log::{Mark, Tail};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
     Check, Condition, Features, MAX_WINDOW_BYTES, MachineId, PIECE_BYTES, Presence, Reply, Report, Request,
-    STANDBY_SILENCE, Source,
+    STANDBY_SILENCE, Source, Word,
 };
 use crate::store::{Replica, Store, Summary, read_archive};
 
@@ -39,6 +39,10 @@ pub struct Client {
     /// More is durable than it has been told.
     pub has_advanced: bool,
     reported: Summary,
+    pub sync_time: Duration,
+    told_sync_time: Duration,
+    /// For the journal's other instances.
+    pub said: Option<Word>,
     secret: Option<Secret>,
     /// The gateway that brought the latest batches, and its name for this client.
     via: Option<(Conn, PublicKey)>,
@@ -100,6 +104,9 @@ impl Client {
             report_waits: false,
             has_advanced,
             reported,
+            sync_time: Duration::ZERO,
+            told_sync_time: Duration::ZERO,
+            said: None,
             secret,
             via,
             presence,
@@ -197,6 +204,7 @@ impl Client {
                 }
             }
             Request::Ping(sent_at) => self.ping = Some(sent_at),
+            Request::Tell(word) => self.said = Some(word),
             Request::Heartbeat => self.role = Role::Primary,
             Request::StandBy { is_warm } => {
                 let until = if is_warm { liveness.clock + STANDBY_SILENCE } else { Time(0) };
@@ -411,9 +419,20 @@ impl Client {
         store.replica(self.key).map(|replica| replica.promised).unwrap_or_default()
     }
 
+    /// Words are repeated, so a client that is not reading can do without.
+    pub fn tell(&mut self, word: Word) {
+        if !self.channel.is_blocked() {
+            self.channel.queue(&Reply::Told(word));
+        }
+    }
+
     pub fn answer(&mut self, io: &mut Io<'_>, store: &Store, space: &mut Space, uptime: Time) {
         if let Some(cause) = self.refusal.as_mut().and_then(|refusal| refusal.cause.take()) {
             self.channel.queue(&Reply::Refused { cause });
+        }
+        if self.told_sync_time != self.sync_time && !self.channel.is_blocked() {
+            self.told_sync_time = self.sync_time;
+            self.channel.queue(&Reply::SlowSyncs(self.sync_time));
         }
         if std::mem::take(&mut self.has_advanced) {
             self.tell_progress(io, store);

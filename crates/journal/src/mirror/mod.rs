@@ -4,6 +4,7 @@ mod client;
 mod gateway;
 mod liveness;
 mod space;
+mod syncs;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use gateway::Gateway;
 pub use gateway::GatewaySettings;
 use liveness::Liveness;
 use space::Space;
+use syncs::Syncs;
 
 /// A log of this many times [`Sizes::log_bytes`] is [long](Presence::is_long).
 const FOLLOWED_LOG: usize = 16;
@@ -36,6 +38,7 @@ pub struct Mirror {
     store: Option<Store>,
     space: Space,
     liveness: Liveness,
+    syncs: Syncs,
     /// By [`PublicKey::of_instance`], as are the two below.
     clients: BTreeMap<PublicKey, Client>,
     keys: BTreeMap<Conn, PublicKey>,
@@ -78,6 +81,7 @@ impl Mirror {
             store: None,
             space,
             liveness,
+            syncs: Syncs::default(),
             clients,
             keys,
             owed,
@@ -220,6 +224,7 @@ impl Mirror {
             Input::Parcel(..) => return,
         };
         self.owed.insert(name);
+        let said = client.said.take();
         if let Err(error) = taken {
             tracing::warn!(%key, %error, "closed a client's connection");
             self.clients.remove(&name);
@@ -232,6 +237,12 @@ impl Mirror {
                 self.note_presence(key);
             }
         }
+        if let Some(word) = said {
+            for (other, client) in self.clients.range_mut(key.instances()).filter(|(it, _)| **it != name) {
+                client.tell(word);
+                self.owed.insert(*other);
+            }
+        }
     }
 
     fn round(&mut self, io: &mut Io<'_>) -> Result<(), Failure> {
@@ -240,9 +251,11 @@ impl Mirror {
         self.gateway.end_round(io.now.time, io.net);
         let Some(store) = &mut self.store else { return Ok(()) };
         let completed = store.complete(io.disk)?;
+        self.syncs.observe(io.now.time, store.is_writing());
         for key in completed.advanced {
             for (name, client) in self.clients.range_mut(key.instances()) {
                 client.has_advanced = client.wants_news(store);
+                client.sync_time = self.syncs.time();
                 if client.end_trial(store) || client.has_advanced {
                     self.owed.insert(*name);
                 }
@@ -255,6 +268,7 @@ impl Mirror {
             }
         }
         store.flush(io.disk);
+        self.syncs.observe(io.now.time, store.is_writing());
         self.owed.retain(|key| {
             let Some(client) = self.clients.get_mut(key) else { return false };
             if client.may_try_again(io, store, &mut self.space) {

@@ -14,7 +14,7 @@ use crate::clock::{Clock, LOST_TIME};
 use crate::epoch::Epoch;
 use crate::log::{Log, Mark, Tail};
 use crate::parcel::Parcel;
-use crate::protocol::{Condition, Features, Reply, Report, Request};
+use crate::protocol::{Condition, Features, Reply, Report, Request, Word};
 use crate::store::Summary;
 
 /// The longest reply is one batch.
@@ -50,6 +50,8 @@ pub struct Connection {
     pub log_pieces: VecDeque<(Option<Tail<'static>>, bool)>,
     /// By offset, each with its answer once that has come.
     archive_reads: BTreeMap<u64, Option<Vec<u8>>>,
+    /// What other instances have said in this round.
+    pub words: Vec<Word>,
     pub standing: Standing,
     pub vetting: Vetting,
     pub heard_at: Time,
@@ -91,6 +93,7 @@ impl Connection {
             damaged: BTreeSet::new(),
             log_pieces: VecDeque::new(),
             archive_reads: BTreeMap::new(),
+            words: Vec::new(),
             standing: Standing::Unclaimed,
             vetting: Vetting::Due,
             heard_at: now,
@@ -310,6 +313,8 @@ impl Connection {
                 self.archive_reads.entry(offset).and_modify(|read| *read = Some(bytes.into_vec()));
             }
             Some(Reply::Damaged { group }) => self.note_damage(group),
+            Some(Reply::SlowSyncs(time)) => self.pace.sync_time = time,
+            Some(Reply::Told(word)) => self.words.push(word),
             Some(Reply::Pong(sent_at)) => self.pace.measured(now.since(sent_at)),
             Some(Reply::Unheard) => {
                 self.detour.iter_mut().for_each(Detour::doubt);

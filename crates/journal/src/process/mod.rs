@@ -24,6 +24,7 @@ mod preview;
 mod quorum;
 mod recovery;
 mod rehearsal;
+mod relief;
 mod replayer;
 mod roster;
 mod running;
@@ -51,6 +52,7 @@ pub use growth::DiskStatus;
 pub use lists::{MirrorChange, MirrorLists};
 use lobby::Lobby;
 use mirrors::Mirrors;
+use relief::Relief;
 use replayer::Reading;
 use standby::Standby;
 use startup::{Stage, Startup};
@@ -70,6 +72,7 @@ pub struct Process<M> {
     writer: Writer,
     lobby: Lobby,
     lack_log: LackLog,
+    relief: Relief,
     /// None before the start, and after a halt.
     live: Option<Live>,
     halted: Option<String>,
@@ -85,7 +88,16 @@ impl<M: Machine> Process<M> {
         let mut writer = Writer::new(history);
         (writer.has_standbys, writer.has_accepted_loss) = (settings.standby.is_some(), settings.accept_loss);
         let (lobby, lack_log) = Default::default();
-        Self { settings, machine, writer, lobby, lack_log, live: None, halted: None }
+        Self {
+            settings,
+            machine,
+            writer,
+            lobby,
+            lack_log,
+            relief: Relief::default(),
+            live: None,
+            halted: None,
+        }
     }
 
     pub fn machine(&self) -> &M {
@@ -180,7 +192,24 @@ impl<M: Machine> Process<M> {
 
     pub fn status(&self, now: Time) -> JournalStatus {
         let Some(Live { copies, stage }) = &self.live else { return JournalStatus::default() };
-        JournalStatus::of(now, &self.settings, copies, stage, &self.writer)
+        let starved_percent = self.relief.lost_share.map(|share| (share * 100.0) as u8);
+        JournalStatus {
+            starved_percent,
+            ..JournalStatus::of(now, &self.settings, copies, stage, &self.writer)
+        }
+    }
+
+    /// Whether this primary is starved, and a standby would do better. It also tells the watch what to look for, so it
+    /// is called in each round.
+    pub fn should_hand_over(&mut self, now: Time, watch: &mut crate::Watch) -> bool {
+        let (Some(Live { copies, stage }), Some(own)) = (&mut self.live, &self.settings.standby) else {
+            return false;
+        };
+        if let Stage::StandingBy(..) = stage {
+            self.relief.stand_by(now, &mut copies.mirrors, watch, own.instance);
+        }
+        matches!(stage, Stage::Ready(_))
+            && self.relief.serve(now, &mut copies.mirrors, watch, (own.instance, self.writer.commits))
     }
 
     fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
@@ -227,6 +256,7 @@ impl<M: Machine> Process<M> {
     fn round(&mut self, io: &mut Io<'_>, Live { mut copies, mut stage }: Live) -> Result<Live, Failure> {
         copies.store.complete(io.disk)?.failed.pop().map_or(Ok(()), |(_, failure)| Err(failure))?;
         copies.mirrors.claim(io.now.time)?;
+        self.relief.hear(io.now.time, &mut copies.mirrors);
         if !matches!(stage, Stage::Ready(_)) {
             stage = self.advance_startup(io, &mut copies, stage)?;
         }

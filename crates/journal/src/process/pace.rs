@@ -58,6 +58,10 @@ pub struct Pace {
     /// The last few, of which the least has the least waiting in it.
     round_trips: [Option<Duration>; 3],
     pinged_at: Time,
+    /// As a mirror has said, if its disk is slow.
+    pub sync_time: Duration,
+    /// For how many writes in a row it has said so.
+    slow_writes: u32,
 }
 
 /// Whether a copy gets, in good time, all that it is meant to hold: the log's last batch and the archive's length.
@@ -101,6 +105,7 @@ impl Pace {
         if let Some(since) = self.waiting_since.filter(|_| durable_tip != self.durable_tip) {
             let took = now.since(since).saturating_sub(self.distance()).min(SURELY_LATE);
             self.usual = (self.usual * (RECENT - 1) + took) / RECENT;
+            self.slow_writes = if self.sync_time.is_zero() { 0 } else { self.slow_writes.saturating_add(1) };
         }
         if durable_tip != self.durable_tip || !in_flight {
             (self.durable_tip, self.waiting_since) = (durable_tip, in_flight.then_some(now));
@@ -121,10 +126,16 @@ impl Pace {
         }
     }
 
-    /// The round trip to a far mirror, and zero for any other copy.
+    /// What less work would not shorten: the round trip to a far mirror, and a slow one's sync with that in flight before it.
     pub fn distance(&self) -> Duration {
         let least = self.round_trips.iter().flatten().min();
-        least.filter(|least| **least >= FAR).map_or(Duration::ZERO, |least| MAX_DISTANCE.min(*least))
+        let round_trip = least.copied().filter(|least| *least >= FAR).unwrap_or_default();
+        MAX_DISTANCE.min(round_trip + 2 * self.sync_time.min(MAX_DISTANCE))
+    }
+
+    /// A few slow syncs are no news for an operator.
+    pub fn lasting_sync_time(&self) -> Option<Duration> {
+        (self.slow_writes >= RECENT).then_some(self.sync_time)
     }
 
     /// A prompt copy is near, and costs no pings.

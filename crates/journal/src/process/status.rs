@@ -69,9 +69,19 @@ pub struct JournalStatus {
     /// Only at the instance that serves.
     #[serde(default)]
     pub disk: Option<DiskStatus>,
+    /// How much of its time a starved primary loses.
+    #[serde(default)]
+    pub starved_percent: Option<u8>,
 }
 
 impl JournalStatus {
+    /// What makes commits slow, though they go on.
+    pub fn slowness(&self) -> impl Iterator<Item = String> {
+        self.mirrors
+            .iter()
+            .filter_map(|it| Some(format!("mirror {} takes {} ms for each sync", it.key, it.slow_sync_ms?)))
+    }
+
     pub fn config_problem(&self) -> Option<&'static str> {
         let lists = self.config_differs.then_some(
             "the config's `mirrors` and `spares` are not the journal's, which stay in force: run `tallow mirrors apply` to \
@@ -114,6 +124,10 @@ impl JournalStatus {
             caught_up: is_sound(link),
             refusal: link.connection.as_ref().and_then(|connection| connection.refusal.clone()),
             is_awaited: false,
+            slow_sync_ms: link
+                .connection
+                .as_ref()
+                .and_then(|to| Some(to.pace.lasting_sync_time()?.as_millis() as u64)),
         };
         // Until its swap is over, the mirror that it replaces cannot be given up.
         let member = |link: &Link| {
@@ -139,6 +153,7 @@ impl JournalStatus {
             is_backed_up: mirrors.roster.is_backed_up,
             restore: mirrors.roster.restore,
             disk: if let Stage::Ready(running) = stage { running.growth.status() } else { None },
+            starved_percent: None,
             config_differs: mirrors.config_differs(),
             is_changing: match stage {
                 Stage::Ready(running) => !running.swaps.is_settled(running.safe_tip(copies)),
@@ -177,7 +192,7 @@ pub struct StandbyStatus {
 }
 
 impl StandbyStatus {
-    fn of(instance: u8, is_standby: bool, mirrors: &Mirrors, now: Time) -> Self {
+    pub(super) fn of(instance: u8, is_standby: bool, mirrors: &Mirrors, now: Time) -> Self {
         // A standby may not have read of a change of mirrors yet, but only those in use hear the primary.
         let sound = mirrors.links.iter().filter(|link| is_standby || link.seat.votes());
         let sound = sound.flat_map(|link| &link.connection).filter(|to| is_sound(to, is_standby, now));
@@ -203,4 +218,7 @@ pub struct MirrorStatus {
     /// It has yet to take the place of another, which is still needed. Until then it is not `caught_up`.
     #[serde(default)]
     pub is_awaited: bool,
+    /// How long its syncs take, if that has stayed at 50 ms or more.
+    #[serde(default)]
+    pub slow_sync_ms: Option<u64>,
 }

@@ -13,7 +13,7 @@ pub use bad::{Bad, Share, cause_of};
 pub use histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-pub use takeovers::{Failover, LostMachine, Start, judge_takeovers};
+pub use takeovers::{Failover, LostMachine, Start, judge_takeovers, list_takeovers};
 pub use tally::{Answer, Tally};
 pub use tenths::{Gauges, Tenth, Tenths};
 
@@ -46,6 +46,9 @@ pub struct Report {
     pub failover_ms: Failover,
     #[serde(default)]
     pub needless_takeovers: u64,
+    /// By process, when another instance began to serve.
+    #[serde(default)]
+    pub takeovers_s: BTreeMap<String, Vec<f64>>,
     #[serde(default)]
     pub lost_machines: Vec<LostMachine>,
     pub payments: Payments,

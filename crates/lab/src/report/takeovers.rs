@@ -34,6 +34,16 @@ impl LostMachine {
     }
 }
 
+pub fn list_takeovers(starts: &[Start]) -> BTreeMap<String, Vec<f64>> {
+    let (mut serving, mut takeovers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for (at, Instance { process, number }) in starts {
+        if serving.insert(process, number).is_some_and(|before| before != number) {
+            takeovers.entry(process.to_string()).or_default().push(at.as_secs_f64() - WARM_UP.as_secs_f64());
+        }
+    }
+    takeovers
+}
+
 /// Also returns the needless takeovers. `starts` are in the order in which they happened.
 pub fn judge_takeovers(plan: &Plan, starts: &[Start]) -> (Failover, u64) {
     let mut by_process = BTreeMap::<Process, Vec<Start>>::new();

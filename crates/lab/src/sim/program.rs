@@ -27,8 +27,9 @@ pub struct Program {
     pub gateway: Option<Endpoint>,
     /// Its number, if it has standbys or is one.
     pub instance: Option<u8>,
-    /// For its next start only.
+    /// These two are for its next start only.
     pub accepts_loss: bool,
+    pub yields: bool,
     /// A node that has one is checked from the inside.
     pub lineage: Option<Rc<Lineage>>,
     pub role: Role,
@@ -57,6 +58,7 @@ impl Program {
             gateway: None,
             instance: None,
             accepts_loss: false,
+            yields: false,
             lineage: None,
             role,
         }
@@ -82,7 +84,7 @@ impl Program {
             standby: self.instance.map(|instance| StandbySettings {
                 instance,
                 addresses: String::new(),
-                yields: false,
+                yields: self.yields,
             }),
             ..JournalSettings::new(self.key.clone(), self.mirrors.clone(), entropy)
         };

@@ -39,3 +39,40 @@ fn a_primary_its_standby_its_mirrors_and_its_first_spare_are_on_five_machines() 
         }
     }
 }
+
+fn grey_run(seconds: u32, events: &str) -> Report {
+    let scenario = format!(
+        "event = [{events}]
+        traffic = {{ seconds = {seconds}, packets_per_s = 1000 }}
+        limits = {{ hold_s = 16 }}
+        network = {{ nodes = 9, hubs = 1, methods = 3, countries = 3, peers = [1, 8], maker_share = 0.1, machines = 6, standbys = 'all' }}"
+    );
+    report(&Plan::new(scenario.parse().unwrap(), 1))
+}
+
+#[test]
+fn a_starved_primary_moves_within_3_s_and_stays_there() {
+    for ms in [100, 300] {
+        let limp =
+            format!("{{ kind = 'machine-limp', pick = 'busiest', at_s = 2, share = 0.33, ms = {ms} }}");
+        let moves = grey_run(20, &limp).takeovers_s;
+        assert!(
+            moves.values().any(|at| at[0] < 5.0) && moves.values().all(|at| at.len() == 1),
+            "{ms}: {moves:?}"
+        );
+    }
+}
+
+#[test]
+fn nothing_moves_while_every_machine_is_slow() {
+    let report = grey_run(15, "{ kind = 'machine-limp', count = 6, at_s = 2, for_s = 10, share = 0.33 }");
+    assert_eq!((report.takeovers_s, report.bad.count), ([].into(), 0));
+}
+
+#[test]
+fn slow_disks_everywhere_add_only_their_own_time() {
+    let report = grey_run(12, "{ kind = 'mirror-disk-slow', count = 99, at_s = 2, for_s = 8, ms = 100 }");
+    // Two hops take six commits, and each may find a sync in flight.
+    assert!(report.timeline[4..].iter().all(|it| it.p99_ms < Some(1_500.0)), "{:?}", report.timeline);
+    assert_eq!((report.takeovers_s, report.bad.count), ([].into(), 0));
+}

@@ -48,7 +48,7 @@ impl Api {
     pub(super) async fn ask_with_hub(&self, request: Request) -> Result<Reply, ApiError> {
         for pause in HUB_PAUSES_MS.map(Duration::from_millis) {
             match self.answer(request.party(), request.clone()).await? {
-                Err(Refusal::AWAITS_HUB) if !self.is_handing_over.load(Relaxed) => sleep(pause).await,
+                Err(Refusal::AWAITS_HUB) if !self.signs.is_handing_over.load(Relaxed) => sleep(pause).await,
                 answer => return answer.map_err(|refusal| self.explain(refusal)),
             }
         }
@@ -83,7 +83,7 @@ impl Api {
     pub(super) fn explain(&self, refusal: Refusal) -> ApiError {
         match refusal {
             // So that a client goes to the successor, instead of giving up or trying here again.
-            Refusal::Busy(_) if self.is_handing_over.load(Relaxed) => handing_over(),
+            Refusal::Busy(_) if self.signs.is_handing_over.load(Relaxed) => handing_over(),
             // `busy` says that the key is free, which a primary that may have been replaced cannot know.
             Refusal::Busy(_) if self.signs.has_standbys && self.signs.is_stalled.load(Relaxed) => {
                 ApiError::new(Cause::Unavailable, MAY_BE_REPLACED)
@@ -120,7 +120,7 @@ impl Api {
             Ok(journal) => journal?,
         };
         let cause = match (self.node.ready(), &journal.waiting_for) {
-            (Ok(()), _) if self.is_handing_over.load(Relaxed) => return Err(handing_over()),
+            (Ok(()), _) if self.signs.is_handing_over.load(Relaxed) => return Err(handing_over()),
             (Err(_), Some(what)) if journal.standby.is_some_and(|it| it.is_standby && !it.has_primary) => {
                 Some(format!("this instance is a standby, and none serves: it is waiting for {what}"))
             }
@@ -160,7 +160,7 @@ impl Api {
         if !standby.is_some_and(|it| it.can_take_over) {
             return Err(ApiError::invalid("no standby is ready to take over: see `tallow status`"));
         }
-        self.is_handing_over.store(true, Relaxed);
+        self.signs.is_handing_over.store(true, Relaxed);
         Ok(self.handover.ask(()).await?)
     }
 
@@ -199,6 +199,7 @@ impl Api {
         let problems = obstacle(&journal).into_iter().chain(disk).chain(mirrors).chain(standby).chain(hubs);
         let losses = status.hub_accounts.iter().filter_map(|account| account.loss());
         let mut problems: Vec<_> = problems
+            .chain(journal.slowness())
             .chain(losses)
             .chain(self.draining())
             .chain(journal.backup_problems())

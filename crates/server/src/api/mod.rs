@@ -132,7 +132,6 @@ pub(crate) struct Api {
     signs: Arc<Signs>,
     /// When the last question was put whose answer showed that no standby has taken over.
     current_at: tokio::sync::Mutex<Option<std::time::Instant>>,
-    is_handing_over: AtomicBool,
     was_stalled: AtomicBool,
     history: HistoryReader,
     events: Events,
@@ -268,7 +267,6 @@ pub(crate) async fn serve(
         handover,
         signs,
         current_at: tokio::sync::Mutex::default(),
-        is_handing_over: AtomicBool::new(false),
         was_stalled: AtomicBool::new(false),
         history,
         events,

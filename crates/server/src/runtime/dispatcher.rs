@@ -50,6 +50,7 @@ pub struct Signs {
     pub has_standbys: bool,
     /// The node has been told to drain, by anyone.
     pub is_draining: AtomicBool,
+    pub is_handing_over: AtomicBool,
     /// Commits had stopped when requests were last taken in.
     pub is_stalled: AtomicBool,
     /// The process serves, or has lately been able to read the log, so it knows which tokens are in force.

@@ -14,6 +14,7 @@ mod permit;
 mod priority;
 mod reload;
 mod side;
+mod watcher;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ pub use node::run_node;
 pub use permit::Permit;
 pub use side::defer_reloads;
 use side::{Side, Signal};
+use watcher::Watcher;
 
 /// Stands between a process and the world, so that a test can disturb either.
 pub trait Harness {
@@ -94,6 +96,7 @@ fn serve_hub(
     let mut process = journalled(hub, key, &config, data.history()?, harness)?;
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
     let (mut modified, mut edited, mut has_served) = (None, None, false);
+    let mut watcher = Watcher::spawn(&config)?;
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
@@ -141,6 +144,9 @@ fn serve_hub(
         }
         if driver.was_called() {
             keeping.take_in(&mut process, driver.now());
+        }
+        if watcher.take_if(|it| it.should_hand_over(&mut process, driver.now().time)).is_some() {
+            process.machine_mut().hand_over();
         }
         driver.finish(&mut process)?;
         keeping.hand_out(&process);

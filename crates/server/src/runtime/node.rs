@@ -20,6 +20,7 @@ use super::permit::Permit;
 use super::priority::Priority;
 use super::reload::{FilesAtStart, Reloader, poll_feeds};
 use super::side::{Side, Signal};
+use super::watcher::Watcher;
 use super::{Harness, journalled, look_for_mirrors};
 use crate::Handle;
 use crate::api::{ApiSettings, Local};
@@ -101,6 +102,7 @@ fn serve_node<E: Engine>(
     let mut ending = Ending::Stopped;
     let mut permit = Permit::find(&config);
     let mut priority = Priority::new();
+    let watcher = Watcher::spawn(&config)?;
     driver.start(&mut process)?;
     loop {
         dispatcher.hand_out(&mut process);
@@ -145,7 +147,10 @@ fn serve_node<E: Engine>(
                 order => drop(to_api.send((order, caller))),
             }
         }
-        if driver.was_called() && dispatcher.is_asked_to_hand_over() && drain.is_none() {
+        let is_asked = driver.was_called() && dispatcher.is_asked_to_hand_over();
+        let is_starved = |watcher: &Watcher| watcher.should_hand_over(&mut process, driver.now().time);
+        if drain.is_none() && (is_asked || watcher.as_ref().is_some_and(is_starved)) {
+            signs.is_handing_over.store(true, Relaxed);
             tracing::info!("draining, to hand over");
             (ending, drain) =
                 (Ending::HandedOver, Some((driver.now().time + HANDOVER_DRAIN, dispatcher.drain())));

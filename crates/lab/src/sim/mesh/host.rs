@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tallow_engine::Engine;
-use tallow_journal::{FileId, Io, is_fenced};
+use tallow_journal::{FileId, Io, Watch, is_fenced};
 use tallow_wire::{Now, PublicKey, Time, WallTime};
 
 use super::round::{Rounds, Step};
@@ -17,6 +17,7 @@ use crate::sim::program::{Program, Running};
 
 /// A process that stops by itself is started again after this long, as a supervisor would do.
 const RESTART: Duration = Duration::from_millis(250);
+const THAW_POLL: Duration = Duration::from_millis(2);
 
 pub(super) struct Host {
     pub key: PublicKey,
@@ -39,6 +40,7 @@ pub(super) struct Life {
     pub ready: bool,
     has_committed: bool,
     pub rounds: Rounds,
+    watch: Watch,
     /// The earliest [`Task::Alarm`] on the agenda.
     alarm: Option<Time>,
 }
@@ -48,6 +50,7 @@ pub(super) enum Task {
     Round(Step),
     CommitRound,
     Alarm,
+    Watch,
     EndWrite(FileId),
 }
 
@@ -61,7 +64,7 @@ impl Mesh {
         match task {
             Task::Start => {
                 let loaded = host.program.load(self.hardware, self.rng.random());
-                host.program.accepts_loss = false;
+                (host.program.accepts_loss, host.program.yields) = (false, false);
                 let mut earlier = std::mem::replace(&mut host.running, loaded.expect("it loaded before"));
                 host.running.succeed(&mut earlier);
                 self.start(id);
@@ -74,6 +77,8 @@ impl Mesh {
                     self.set_alarm(id);
                 }
             }
+            Task::Watch if host.condition.paused => self.schedule(id, self.now + THAW_POLL, Task::Watch),
+            Task::Watch => self.wake_watch(id),
             Task::EndWrite(file) => {
                 host.disk.end_write(file, host.condition.disk_full);
                 self.wake_for_io(id, true);
@@ -90,6 +95,7 @@ impl Mesh {
             ready: false,
             has_committed: false,
             rounds,
+            watch: Watch::default(),
             alarm: None,
         });
         let now = Now { time: Time(0), wall: host.wall(self.now) };
@@ -153,6 +159,35 @@ impl Mesh {
         );
         self.schedule(id, self.now + RESTART, Task::Start);
         true
+    }
+
+    fn wake_watch(&mut self, id: HostId) {
+        let now = self.clock(id).time;
+        if let Some(due) = self.hosts[id].life.as_mut().and_then(|life| life.watch.wake(now)) {
+            self.schedule(id, self.now + due.since(now), Task::Watch);
+        }
+    }
+
+    /// Unlike a real one, it does not drain first.
+    pub(super) fn hand_over_if_starved(&mut self, id: HostId) -> bool {
+        let now = self.clock(id).time;
+        let Host { running, program, life: Some(Life { watch, .. }), .. } = &mut self.hosts[id] else {
+            return false;
+        };
+        program.yields = match running {
+            Running::Node(process) => process.should_hand_over(now, watch),
+            Running::Hub(process) => process.should_hand_over(now, watch),
+            _ => false,
+        };
+        if program.yields {
+            self.kill(id, Damage::Kept, Notice::Killed);
+            self.schedule(id, self.now + RESTART, Task::Start);
+            return true;
+        }
+        if watch.needs_start() {
+            self.wake_watch(id);
+        }
+        false
     }
 
     pub(super) fn post_notices(&mut self, id: HostId) {

@@ -259,7 +259,7 @@ impl Mesh {
         let now = self.clock(id);
         let Host { running, disk, .. } = &mut self.hosts[id];
         running.service().end_round(&mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory });
-        if self.stop_if_halted(id) {
+        if self.stop_if_halted(id) || self.hand_over_if_starved(id) {
             return Duration::ZERO;
         }
         self.post_notices(id);

@@ -24,7 +24,7 @@ use super::world::{Counts, Troupe, World};
 use crate::audit::{Evidence, Moment, audit, conclude};
 use crate::market::Market;
 use crate::plan::{HEALING, Lane, Plan, Process, SWAP_COST, WARM_UP};
-use crate::report::{Gauges, Report, judge_takeovers};
+use crate::report::{Gauges, Report, judge_takeovers, list_takeovers};
 use crate::scenario::Act;
 use crate::traffic::{Payment, Traffic};
 use crate::treasury::Treasury;
@@ -290,6 +290,7 @@ impl<'a> Run<'a> {
         let starts =
             Vec::from_iter(self.mesh.starts.iter().map(|(at, instance)| (at.since(origin), *instance)));
         (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
+        report.takeovers_s = list_takeovers(&starts);
         report.start_up_s = Some(origin.since(Time(0)).as_secs_f64());
         report.judge(&plan.scenario.expect);
         report.compare_tenths(plan.scenario.traffic.seconds, &self.clients.tally, self.gauges);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 
 use super::stage::{SECOND, Stage};
 use crate::plan::{Instance, Process};
@@ -17,7 +17,7 @@ pub async fn play(stage: Stage) -> Result<()> {
     if !stage.is_mild() {
         let jumps = (0..stage.one_of(&[0, 0, 1, 3])).map(|_| jump(&stage));
         let storms = (0..stage.one_of(&[0, 1, 1, 2])).map(|number| storm(&stage, number == 0));
-        join(join_all(jumps), join_all(storms)).await;
+        join3(join_all(jumps), join_all(storms), starve(&stage)).await;
     }
     Ok(())
 }
@@ -28,6 +28,21 @@ async fn jump(stage: &Stage) {
     stage.tell(format_args!("every clock jumps by {span:?}"));
     stage.count("jumps of time");
     stage.jump(span);
+}
+
+/// A primary loses a third of its time, so that it may hand over.
+async fn starve(stage: &Stage) {
+    let owners = stage.plan().processes().filter(|it| stage.plan().has_standby(*it) && !stage.is_apart(*it));
+    let Some(owner) = stage.any_of(&Vec::from_iter(owners)) else { return };
+    stage.sleep(stage.some_time() / 2).await;
+    let (primary, pause) = (stage.mesh().primary(owner), stage.millis(&[33, 100]));
+    for _ in 0..SECOND.as_millis() / pause.as_millis() {
+        stage.strike(&[primary], Fault::Pause, pause).await;
+        stage.sleep(2 * pause).await;
+    }
+    if stage.mesh().primary(owner) != primary {
+        stage.count("starved primaries that moved");
+    }
 }
 
 /// The primary goes, so that any standby takes over. Its mirrors and hubs are struck before, during or after that.
