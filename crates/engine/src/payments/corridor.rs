@@ -47,11 +47,15 @@ struct Window {
     cut_at: Time,
     /// The bundle that last found no room. A much smaller payment may still fit.
     refused: Total,
+    /// If a busy hop has caused it, when it last became narrower.
+    busy_at: Option<Time>,
 }
 
 #[derive(Debug)]
 struct Silence {
     since: Time,
+    /// If a probe is answered soon after this, the bundles were only slow.
+    noticed_at: Time,
     probe_at: Time,
     /// What last stopped a try was a busy hop.
     is_busy: bool,
@@ -77,10 +81,18 @@ impl Corridor {
     /// A busy hop refuses only once a long queue stands before it, and a window that opened until then would bring the
     /// overload back. So answers that come through a queue narrow it instead, by half in each round trip.
     pub fn timed(&mut self, now: Time, path: &Path, took: Duration) {
+        // The bundles that were taken for a silence have only been slow, so there is no need to start again slowly.
+        self.silence.take_if(|it| !it.is_busy && took < MEMORY && now - took < it.since + MAX_DELAY);
         if self.queueing.watch(now, path, took, self.window.is_some() || self.silence.is_some())
-            && let Some(window) = self.window.as_mut().filter(|window| window.refused == Total::ZERO)
+            && let Some(window) = self.window.as_mut().filter(|window| window.busy_at.is_some())
         {
             window.size = MIN_WINDOW.max(window.size - window.size.recip() - 0.5);
+            if window.size > MIN_WINDOW {
+                window.busy_at = Some(now);
+            } else if window.busy_at.is_some_and(|at| now - took >= at + MAX_DELAY) {
+                // The least window has not drained it and no hop complains, so the route has become slower.
+                self.queueing = Queueing::default();
+            }
             // It counts as a cut, but does not put off the next.
             window.cut_at = window.cut_at.max(now - LASTING);
         }
@@ -90,14 +102,19 @@ impl Corridor {
     pub fn answered(&mut self, now: Time, waiting: bool) {
         self.answered_at = Some(now);
         if let Some(silence) =
-            self.silence.take_if(|silence| silence.is_busy || now >= silence.since + LASTING)
+            self.silence.take_if(|silence| silence.is_busy || now >= silence.noticed_at + LASTING)
         {
             let cut_at = if silence.is_busy { now } else { now - MAX_PAUSE };
             if !silence.is_busy {
                 // A standby may be answering now, from further away.
                 self.queueing = Queueing::default();
             }
-            self.window = Some(Window { size: MIN_WINDOW, cut_at, refused: Total::ZERO });
+            self.window = Some(Window {
+                size: MIN_WINDOW,
+                cut_at,
+                refused: Total::ZERO,
+                busy_at: silence.is_busy.then_some(now),
+            });
         }
         self.silence = None;
         self.window.take_if(|window| !waiting && now >= window.cut_at + MEMORY);
@@ -111,7 +128,12 @@ impl Corridor {
         if self.window.as_ref().is_none_or(|window| now >= window.cut_at + LASTING) {
             let in_use =
                 self.window.as_ref().map_or(f32::MAX, |window| window.size).min(self.under_way as f32);
-            self.window = Some(Window { size: MIN_WINDOW.max(in_use / 2.0), cut_at: now, refused });
+            self.window = Some(Window {
+                size: MIN_WINDOW.max(in_use / 2.0),
+                cut_at: now,
+                refused,
+                busy_at: (refused == Total::ZERO).then_some(now),
+            });
         }
     }
 
@@ -127,7 +149,10 @@ impl Corridor {
     /// Tries have not reached the receiver `since` then.
     pub fn unanswered(&mut self, now: Time, since: Time, is_busy: bool) {
         if !self.has_answered_since(since) {
-            self.silence.get_or_insert(Silence { since, probe_at: now, is_busy }).is_busy = is_busy;
+            let silence =
+                self.silence.get_or_insert(Silence { since, noticed_at: now, probe_at: now, is_busy: false });
+            // A hop that has only just slowed down refuses the first probes.
+            silence.is_busy = is_busy && (silence.is_busy || now >= since.min(silence.noticed_at) + LASTING);
         }
     }
 
