@@ -13,6 +13,7 @@
 
 mod binding;
 mod earnings;
+mod outages;
 mod recount;
 mod stakes;
 mod unpaid;
@@ -93,6 +94,8 @@ pub(crate) struct Shortfall {
 pub enum Full {
     Closed,
     Credit,
+    /// The same, and none can come while this hub is down.
+    Dry(tallow_money::Name),
     Value,
     Count,
 }
@@ -103,6 +106,7 @@ pub struct Books {
     by_peer: BTreeMap<(PublicKey, Method), LaneId>,
     changed: Vec<LaneId>,
     shortfalls: Vec<Shortfall>,
+    pub(crate) outages: outages::Outages,
     /// Captures that have just been planned, of which the payers are to be told.
     pub(crate) capturing: Vec<(LaneId, Total)>,
     /// Only of lanes that have been funded, which are never forgotten.
@@ -375,7 +379,12 @@ impl Books {
             self.shortfalls.push(Shortfall { lane, needed, for_customer });
             self.touch(lane);
         }
-        sendable
+        sendable.map_err(|full| self.explain(lane, full))
+    }
+
+    fn explain(&self, id: LaneId, full: Full) -> Full {
+        let hub = self[id].method.hub();
+        if full == Full::Credit && self.outages.was_down(hub) { Full::Dry(hub) } else { full }
     }
 
     /// Has funding look at a lane that was full for want of credit.
@@ -383,7 +392,7 @@ impl Books {
         if full == Full::Credit {
             self.starve(id);
         }
-        full
+        self.explain(id, full)
     }
 
     pub(crate) fn count_owed(&mut self, id: LaneId, amount: Amount) {

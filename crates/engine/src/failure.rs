@@ -1,7 +1,7 @@
 //! Why a payment fell short, what it tried, and what its owner can do next.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::Method;
+use tallow_money::{Method, Name};
 use tallow_wire::{NodeId, WallTime};
 use utoipa::ToSchema;
 use utoipa::openapi::{RefOr, Schema};
@@ -13,6 +13,17 @@ pub(crate) const PAST_COVER: &str =
 pub(crate) const TAKES_NO_PAYEE: &str = "the receiver's release takes no details of a payee";
 pub(crate) const OVERTAKEN: &str = "the route was late, so another was tried";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
+/// A hub's name goes between these.
+const HUB_DOWN: [&str; 2] = ["the lane has too little credit while the hub ", " is down"];
+
+pub(crate) fn hub_is_down(hub: Name) -> String {
+    HUB_DOWN.join(hub.as_str())
+}
+
+/// The hub that a refusal's message says is down.
+pub(crate) fn down_hub_in(message: &str) -> Option<Name> {
+    message.strip_prefix(HUB_DOWN[0])?.strip_suffix(HUB_DOWN[1])?.parse().ok()
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "AdvisedFailure")]
@@ -96,6 +107,7 @@ impl Failure {
             "F06" | "F07" => "Ask the receiver for its present address.",
             "F08" => "Pay under a new key in the mode auto, or atomic for all or nothing, or pay less.",
             "R01" => "Pay a larger amount, under a new key.",
+            "T04" if says(HUB_DOWN[0]) => "Pay under a new key once the hub is back, or pay less.",
             "T04" if self.is_receiver_full() => {
                 "Ask the receiver to make room in its account, and then pay under a new key."
             }

@@ -34,12 +34,18 @@ pub enum Refusal {
     /// Worth trying again shortly.
     #[error("{0}")]
     Busy(&'static str),
+    #[error("the hub {0} is down, and too little credit is left at it for this payment")]
+    HubDown(Name),
 }
 
 impl Refusal {
     pub const AWAITS_HUB: Self = Self::Busy("the hub has yet to say whether it keeps that asset");
     pub const AWAITS_RESTORE: Self =
         Self::Busy("the node has been restored: withdrawals wait for `tallow restore --finish`");
+
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::Busy(_) | Self::HubDown(_))
+    }
 
     pub(crate) fn no_account(name: Name) -> Self {
         Self::NotFound(format!("there is no account named {name}"))

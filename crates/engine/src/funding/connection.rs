@@ -101,6 +101,10 @@ impl HubConnection {
         self.give_up_at().is_some_and(|at| now + PATIENCE >= at + HUNG) && now >= self.heard_at + HUNG
     }
 
+    pub fn hung_since(&self, now: Time) -> Option<Time> {
+        self.is_hung(now).then(|| now - HUNG)
+    }
+
     pub fn close(&mut self, cx: &mut Context<'_>) {
         cx.net.close(self.conn);
         (self.outstanding, self.is_closing) = ([None, None], true);

@@ -284,6 +284,11 @@ impl Funding {
                 .with_account(method, |account| account.asked_to_release(now, id, total));
         }
         self.hubs.values_mut().for_each(|client| client.end_round(cx, identity, parts));
+        let silent =
+            self.hubs.iter().filter(|(_, client)| client.key.is_some()).filter_map(|(hub, client)| {
+                Some((*hub, if client.is_up() { client.connection.as_ref()?.hung_since(now)? } else { now }))
+            });
+        parts.books.outages.observe(now, silent);
         if self.hubs.values().any(|client| client.halted.is_some()) {
             let halts_at = *self.halts_at.get_or_insert_with(|| {
                 cx.journal.mark_as_old();

@@ -249,6 +249,7 @@ impl Payments {
                 [Bottleneck::Window(id), Bottleneck::Silence(id)].iter().any(|of| self.lines.contains_key(of))
             };
             self.corridors.retain(|id, corridor| !corridor.is_idle(now - SWEEP) || has_line(*id));
+            self.droughts.sweep(now);
             self.swept_at = now;
         }
     }

@@ -14,6 +14,7 @@ mod charges;
 mod checks;
 mod corridor;
 mod cover;
+mod drought;
 mod dust;
 mod envelope;
 mod exact;
@@ -145,6 +146,7 @@ pub(crate) struct Payments {
     own_parts: usize,
     journal_lag: Lag,
     window: NodeWindow,
+    droughts: drought::Droughts,
     probes: HashMap<EntryKey, Probe>,
     notes: HashMap<EntryKey, Asked>,
     invitations: Invitations,
@@ -190,6 +192,7 @@ impl Payments {
             own_parts: 0,
             journal_lag: Lag::default(),
             window: NodeWindow::default(),
+            droughts: Default::default(),
             probes: HashMap::new(),
             notes: HashMap::new(),
             invitations: Invitations::new(key),

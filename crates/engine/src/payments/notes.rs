@@ -43,6 +43,8 @@ pub(super) enum Note {
     Statuses(Vec<([u8; 16], SignedStatus)>),
     /// To a receiver whose return is late.
     Reminder(Reminder),
+    /// To a receiver: is the hub of this address's method down?
+    Outage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +58,8 @@ pub(super) enum Answer {
     Status(Box<SignedStatus>),
     /// For each status in turn.
     Recorded(Vec<Heard>),
+    /// For how long it has been.
+    Outage(Option<std::time::Duration>),
 }
 
 /// What waits for an answer.
@@ -66,6 +70,7 @@ pub(super) enum Asker {
     Statuses(Vec<(EntryKey, u64)>),
     Quote(Box<Enquiry>),
     Nobody,
+    Drought(super::corridor::CorridorId),
 }
 
 /// A note in flight.
@@ -101,6 +106,9 @@ impl Payments {
             }
             Note::Status { recall, cancels } => self.answer_status(cx, host, recall, cancels),
             Note::Statuses(statuses) => self.hear_statuses(cx, host, from, statuses),
+            Note::Outage => {
+                Answer::Outage(host.parts.books.outages.of(cx.now.time, delivery.to.method.hub()))
+            }
             Note::Minimum(recall) => {
                 let Some((key, payment)) = self.returnable(cx, (&from, &delivery.to), &recall) else {
                     return Answer::Unknown;
@@ -124,6 +132,11 @@ impl Payments {
         match asker {
             Asker::Inquiry(ticket) => self.hear_inquiry(cx, host, ticket, answer),
             Asker::Statuses(sent) => self.hear_recorded(cx, sent, answer),
+            Asker::Drought(corridor) => {
+                if let Some(Answer::Outage(outage)) = answer {
+                    self.droughts.hear(cx.now.time, corridor, outage);
+                }
+            }
             Asker::Return(id) => self.try_return(cx, host, id, answer),
             Asker::Quote(enquiry) => self.hear_decimals(cx, host, *enquiry, answer),
             Asker::Nobody => {}
@@ -234,6 +247,7 @@ impl<'a> Shipment<'a> {
             sets_minimum: false,
             is_underwritten: false,
             is_wide: false,
+            thirst: Default::default(),
             own_account: None,
         }
     }

@@ -318,15 +318,24 @@ impl Payments {
         cx: &Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
+        sending: Sending,
+    ) {
+        self.refuse(cx, host, key, sending, Refusal::Busy("the routes to the receiver are full"));
+    }
+
+    pub(super) fn refuse(
+        &mut self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
         mut sending: Sending,
+        why: Refusal,
     ) {
         assert!(sending.is_untouched(), "a payment in the journal keeps its key");
         self.let_go(cx, host, key, &mut sending);
         for (timer, ticket) in sending.waiters {
             self.waits.cancel(timer, (key, ticket));
-            host.parts
-                .gate
-                .pass(Output::Reply(ticket, Err(Refusal::Busy("the routes to the receiver are full"))));
+            host.parts.gate.pass(Output::Reply(ticket, Err(why.clone())));
         }
     }
 

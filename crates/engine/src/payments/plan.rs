@@ -77,6 +77,7 @@ pub(super) struct Shipment<'a> {
     pub is_underwritten: bool,
     /// The payment has few tries left, so it goes as far from the paths that failed as it can.
     pub is_wide: bool,
+    pub thirst: super::drought::Thirst,
     /// The paying account, if the receiving one has the same name. At this node, that is its own swap.
     pub own_account: Option<Name>,
 }
@@ -212,7 +213,8 @@ impl Host<'_> {
             let busy =
                 matches!(best, Some(Err(Stuck::ForGood(_)))) && !matches!(fitted, Err(Stuck::ForGood(_)));
             let is_full = matches!(fitted, Err(Stuck::AtFirstLane(_, Some(_), _)));
-            if settles || busy || best.is_none() {
+            let has_hub = matches!((&best, &fitted), (Some(Err(dry)), Err(full @ Stuck::AtFirstLane(..))) if dry.is_dry() && !full.is_dry());
+            if settles || busy || has_hub || best.is_none() {
                 (best, best_path) = (Some(fitted), path.clone());
             }
             if is_full { Fit::FirstLaneFull } else { settles.into() }
@@ -328,6 +330,11 @@ impl Surveyor<'_, '_> {
                 }
             }
         };
+        let is_piece = shipment.exact.is_none() && shipment.unbegun.is_some_and(|all| all > value.total());
+        let ends = [shipment.want.from, shipment.want.to_method];
+        if let Some(hub) = shipment.thirst.obstacle(path, ends, is_piece).filter(|_| value > Amount::ZERO) {
+            return Err(Stuck::ForNow(Full::Dry(hub).into()));
+        }
         let is_scaled_up =
             shipment.minimum.is_none() && shipment.unbegun.is_some_and(|all| all > value.total());
         if is_scaled_up && plan.is_dust() {

@@ -242,6 +242,7 @@ impl Payments {
             sets_minimum,
             is_underwritten: false,
             is_wide: false,
+            thirst: Default::default(),
             own_account: enquiry.account.filter(|account| *account == to.account),
         };
         let planned = match enquiry.deliver.filter(|_| amount == Total::ZERO) {

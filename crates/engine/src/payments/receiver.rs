@@ -93,6 +93,21 @@ impl Payments {
         let (key, mut receipt) = Receipt::open(cx, to, destination);
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
+        if would_begin && passage.fill.is_none() && matches!(passage.upstream, Upstream::Peer { .. }) {
+            let first = || Receipt {
+                taken: opened.terms.value.total(),
+                delivered: passage.given.total(),
+                ..receipt.clone()
+            };
+            host.check_credit_for(cx.now.time, to.method, || {
+                opened
+                    .terms
+                    .pieces
+                    .map(|it| it.total)
+                    .or_else(|| opened.terms.intended(&first()))
+                    .unwrap_or_default()
+            })?;
+        }
         let returned = opened
             .terms
             .recall

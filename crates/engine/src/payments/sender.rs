@@ -10,6 +10,7 @@ use tallow_journal::{Context, EntryKey};
 use tallow_wire::{NodeId, Time};
 
 use super::corridor::{LASTING, MAX_PAUSE};
+use super::drought::Doom;
 use super::line::MAX_DELAY;
 use super::plan::Stuck;
 use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
@@ -221,6 +222,17 @@ impl Payments {
         if sending.progress.outside.is_some() && cx.journal.is_restoring() {
             return self.park(key, sending, Some(now + MAX_PAUSE));
         }
+        match self.review_hubs(cx, host, &mut sending) {
+            Some(Doom::Waits(until)) => {
+                self.give_up_place(&mut sending);
+                return self.park(key, sending, Some(until));
+            }
+            Some(Doom::Ends(hub)) if sending.is_untouched() => {
+                return self.refuse(cx, host, key, *sending, crate::request::Refusal::HubDown(hub));
+            }
+            Some(Doom::Ends(_)) => sending.give_up(now),
+            None => {}
+        }
         if !self.review_outside(cx, host, key, &mut sending) {
             return self.park(key, sending, None);
         }
@@ -304,6 +316,8 @@ impl Payments {
         let (code, setbacks) = (rejection.reject.code, sending.setbacks);
         sending.set_back(now, None, rejection);
         match &stuck {
+            // No room will come, and a smaller piece could not be followed by the rest.
+            _ if stuck.is_dry() && !sending.is_part_paid() && sending.progress.outside.is_none() => {}
             Stuck::AtFirstLane(value, Some(wanted), _) => {
                 sending.tried_value = *value;
                 if let Some(lane) = self.choose_lane(now, host, &mut sending, **wanted) {

@@ -10,6 +10,7 @@ use tallow_wire::{NodeId, Now, Time, WallTime};
 
 use super::Progress;
 use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
+use super::drought::Thirst;
 use super::envelope::Envelope;
 use super::fees::combined;
 use super::host::Host;
@@ -94,6 +95,7 @@ pub(super) struct Sending {
     pub was_crowded_out: bool,
     pub has_stopped_a_line: bool,
     has_met_full_lane: bool,
+    pub thirst: Thirst,
     pub avoid: Vec<Path>,
     /// A probe has just come back on this route.
     pub proven: Option<Path>,
@@ -182,6 +184,7 @@ impl Sending {
             was_crowded_out: false,
             has_stopped_a_line: false,
             has_met_full_lane: false,
+            thirst: Thirst::default(),
             has_place: false,
             avoid: Vec::new(),
             proven: None,
@@ -283,6 +286,7 @@ impl Sending {
 
     pub fn set_back_unlogged(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
         self.setbacks += 1;
+        self.thirst.note(now, self.progress.corridor(), rejection);
         if let Some(path) = path {
             self.keep_off(path);
         }
@@ -493,6 +497,7 @@ impl Sending {
             is_underwritten: self.progress.subsidy() > Total::ZERO
                 && value > Total::ZERO
                 && !self.progress.lacks_only_a_crumb(),
+            thirst: self.thirst,
             is_wide: self.final_rejects > 0,
             own_account: order.to.address().map(|to| to.account).filter(|to| *to == order.account),
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),

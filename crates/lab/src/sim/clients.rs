@@ -231,7 +231,7 @@ impl<'a> Clients<'a> {
                 self.operate(mesh, node, Request::Remit(customer(), paid_out).into());
             }
             (ask @ Ask::Take(_), Err(Refusal::Busy(_))) => self.ask(mesh, node, ask),
-            (Ask::Pay(payment) | Ask::Remit(payment, _), Err(Refusal::Busy(_)))
+            (Ask::Pay(payment) | Ask::Remit(payment, _), Err(Refusal::Busy(_) | Refusal::HubDown(_)))
                 if let Some(next) = payment.retry_at(self.plan, at) =>
             {
                 self.retries.insert((next, ticket), payment.retried(next));
@@ -430,6 +430,7 @@ impl Ask {
 fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::Busy(_) => "T03",
+        Refusal::HubDown(_) => "T04",
         Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => "T04",
         Refusal::Unreachable(_) => "F02",
         Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) | Refusal::Frozen(_) => "F00",

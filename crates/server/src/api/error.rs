@@ -108,7 +108,7 @@ impl From<Refusal> for ApiError {
                 return Self { error: Problem { approval, ..Problem::new(Cause::AwaitsApproval, refusal) } };
             }
             Refusal::Unreachable(_) => Cause::Unreachable,
-            Refusal::Busy(_) => Cause::Busy,
+            Refusal::Busy(_) | Refusal::HubDown(_) => Cause::Busy,
         };
         Self::new(code, refusal)
     }

@@ -85,7 +85,9 @@ impl Api {
             // So that a client goes to the successor, instead of giving up or trying here again.
             Refusal::Busy(_) if self.signs.is_handing_over.load(Relaxed) => handing_over(),
             // `busy` says that the key is free, which a primary that may have been replaced cannot know.
-            Refusal::Busy(_) if self.signs.has_standbys && self.signs.is_stalled.load(Relaxed) => {
+            Refusal::Busy(_) | Refusal::HubDown(_)
+                if self.signs.has_standbys && self.signs.is_stalled.load(Relaxed) =>
+            {
                 ApiError::new(Cause::Unavailable, MAY_BE_REPLACED)
             }
             refusal => refusal.into(),

@@ -68,7 +68,10 @@ async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec
             found.is_err() || !matches!(answer, Some(Err(_))),
             "{order:?} got {answer:?}, and is now {found:?}"
         );
-        ensure!(matches!(answer, None | Some(Ok(_) | Err(Refusal::Busy(_)))), "{order:?} got {answer:?}");
+        ensure!(
+            matches!(answer, None | Some(Ok(_) | Err(Refusal::Busy(_) | Refusal::HubDown(_)))),
+            "{order:?} got {answer:?}"
+        );
         let Ok(found) = found else { return Ok(None) };
         let payment = stage.await_end(from.0, *reply!(Payment, found)).await?;
         check_ending(&payment, stage.arrived(to, payment.id).await?)?;

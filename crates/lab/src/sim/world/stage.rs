@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Output, Refusal, Reply, Request};
 use tallow_money::{Name, Total};
-use tallow_wire::WallTime;
+use tallow_wire::{NodeId, WallTime};
 
 use super::troupe::{Act, Shared};
 use crate::plan::{Episode, HEALING, Instance, Plan, Process};
@@ -240,7 +240,7 @@ impl Stage {
         let request = request.into();
         let is_put_off = |answer: &Answer| match answer {
             Err(Refusal::Invalid(cause)) => cause.contains("still arriving"),
-            answer => matches!(answer, Err(Refusal::Busy(_))),
+            answer => matches!(answer, Err(it) if it.is_temporary()),
         };
         let ask = async || Ok(Some(self.ask(node, request.clone()).await).filter(|it| !is_put_off(it)));
         self.until("a request was taken", ask).await.map_err(|error| error.context(format!("{request:?}")))
@@ -257,10 +257,31 @@ impl Stage {
 
     async fn send(&self, node: usize, request: Request, is_repeated: bool) -> Option<Answer> {
         tracing::trace!(at = ?self.now(), script = self.name, node, ?request);
+        let receiver = if let Request::Pay { order, .. } = &request {
+            order.to.address().map(|to| to.node)
+        } else {
+            None
+        };
+        let since = self.now();
         let answer = self.shared.state.borrow_mut().ask(&mut self.mesh(), node, request, is_repeated);
         let answer = answer.await.ok();
+        if let Some(Err(Refusal::HubDown(hub))) = answer
+            && !self.may_lack_hub(hub, (node, receiver), since)
+        {
+            self.fail(format_args!("node{node} says that the sound hub {hub} is down"));
+        }
         tracing::trace!(at = ?self.now(), script = self.name, node, ?answer);
         answer
+    }
+
+    /// Whether a fault has struck the hub, or an end of the payment.
+    fn may_lack_hub(&self, hub: Name, (sender, receiver): (usize, Option<NodeId>), since: Duration) -> bool {
+        let hub = self.plan().hubs.iter().position(|it| it.name == hub).map(Process::Hub);
+        let receiver = self.plan().nodes.iter().position(|it| Some(it.id) == receiver).map(Process::Node);
+        [hub, Some(Process::Node(sender)), receiver]
+            .into_iter()
+            .flatten()
+            .any(|it| self.faults_since(it, since) > 0)
     }
 
     /// All that a node says from now on, other than replies.

@@ -1,0 +1,207 @@
+//! Payments from or to a method whose hub is down, once the credit there runs out.
+//!
+//! Any hop may say that this is why it refused. That is hearsay, and only keeps payments from beginning in pieces until
+//! their ends have been asked. A payment is given up on the word of one of its own ends, which could stop it anyway.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tallow_journal::Context;
+use tallow_money::{Amount, Method, Name, Total};
+use tallow_wire::{NodeId, Time};
+
+use super::Payments;
+use super::corridor::CorridorId;
+use super::host::Host;
+use super::notes::{Asker, Note};
+use super::plan::Stuck;
+use super::sending::Sending;
+use crate::books::Full;
+use crate::failure::down_hub_in;
+use crate::frame::Rejection;
+use crate::routes::Path;
+
+/// A shorter outage is waited out.
+const LONG_OUTAGE: Duration = Duration::from_secs(3);
+const HEARSAY_LASTS: Duration = Duration::from_secs(10);
+/// A receiver's word counts for this long, and is waited for as long. So does an amount that found no credit.
+const WORD_LASTS: Duration = Duration::from_secs(2);
+const ASKS_EVERY: Duration = Duration::from_millis(250);
+/// Nodes dial a hub each second. So one that is still down this long after an order was down when that came.
+const REDIALLED: Duration = Duration::from_millis(1_150);
+const POLL: Duration = Duration::from_millis(100);
+/// After so many refusals a payment takes only routes that avoid the hub. After one more, it has none.
+const DRY_TRIES: u8 = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct Droughts {
+    /// When a lane at each hub was last said to be dry.
+    hearsay: HashMap<Name, Time>,
+    corridors: HashMap<CorridorId, Findings>,
+}
+
+#[derive(Debug, Default)]
+struct Findings {
+    asks_at: Time,
+    /// When the receiver answered, and for how long its hub had been down.
+    word: Option<(Time, Option<Duration>)>,
+    /// When a payment was given up, and its amount.
+    given_up: Option<(Time, Total)>,
+}
+
+/// For a payment that can find no credit at this hub.
+pub(super) enum Doom {
+    /// The hub may have come back.
+    Waits(Time),
+    Ends(Name),
+}
+
+/// What one payment has met.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Thirst {
+    /// Whether the hubs of its two ends count as dry, and whether the last refusal named each.
+    is_dry: [bool; 2],
+    is_named: [bool; 2],
+    tries: u8,
+    since: Time,
+}
+
+impl Thirst {
+    pub fn note(&mut self, now: Time, (from, _, to): CorridorId, rejection: &Rejection) {
+        let named = down_hub_in(&rejection.reject.message);
+        self.is_named = [from, to].map(|method| named.is_some_and(|hub| hub == method.hub()));
+        if self.is_named != [false; 2] {
+            self.since = if self.tries == 0 { now } else { self.since };
+            self.tries = self.tries.saturating_add(1);
+        }
+    }
+
+    /// The dry hub for which the path will not do, if it would carry only a piece of the payment or has been tried enough.
+    pub fn obstacle(&self, path: &Path, ends: [Method; 2], is_piece: bool) -> Option<Name> {
+        let dry = ends
+            .into_iter()
+            .zip(self.is_dry)
+            .filter(|(_, is_dry)| *is_dry && (is_piece || self.tries >= DRY_TRIES));
+        dry.map(|(method, _)| method.hub())
+            .find(|hub| path.steps.iter().any(|step| step.method.hub() == *hub))
+    }
+}
+
+impl Stuck {
+    pub fn is_dry(&self) -> bool {
+        matches!(self, Self::ForNow(it) | Self::AtFirstLane(.., it) if down_hub_in(&it.reject.message).is_some())
+    }
+}
+
+impl Droughts {
+    pub fn hear(&mut self, now: Time, corridor: CorridorId, outage: Option<Duration>) {
+        self.corridors.entry(corridor).or_default().word = Some((now, outage));
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        self.hearsay.retain(|_, at| now < *at + HEARSAY_LASTS);
+        self.corridors.retain(|_, it| now < it.asks_at + WORD_LASTS);
+    }
+}
+
+impl Payments {
+    /// Comes before each try.
+    pub(super) fn review_hubs(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+    ) -> Option<Doom> {
+        let (now, id @ (from, receiver, to)) = (cx.now.time, sending.progress.corridor());
+        let is_named = std::mem::take(&mut sending.thirst.is_named);
+        // Half a remittance is worse than a late one.
+        let is_unbegun =
+            !sending.is_part_paid() && !sending.is_closing(now) && sending.progress.outside.is_none();
+        let amount = sending.progress.remaining();
+        sending.thirst.is_dry = [false; 2];
+        for (end, (node, hub)) in [(host.parts.id, from.hub()), (receiver, to.hub())].into_iter().enumerate()
+        {
+            if is_named[end] {
+                self.droughts.hearsay.insert(hub, now);
+            }
+            let books = &*host.parts.books;
+            let lacks_credit = || {
+                books.outages.of(now, hub).is_some()
+                    && books.in_method(from).map(|it| it.sendable()).sum::<Total>() < amount
+            };
+            let is_said = self.droughts.hearsay.get(&hub).is_some_and(|at| now < *at + HEARSAY_LASTS);
+            if !is_unbegun || !(is_said || end == 0 && lacks_credit()) {
+                continue;
+            }
+            let Some((known_at, outage)) = self.outage_at(cx, host, sending, (node, hub)) else { continue };
+            (sending.thirst.is_dry[end], sending.window) = (true, Amount::MAX);
+            if sending.thirst.tries <= DRY_TRIES && is_named[end] {
+                // These are few, and the budget is for payments that can arrive.
+                sending.retry_cost = 0;
+            }
+            if outage >= LONG_OUTAGE {
+                let given_up = &mut self.droughts.corridors.entry(id).or_default().given_up;
+                if sending.thirst.tries > DRY_TRIES && is_named[end] {
+                    *given_up = Some((now, amount));
+                }
+                let is_known = given_up.is_some_and(|(at, least)| now < at + WORD_LASTS && least <= amount);
+                if is_known || sending.thirst.tries > DRY_TRIES {
+                    sending.set_back_unlogged(now, None, &Full::Dry(hub).into());
+                    (sending.thirst.tries, sending.thirst.is_named, sending.setbacks) =
+                        (u8::MAX, [false; 2], 0);
+                    let sure_at = sending.taken_at + REDIALLED;
+                    let wake_at = sure_at.max(now + POLL).min(sending.give_up_at);
+                    return Some(if known_at >= sure_at { Doom::Ends(hub) } else { Doom::Waits(wake_at) });
+                }
+            }
+        }
+        None
+    }
+
+    /// When an end of the payment was without its hub, and for how long it had been. That is zero while the receiver is being asked.
+    fn outage_at(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &Sending,
+        (node, hub): (NodeId, Name),
+    ) -> Option<(Time, Duration)> {
+        if node == host.parts.id {
+            return Some((cx.now.time, host.parts.books.outages.of(cx.now.time, hub)?));
+        }
+        let (now, id, Thirst { tries, since, .. }) =
+            (cx.now.time, sending.progress.corridor(), sending.thirst);
+        let to = sending
+            .progress
+            .payment
+            .order
+            .to
+            .address()
+            .filter(|_| host.knows_remittances(node) == Some(true))?;
+        let findings = self.droughts.corridors.entry(id).or_default();
+        let word = findings.word.filter(|(at, _)| now < *at + WORD_LASTS);
+        if tries > 0 && now >= findings.asks_at {
+            findings.asks_at = now + ASKS_EVERY;
+            self.send_note(cx, host, id.0, to, Note::Outage, Asker::Drought(id));
+        }
+        match word {
+            Some((at, outage)) => Some((at, outage?)),
+            None => (tries == 0 || now < since + WORD_LASTS).then_some((now, Duration::ZERO)),
+        }
+    }
+}
+
+impl Host<'_> {
+    /// A receiver takes no first piece of a payment for which all its lanes have too little credit, and can get no more.
+    pub(super) fn check_credit_for(
+        &self,
+        now: Time,
+        method: Method,
+        whole: impl FnOnce() -> Total,
+    ) -> Result<(), Rejection> {
+        let books = &*self.parts.books;
+        let is_dry = books.outages.of(now, method.hub()).is_some()
+            && books.in_method(method).map(|it| it.unused()).sum::<Total>() < whole();
+        if is_dry { Err(Full::Dry(method.hub()).into()) } else { Ok(()) }
+    }
+}
