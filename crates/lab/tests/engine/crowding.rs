@@ -104,7 +104,7 @@ fn a_payment_for_which_room_never_comes_holds_up_smaller_ones_only_briefly() {
         rig.mesh.now().since(began) > SECOND / 10
     });
     assert!(slow.count() <= 1);
-    assert_eq!(code(&rig.payment(hopeless)), "T04");
+    assert_eq!(rig.wait(hopeless).unwrap_err(), Refusal::HubDown(Rig::method().hub()));
 }
 
 #[test]
