@@ -570,8 +570,9 @@ impl Surveyor<'_, '_> {
                 Quoted { maker, via, from, to, taken, given, conversions, needs_backing, may_be_dear };
             // Or a chain of makers that one party runs could take the whole band at each of them.
             let band = Ppm(quote_band_ppm.0 / all.len() as u32 * conversions);
-            // A method's price in itself needs no second opinion.
-            let verdict = match from == to {
+            // A method's price in itself needs no second opinion, and nor does par.
+            let is_plain = from == to || (from.asset() == to.asset() && given == taken);
+            let verdict = match is_plain {
                 true if !may_be_dear && given < band.take_from(taken) => {
                     Err(prices::Refusal::OffMarket.into())
                 }
@@ -588,7 +589,7 @@ impl Surveyor<'_, '_> {
             if given == Amount::ZERO {
                 continue;
             }
-            let least = match (shipment.sets_minimum, from == to) {
+            let least = match (shipment.sets_minimum, is_plain) {
                 (false, _) => Amount::ZERO,
                 (true, true) => taken,
                 (true, false) => self.prices.going_rate(self.cx.now, &quoted, band, trusted),
@@ -597,7 +598,7 @@ impl Surveyor<'_, '_> {
                 let scaled = all.total().scale(given_instead.total(), given.total(), Round::Down);
                 scaled.unwrap_or(Total::MAX).saturating_amount()
             };
-            if conversions == 1 {
+            if conversions == 1 && !is_plain {
                 credible = at(credible, self.prices.credible(self.cx.now, &quoted, band, trusted).max(least));
             } else if least > given {
                 going = going.max(at(delivered, least));

@@ -150,7 +150,7 @@ impl Maker {
     fn reprice(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {
         self.due = None;
         let Some(settings) = &self.settings else { return false };
-        let Some(mut mids) = self.source.read(now.time, settings, cache) else { return false };
+        let Some(mut mids) = self.source.read(now, settings, cache) else { return false };
         self.risk.count_in(settings.unit, Some(&mids.prices));
         self.source.sift(now.time, settings, &self.risk, &mut mids);
         let traded = settings.methods.iter().map(Method::asset);
@@ -251,7 +251,7 @@ fn board(settings: &MakerSettings, mids: &Mids, risk: &Risk) -> Board {
     let is_uneven = sides().any(|spread| spread < widest);
     let ladder = |&method: &Method| {
         let mid = mids.prices.get(&method.asset()).copied();
-        let room = risk.room(settings, method.asset());
+        let room = risk.room_in(settings, method);
         let payable = risk.payable(method);
         let stop = risk
             .is_over_budget(settings)

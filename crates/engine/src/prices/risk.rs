@@ -79,6 +79,8 @@ pub struct Positions {
     pub(crate) unbanked: BTreeMap<Name, i128>,
     /// The hub's totals of deposits and withdrawals, as far as the first release counted them. It had no `traded_since`.
     pub(crate) counted: BTreeMap<Method, (Total, Total)>,
+    /// What swaps at par have brought to each hub, less what they have paid there.
+    pub(crate) shifted: BTreeMap<Method, i128>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -328,16 +330,26 @@ impl Risk {
         }
     }
 
+    /// A swap at par leaves the asset's position as it is, so there the limit holds for each hub.
+    pub fn room_in(&self, settings: &MakerSettings, method: Method) -> InOut {
+        let InOut { inward, outward } = self.room(settings, method.asset());
+        let shifted =
+            self.positions.shifted.get(&method).copied().filter(|_| settings.is_at_par()).unwrap_or(0);
+        InOut {
+            inward: inward.saturating_sub(positive(shifted)),
+            outward: outward.saturating_sub(positive(-shifted)),
+        }
+    }
+
     pub fn check(&self, settings: &MakerSettings, fill: &Fill) -> Result<(), Refusal> {
-        let (from, to) = (fill.from.asset(), fill.to.asset());
         if self.is_over_budget(settings) {
             return Err(Refusal::LossLimit);
         }
         if self.positions.is_paused {
             return Err(Refusal::Paused);
         }
-        let fits = fill.taken.total() <= self.room(settings, from).inward
-            && fill.given.total() <= self.room(settings, to).outward;
+        let fits = fill.taken.total() <= self.room_in(settings, fill.from).inward
+            && fill.given.total() <= self.room_in(settings, fill.to).outward;
         if fits { Ok(()) } else { Err(Refusal::PositionLimit) }
     }
 
@@ -360,6 +372,9 @@ impl Risk {
             let held = self.positions.assets.entry(method.asset()).or_default();
             held.quantity += sign * i128::from(amount.0);
             held.value += sign * i128::from(fill.value.0);
+            if fill.from.asset() == fill.to.asset() && fill.taken == fill.given {
+                *self.positions.shifted.entry(method).or_default() += sign * i128::from(amount.0);
+            }
         }
     }
 
@@ -392,6 +407,7 @@ impl Risk {
             Adjustment::ClearPosition(asset) => {
                 self.positions.desk.undelivered.remove(&asset);
                 self.positions.unbanked.remove(&asset);
+                self.positions.shifted.retain(|method, _| method.asset() != asset);
                 self.is_cover_unsaved |= self.cover.remove(&asset).is_some();
                 if let Some(held) = self.positions.assets.get_mut(&asset) {
                     held.work_off(-held.quantity);

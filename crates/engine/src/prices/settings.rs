@@ -112,6 +112,21 @@ impl MakerSettings {
         }
     }
 
+    /// Converts one asset between its hubs, up to `limit` at each.
+    pub fn at_par(methods: BTreeSet<Method>, limit: Total) -> Result<Self, String> {
+        let asset = methods.first().ok_or("name the methods")?.asset();
+        let terms = Self::new(asset, methods, limit.saturating_amount(), limit, [(asset, limit)].into());
+        let terms = Self { spread_ppm: Ppm(0), step_ppm: Ppm(0), lean_ppm: Ppm(0), ..terms };
+        terms.is_at_par().then_some(terms).ok_or_else(|| "the methods must all be of one asset".into())
+    }
+
+    /// It trades only its unit, one for one, and so needs no feed.
+    pub fn is_at_par(&self) -> bool {
+        [self.spread_ppm, self.step_ppm, self.lean_ppm] == [Ppm(0); 3]
+            && self.spreads.is_empty()
+            && self.methods.iter().all(|it| it.asset() == self.unit)
+    }
+
     /// What a swap at the top of both ladders costs: the spread to announce.
     pub fn swap_cost(&self) -> Ppm {
         Ppm(self.spread_ppm.0.saturating_mul(2))

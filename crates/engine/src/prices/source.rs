@@ -83,14 +83,26 @@ impl Source {
     }
 
     /// What the source says now, believed or not.
-    pub fn read(&self, now: Time, settings: &MakerSettings, cache: &Cache) -> Option<Mids> {
-        let mids = if settings.follow.is_empty() {
-            let (Reading { prices, sides, read_at }, arrived) = self.reading.clone()?;
-            Mids { prices, sides, read_at, until: reading_until(settings, read_at, arrived) }
-        } else {
-            consensus(now, settings, cache)?
+    pub fn read(&self, now: Now, settings: &MakerSettings, cache: &Cache) -> Option<Mids> {
+        let mids = match self.reading.clone() {
+            _ if !settings.follow.is_empty() => consensus(now.time, settings, cache),
+            reading => reading.map(|(Reading { prices, sides, read_at }, arrived)| Mids {
+                prices,
+                sides,
+                read_at,
+                until: reading_until(settings, read_at, arrived),
+            }),
         };
-        (now < mids.until).then_some(mids)
+        let par = || {
+            let prices = [(settings.unit, Price::ONE)].into();
+            Mids {
+                prices,
+                sides: BTreeMap::new(),
+                read_at: now.wall,
+                until: reading_until(settings, now.wall, now),
+            }
+        };
+        mids.filter(|mids| now.time < mids.until).or_else(|| settings.is_at_par().then(par))
     }
 
     /// Leaves in `mids` the prices that are near the last ones, and those that later readings have confirmed.

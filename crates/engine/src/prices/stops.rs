@@ -1,6 +1,6 @@
 //! Why a maker whose feed is live refuses swaps until someone acts.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tallow_money::{Method, Total};
 
@@ -27,9 +27,10 @@ impl Maker {
         if self.risk.positions.is_paused {
             stops.push("this maker is paused, and converts nothing".into());
         }
-        for asset in BTreeSet::from_iter(settings.methods.iter().map(Method::asset)) {
-            let (room, least) =
-                (self.risk.room(settings, asset), Total(settings.position_limit(asset).0 / NEARLY_FULL));
+        let name = |it: &Method| if settings.is_at_par() { it.to_string() } else { it.asset().to_string() };
+        for (asset, method) in BTreeMap::from_iter(settings.methods.iter().map(|it| (name(it), *it))) {
+            let room = self.risk.room_in(settings, method);
+            let least = Total(settings.position_limit(method.asset()).0 / NEARLY_FULL);
             for (room, trade) in [(room.inward, "buy"), (room.outward, "sell")] {
                 if room < least {
                     stops.push(format!(

@@ -77,6 +77,9 @@ pub struct RiskView {
     pub paused: bool,
     /// Every asset that has a limit or an open position.
     pub positions: Vec<PositionView>,
+    /// What swaps at par have brought to each hub, less what they have paid there.
+    #[serde(default)]
+    pub shifted: BTreeMap<Method, tallow_money::Signed>,
 }
 
 /// Quantities of the asset itself. At most one of `long` and `short` is above zero.
@@ -158,6 +161,7 @@ impl RiskView {
             loss: risk.positions.loss,
             loss_budget: settings.loss_budget,
             bound: settings.loss_budget + positions.iter().filter_map(at_stake).sum::<Total>(),
+            shifted: risk.positions.shifted.iter().map(|(at, it)| (*at, tallow_money::Signed(*it))).collect(),
             paused: risk.positions.is_paused,
             positions,
         }

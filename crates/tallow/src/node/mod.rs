@@ -126,7 +126,7 @@ pub enum NodeCommand {
     Treasury(At<treasury::Treasury>),
     /// Show the makers' prices that the node has, and its own risk as a maker
     Prices(Remote),
-    /// Let a maker that has reached a limit go on
+    /// Convert at par between hubs, or let a maker that has reached a limit go on
     Maker(Do<desk::DeskAction>),
     /// List the nodes of the mesh
     Nodes(Remote),

@@ -26,7 +26,7 @@ layout!(
 
 impl<'a> Stored<'a> for Positions {
     fn write(&self, out: &mut Vec<u8>) {
-        let Self { unit, loss, assets, traded_since, is_paused, unbanked, counted, desk } = self;
+        let Self { unit, loss, assets, traded_since, is_paused, unbanked, counted, desk, shifted } = self;
         (*unit, *loss).write(out);
         assets.write(out);
         traded_since.write(out);
@@ -34,6 +34,7 @@ impl<'a> Stored<'a> for Positions {
         unbanked.write(out);
         counted.write(out);
         desk.write(out);
+        shifted.write(out);
     }
 
     fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
@@ -49,6 +50,7 @@ impl<'a> Stored<'a> for Positions {
         }
         if from.version >= 4 {
             positions.desk = Stored::read(from)?;
+            positions.shifted = Stored::read(from)?;
         }
         Ok(positions)
     }

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tallow_engine::prices::MakerSettings;
 use tallow_engine::routes::Relays;
 use tallow_engine::{Change, Limits, Peer, Request, Settings};
-use tallow_money::{Amount, Ppm, Total};
+use tallow_money::{Amount, Method, Ppm, Total};
 
 use super::desk::reply;
 use super::stage::Stage;
@@ -116,6 +116,18 @@ fn draw(stage: &Stage, settings: &mut Settings) -> Option<[Change; 2]> {
         8 => {
             let before = settings.maker.take()?;
             settings.maker = stage.once_in(2).then(|| narrowed(&before, |limit| Total(part(limit).0 / 100)));
+            let of_one_asset = |one: &Method| {
+                before.methods.iter().copied().filter(|it| it.asset() == one.asset()).collect()
+            };
+            let at_par = |one| {
+                MakerSettings::at_par(of_one_asset(one), part(before.position_limits[&one.asset()])).ok()
+            };
+            if settings.maker.is_none()
+                && let Some(terms) = before.methods.iter().filter_map(at_par).find(|it| it.check().is_ok())
+            {
+                stage.count("makers at par");
+                settings.maker = Some(terms);
+            }
             [settings.maker.clone(), Some(before)].map(Change::Maker)
         }
 
