@@ -47,8 +47,8 @@ struct Window {
     cut_at: Time,
     /// The bundle that last found no room. A much smaller payment may still fit.
     refused: Total,
-    /// If a busy hop has caused it, when it last became narrower.
-    busy_at: Option<Time>,
+    /// A busy hop has caused it.
+    is_busy: bool,
 }
 
 #[derive(Debug)]
@@ -84,15 +84,9 @@ impl Corridor {
         // The bundles that were taken for a silence have only been slow, so there is no need to start again slowly.
         self.silence.take_if(|it| !it.is_busy && took < MEMORY && now - took < it.since + MAX_DELAY);
         if self.queueing.watch(now, path, took, self.window.is_some() || self.silence.is_some())
-            && let Some(window) = self.window.as_mut().filter(|window| window.busy_at.is_some())
+            && let Some(window) = self.window.as_mut().filter(|window| window.is_busy)
         {
             window.size = MIN_WINDOW.max(window.size - window.size.recip() - 0.5);
-            if window.size > MIN_WINDOW {
-                window.busy_at = Some(now);
-            } else if window.busy_at.is_some_and(|at| now - took >= at + MAX_DELAY) {
-                // The least window has not drained it and no hop complains, so the route has become slower.
-                self.queueing = Queueing::default();
-            }
             // It counts as a cut, but does not put off the next.
             window.cut_at = window.cut_at.max(now - LASTING);
         }
@@ -109,12 +103,8 @@ impl Corridor {
                 // A standby may be answering now, from further away.
                 self.queueing = Queueing::default();
             }
-            self.window = Some(Window {
-                size: MIN_WINDOW,
-                cut_at,
-                refused: Total::ZERO,
-                busy_at: silence.is_busy.then_some(now),
-            });
+            self.window =
+                Some(Window { size: MIN_WINDOW, cut_at, refused: Total::ZERO, is_busy: silence.is_busy });
         }
         self.silence = None;
         self.window.take_if(|window| !waiting && now >= window.cut_at + MEMORY);
@@ -132,7 +122,7 @@ impl Corridor {
                 size: MIN_WINDOW.max(in_use / 2.0),
                 cut_at: now,
                 refused,
-                busy_at: (refused == Total::ZERO).then_some(now),
+                is_busy: refused == Total::ZERO,
             });
         }
     }
