@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
+use tallow_journal::pacing::Shortage;
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, Network, Now, PublicKey, Time, earliest};
 
@@ -197,8 +198,8 @@ impl<L: Layer> Machine for Layered<L> {
 }
 
 impl<L: Layer> Engine for Layered<L> {
-    fn set_starved(&mut self, is_starved: bool) {
-        self.inner.set_starved(is_starved);
+    fn set_shortage(&mut self, shortage: Shortage) {
+        self.inner.set_shortage(shortage);
     }
 
     fn node(&self) -> &Node {

@@ -269,8 +269,8 @@ impl Load {
             sleep(RETRY).await;
             for sender in self.senders.values().filter(|sender| sender.borrow().lines.is_some()) {
                 let held = std::mem::take(&mut sender.borrow_mut().held);
-                held.into_iter().for_each(|payment| self.ask(Ask { payment, has_waited: true }));
                 let now = self.mesh.clock.now();
+                held.into_iter().for_each(|it| self.ask(Ask { payment: it.retried(now), has_waited: true }));
                 let due = Vec::from_iter(sender.borrow_mut().retries.extract_if(.., |(at, _)| *at <= now));
                 due.into_iter()
                     .for_each(|(_, it)| self.ask(Ask { payment: it.retried(now), has_waited: false }));

@@ -97,6 +97,7 @@ pub(crate) struct Links {
     freed: Vec<LinkId>,
     /// The process waits for a core. Marks and notices spend CPU to save time, so it then sends none.
     pub is_starved: bool,
+    pub is_machine_full: bool,
     /// Those that have marks to send.
     marking: Vec<LinkId>,
     sweep_at: Option<Time>,

@@ -25,6 +25,7 @@ mod views;
 use std::cell::Cell;
 
 use crate::gate::{Gate, Held};
+use tallow_journal::pacing::Shortage;
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_oversight::Oversight;
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
@@ -58,7 +59,7 @@ pub trait Engine: Machine {
     fn take_outputs(&mut self, outputs: &mut Vec<Output>);
 
     /// Says whether the process has lately had to wait for a core. Call it before a round's requests.
-    fn set_starved(&mut self, is_starved: bool);
+    fn set_shortage(&mut self, shortage: Shortage);
 
     /// The node itself, inside any wrappers.
     fn node(&self) -> &Node;
@@ -287,9 +288,10 @@ impl Node {
 }
 
 impl Engine for Node {
-    fn set_starved(&mut self, is_starved: bool) {
-        self.payments.set_starved(is_starved);
-        self.links.is_starved = is_starved;
+    fn set_shortage(&mut self, shortage: Shortage) {
+        self.payments.set_shortage(shortage);
+        self.links.is_machine_full = shortage >= Shortage::Full;
+        self.links.is_starved = shortage == Shortage::Starved;
     }
 
     fn node(&self) -> &Node {

@@ -26,6 +26,16 @@ impl Node {
         self.routes.edges_searched()
     }
 
+    /// The simulator charges less for these.
+    pub fn overload_refusals(&self) -> u64 {
+        self.payments.overload_refusals()
+    }
+
+    /// Whether payments wait for the node's window.
+    pub fn has_backlog(&self) -> bool {
+        self.payments.has_backlog()
+    }
+
     /// It may show what is not yet durable.
     /// The hubs of which one must answer before customers are served, since the books may have gone back.
     pub fn awaited_hubs(&self) -> Vec<Name> {

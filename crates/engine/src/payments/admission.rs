@@ -3,7 +3,7 @@
 //! Four mechanisms keep an overload from feeding itself:
 //!
 //! - a congestion window for each corridor, which is also its circuit breaker ([`super::corridor`]), and one for
-//!   the node while it is short of cores ([`super::node_window`]);
+//!   the whole node ([`super::node_window`]);
 //! - one retry budget, which deliveries earn;
 //! - one admission test, on how long payments have waited ([`super::line`]) or commits have been late ([`super::lag`]);
 //! - one batching rule, so that a backlog never takes a whole round.
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::Total;
+use tallow_money::{Name, Total};
 use tallow_wire::Time;
 
 use super::Payments;
@@ -27,6 +27,10 @@ use crate::store::Party;
 
 /// From one line, in one round.
 const MAX_BATCH: usize = 256;
+/// Every new payment may have to pass that line.
+const MAX_NODE_BATCH: usize = 4 * MAX_BATCH;
+/// So many refusals take about as long as one try.
+const REFUSALS_PER_TRY: usize = 32;
 /// In one round, of the payments that end at this node. Each takes some microseconds to seal and open.
 const MAX_OWN_PARTS: usize = 1_024;
 /// In the retry budget. Another route may have room, but a busy hop means that there are too many tries already.
@@ -41,15 +45,25 @@ const RECHECK: Duration = MIN_PAUSE.saturating_mul(2);
 const SWEEP: Duration = Duration::from_secs(30);
 
 impl Payments {
+    /// In an overload most orders end here, so it needs nothing but their account. One with no place in the line may
+    /// make it twice as long.
+    pub(super) fn check_window(&mut self, now: Time, account: Name) -> Result<(), Refusal> {
+        if let Some(longest) = self.window.longest_line(now)
+            && let Some(line) = self.lines.get(&Bottleneck::Node)
+            && line.len() >= if line.has(account) { longest } else { 2 * longest }
+        {
+            self.window.refuse(now);
+            return Err(Refusal::Busy("the node's machine is overloaded"));
+        }
+        Ok(())
+    }
+
     /// Refuses a new payment that would only add to a backlog of the whole node.
     pub(super) fn check_load(&mut self, cx: &Context<'_>, sending: &Sending) -> Result<(), Refusal> {
         let now = cx.now.time;
 
-        if self.journal_lag.is_overloaded(now, cx.journal.lag(now)) {
+        if self.journal_lag.is_overloaded(now, crate::switch::lag(cx, self.window.is_machine_full)) {
             return Err(Refusal::Busy("the node's journal is behind"));
-        }
-        if !self.window.admits() {
-            return Err(Refusal::Busy("the node's machine is overloaded"));
         }
         let retries = self.lines.get(&Bottleneck::Retries);
         // A payment that will need no retry adds nothing to their backlog, and earns it budget.
@@ -66,7 +80,7 @@ impl Payments {
     pub(super) fn bottleneck(&mut self, now: Time, sending: &mut Sending) -> Option<Bottleneck> {
         let (id, is_closing) = (sending.progress.corridor(), sending.is_closing(now));
         if is_closing {
-            self.give_up_place(sending);
+            self.give_up_place(now, sending);
             // To close is no retry, so it does not wait behind its account's.
             if !std::mem::replace(&mut sending.has_begun_closing, true) {
                 sending.retry_cost = 0;
@@ -85,14 +99,23 @@ impl Payments {
         {
             return Some(Bottleneck::Lane(lane));
         }
+        let leaves = id.1 != self.secrets.home;
         if !sending.has_place && !is_closing {
             if sending.progress.payment.attempts == 0 && !corridor.has_room(now, sending.progress.remaining())
             {
                 return Some(Bottleneck::Window(id));
             }
+            let has_turn = matches!(sending.place, Some((Bottleneck::Node, _)))
+                || !self.lines.contains_key(&Bottleneck::Node);
+            if leaves && sending.progress.payment.attempts == 0 && !(has_turn && self.window.has_room(now)) {
+                return Some(Bottleneck::Node);
+            }
             corridor.enter();
-            self.window.under_way += 1;
             sending.has_place = true;
+        }
+        if leaves && !is_closing && sending.admitted_at.is_none() {
+            self.window.enter(now);
+            sending.admitted_at = Some(now);
         }
         if sending.retry_cost > 0 {
             if self.lines.contains_key(&Bottleneck::Retries)
@@ -142,6 +165,7 @@ impl Payments {
         bottleneck: Bottleneck,
     ) {
         let (now, account) = (cx.now.time, sending.progress.payment.order.account);
+        self.leave_window(now, &mut sending);
         if sending.place.is_none_or(|(waits_for, _)| waits_for != bottleneck) {
             self.leave_line(&mut sending);
             sending.note_full_lane(now, host, bottleneck);
@@ -155,7 +179,7 @@ impl Payments {
             sending.was_crowded_out = match bottleneck {
                 Bottleneck::Silence(_) => false,
                 Bottleneck::Lane(_) => sending.was_crowded_out || line.is_some(),
-                Bottleneck::Window(_) | Bottleneck::Retries | Bottleneck::Turn => true,
+                Bottleneck::Window(_) | Bottleneck::Node | Bottleneck::Retries | Bottleneck::Turn => true,
             };
             sending.note_wait(bottleneck);
             let line = self
@@ -236,8 +260,8 @@ impl Payments {
     /// Lets the payments at the front of each line try, for as long as what they wait for is there.
     pub(super) fn serve_lines(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         let now = cx.now.time;
-        self.window.watch(cx);
-        let is_behind = self.journal_lag.watch(now, cx.journal.lag(now)) || host.parts.is_draining;
+        let is_behind = self.journal_lag.watch(now, crate::switch::lag(cx, self.window.is_machine_full))
+            || host.parts.is_draining;
         for bottleneck in self.lines.keys().copied().collect::<Vec<_>>() {
             let wake_at = if is_behind { Some(now + RECHECK) } else { self.serve(cx, host, bottleneck) };
             if let Some(line) = self.lines.get_mut(&bottleneck) {
@@ -257,19 +281,29 @@ impl Payments {
     /// Returns when to come back, if nothing happens before.
     fn serve(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, bottleneck: Bottleneck) -> Option<Time> {
         let now = cx.now.time;
-        for _ in 0..MAX_BATCH {
+        let mut left =
+            REFUSALS_PER_TRY * if bottleneck == Bottleneck::Node { MAX_NODE_BATCH } else { MAX_BATCH };
+        while left >= REFUSALS_PER_TRY {
             let line = self.lines.get(&bottleneck)?;
-            let front @ (place, key) = line.front()?;
+            let front @ (_, key) = line.front()?;
             // A backlog that came in quickly and leaves slowly would let its payments begin late, and end in part.
-            if matches!(bottleneck, Bottleneck::Window(_))
-                && line.is_stale(now, place)
-                && self.sending[&key].is_untouched()
-                && self.sending[&key].progress.mode() != Mode::Whole
-            {
+            let sending = &self.sending[&key];
+            let is_stale = match bottleneck {
+                Bottleneck::Node => {
+                    self.window.longest_line(now).is_some_and(|longest| line.len() > 2 * longest)
+                }
+                Bottleneck::Window(_) => {
+                    line.wait_of_front(now) >= MAX_DELAY * 2 && sending.progress.mode() != Mode::Whole
+                }
+                _ => false,
+            };
+            if is_stale && sending.is_untouched() {
                 let sending = self.sending.remove(&key).expect("just found");
                 self.turn_away(cx, host, key, *sending);
+                left -= 1;
                 continue;
             }
+            left -= REFUSALS_PER_TRY;
             if let Err(wake_at) = self.take_turn(cx, host, bottleneck, key) {
                 return wake_at;
             }
@@ -308,6 +342,12 @@ impl Payments {
             }
             Bottleneck::Window(id) if !self.corridors[&id].has_room(now, sending.progress.remaining()) => {
                 return Err(None);
+            }
+            Bottleneck::Node if !self.window.has_room(now) => return Err(None),
+            Bottleneck::Node => {
+                let line = self.lines.get_mut(&bottleneck).expect("it is being served");
+                line.note_movement(now);
+                self.window.note_wait(now, line.wait_of_front(now));
             }
             Bottleneck::Window(_) => {}
             Bottleneck::Turn if self.own_parts >= MAX_OWN_PARTS => return Err(Some(now)),
@@ -379,9 +419,22 @@ impl Payments {
         self.retry_budget.earn(EARNED_BY_DELIVERY + std::mem::take(&mut sending.retry_paid));
     }
 
-    pub(super) fn give_up_place(&mut self, sending: &mut Sending) {
+    pub(super) fn leave_window(&mut self, now: Time, sending: &mut Sending) {
+        if let Some(since) = sending.admitted_at.take() {
+            self.window.leave();
+            if sending.progress.payment.attempts > 0 && since < now {
+                let (took, is_trip) = (now.since(since), sending.is_part_paid() || sending.is_flying());
+                let corridor = self.corridors.get_mut(&sending.progress.corridor()).filter(|_| is_trip);
+                self.window.time(now, took, corridor.and_then(|it| it.quickest(took)));
+            }
+        }
+    }
+
+    pub(super) fn give_up_place(&mut self, now: Time, sending: &mut Sending) {
+        if !sending.is_flying() || now >= sending.tried_at + self.window.patience() {
+            self.leave_window(now, sending);
+        }
         if std::mem::take(&mut sending.has_place) {
-            self.window.under_way -= 1;
             self.corridors.get_mut(&sending.progress.corridor()).expect("it is in use").leave();
         }
     }

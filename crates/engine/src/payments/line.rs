@@ -105,6 +105,14 @@ impl Line {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn has(&self, account: Name) -> bool {
+        self.shares.contains_key(&account)
+    }
+
     pub fn front(&self) -> Option<(Place, EntryKey)> {
         self.waiting.first_key_value().map(|(place, (key, _))| (*place, *key))
     }
@@ -121,10 +129,11 @@ impl Line {
         now >= self.moved_at + MAX_DELAY
     }
 
-    /// Whether the payment has waited twice as long as a backlog takes to show.
-    pub fn is_stale(&self, now: Time, place: Place) -> bool {
-        let since = self.shares[&self.waiting[&place].1].since[&place.number];
-        !self.is_stopped(now) && now >= self.moving_since.max(since) + MAX_DELAY * 2
+    /// Time for which the line stood still does not count.
+    pub fn wait_of_front(&self, now: Time) -> Duration {
+        let front = self.waiting.first_key_value().filter(|_| !self.is_stopped(now));
+        let since = front.map(|(place, (_, account))| self.shares[account].since[&place.number]);
+        now.since(since.map_or(now, |since| self.moving_since.max(since)))
     }
 
     /// The admission test. As in CoDel, it looks at how long payments have waited and not at how many do. Time for

@@ -88,6 +88,7 @@ use self::sending::{Bottleneck, Probe, Sending};
 use self::untold::Untold;
 use crate::allowance::Allowance;
 use tallow_journal::EntryKey;
+use tallow_journal::pacing::Shortage;
 use tallow_money::Name;
 use tallow_wire::{Budget, NodeId, SecretKey, Time, Timings, earliest};
 
@@ -206,8 +207,16 @@ impl Payments {
         self.secrets.preparer.clone()
     }
 
-    pub fn set_starved(&mut self, is_starved: bool) {
-        self.window.is_starved = is_starved;
+    pub fn set_shortage(&mut self, shortage: Shortage) {
+        self.window.is_machine_full = shortage >= Shortage::Full;
+    }
+
+    pub fn overload_refusals(&self) -> u64 {
+        self.window.refusals
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.lines.contains_key(&Bottleneck::Node) || self.window.was_overloaded()
     }
 
     pub fn pending(&self) -> usize {

@@ -1,118 +1,263 @@
-//! A congestion window for the whole node, while its machine is short of cores.
+//! A limit on all of the node's payments in the mesh. Its one signal is how long they take.
 //!
-//! Hops refuse bundles once their commits are [`MAX_LAG`] late, and that wastes all the work done before. Processes that
-//! share cores all see their commits slow down together, so each sender takes on less just before that point.
+//! By Little's law it is their recent rate times a target delay. So it grows while they are quicker than the target, and
+//! shrinks while they are slower, and a surge cannot bring in much work before its delay shows. Payments beyond it wait.
+//! They are refused only once the delay has stayed at the target. See `journal/node-window.md`.
 
 use std::time::Duration;
 
-use tallow_journal::{Context, Position};
 use tallow_wire::Time;
 
-use super::corridor::MAX_PAUSE;
-use crate::switch::MAX_LAG;
-
-/// A commit that takes longer is late. A payment waits for two at each hop.
-const TARGET: Duration = Duration::from_micros(MAX_LAG.as_micros() as u64 * 9 / 16);
-/// The same while the window is turning payments away. With less margin, an overload swings in and out of refusals
-/// at the hops.
-const TARGET_WHEN_FULL: Duration = MAX_LAG.checked_div(2).unwrap();
-/// What is left of the window after each [`MAX_LAG`] of late commits.
-const KEPT: f32 = 0.9;
-const MIN_SIZE: f32 = 2.0;
+/// The queue that is tolerated: so many times the usual delay, and at least so long. All times here are in seconds.
+const QUEUE_OVER_USUAL: f32 = 1.5;
+const LEAST_QUEUE: f32 = 0.22;
+/// Payments are late at this share of the target.
+const LATE: f32 = 0.75;
+/// How long each average remembers.
+const DELAY_MEMORY: f32 = 0.2;
+const RATE_MEMORY: f32 = 1.0;
+/// On a full machine, a longer delay becomes usual this slowly, and only up to a limit.
+const USUAL_MEMORY: f32 = 4.0;
+const LONGEST_USUAL: f32 = 1.0;
+/// It begins as the mean of so many.
+const FIRST_PAYMENTS: u8 = 64;
+/// The rate that need not be earned: with cores to spare, and without.
+const FREE_RATE: [f32; 2] = [1_000.0, 40.0];
+/// A node with less than this rate may begin with a burst, such as a payroll or what has gathered during a takeover.
+const QUIET_RATE: f32 = 10.0;
+const BURST: usize = 2_048;
+const BURST_LASTS: Duration = Duration::from_secs(1);
+/// In an overload, a line that lasts this long keeps the window full.
+const SHORT_LINE: f32 = 0.05;
+const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct NodeWindow {
-    /// Payments that have a place in their corridors.
-    pub under_way: u32,
-    /// The process waits for a core. Otherwise a late commit is the disk's doing, and fewer payments would not help.
-    pub is_starved: bool,
-    size: Option<f32>,
-    cut_at: Time,
-    full_at: Time,
-    /// It has refused a payment since the last commit that was timed.
-    was_full: bool,
-    was_late: bool,
-    timed: Option<(Position, Time)>,
+    under_way: usize,
+    /// Otherwise delay is distance or a disk's doing, and fewer payments would not help.
+    pub is_machine_full: bool,
+    /// The averages below are as of the last payment that left.
+    left_at: Time,
+    rate: f32,
+    refusal_rate: f32,
+    /// For how long payments have lately kept their places, and do with no queue.
+    recent: f32,
+    usual: f32,
+    distance: f32,
+    timed: u8,
+    late_since: Option<Time>,
+    burst_until: Time,
+    overloaded_until: Time,
+    pub refusals: u64,
 }
 
 impl NodeWindow {
-    pub fn admits(&mut self) -> bool {
-        let is_full = self.size.is_some_and(|size| self.under_way >= size as u32);
-        self.was_full |= is_full;
-        !is_full
+    fn target(&self) -> f32 {
+        let usual = self.usual;
+        usual + (QUEUE_OVER_USUAL * usual).max(LEAST_QUEUE)
+    }
+
+    pub fn has_room(&self, now: Time) -> bool {
+        // Where most senders are light, their free rates alone are an overload.
+        let free =
+            FREE_RATE[usize::from(self.is_machine_full)] * (self.target() / self.recent).min(1.0).powi(4);
+        (self.under_way as f32) < (free + self.rate(now)) * self.target()
+            || (now < self.burst_until && self.under_way < BURST && self.late_since.is_none())
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
-        self.size.is_some() && now < self.cut_at.max(self.full_at) + MAX_PAUSE
+        self.late_since.is_some() && now < self.left_at + OVERLOAD_LASTS
     }
 
-    /// One commit is timed at a time.
-    pub fn time_commit(&mut self, now: Time, position: Position) {
-        self.timed.get_or_insert((position, now));
+    /// How many payments may wait for a place, if that is limited.
+    pub fn longest_line(&self, now: Time) -> Option<usize> {
+        let wait = || SHORT_LINE.max(self.target() * self.hope());
+        (now < self.overloaded_until).then(|| ((FREE_RATE[1] + self.rate) * wait()) as usize)
     }
 
-    pub fn watch(&mut self, cx: &Context<'_>) {
-        let Some((position, since)) = self.timed else { return };
-        let has_ended = cx.journal.committed() >= position;
-        self.timed.take_if(|_| has_ended);
-        self.adjust(cx.now.time, cx.now.time.since(since).saturating_sub(cx.journal.round_trip()), has_ended);
+    /// Near 1 while patience may spare the few that are refused. If they are many, it would only make the rest slower.
+    fn hope(&self) -> f32 {
+        ((1.0 + self.rate) / (1.0 + self.rate + self.refusal_rate)).powi(4)
     }
 
-    fn adjust(&mut self, now: Time, took: Duration, has_ended: bool) {
-        let is_late = took > if self.was_full { TARGET_WHEN_FULL } else { TARGET } && self.is_starved;
-        if is_late {
-            // One late commit is a hiccup, however long it takes.
-            if (self.was_late || self.size.is_some()) && now >= self.cut_at + MAX_LAG {
-                let in_use = self.size.unwrap_or(f32::MAX).min(self.under_way as f32);
-                (self.size, self.cut_at) = (Some(MIN_SIZE.max(in_use * KEPT)), now);
-            }
-        } else if has_ended {
-            let was_full = std::mem::take(&mut self.was_full);
-            if was_full {
-                self.full_at = now;
-            }
-            // A window that nothing has tested for a while says nothing of the machine as it is now.
-            self.size.take_if(|_| !self.is_starved || now >= self.cut_at.max(self.full_at) + MAX_PAUSE);
-            if let Some(size) = self.size.as_mut().filter(|_| was_full) {
-                *size += if now < self.cut_at + MAX_PAUSE { 1.0 } else { 1.0 + *size / 32.0 };
-            }
+    /// When the last payment left.
+    pub fn was_overloaded(&self) -> bool {
+        self.left_at < self.overloaded_until
+    }
+
+    /// An overload lasts for as long as it turns payments away.
+    pub fn refuse(&mut self, now: Time) {
+        (self.overloaded_until, self.refusals) = (now + OVERLOAD_LASTS, self.refusals + 1);
+        self.refusal_rate += RATE_MEMORY.recip();
+    }
+
+    /// A sender whose own thread is the limit has its queue here, and not in the mesh.
+    pub fn note_wait(&mut self, now: Time, in_line: Duration) {
+        if self.is_machine_full && in_line.as_secs_f32() >= 2.0 * self.target() {
+            self.overloaded_until = now + OVERLOAD_LASTS;
         }
-        if has_ended {
-            self.was_late = is_late;
+    }
+
+    /// For how long a payment with no answer keeps its place. A stalling peer must not fill the window, nor may a queue open it.
+    pub fn patience(&self) -> Duration {
+        Duration::from_secs_f32(self.target() * if self.is_machine_full { 2.0 } else { 1.0 })
+    }
+
+    pub fn enter(&mut self, now: Time) {
+        if self.under_way == 0 && self.rate(now) < QUIET_RATE {
+            self.burst_until = now + BURST_LASTS;
         }
+        self.under_way += 1;
+    }
+
+    pub fn leave(&mut self) {
+        self.under_way -= 1;
+    }
+
+    /// A payment has kept its place for so long. `quickest` is the least of its corridor, which tells distance from a queue.
+    pub fn time(&mut self, now: Time, took: Duration, quickest: Option<Duration>) {
+        let took = took.as_secs_f32();
+        if self.timed < FIRST_PAYMENTS {
+            self.timed += 1;
+            self.usual += (took.min(2.0 * LONGEST_USUAL) - self.usual) / f32::from(self.timed);
+        }
+        // A long stream says no more than any late payment does.
+        let took = took.min(2.0 * self.target());
+        let weight = (1.0 - self.kept(now, DELAY_MEMORY)).clamp(1.0 / (self.under_way + 4) as f32, 0.25);
+        self.recent += (took - self.recent) * weight;
+        self.distance += (quickest.map_or(self.distance, |it| it.as_secs_f32().min(2.0 * LONGEST_USUAL))
+            - self.distance)
+            * weight;
+        let usual = self.usual.max(self.distance);
+        let (goal, memory) = if self.is_machine_full && self.recent > usual {
+            (self.recent.min(usual.max(LONGEST_USUAL)), USUAL_MEMORY / self.hope())
+        } else {
+            (self.recent, RATE_MEMORY)
+        };
+        self.usual = goal + (usual - goal) * self.kept(now, memory);
+        self.refusal_rate *= self.kept(now, RATE_MEMORY);
+        (self.rate, self.left_at) = (self.rate(now) + RATE_MEMORY.recip(), now);
+
+        let is_late = self.is_machine_full && self.recent >= LATE * self.target();
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        if self.late_since.is_some_and(|since| now.since(since).as_secs_f32() >= self.target() / 2.0) {
+            self.overloaded_until = now + OVERLOAD_LASTS;
+        }
+    }
+
+    fn rate(&self, now: Time) -> f32 {
+        self.rate * self.kept(now, RATE_MEMORY)
+    }
+
+    /// How much of an average is left by now.
+    fn kept(&self, now: Time, memory: f32) -> f32 {
+        (-now.since(self.left_at).as_secs_f32() / memory).exp()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
-    #[test]
-    fn only_late_commits_on_a_starved_machine_shrink_it_and_it_goes_with_the_shortage() {
-        let (mut window, ms) =
-            (NodeWindow { under_way: 100, ..NodeWindow::default() }, Duration::from_millis);
-        let at = |millis| Time(10_000_000) + ms(millis);
-        window.adjust(at(0), ms(400), true);
-        assert_eq!(window.size, None, "a slow disk");
+    /// It ends one payment in each millisecond.
+    #[derive(Default)]
+    struct Mesh {
+        window: NodeWindow,
+        now: Time,
+        line: usize,
+        quickest: Option<Duration>,
+        under_way: VecDeque<Time>,
+    }
 
-        window.is_starved = true;
-        window.adjust(at(0), ms(400), true);
-        assert_eq!(window.size, None, "a hiccup");
-        [0, 50, 130].into_iter().for_each(|millis| window.adjust(at(millis), ms(100), false));
-        assert_eq!((window.size, window.admits()), (Some(81.0), false));
-        [200, 300].into_iter().for_each(|millis| window.adjust(at(millis), ms(50), true));
-        assert_eq!(window.size, Some(82.0), "it grows only while it is full");
+    #[derive(Debug, Default)]
+    struct Outcome {
+        arrived: u64,
+        refused: u64,
+        longest_ms: u128,
+    }
 
-        window.is_starved = false;
-        window.adjust(at(400), ms(5), true);
-        assert!(window.admits());
+    impl Mesh {
+        fn new(is_machine_full: bool) -> Self {
+            Self { window: NodeWindow { is_machine_full, ..NodeWindow::default() }, ..Self::default() }
+        }
+
+        fn offer(&mut self, seconds: u64, per_second: u64, distance_ms: u64) -> Outcome {
+            let (mut outcome, ms) = (Outcome::default(), Duration::from_millis);
+            for tick in 0..seconds * 1_000 {
+                let now = self.now + ms(tick);
+                if let Some(since) = self.under_way.pop_front_if(|since| *since + ms(distance_ms) <= now) {
+                    self.window.leave();
+                    self.quickest = self.quickest.into_iter().chain([now.since(since)]).min();
+                    self.window.time(now, now.since(since), self.quickest);
+                    outcome.arrived += 1;
+                    outcome.longest_ms = outcome.longest_ms.max(now.since(since).as_millis());
+                }
+                for _ in tick * per_second / 1_000..(tick + 1) * per_second / 1_000 {
+                    if self.window.longest_line(now).is_some_and(|longest| self.line >= longest) {
+                        self.window.refuse(now);
+                        outcome.refused += 1;
+                    } else {
+                        self.line += 1;
+                    }
+                }
+                while self.line > 0 && self.window.has_room(now) {
+                    self.line -= 1;
+                    self.window.enter(now);
+                    self.under_way.push_back(now);
+                }
+            }
+            self.now = self.now + ms(seconds * 1_000);
+            outcome
+        }
     }
 
     #[test]
-    fn a_window_that_has_had_room_for_a_second_refuses_nothing_more() {
-        let mut window = NodeWindow { is_starved: true, size: Some(MIN_SIZE), ..NodeWindow::default() };
-        window.adjust(Time(0) + MAX_PAUSE, Duration::from_millis(5), true);
-        window.under_way = 2;
-        assert!(window.admits());
+    fn a_surge_of_a_minute_adds_under_a_second_and_keeps_the_mesh_full() {
+        for distance in [10, 50, 300] {
+            let mut mesh = Mesh::new(true);
+            mesh.offer(10, 500, distance);
+            let surge = mesh.offer(60, 10_000, distance);
+            assert!(surge.longest_ms < u128::from(distance) + 1_000 && surge.arrived > 59_000, "{surge:?}");
+        }
+    }
+
+    #[test]
+    fn a_full_machine_that_keeps_up_refuses_nothing_however_far_its_payments_go() {
+        for distance in [10, 400, 1_500] {
+            let mut mesh = Mesh::new(true);
+            let refused = [300, 950].map(|rate| mesh.offer(20, rate, distance).refused);
+            assert_eq!((refused, mesh.line), ([0, 0], 0), "{distance}");
+        }
+    }
+
+    #[test]
+    fn nor_for_long_once_its_payments_go_much_further() {
+        let mut mesh = Mesh::new(true);
+        mesh.offer(10, 500, 10);
+        mesh.quickest = None;
+        mesh.offer(5, 500, 600);
+        assert_eq!(mesh.offer(5, 500, 600).refused, 0);
+    }
+
+    #[test]
+    fn it_opens_again_after_a_shortage() {
+        for stays_full in [true, false] {
+            let mut mesh = Mesh::new(true);
+            mesh.offer(10, 500, 10);
+            let shortage = mesh.offer(20, 10_000, 2_000);
+            assert!(shortage.arrived < 2_000, "{shortage:?}");
+            (mesh.window.is_machine_full, mesh.line) = (stays_full, 0);
+            mesh.offer(1, 900, 10);
+            assert_eq!(mesh.offer(5, 900, 10).refused, 0);
+        }
+    }
+
+    #[test]
+    fn delay_with_cores_to_spare_refuses_nothing() {
+        let mut mesh = Mesh::new(false);
+        let refused = [10, 2_000].map(|distance| mesh.offer(60, 900, distance).refused);
+        assert_eq!((refused, mesh.line), ([0, 0], 0));
     }
 }

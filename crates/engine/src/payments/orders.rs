@@ -59,6 +59,9 @@ impl Payments {
         }
 
         self.check_new(cx, host, &order)?;
+        if order.account.as_str() != OWN_ACCOUNT {
+            self.check_window(cx.now.time, order.account)?;
+        }
         let outside = self.outside_of(host, &order, details)?;
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
@@ -294,7 +297,8 @@ impl Payments {
         for plan in sending.flights().iter().filter_map(|flight| flight.plan.as_ref()) {
             host.parts.routes.vacate(&plan.path, &plan.amounts);
         }
-        self.give_up_place(sending);
+        self.leave_window(cx.now.time, sending);
+        self.give_up_place(cx.now.time, sending);
         self.connections.remove(&sending.progress, key);
         self.remittances.let_go(cx.now, host.parts.accounts, &sending.progress);
         let Payment { order, at, .. } = &sending.progress.payment;

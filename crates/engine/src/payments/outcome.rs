@@ -113,7 +113,7 @@ impl Payments {
                 if !sending.is_flying() {
                     sending.halve(attempt.value);
                     sending.retry_cost = RETRY_COST;
-                    self.give_up_place(sending);
+                    self.give_up_place(cx.now.time, sending);
                 }
                 routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) }
             }

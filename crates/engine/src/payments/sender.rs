@@ -57,7 +57,7 @@ impl Payments {
                     );
                 }
                 // Or a few peers that sit on bundles would keep the whole window.
-                self.give_up_place(&mut sending);
+                self.give_up_place(cx.now.time, &mut sending);
                 self.await_answer(cx, host, key, sending);
                 self.seek_other_route(cx, host, key);
             } else {
@@ -162,7 +162,7 @@ impl Payments {
         let pause = sending.pause(cx.now.time, &key);
         // Its trouble may be its own, and must not keep others out for as long as it lasts.
         if pause >= LASTING && !sending.met_busy {
-            self.give_up_place(&mut sending);
+            self.give_up_place(cx.now.time, &mut sending);
         }
         match pause {
             Duration::ZERO => self.advance(cx, host, key, sending),
@@ -224,7 +224,7 @@ impl Payments {
         }
         match self.review_hubs(cx, host, &mut sending) {
             Some(Doom::Waits(until)) => {
-                self.give_up_place(&mut sending);
+                self.give_up_place(cx.now.time, &mut sending);
                 return self.park(key, sending, Some(until));
             }
             Some(Doom::Ends(hub)) if sending.is_untouched() => {
@@ -282,10 +282,7 @@ impl Payments {
                 match sending.phase {
                     // The probe has a timer of its own.
                     Phase::Probing(_) => self.park(key, sending, None),
-                    _ => {
-                        self.window.time_commit(now, cx.journal.flush());
-                        self.await_answer(cx, host, key, sending);
-                    }
+                    _ => self.await_answer(cx, host, key, sending),
                 }
             }
             Err(stuck) => self.on_stuck(cx, host, key, sending, stuck),
@@ -345,7 +342,7 @@ impl Payments {
             sending.hops = u8::MAX;
             self.end_try(now, &mut sending, Some(&Rejection::new(code, "")));
         } else if sending.is_untouched() {
-            self.give_up_place(&mut sending);
+            self.give_up_place(cx.now.time, &mut sending);
         }
         // The same routes would give the same answer at once.
         sending.setbacks = sending.setbacks.max(PROMPT_RETRIES + 1);

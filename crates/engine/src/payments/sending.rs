@@ -88,6 +88,8 @@ pub(super) struct Sending {
     pub has_begun_closing: bool,
     /// In its corridor's window.
     pub has_place: bool,
+    /// Since when it has had one in the node's.
+    pub admitted_at: Option<Time>,
     pub place: Option<(Bottleneck, Place)>,
     /// The room that it needs on the lane that it waits for.
     pub load: Load,
@@ -128,6 +130,8 @@ pub(super) enum Bottleneck {
     /// The receiver's answer to a probe.
     Silence(CorridorId),
     Window(CorridorId),
+    /// The window of the whole node.
+    Node,
 }
 
 /// What a payment is doing.
@@ -186,6 +190,7 @@ impl Sending {
             has_met_full_lane: false,
             thirst: Thirst::default(),
             has_place: false,
+            admitted_at: None,
             avoid: Vec::new(),
             proven: None,
             window: Amount::MAX,

@@ -143,7 +143,7 @@ impl Payments {
         if shown != (PaymentState::Abandoned, sending.progress.payment.in_doubt) {
             self.publish_doubt(cx, host, key, &mut sending);
         }
-        self.give_up_place(&mut sending);
+        self.give_up_place(cx.now.time, &mut sending);
         self.park(key, sending, None);
     }
 }

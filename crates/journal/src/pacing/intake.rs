@@ -17,8 +17,12 @@ pub struct Intake {
 }
 
 impl Intake {
-    /// For how long to take requests in, from `now`.
-    pub fn allowance(&self, now: Time) -> Duration {
+    /// For how long to take requests in, from `now`. Those that will wait or be refused bring no other work, and must not
+    /// queue where nothing refuses them.
+    pub fn allowance(&self, now: Time, will_wait: bool) -> Duration {
+        if will_wait {
+            return LONGEST;
+        }
         let other_work = self.cut_short.map_or(Duration::ZERO, |at| now.since(at));
         (other_work / PARTS_OF_OTHER_WORK).clamp(USUAL, LONGEST)
     }

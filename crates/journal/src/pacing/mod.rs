@@ -60,6 +60,17 @@ const FULL: f64 = 0.8;
 const NAP: Duration = Duration::from_micros(100);
 const NAP_EVERY: Duration = Duration::from_millis(40);
 
+/// How far a process lacks cores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Shortage {
+    #[default]
+    None,
+    /// Its machine has little idle time.
+    Full,
+    /// It has also lately had to wait for a core. A busy node's priority spares it that.
+    Starved,
+}
+
 pub struct Pace {
     longest: Duration,
     gathers: Duration,
@@ -67,7 +78,7 @@ pub struct Pace {
     /// By how much the last few pauses overran.
     wait: Duration,
     paused_at: Time,
-    is_starved: bool,
+    shortage: Shortage,
     began: Time,
     committed_at: Time,
     crowding: Crowding,
@@ -89,7 +100,7 @@ impl Pace {
             crowding,
             inputs,
             paid_at,
-            is_starved: false,
+            shortage: Shortage::None,
             gathers: Duration::ZERO,
             callers: Callers::default(),
         }
@@ -142,14 +153,17 @@ impl Pace {
         cpus: impl FnOnce() -> Option<Ticks>,
     ) -> Duration {
         let crowding = self.crowding.share(now, cpus);
-        self.is_starved = crowding >= FULL && self.wait > FAIR_WAIT;
+        self.shortage = match crowding >= FULL {
+            true if self.wait > FAIR_WAIT => Shortage::Starved,
+            true => Shortage::Full,
+            false => Shortage::None,
+        };
         let pause = self.pause(now, crowding).max(self.nap(now, crowding));
         latest.map_or(pause, |latest| pause.min(latest.since(now)))
     }
 
-    /// Whether the machine is full, and this process has lately had to wait for a core.
-    pub fn is_starved(&self) -> bool {
-        self.is_starved
+    pub fn shortage(&self) -> Shortage {
+        self.shortage
     }
 
     /// Takes by how much a rest overran.

@@ -27,6 +27,8 @@ pub struct Costs {
     /// These two take a core, but not the thread that runs the rounds: serving and making a request, and a sync.
     pub api: Duration,
     pub sync: Duration,
+    /// In place of `request`, and again of `api`, for a payment that an overloaded node refuses.
+    pub refusal: Duration,
 }
 
 impl Costs {
@@ -40,6 +42,7 @@ impl Costs {
         edge: Duration::from_nanos(50),
         api: Duration::from_micros(100),
         sync: Duration::from_micros(130),
+        refusal: Duration::from_micros(3),
     };
 }
 

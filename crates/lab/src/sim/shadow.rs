@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
+use tallow_journal::pacing::Shortage;
 use tallow_journal::{
     Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position, Urgency,
 };
@@ -156,8 +157,8 @@ impl Engine for Shadowed {
         self.node.take_outputs(outputs);
     }
 
-    fn set_starved(&mut self, is_starved: bool) {
-        self.node.set_starved(is_starved);
+    fn set_shortage(&mut self, shortage: Shortage) {
+        self.node.set_shortage(shortage);
     }
 
     fn node(&self) -> &Node {

@@ -135,3 +135,27 @@ fn a_mesh_that_is_short_of_cores_refuses_the_excess_and_carries_the_rest_promptl
     assert!(during.iter().all(|second| second.fulfilled < second.offered), "{during:?}");
     assert!(afterwards.iter().all(|second| second.fulfilled == second.offered), "{afterwards:?}");
 }
+
+/// Of 20 nodes on one core, which carries about 52,000 packets a second.
+fn on_one_core(times: f64) -> Report {
+    let scenario = format!(
+        "event = [{{ at_s = 2, kind = 'surge', times = {times}, for_s = 6 }}]
+        traffic = {{ seconds = 12, packets_per_s = 16000, packets_per_payment = [1, 100], retry_s = 1 }}
+        network = {{ nodes = 20, hubs = 1, methods = 4, countries = 4, peers = [2, 12], maker_share = 0.2 }}"
+    );
+    let options = Options {
+        hardware: Hardware { cores: NonZeroUsize::new(1), ..Hardware::default() },
+        ..Options::default()
+    };
+    run(&Plan::new(scenario.parse().unwrap(), 1), options).unwrap().report
+}
+
+#[test]
+fn twice_what_the_cores_carry_leaves_most_of_their_rate_and_ends_with_the_surge() {
+    let [full, over] = [2.8, 6.5].map(on_one_core);
+    assert_eq!(full.bad.count, 0);
+    let arrived = |report: &Report| report.timeline[4..8].iter().map(|it| it.arrived).sum::<u64>();
+    assert!(arrived(&over) * 10 > arrived(&full) * 8, "{:?}", over.timeline);
+    assert!(over.accepted_latency_ms.p99 < Some(1_500.0), "{:?}", over.accepted_latency_ms);
+    assert!(over.timeline[10..].iter().all(|it| it.fulfilled == it.offered), "{:?}", over.timeline);
+}

@@ -307,9 +307,15 @@ impl FromRequestParts<Arc<Api>> for Opening {
 }
 
 impl Opening {
-    /// Takes what work it can off the logic's thread, unless this is that thread.
+    /// Takes what work it can off the logic's thread, unless this is that thread. A payment that waits keeps none of it.
     fn prepare(&self, request: Request) -> Request {
-        match (request, self.api.preparer.get().filter(|_| !self.task.is_inline())) {
+        match (
+            request,
+            self.api
+                .preparer
+                .get()
+                .filter(|_| !self.task.is_inline() && !self.api.signs.has_backlog.load(Relaxed)),
+        ) {
             (Request::Pay { order, wait }, Some(preparer)) => {
                 Request::PayPrepared { order: preparer.prepare(order).into(), wait }
             }

@@ -51,6 +51,8 @@ pub struct Signs {
     /// The node has been told to drain, by anyone.
     pub is_draining: AtomicBool,
     pub is_handing_over: AtomicBool,
+    /// A new payment would wait for the node's window, or be refused.
+    pub has_backlog: AtomicBool,
     /// Commits had stopped when requests were last taken in.
     pub is_stalled: AtomicBool,
     /// The process serves, or has lately been able to read the log, so it knows which tokens are in force.
@@ -193,7 +195,7 @@ impl Dispatcher {
     }
 
     pub fn take_in(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
-        process.machine_mut().set_starved(driver.is_starved());
+        process.machine_mut().set_shortage(driver.shortage());
         self.inline.read();
         if driver.was_called() {
             self.answer_questions(process, driver);
@@ -202,7 +204,8 @@ impl Dispatcher {
         process.call(&mut driver.io(), |engine, cx| {
             self.signs.is_stalled.store(cx.journal.is_stalled(cx.now.time), Relaxed);
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
-            let (began, intake) = (Instant::now(), self.intake.allowance(cx.now.time));
+            let (began, intake) =
+                (Instant::now(), self.intake.allowance(cx.now.time, engine.node().has_backlog()));
             let asked = std::iter::from_fn(|| {
                 // Filling up before the time is checked leaves no request in the inbox without a round to come.
                 if self.backlog.len() == 0 {
@@ -220,6 +223,7 @@ impl Dispatcher {
                 self.waiting.extend(waiter.map(|waiter| (self.last_ticket, waiter)));
                 engine.request(cx, self.last_ticket, request);
             }
+            self.signs.has_backlog.store(engine.node().has_backlog(), Relaxed);
             self.intake.end(cx.now.time + began.elapsed(), self.backlog.len() > 0);
         });
         driver.count_requests((self.last_ticket.0 - before) as usize);

@@ -171,8 +171,8 @@ impl<'a> Driver<'a> {
         }
     }
 
-    pub fn is_starved(&self) -> bool {
-        self.pace.is_starved()
+    pub fn shortage(&self) -> tallow_journal::pacing::Shortage {
+        self.pace.shortage()
     }
 
     pub fn count_requests(&mut self, requests: usize) {

@@ -264,7 +264,7 @@ impl Payments {
                     self.report_doubt(cx, host, key, sending, RECEIVER_SILENT);
                 }
                 if is_unanswerable {
-                    self.give_up_place(sending);
+                    self.give_up_place(cx.now.time, sending);
                     return false;
                 }
             }
@@ -285,7 +285,7 @@ impl Payments {
             sending.stop_asking(cx, host);
             return Some(cx.now.time + MARGIN);
         }
-        self.give_up_place(sending);
+        self.give_up_place(cx.now.time, sending);
         if cx.now.time < sending.overdue_at() {
             return Some(sending.overdue_at());
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallow_engine::{Output, Request, Ticket};
+use tallow_engine::{Engine, Output, Request, Ticket};
 use tallow_journal::JournalStatus;
 use tallow_ledger::{Ledger, Order};
 use tallow_wire::{Endpoint, PublicKey, SecretKey, Time, WallTime, earliest};
@@ -162,9 +162,13 @@ impl Mesh {
     /// False, with nothing done, unless the node is ready.
     pub fn request(&mut self, node: usize, ticket: Ticket, request: Request) -> bool {
         let id = self.ids[&Process::Node(node)];
+        let has_backlog =
+            matches!(&self.hosts[id].running, Running::Node(it) if it.machine().node().has_backlog());
         let Some(life) = self.hosts[id].life.as_mut().filter(|life| life.ready) else { return false };
-        life.rounds.requests.push_back((ticket, request));
-        self.cores.take(self.now, self.hardware.costs.api);
+        let costs = self.hardware.costs;
+        let spent = if has_backlog { costs.refusal } else { costs.api };
+        life.rounds.requests.push_back((ticket, request, costs.api - spent));
+        self.cores.take(self.now, spent);
         self.wake(id);
         true
     }

@@ -23,7 +23,8 @@ const BATCH_BYTES: usize = 32 * 1024;
 const EDGES_PER_REQUEST: u64 = 300;
 
 pub(super) struct Rounds {
-    pub requests: VecDeque<(Ticket, Request)>,
+    /// Each with what the API has yet to spend on it, unless it is refused.
+    pub requests: VecDeque<(Ticket, Request, Duration)>,
     pace: Pace,
     intake: Intake,
     /// Whether a step is on the agenda.
@@ -242,12 +243,18 @@ impl Mesh {
             return cost;
         };
         let Rounds { requests, intake, pace, edges_paid, .. } = &mut life.rounds;
-        process.machine_mut().set_starved(pace.is_starved());
-        let allowance = intake.allowance(now.time);
+        process.machine_mut().set_shortage(pace.shortage());
+        let allowance = intake.allowance(now.time, process.machine().node().has_backlog());
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
-        while let Some((ticket, request)) = requests.pop_front_if(|_| cost < allowance) {
+        while let Some((ticket, request, unspent)) = requests.pop_front_if(|_| cost < allowance) {
+            let refusals = process.machine().node().overload_refusals();
             process.call(io, |node, cx| node.request(cx, ticket, request));
             pace.count_inputs(1);
+            if process.machine().node().overload_refusals() > refusals {
+                cost += self.hardware.costs.refusal;
+                continue;
+            }
+            cost += unspent;
             cost += self.hardware.costs.request;
             *edges_paid += EDGES_PER_REQUEST;
         }
