@@ -32,6 +32,7 @@ SLOW_S, HEAVY_CPU_S = 30, 8
 PATIENCE_S = 420
 # These run last, alone, with all the ports. A timed one compares two runs, so both need the same quiet cores.
 ALONE = {
+    "payments/closings-crawl-after-outage": "timed",
     "journal/standby-ready-before-its-index": "large",
     "scale/idle-peers-of-200-starve-core": "large",
     "peers/crashes-halve-a-lanes-room": "timed",
