@@ -21,7 +21,10 @@ Simulated: 100 nodes, 5,000 packets a second, and the busiest of eight hubs down
 | | 11, 12, 13 | 1,573; 1,622; 1,704 | 0, 6, 4 | 100 |
 
 Giving up at once failed payments that came just after the hub's return, before their nodes had dialled it again. After two minutes nodes dial less often, so that gap then comes back.
-Those that still end in part were mostly ordered in the first 1.5 s, while an outage cannot be told from a takeover. None of this was run as a drill.
+Those that still end in part were mostly ordered in the first 1.5 s, while an outage cannot be told from a takeover.
+
+As drills of 20 s with the hub down for 12, seeds 31 to 33 had no payment that ended in part, and 100% between other hubs. Those that got nothing had a p99 of 2.2, 1.6 and 1.5 s.
+A few that had begun in pieces in the outage's first second waited for its end.
 
 ## One asset at two hubs
 

@@ -24,6 +24,9 @@ Drills of 60 nodes at 30,000 packets a second, in which one of eight machines st
 The builds differ in more than this. A move costs one or two bad seconds, so it pays only if the trouble lasts. A primary that is throttled for its own load looks starved, and its idle standby does not:
 it then moves, ever more rarely.
 
+With 40 nodes, seeds 61 to 63 moved their primaries after 1.1 to 2.5 s, and none twice. In one of them a healthy primary also moved while the network was starting: its own bad moment was compared with the standby's calm after it.
+So a spell now ends after 0.3 s with no pause, and nothing moves in its first 5 s.
+
 ## Slow syncs
 
 A mirror reports syncs of 50 to 500 ms, and two of them count as distance. Simulated with 200 ms on every disk for 10 s of 18, 42% was delivered before. After, seeds 11 to 13 delivered 97.2, 99.0 and 99.4%,
@@ -31,3 +34,13 @@ with a p99 of 3.4 to 4.5 s. A journal with no mirrors still takes a slow disk fo
 
 The remaining refusals came from corridors. A slow bundle was taken for a silence, a probe came straight back, and the window began again at four. A wrong first guess blamed the test for a standing queue, and making it relative
 changed nothing. Now a slow answer, or a prompt probe, ends such a silence with no new start. The figures above are from before the rule for probes.
+
+A hop also refuses probes in the moment before it learns that its mirrors are slow. One such refusal made the corridor count as busy, and its answers then looked like a queue for 30 s.
+With 100 ms on the mirrors of nine nodes, three seeds of six had 80 to 110 bad payments.
+
+| Cure | Bad payments | A surge at a sole relay |
+|---|---|---|
+| Take a queue that the least window does not drain for a slower route | 12 to 25 | Its p99 swings up to 6 s, from 1.4 |
+| **A busy hop counts once it has lasted 0.3 s** | 0 | As before |
+
+With 200 ms on every disk of 60 nodes, seeds 51 to 53 have 5, 22 and 10 bad payments of 4,200, and a p50 of 1.0 s. Nearly all are refused in the first second.
