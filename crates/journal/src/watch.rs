@@ -12,8 +12,9 @@ use tallow_wire::Time;
 const PAUSE: Duration = Duration::from_millis(8);
 /// Between looks during a spell. Otherwise they are 10 to 25 times as far apart, unevenly, so that no rhythm hides.
 const TICK: Duration = Duration::from_millis(4);
-/// A spell lasts at least this long, and then while one part in this many is lost.
-const LEAST_SPELL: Duration = Duration::from_millis(400);
+/// A spell ends after this long with no pause. Otherwise a bad moment would be compared with the standby's calm after it.
+const CALM: Duration = Duration::from_millis(300);
+/// It also ends, once it is that long, if under one part in this many is lost.
 const LEAST_PART: u32 = 10;
 /// At this length, all that came before counts half.
 const MEMORY: Duration = Duration::from_secs(4);
@@ -41,6 +42,7 @@ pub struct Watch {
     pub(crate) attention: Attention,
     pub(crate) spell: Option<Spell>,
     due: Option<Time>,
+    paused_at: Time,
     glances: u32,
 }
 
@@ -68,6 +70,7 @@ impl Watch {
             (if late >= PAUSE { late } else { Duration::ZERO }, self.attention == Attention::Close);
         if is_close || !pause.is_zero() {
             self.spell.get_or_insert_default();
+            self.paused_at = now;
         }
         if let Some(Spell { span, lost, longest }) = &mut self.spell {
             (*span, *lost, *longest) = (*span + TICK + late, *lost + pause, pause.max(*longest));
@@ -75,7 +78,9 @@ impl Watch {
                 (*span, *lost, *longest) = (*span / 2, *lost / 2, *longest / 2);
             }
         }
-        self.spell.take_if(|it| !is_close && it.span >= LEAST_SPELL.max(it.lost * LEAST_PART));
+        self.spell.take_if(|it| {
+            !is_close && (now >= self.paused_at + CALM || it.span >= CALM.max(it.lost * LEAST_PART))
+        });
         self.glances = (self.glances * 5 + 3) % 16;
         self.due = Some(now + TICK * self.spell.map_or(10 + self.glances, |_| 1));
         self.due

@@ -27,6 +27,8 @@ const BUSY_COMMITS: usize = 10;
 const SECOND: Duration = Duration::from_secs(1);
 /// A start that follows a request within this time is a move.
 const LONGEST_MOVE: Duration = Duration::from_secs(10);
+/// A start is a load of its own, and many processes often start together.
+const SETTLING: Duration = Duration::from_secs(5);
 const FIRST_STAY: Duration = Duration::from_secs(60);
 const MAX_DOUBLINGS: u8 = 5;
 const LONGEST_STAY: Duration = FIRST_STAY.saturating_mul(1 << MAX_DOUBLINGS);
@@ -43,6 +45,7 @@ pub struct Relief {
     /// The count of commits at some time in the last second.
     counted: (Time, usize),
     busy_until: Time,
+    serves_since: Option<Time>,
 }
 
 impl Relief {
@@ -74,6 +77,7 @@ impl Relief {
         watch: &mut Watch,
         (instance, commits): (u8, usize),
     ) -> bool {
+        let has_settled = now >= *self.serves_since.get_or_insert(now) + SETTLING;
         let is_busy = commits >= self.counted.1 + BUSY_COMMITS;
         if is_busy {
             self.busy_until = now + 2 * SECOND;
@@ -89,7 +93,7 @@ impl Relief {
             return false;
         }
         self.say(now, mirrors, Word::Starved { moves: self.asked.map_or(0, |(_, moves)| moves + 1) });
-        let Some(own) = self.lost_share else { return false };
+        let Some(own) = self.lost_share.filter(|_| has_settled) else { return false };
         let is_fit = |(at, spell): &&(Time, Spell)| {
             now < *at + WORD_LASTS
                 && spell.span >= PROOF
