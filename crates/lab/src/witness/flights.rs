@@ -270,6 +270,7 @@ impl Flights {
         books: &mut Books<'_>,
     ) -> Option<Flight> {
         let flight = books.record.flight(&key).filter(|flight| flight.stage != Stage::Rejected)?;
+        let was_noticed = flight.is_noticed;
         let flight = Flight { is_noticed: is_notice && (flight.is_noticed || !flight.is_heard), ..flight };
         if flight.stage == Stage::Due {
             books.put(key, is_notice.then_some(flight));
@@ -286,6 +287,14 @@ impl Flights {
         let surely_counts = match flight.stage {
             Stage::Flying => {
                 now + GRACE < flight.expiry.earliest && !flight.is_early && !self.revived.contains(&key)
+            }
+            // A sender that has sent a second copy drops the notice, and goes by the Fulfill alone.
+            _ if flight.source.is_none()
+                && !is_notice
+                && was_noticed
+                && now + GRACE >= flight.expiry.earliest =>
+            {
+                false
             }
             stage => stage == Stage::Fulfilled { surely_counts: true },
         };
