@@ -39,6 +39,8 @@ lowered meanwhile, a review that has grown and a peer with another key, with no 
 | An account whose token is the operator's own, on a route that takes both guards | An operator's token stays one for the whole request |
 | A payment under the key `refund:ID:1`, whose address a refund's next try then takes | A refund is judged by the order that it would make, and not by its request |
 | A fee that is paid to one's own account; a route to it; an overdraft; reopening a closed account | Each takes two |
+| Opening a customer's account, and keeping its token. The first version let one person do that, since a new account is empty. A tester then spent the customer's 5,000 USD | Opening takes two, and the customer can give only a hash |
+| Adding a row to a payroll after its approver has seen the total | A file's id names its last row |
 | A restore brings back a request that was rejected | A start that accepts a loss cancels all that wait |
 
 Prices stay outside. They come many times a second, and pinning the config's `[feed]` in the policy would stop a maker whose standby has the file at another path,

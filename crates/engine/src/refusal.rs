@@ -54,11 +54,12 @@ impl Refusal {
 
 impl From<tallow_oversight::Refusal> for Refusal {
     fn from(refusal: tallow_oversight::Refusal) -> Self {
-        use tallow_oversight::Refusal::{Forbidden, Invalid, NotFound, Waits};
+        use tallow_oversight::Refusal::{Forbidden, Invalid, KeyReused, NotFound, Waits};
         match refusal {
             Invalid(cause) => Self::Invalid(cause),
             NotFound(cause) => Self::NotFound(cause),
             Forbidden(cause) => Self::Forbidden(cause),
+            KeyReused(key) => Self::KeyReused(key),
             Waits(id) => Self::Waits(id),
         }
     }

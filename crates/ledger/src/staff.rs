@@ -236,7 +236,7 @@ impl Hub {
             return Need::one(role);
         }
         let reference = stored::reference(key).find(cx).map(|text| format!("reference: {text:?}"));
-        Need::counted(role, purse, sum, Meaning::with(summary, reference))
+        Need::counted(role, purse, sum, Meaning::with(summary, reference).keyed("", key, &[]))
     }
 }
 
@@ -254,10 +254,10 @@ const FORBIDDEN: &str = "forbidden_by_role_or_policy";
 /// For requests that are older than approvals.
 impl From<oversight::Refusal> for Refusal {
     fn from(refusal: oversight::Refusal) -> Self {
-        let reason = if let oversight::Refusal::Waits(id) = refusal {
-            format!("{WAITS}{id}")
-        } else {
-            FORBIDDEN.into()
+        let reason = match refusal {
+            oversight::Refusal::KeyReused(_) => return Self::KeyReused,
+            oversight::Refusal::Waits(id) => format!("{WAITS}{id}"),
+            _ => FORBIDDEN.into(),
         };
         Self::Other { reason: reason.parse().expect("it is a name"), temporary: false }
     }

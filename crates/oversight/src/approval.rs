@@ -1,8 +1,8 @@
 //! A request that waits for a second person, as people are shown it.
 
 use serde::{Deserialize, Serialize};
-use tallow_money::Name;
-use tallow_wire::WallTime;
+use tallow_money::{Name, Total};
+use tallow_wire::{WallTime, encode, sha256};
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -58,11 +58,38 @@ pub struct Meaning {
     pub details: Vec<String>,
     /// Details that name people. They are dropped with the request, and reach no history.
     pub personal: Vec<String>,
+    pub row: Option<Row>,
+    pub(crate) key: Option<Key>,
+}
+
+/// One token's requests with the same `file` are shown as one, and can be approved as one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// Such as `payments from main`.
+    pub file: String,
+    pub asset: Name,
+    pub amount: Total,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Key {
+    pub text: String,
+    pub scope: [u8; 16],
+    pub terms: [u8; 32],
 }
 
 impl Meaning {
     pub fn with(summary: impl Into<String>, details: impl IntoIterator<Item = String>) -> Self {
-        Self { summary: summary.into(), details: details.into_iter().collect(), personal: Vec::new() }
+        Self { summary: summary.into(), details: details.into_iter().collect(), ..Self::default() }
+    }
+
+    /// For a request with an idempotency key, which `scope` names among all keys. While it waits, a request under that
+    /// key is a repeat if it has the same summary and `terms`, and is refused otherwise.
+    pub fn keyed(self, text: &str, scope: [u8; 16], terms: &[u8]) -> Self {
+        Self {
+            key: Some(Key { text: text.into(), scope, terms: sha256(&encode(&(&self.summary, terms))) }),
+            ..self
+        }
     }
 }
 

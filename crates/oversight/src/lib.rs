@@ -9,14 +9,16 @@ mod policy;
 mod requests;
 mod staff;
 mod state;
+mod waiting;
 
-pub use approval::{Approval, ApprovalState, KeyUse, Meaning, Notice};
+pub use approval::{Approval, ApprovalState, KeyUse, Meaning, Notice, Row};
 pub use need::{Need, Who};
 pub use policy::{Policy, Purse};
 pub use requests::{Overview, Reply, Request, Served};
 pub use staff::{Caller, NamedToken, Role, Roles, Staff};
 pub use state::{Keeper, Oversight, Pass};
 use tallow_money::Name;
+pub use waiting::is_file;
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
 pub enum Refusal {
@@ -26,6 +28,8 @@ pub enum Refusal {
     NotFound(String),
     #[error("{0}")]
     Forbidden(String),
+    #[error("a different request with the key {0:?} is waiting for approval")]
+    KeyReused(String),
     /// It is carried out if the approval with this id is given.
     #[error("it waits for a second person, as approval {0}")]
     Waits(Name),

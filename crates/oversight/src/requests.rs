@@ -1,19 +1,19 @@
 //! The requests about tokens, the policy and approvals, which a node and a hub answer alike.
 
-use std::ops::Bound;
-
 use serde::{Deserialize, Serialize};
 use tallow_journal::Context;
 use tallow_money::Name;
 use utoipa::ToSchema;
 
-use crate::state::{Deed, Waiting, key_of};
+use crate::state::{Record, key_of};
+use crate::waiting::{Deed, Waiting};
 use crate::{
     Approval, ApprovalState, Caller, Keeper, Meaning, NamedToken, Need, Notice, Oversight, Policy, Refusal,
     Role, Roles, Who,
 };
 
 const PAGE: usize = 100;
+const OWN_REQUEST: &str = "nobody may approve their own request";
 
 /// The first two are stored while they wait.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub enum Request {
     /// Answers [`Reply::Overview`].
     Overview {
         after: Option<Name>,
+        /// Lists the rows of this file instead.
+        file: Option<Name>,
     },
     /// This and the rest answer [`Reply::Approval`].
     Approval(Name),
@@ -166,16 +168,22 @@ impl<K: Keeper> Oversight<K> {
             Request::Tokens => {
                 Reply::Tokens(self.staff().iter().map(|(name, it)| (name, it.roles)).collect())
             }
-            Request::Overview { after } => Reply::Overview(self.overview(cx, after).into()),
+            Request::Overview { after, file } => Reply::Overview(self.overview(cx, after, file)?.into()),
             Request::Approval(id) => shown(self.find(cx, id)?),
-            Request::Reject(id) if self.waiting.contains_key(&id) => {
+            Request::Approve(id) if let Some(file) = self.waiting.file(id) => {
+                shown(self.decide_file(cx, caller, file, ApprovalState::Approved)?)
+            }
+            Request::Reject(id) if let Some(file) = self.waiting.file(id) => {
+                shown(self.decide_file(cx, caller, file, ApprovalState::Rejected)?)
+            }
+            Request::Reject(id) if self.waiting.get(id).is_some() => {
                 shown(self.end(cx, id, ApprovalState::Rejected, caller.name()))
             }
             Request::Reject(id) => shown(self.repeat(cx, id, ApprovalState::Rejected)?),
-            Request::Approve(id) => match self.waiting.get(&id).cloned() {
+            Request::Approve(id) => match self.waiting.get(id).cloned() {
                 None => shown(self.repeat(cx, id, ApprovalState::Approved)?),
                 Some(waiting) if waiting.caller == caller => {
-                    return Err(Refusal::Forbidden("nobody may approve their own request".into()));
+                    return Err(Refusal::Forbidden(OWN_REQUEST.into()));
                 }
                 Some(Waiting { deed: Deed::Hosts(request), .. }) => {
                     return Ok(Served::Approving(id, request));
@@ -191,9 +199,49 @@ impl<K: Keeper> Oversight<K> {
         }))
     }
 
+    fn decide_file(
+        &mut self,
+        cx: &mut Context<'_>,
+        caller: Caller,
+        file: Approval,
+        state: ApprovalState,
+    ) -> Result<Approval, Refusal> {
+        let (approves, decided_by) = (state == ApprovalState::Approved, caller.name());
+        if approves && file.by == decided_by {
+            return Err(Refusal::Forbidden(OWN_REQUEST.into()));
+        }
+        for id in Vec::from_iter(self.waiting.rows(file.id, None).into_iter().flatten().map(|row| row.id)) {
+            if approves {
+                self.write(cx, Record::Cleared(id, decided_by));
+            } else {
+                self.end(cx, id, state, decided_by);
+            }
+        }
+        let ended = Approval { state, decided_by, ended_at: Some(cx.now.wall), ..file };
+        self.note_ended(cx, &ended);
+        Ok(ended)
+    }
+
+    /// The next row of an approved file, which the host carries out when it has room. It then calls [`Oversight::end_row`].
+    pub fn next_row(&self) -> Option<(Name, &[u8])> {
+        let Waiting { id, deed: Deed::Hosts(request), .. } = self.waiting.first_cleared()? else {
+            unreachable!("only the host's requests are rows")
+        };
+        Some((*id, request))
+    }
+
+    /// One that was refused waits for another approval.
+    pub fn end_row(&mut self, cx: &mut Context<'_>, id: Name, is_done: bool) {
+        match self.waiting.get(id).map(|row| row.cleared_by) {
+            Some(approver) if is_done => _ = self.end(cx, id, ApprovalState::Approved, approver),
+            Some(_) => self.write(cx, Record::Cleared(id, None)),
+            None => {}
+        }
+    }
+
     /// Ends the request, unless it would still do just what its approver was shown.
     pub fn check_meaning(&mut self, cx: &mut Context<'_>, id: Name, need: &Need) -> Result<(), Refusal> {
-        if need.meaning() == Some(&self.waiting[&id].meaning) {
+        if need.meaning() == self.waiting.get(id).map(|it| &it.meaning) {
             return Ok(());
         }
         self.end(cx, id, ApprovalState::Stale, None);
@@ -207,7 +255,8 @@ impl<K: Keeper> Oversight<K> {
     }
 
     fn find(&self, cx: &mut Context<'_>, id: Name) -> Result<Approval, Refusal> {
-        let waiting = self.waiting.get(&id).map(Waiting::shown).map(Notice::Approval);
+        let waiting =
+            self.waiting.get(id).map(Waiting::shown).or_else(|| self.waiting.file(id)).map(Notice::Approval);
         match waiting.or_else(|| K::find(cx, &key_of(id))) {
             Some(Notice::Approval(approval)) => Ok(approval),
             _ => Err(Refusal::NotFound(format!("there is no approval {id}"))),
@@ -225,22 +274,26 @@ impl<K: Keeper> Oversight<K> {
         self.staff().iter().filter(|(_, it)| it.roles.has(Role::Approver)).map(|(name, _)| name).collect()
     }
 
-    fn overview(&mut self, cx: &mut Context<'_>, after: Option<Name>) -> Overview {
+    fn overview(
+        &mut self,
+        cx: &mut Context<'_>,
+        after: Option<Name>,
+        file: Option<Name>,
+    ) -> Result<Overview, Refusal> {
         let (policy, mut left) = (self.policy().cloned(), Policy::default());
         for (purse, asset, _) in policy.iter().flat_map(Policy::allowances) {
             left.set(purse, asset, self.left(cx, purse, asset));
         }
-        let mut rest =
-            self.waiting.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let waiting = Vec::from_iter(rest.by_ref().take(PAGE).map(|(_, it)| it.shown()));
+        let mut rest: Box<dyn Iterator<Item = Approval>> = match file {
+            Some(id) => {
+                let gone = || Refusal::NotFound(format!("{id} is no file that waits, or it has changed"));
+                Box::new(self.waiting.rows(id, after).ok_or_else(gone)?.map(Waiting::shown))
+            }
+            None => Box::new(self.waiting.listed(after)),
+        };
+        let waiting = Vec::from_iter(rest.by_ref().take(PAGE));
         let next = rest.next().and(waiting.last()).map(|last| last.id);
-        Overview {
-            policy,
-            left,
-            approvers: self.approvers(),
-            waiting,
-            next,
-            recent: self.recent.clone().into(),
-        }
+        let (approvers, recent) = (self.approvers(), self.recent.clone().into());
+        Ok(Overview { policy, left, approvers, waiting, next, recent })
     }
 }

@@ -2,27 +2,26 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
-use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
-use tallow_wire::{Malformed, TokenHash, WallTime, decode, encode, encoded_length, sha256};
+use tallow_wire::{Malformed, TokenHash, WallTime, decode, encode, sha256};
 
 use crate::need::Weight;
 use crate::policy::Spending;
+use crate::waiting::{Deed, Table, Waiting, identity};
 use crate::{
-    Approval, ApprovalState, Caller, KeyUse, Meaning, NamedToken, Need, Notice, Policy, Purse, Refusal,
-    Request, Role, Roles, Staff, Who,
+    Approval, ApprovalState, Caller, KeyUse, Meaning, NamedToken, Need, Notice, Policy, Purse, Refusal, Role,
+    Roles, Staff, Who,
 };
 
-const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Of one request with its description.
 const MAX_BYTES: usize = 128 << 10;
 /// What one token may have waiting, so that none can crowd out another's.
-const MAX_WAITING: usize = 1_000;
-const MAX_WAITING_BYTES: usize = 1 << 20;
+const MAX_WAITING: usize = 20_000;
+const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The host's history has all of the ended ones, whole.
 const MAX_RECENT: usize = 50;
 const MAX_RECENT_DETAILS: usize = 20;
@@ -42,26 +41,11 @@ pub struct Oversight<K> {
     staff: Staff,
     policy: Option<Policy>,
     spent: BTreeMap<(Purse, Name), Spending>,
-    pub(crate) waiting: BTreeMap<Name, Waiting>,
+    pub(crate) waiting: Table,
     pub(crate) recent: VecDeque<Notice>,
     /// How many ids have been given out.
     issued: u64,
     keeper: PhantomData<K>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Waiting {
-    pub id: Name,
-    pub caller: Caller,
-    at: WallTime,
-    pub meaning: Meaning,
-    pub deed: Deed,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Deed {
-    Own(Request),
-    Hosts(Vec<u8>),
 }
 
 /// A stored format, with all that it holds: an enum may only gain variants at its end.
@@ -70,8 +54,9 @@ pub(crate) enum Record {
     Token(Name, Option<NamedToken>),
     Policy(Option<Policy>),
     Spent(Purse, Name, Spending),
-    Waits(Waiting),
-    /// It ends the waiting request, if it is one's.
+    Waits(Box<Waiting>),
+    Cleared(Name, Option<Name>),
+    Ended(Name),
     Notice(Notice),
     Issued(u64),
     Admin(Option<TokenHash>),
@@ -80,26 +65,6 @@ pub(crate) enum Record {
 /// Leave to carry a request out. If that succeeds, give it to [`Oversight::spend`].
 #[must_use]
 pub struct Pass(Option<(Purse, Name, Total)>);
-
-impl Waiting {
-    fn approval(&self) -> Approval {
-        Approval {
-            id: self.id,
-            state: ApprovalState::Waiting,
-            by: self.caller.name(),
-            at: self.at,
-            expires_at: self.at + LIFETIME,
-            summary: self.meaning.summary.clone(),
-            details: self.meaning.details.clone(),
-            decided_by: None,
-            ended_at: None,
-        }
-    }
-
-    pub fn shown(&self) -> Approval {
-        Approval { details: [&self.meaning.details[..], &self.meaning.personal].concat(), ..self.approval() }
-    }
-}
 
 impl Record {
     fn to_bytes(&self) -> Vec<u8> {
@@ -122,7 +87,7 @@ impl<K: Keeper> Oversight<K> {
     }
 
     pub fn count_waiting(&self, now: WallTime) -> usize {
-        self.waiting.values().filter(|it| now < it.at + LIFETIME).count()
+        self.waiting.undecided(now)
     }
 
     /// The host keeps it, and says so at its start and at each change.
@@ -152,8 +117,9 @@ impl<K: Keeper> Oversight<K> {
         if self.policy.is_some() {
             tracing::warn!(order, "secret.key was used, which needs no second person");
         }
-        let (id, notice) =
-            (self.new_id(cx, &order), Notice::KeyUse(KeyUse { at: cx.now.wall, order: order.into() }));
+        let ((number, id), notice) =
+            (self.next_id(cx, &order), Notice::KeyUse(KeyUse { at: cx.now.wall, order: order.into() }));
+        self.write(cx, Record::Issued(number));
         K::archive(cx, key_of(id), notice.clone());
         self.write(cx, Record::Notice(notice));
     }
@@ -212,6 +178,17 @@ impl<K: Keeper> Oversight<K> {
         deed: impl FnOnce() -> Option<Deed>,
     ) -> Result<Pass, Refusal> {
         self.check(caller, need.who)?;
+        self.expire(cx);
+        if let Some(meaning @ Meaning { key: Some(key), .. }) = need.meaning()
+            && let Some(first) = self.waiting.with_identity(identity(caller, meaning, None))
+        {
+            let is_repeat = first.meaning.key == meaning.key;
+            return Err(if is_repeat {
+                Refusal::Waits(first.id)
+            } else {
+                Refusal::KeyReused(key.text.clone())
+            });
+        }
         let meaning = match need.weight {
             _ if self.policy.is_none() => return Ok(Pass(None)),
             Weight::Light => return Ok(Pass(None)),
@@ -253,52 +230,44 @@ impl<K: Keeper> Oversight<K> {
         meaning: Meaning,
         deed: Deed,
     ) -> Result<Name, Refusal> {
-        self.expire(cx);
-        let size = |meaning: &Meaning, deed: &Deed| match deed {
-            Deed::Hosts(bytes) => encoded_length(meaning) + bytes.len(),
-            own => encoded_length(&(meaning, own)),
-        };
-        let (mut count, mut bytes) = (1, size(&meaning, &deed));
-        if bytes > MAX_BYTES {
-            let most = MAX_BYTES >> 10;
+        if let Some(first) = self.waiting.with_identity(identity(caller, &meaning, Some(&deed))) {
+            return Ok(first.id);
+        }
+        let (number, id) = self.next_id(cx, &(caller, &meaning, &deed));
+        let waiting = Waiting { id, number, caller, at: cx.now.wall, meaning, deed, cleared_by: None };
+        let (size, (count, bytes)) = (waiting.size(), self.waiting.usage(caller));
+        if size > MAX_BYTES {
             return Err(Refusal::Invalid(format!(
-                "it needs approval, and is over {most} KiB: ask for less at once"
+                "it needs approval, and is over {} KiB: ask for less at once",
+                MAX_BYTES >> 10
             )));
         }
-        for earlier in self.waiting.values().filter(|it| it.caller == caller) {
-            if (&earlier.deed, &earlier.meaning) == (&deed, &meaning) {
-                return Ok(earlier.id);
-            }
-            (count, bytes) = (count + 1, bytes + size(&earlier.meaning, &earlier.deed));
-        }
-        if count > MAX_WAITING || bytes > MAX_WAITING_BYTES {
+        if count >= MAX_WAITING || bytes + size > MAX_WAITING_BYTES {
             return Err(Refusal::Forbidden(format!(
                 "it needs approval, and a token may have only {MAX_WAITING} requests or {} MiB waiting",
                 MAX_WAITING_BYTES >> 20
             )));
         }
-        let id = self.new_id(cx, &(caller, &meaning, &deed));
-        let waiting = Waiting { id, caller, at: cx.now.wall, meaning, deed };
         K::archive(cx, key_of(id), Notice::Approval(waiting.approval()));
-        self.write(cx, Record::Waits(waiting));
+        self.write(cx, Record::Issued(number));
+        self.write(cx, Record::Waits(waiting.into()));
         Ok(id)
     }
 
     /// Ids sort by their second. Restored books count again from an old number, but give no id to another request.
-    fn new_id(&mut self, cx: &mut Context<'_>, subject: &impl Serialize) -> Name {
-        loop {
-            self.write(cx, Record::Issued(self.issued + 1));
-            let hash = HEXLOWER.encode(&sha256(&encode(&(self.issued, subject)))[..6]);
-            let id = format!("{:08x}{hash}", (cx.now.wall.0 / 1_000) as u32).parse().expect("it is a name");
-            if cx.journal.find(&key_of(id)).is_none() {
-                return id;
-            }
-        }
+    fn next_id(&self, cx: &mut Context<'_>, subject: &impl Serialize) -> (u64, Name) {
+        let second = (cx.now.wall.0 / 1_000) as u32;
+        let mut ids = (self.issued + 1..).map(|number| {
+            let hash = HEXLOWER.encode(&sha256(&encode(&(number, subject)))[..6]);
+            (number, format!("{second:08x}{hash}").parse().expect("it is a name"))
+        });
+        ids.find(|(_, id)| cx.journal.find(&key_of(*id)).is_none()).expect("there is no end to them")
     }
 
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>) {
-        let now = cx.now.wall;
-        self.end_all(cx, ApprovalState::Expired, |it| it.at + LIFETIME <= now);
+        for id in Vec::from_iter(self.waiting.expired(cx.now.wall)) {
+            self.end(cx, id, ApprovalState::Expired, None);
+        }
     }
 
     pub(crate) fn set_policy(&mut self, cx: &mut Context<'_>, policy: Option<Policy>) {
@@ -314,7 +283,7 @@ impl<K: Keeper> Oversight<K> {
     }
 
     fn end_all(&mut self, cx: &mut Context<'_>, state: ApprovalState, is_meant: impl Fn(&Waiting) -> bool) {
-        for id in Vec::from_iter(self.waiting.values().filter(|it| is_meant(it)).map(|it| it.id)) {
+        for id in Vec::from_iter(self.waiting.iter().filter(|it| is_meant(it)).map(|it| it.id)) {
             self.end(cx, id, state, None);
         }
     }
@@ -326,15 +295,28 @@ impl<K: Keeper> Oversight<K> {
         state: ApprovalState,
         decided_by: Option<Name>,
     ) -> Approval {
-        let ended =
-            Approval { state, decided_by, ended_at: Some(cx.now.wall), ..self.waiting[&id].approval() };
-        K::archive(cx, key_of(id), Notice::Approval(ended.clone()));
-        let details = ended.details.iter().take(MAX_RECENT_DETAILS).cloned().collect();
-        self.write(cx, Record::Notice(Notice::Approval(Approval { details, ..ended.clone() })));
+        let waiting = self.waiting.get(id).expect("it waits");
+        let (ended, is_cleared) = (
+            Approval { state, decided_by, ended_at: Some(cx.now.wall), ..waiting.approval() },
+            waiting.cleared_by.is_some(),
+        );
+        self.write(cx, Record::Ended(id));
+        // Its file stands for it among the recent ones.
+        if is_cleared && state == ApprovalState::Approved {
+            K::archive(cx, key_of(id), Notice::Approval(ended.clone()));
+        } else {
+            self.note_ended(cx, &ended);
+        }
         ended
     }
 
-    fn write(&mut self, cx: &mut Context<'_>, record: Record) {
+    pub(crate) fn note_ended(&mut self, cx: &mut Context<'_>, ended: &Approval) {
+        K::archive(cx, key_of(ended.id), Notice::Approval(ended.clone()));
+        let details = ended.details.iter().take(MAX_RECENT_DETAILS).cloned().collect();
+        self.write(cx, Record::Notice(Notice::Approval(Approval { details, ..ended.clone() })));
+    }
+
+    pub(crate) fn write(&mut self, cx: &mut Context<'_>, record: Record) {
         K::append(cx, &record.to_bytes());
         self.apply(record);
     }
@@ -344,11 +326,15 @@ impl<K: Keeper> Oversight<K> {
             Record::Token(name, token) => self.staff.set(name, token),
             Record::Policy(policy) => self.policy = policy,
             Record::Spent(purse, asset, spent) => _ = self.spent.insert((purse, asset), spent),
-            Record::Waits(waiting) => _ = self.waiting.insert(waiting.id, waiting),
+            Record::Waits(waiting) => self.waiting.insert(*waiting),
+            Record::Cleared(id, cleared_by) => {
+                self.waiting
+                    .remove(id)
+                    .into_iter()
+                    .for_each(|it| self.waiting.insert(Waiting { cleared_by, ..it }));
+            }
+            Record::Ended(id) => _ = self.waiting.remove(id),
             Record::Notice(notice) => {
-                if let Notice::Approval(ended) = &notice {
-                    self.waiting.remove(&ended.id);
-                }
                 self.recent.push_front(notice);
                 self.recent.truncate(MAX_RECENT);
             }
@@ -376,7 +362,7 @@ impl<K: Keeper> Oversight<K> {
             .chain((self.issued > 0).then_some(Record::Issued(self.issued)))
             .chain(self.spent.iter().map(|(&(purse, asset), it)| Record::Spent(purse, asset, it.clone())))
             .chain(self.recent.iter().rev().cloned().map(Record::Notice))
-            .chain(self.waiting.values().cloned().map(Record::Waits))
+            .chain(self.waiting.iter().map(|it| Record::Waits(it.clone().into())))
             .map(|record| record.to_bytes())
     }
 }

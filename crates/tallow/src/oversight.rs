@@ -8,7 +8,7 @@ use anyhow::{bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tallow_money::{Name, Total};
-use tallow_oversight::{Approval, Notice, Policy, Reply, Request, Role};
+use tallow_oversight::{Approval, Notice, Policy, Reply, Request, Role, is_file};
 use tallow_server::api::{PolicyView, TokenTerms, TokenView};
 use tallow_server::config::Token;
 use tallow_server::signed::Order;
@@ -78,6 +78,7 @@ pub enum PolicyAction {
 
 #[derive(Args)]
 pub struct Approvals {
+    /// A file's id lists its rows
     id: Option<Name>,
     /// List the latest that have ended instead, and the uses of secret.key
     #[arg(long, conflicts_with = "id")]
@@ -156,7 +157,7 @@ impl PolicyAction {
             Self::Off => drop(at.ask(Request::SetPolicy(None)).await?),
             Self::Reset => unreachable!("it is signed, and takes no token"),
         }
-        let view = PolicyView::from(*ask!(at, Request::Overview { after: None } => Overview));
+        let view = PolicyView::from(*ask!(at, Request::Overview { after: None, file: None } => Overview));
         format.show(&view, |PolicyView { policy, left, approvers }| {
             let Some(policy) = policy else { return NO_POLICY.into() };
             let approvers = Vec::from_iter(approvers.iter().map(Name::as_str)).join(", ");
@@ -186,10 +187,10 @@ fn by_asset(sums: Vec<Sum>) -> anyhow::Result<BTreeMap<Name, Total>> {
 
 impl Approvals {
     pub async fn run(self, mut at: impl Overseer, format: &Format) -> anyhow::Result<()> {
-        if let Some(id) = self.id {
+        if let Some(id) = self.id.filter(|id| !is_file(*id)) {
             return format.show(&*ask!(at, Request::Approval(id) => Approval), describe);
         }
-        let mut all = ask!(at, Request::Overview { after: None } => Overview);
+        let mut all = ask!(at, Request::Overview { after: None, file: self.id } => Overview);
         if self.ended {
             let cells = |notice: &Notice| match notice {
                 Notice::Approval(it) => {
@@ -202,7 +203,7 @@ impl Approvals {
             });
         }
         while let after @ Some(_) = all.next {
-            let page = ask!(at, Request::Overview { after } => Overview);
+            let page = ask!(at, Request::Overview { after, file: self.id } => Overview);
             all.next = page.next;
             all.waiting.extend(page.waiting);
         }

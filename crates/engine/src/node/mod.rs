@@ -102,6 +102,8 @@ pub struct Node {
     /// Set from the first start on.
     periods: Option<Periods>,
     oversight: Oversight<InJournal>,
+    /// When to go on with the approved files.
+    rows_resume_at: Time,
     /// Not known until the log has been read.
     api_tokens: Option<ApiTokens>,
     /// Before the start: those in the last log that was checked, and those that the API was last told of.
@@ -148,6 +150,7 @@ impl Node {
             treasury: Treasury::default(),
             periods: None,
             oversight: Oversight::default(),
+            rows_resume_at: Time(0),
             api_tokens: None,
             tokens_in_log: Cell::default(),
             previewed_tokens: None,
@@ -538,6 +541,7 @@ impl Machine for Node {
         self.current_period(cx);
         self.release(cx);
         self.go_on_applying(cx);
+        self.pay_approved_rows(cx);
         self.with_switch(|switch, parts| switch.expire(cx, parts));
         self.links.fire_timers(cx);
         self.note_silences();
@@ -574,6 +578,7 @@ impl Machine for Node {
             self.links.deadline(),
             self.removed.deadline(),
             self.applications.deadline(),
+            self.next_row_at(),
             self.payments.deadline(),
             self.funding.deadline(),
             self.prices.deadline(),

@@ -3,14 +3,24 @@
 mod changes;
 mod needs;
 
+use std::time::Duration;
+
 use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_money::Name;
 use tallow_oversight::{Caller, Keeper, Notice, Served};
+use tallow_wire::Time;
 
 use super::Node;
 use crate::business::Tokens;
 use crate::history::Activity;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::store::Record;
+
+const ROWS_PER_TURN: usize = 64;
+/// Beyond this many pending payments, an account gets only one more row of a file after each [`LONG_PAUSE`].
+const ROWS_IN_FLIGHT: usize = 256;
+const PAUSE: Duration = Duration::from_millis(5);
+const LONG_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct InJournal;
@@ -72,6 +82,39 @@ impl Node {
         Ok(self.oversight.judge(cx, caller, need, || request.to_stored())?)
     }
 
+    fn carry_out(&mut self, cx: &mut Context<'_>, id: Name, request: Request) -> Result<(), Refusal> {
+        let need = self.need(cx, &request)?;
+        self.oversight.check_meaning(cx, id, &need)?;
+        self.serve(cx, Ticket::APPROVED, request).map(drop)
+    }
+
+    pub(super) fn next_row_at(&self) -> Option<Time> {
+        self.oversight.next_row().map(|_| self.rows_resume_at)
+    }
+
+    /// All at once, the payments of a large file would use up their time in the queue.
+    pub(super) fn pay_approved_rows(&mut self, cx: &mut Context<'_>) {
+        if self.next_row_at().is_none_or(|at| cx.now.time < at) {
+            return;
+        }
+        self.rows_resume_at = cx.now.time + PAUSE;
+        for _ in 0..ROWS_PER_TURN {
+            let Some((id, stored)) = self.oversight.next_row() else { return };
+            let request = Request::from_stored(stored);
+            let is_crowded = matches!(&request, Request::Pay { order, .. } | Request::PayOutside { order, .. }
+                if self.payments.pending_of(order.account) >= ROWS_IN_FLIGHT);
+            let outcome = self.carry_out(cx, id, request);
+            let is_busy = matches!(outcome, Err(Refusal::Busy(_)));
+            if !is_busy {
+                self.oversight.end_row(cx, id, outcome.is_ok());
+            }
+            if is_busy || is_crowded {
+                self.rows_resume_at = cx.now.time + LONG_PAUSE;
+                return;
+            }
+        }
+    }
+
     fn oversee(
         &mut self,
         cx: &mut Context<'_>,
@@ -87,10 +130,7 @@ impl Node {
             }
             // If it is refused now, it goes on waiting.
             Served::Approving(id, stored) => {
-                let request = Request::from_stored(&stored);
-                let need = self.need(cx, &request)?;
-                self.oversight.check_meaning(cx, id, &need)?;
-                self.serve(cx, Ticket::APPROVED, request)?;
+                self.carry_out(cx, id, Request::from_stored(&stored))?;
                 Ok(self.oversight.approve(cx, id, caller))
             }
         }

@@ -66,7 +66,7 @@ impl Payments {
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
         self.set_cover(host, &mut sending.progress)?;
-        if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT || ticket == Ticket::APPROVED {
+        if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
             // It follows from a decision that has been written, so nothing may turn it away.
             sending.record(cx);
         } else {
@@ -75,6 +75,10 @@ impl Payments {
             host.parts.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
         }
         self.join_connection(cx, &mut sending.progress)?;
+        // Its approval is used up, so nothing may turn it away from here on.
+        if ticket == Ticket::APPROVED && sending.is_untouched() {
+            sending.record(cx);
+        }
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
         self.allow_for_repeat(cx, host, &mut sending);
@@ -115,8 +119,12 @@ impl Payments {
         self.check_capacity(host, order.account)
     }
 
+    pub(crate) fn pending_of(&self, account: Name) -> usize {
+        self.pending_by_account.get(&account).copied().unwrap_or(0)
+    }
+
     pub(super) fn check_capacity(&self, host: &Host<'_>, account: Name) -> Result<(), Refusal> {
-        if !has_slot(self.pending_by_account.get(&account).copied().unwrap_or(0), self.pending()) {
+        if !has_slot(self.pending_of(account), self.pending()) {
             return Err(Refusal::Busy("too many payments are pending"));
         }
         if host.parts.is_draining {

@@ -111,12 +111,12 @@ fn whatever_raises_waits_for_another_and_outlasts_a_crash() {
     use business::Request as Business;
     let (mut firm, account, method, amount) = (Firm::new(), customer(), Rig::method(), Total::whole(11));
     let (terms, stranger) = (Account::new(method, "token"), Rig::endpoint(Process::Node(7)));
+    firm.0.ask(0, Request::Change(Change::Account(name("old"), Some(terms.clone())))).unwrap();
     let stops = [
         Request::Freeze { peer: name("node1"), frozen: true },
         Business::Freeze { account, frozen: true }.into(),
         Business::Screen { account, screened: true }.into(),
         Request::Change(Change::Capital(method, Some(Total::whole(5_000)))),
-        Request::Change(Change::Account(name("old"), Some(terms.clone()))),
         Request::Change(Change::Account(name("old"), None)),
         Request::Adjust(Adjustment::Pause),
         lane(900),
@@ -138,6 +138,7 @@ fn whatever_raises_waits_for_another_and_outlasts_a_crash() {
         Change::Route("g.other".into(), Some(Gateway::Account(account))),
         Change::Webhook(name("hook"), Some(hook)),
         Change::Webhook(name("hook"), None),
+        Change::Account(name("client"), Some(terms.clone())),
         Change::Account(name("client"), Some(Account { overdraft: amount, ..terms.clone() })),
     ];
     let fee = FeeSchedule { fixed: [].into(), share_ppm: Ppm(9), credit_to: name("client") };
@@ -271,7 +272,8 @@ fn a_file_waits_whole_if_any_of_it_raises() {
 #[test]
 fn a_refund_goes_elsewhere_only_with_approval_even_after_a_forged_first_try() {
     let (mut firm, account, wait) = (Firm::new(), customer(), Duration::ZERO);
-    firm.ask("ann", Request::Change(Change::Account(name("own"), Some(Account::new(Rig::method(), "own")))))
+    firm.0
+        .ask(0, Request::Change(Change::Account(name("own"), Some(Account::new(Rig::method(), "own")))))
         .unwrap();
     let order = Order { refundable: true, ..firm.0.order(0, Amount::whole(5)) };
     let ticket = firm.0.begin(1, order);
@@ -283,4 +285,38 @@ fn a_refund_goes_elsewhere_only_with_approval_even_after_a_forged_first_try() {
     firm.ask("pat", pay(Order::new(account, format!("refund:{id}:1"), Rig::method(), own, Amount::whole(1))))
         .unwrap();
     firm.waits("pat", business::Request::Refund { account, id, way: WayBack::default(), wait });
+}
+
+#[test]
+fn a_file_is_approved_as_it_was_seen_and_each_row_is_paid_once_through_a_crash() {
+    let mut firm = Firm::new();
+    let row = |number: u32, amount| {
+        pay(Order::new(
+            customer(),
+            format!("may/{number}"),
+            Rig::method(),
+            Rig::address(1),
+            Amount::whole(amount),
+        ))
+    };
+    let listed = |firm: &mut Firm| match firm
+        .oversee("bob", oversight::Request::Overview { after: None, file: None })
+    {
+        Ok(Reply::Oversight(oversight::Reply::Overview(page))) => page.waiting,
+        other => panic!("{other:?}"),
+    };
+    (0..400).for_each(|number| _ = firm.waits("ann", row(number, 11)));
+    for amount in [1, 12] {
+        assert!(matches!(firm.ask("ann", row(0, amount)), Err(Refusal::KeyReused(_))));
+    }
+    let [file] = &listed(&mut firm)[..] else { panic!() };
+    assert!(file.summary.contains("400 payments") && file.summary.contains("4400.00 USD"), "{file:?}");
+    let slipped_in = firm.waits("ann", row(400, 99));
+    assert!(matches!(firm.oversee("ann", Approve(file.id)), Err(Refusal::Forbidden(_))));
+    firm.oversee("bob", Approve(file.id)).unwrap();
+    firm.restart();
+    firm.oversee("bob", Approve(file.id)).unwrap();
+    firm.0.run(Duration::from_secs(60));
+    assert_eq!(firm.0.balance(1), Rig::FUNDS + Total::whole(4_400));
+    assert_eq!(Vec::from_iter(listed(&mut firm).iter().map(|it| it.id)), [slipped_in]);
 }

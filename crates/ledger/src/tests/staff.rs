@@ -36,8 +36,9 @@ fn the_operators_key_moves_only_its_allowance_and_an_approval_moves_money_once()
     hub.order(OPERATOR, once(1, deposit(OPERATOR, whole(6)))).unwrap();
     let id = waits(hub.order(OPERATOR, once(2, deposit(ALICE, whole(6)))));
     let sweep = Movement::Sweep { account: key(ALICE), asset: usd(), most: whole(1), leave: Total::ZERO };
-    for movement in [withdraw(ALICE, 1), transfer(ALICE, 1), sweep] {
-        waits(hub.order(OPERATOR, once(3, movement)));
+    for (id, movement) in (10..).zip([withdraw(ALICE, 1), transfer(ALICE, 1), sweep]) {
+        waits(hub.order(OPERATOR, once(id, movement)));
+        assert_eq!(hub.order(OPERATOR, once(2, movement)), Err(Refusal::KeyReused));
     }
     assert!(
         hub.order(OPERATOR, fund(ALICE, 1)).is_err()

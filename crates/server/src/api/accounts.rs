@@ -37,6 +37,9 @@ pub struct AccountTerms {
     /// Without one, an account keeps its token and a new account gets a random one.
     #[schema(value_type = Option<String>, min_length = 16)]
     pub token: Option<Token>,
+    /// Instead of `token`: the hash that `tallow token new` gave the account's owner, so that no staff see the token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_hash: Option<TokenHash>,
     /// How far below zero the account's own ILP packets may take the balance. Defaults to 0.
     pub overdraft: Option<Total>,
     /// The most that the balance in the home method may reach, however the money comes. Defaults to none.
@@ -68,6 +71,15 @@ pub struct AccountPage {
     pub accounts: Vec<AccountView>,
     /// The `after` of the next page. An empty page is the last.
     pub next: Option<Name>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct NewToken {
+    /// In place of a random token: the hash that `tallow token new` gave the account's owner.
+    #[param(value_type = Option<String>)]
+    hash: Option<TokenHash>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -108,6 +120,7 @@ impl AccountTerms {
         Self {
             method,
             token: None,
+            token_hash: None,
             overdraft: None,
             ceiling: None,
             largest_packet: None,
@@ -121,10 +134,15 @@ impl AccountTerms {
     /// With the token that the account gets, unless it keeps its own.
     fn into_request(self, account: Name) -> (Request, Token) {
         let connector_token = self.interledger.token.as_deref() == Some(HIDDEN);
-        let keep = Keep { token: self.token.is_none(), connector_token, past: self.reopen };
+        let keep = Keep {
+            token: self.token.is_none() && self.token_hash.is_none(),
+            connector_token,
+            past: self.reopen,
+        };
         let token = self.token.unwrap_or_else(Token::random);
         let usual = Account::new(self.method, token.as_str());
         let terms = Account {
+            token_sha256: self.token_hash.unwrap_or(usual.token_sha256),
             overdraft: self.overdraft.unwrap_or(usual.overdraft),
             ceiling: self.ceiling,
             largest_packet: self.largest_packet.unwrap_or(usual.largest_packet),
@@ -167,32 +185,38 @@ async fn set_account(
     Path(name): Path<Name>,
     Json(terms): Json<AccountTerms>,
 ) -> Result<Json<OpenedAccount>, ApiError> {
+    if terms.token.is_some() && terms.token_hash.is_some() {
+        return Err(ApiError::invalid("give one of token and token_hash"));
+    }
+    let is_used = terms.token.is_some() || (terms.token_hash.is_none() && api.directory.get(name).is_none());
     let (request, token) = terms.into_request(name);
-    set_terms(&api, name, request, token).await
+    set_terms(&api, name, request, token, is_used).await
 }
 
 /// Replace an account's token by a random one, and change nothing else
-#[utoipa::path(post, path = "/v1/accounts/{account}/token", responses((status = OK, body = OpenedAccount)))]
+#[utoipa::path(post, path = "/v1/accounts/{account}/token", params(NewToken), responses((status = OK, body = OpenedAccount)))]
 async fn replace_token(
     _: Operator,
     State(api): Shared,
     Path(account): Path<Name>,
+    Query(NewToken { hash }): Query<NewToken>,
 ) -> Result<Json<OpenedAccount>, ApiError> {
     let token = Token::random();
-    let request = business::Request::ReplaceToken { account, token: TokenHash::of(token.as_str()) };
-    set_terms(&api, account, request.into(), token).await
+    let request =
+        business::Request::ReplaceToken { account, token: hash.unwrap_or(TokenHash::of(token.as_str())) };
+    set_terms(&api, account, request.into(), token, hash.is_none()).await
 }
 
+/// If the request has to wait, its caller is shown the `token` that it `would_set`.
 async fn set_terms(
     api: &Api,
     account: Name,
     request: Request,
     token: Token,
+    would_set: bool,
 ) -> Result<Json<OpenedAccount>, ApiError> {
-    let keeps_token = matches!(request, Request::Business(business::Request::SetAccount { keep, .. }) if keep.token)
-        && api.directory.get(account).is_some();
     let with_token = |mut refusal: ApiError| {
-        if let Some(approval) = refusal.error.approval.as_mut().filter(|_| !keeps_token) {
+        if let Some(approval) = refusal.error.approval.as_mut().filter(|_| would_set) {
             approval.token = Some(token.as_str().into());
             refusal.error.message += &format!(", and then the account's token is {}", token.as_str());
         }

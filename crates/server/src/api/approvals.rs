@@ -59,12 +59,14 @@ impl From<Overview> for PolicyView {
 pub(super) struct After {
     /// The `next` of the page before.
     pub after: Option<Name>,
+    /// The id of a file, to list its rows.
+    pub file: Option<Name>,
 }
 
 /// The policy, what is left of its allowances, and who can approve
 #[utoipa::path(get, path = "/v1/policy", responses((status = OK, body = PolicyView)))]
 async fn policy(_: Operator, State(api): Shared) -> Result<Json<PolicyView>, ApiError> {
-    Ok(Json((*oversee!(api, Request::Overview { after: None } => Overview)).into()))
+    Ok(Json((*oversee!(api, Request::Overview { after: None, file: None } => Overview)).into()))
 }
 
 /// Set the policy. It takes the admin token or an approver's, and a second person if it raises an allowance
@@ -88,9 +90,9 @@ async fn end_policy(_: Operator, State(api): Shared) -> Result<StatusCode, ApiEr
 async fn approvals(
     _: Operator,
     State(api): Shared,
-    Query(After { after }): Query<After>,
+    Query(After { after, file }): Query<After>,
 ) -> Result<Json<Overview>, ApiError> {
-    Ok(Json(*oversee!(api, Request::Overview { after } => Overview)))
+    Ok(Json(*oversee!(api, Request::Overview { after, file } => Overview)))
 }
 
 /// One request, waiting or ended

@@ -238,8 +238,8 @@ async fn close(staff: Staff, Path(day): Path<Date>) -> Answer<Day> {
 
 /// A page of the requests that wait for a second person, and the latest that have ended
 #[utoipa::path(get, path = "/v1/approvals", params(After), responses((status = OK, body = Overview)))]
-async fn approvals(staff: Staff, Query(After { after }): Query<After>) -> Answer<Overview> {
-    Ok(Json(*oversee!(staff, oversight::Request::Overview { after } => Overview)))
+async fn approvals(staff: Staff, Query(After { after, file }): Query<After>) -> Answer<Overview> {
+    Ok(Json(*oversee!(staff, oversight::Request::Overview { after, file } => Overview)))
 }
 
 /// Approve another's request, which is carried out at once

@@ -15,7 +15,7 @@ use tallow_server::api::{
     NewPayout, OpenedAccount, PayingOut, Screening,
 };
 use tallow_server::config::Token;
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, TokenHash};
 
 use super::remote::{Node, explain, explain_repeat, explain_with_key};
 use crate::exit::Exit;
@@ -38,9 +38,17 @@ pub enum AccountAction {
         /// Give it a payment pointer and wallet address, /pay/NAME, that anyone can pay
         #[arg(long)]
         public: bool,
+        /// What `token new` printed for its owner. Without it, a token is made and printed
+        #[arg(long)]
+        hash: Option<TokenHash>,
     },
     /// Replace an account's token
-    Token { name: Name },
+    Token {
+        name: Name,
+        /// What `token new` printed for its owner. Without it, a token is made and printed
+        #[arg(long)]
+        hash: Option<TokenHash>,
+    },
     /// Charge an account for each payment
     Fee(super::fees::AccountFee),
     /// Stop all money from leaving an account
@@ -105,13 +113,22 @@ pub struct Payout {
 impl AccountAction {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
         let (name, terms) = match self {
-            Self::Add { name, asset, reopen, public } => {
+            Self::Add { name, asset, reopen, public, hash: token_hash } => {
                 ensure!(terms_of(node, name).await?.is_none(), "there is already an account named {name}");
                 let interledger = Interledger { spsp: public, ..Interledger::default() };
-                (name, AccountTerms { reopen, interledger, ..AccountTerms::new(node.method(asset).await?) })
+                (
+                    name,
+                    AccountTerms {
+                        reopen,
+                        token_hash,
+                        interledger,
+                        ..AccountTerms::new(node.method(asset).await?)
+                    },
+                )
             }
-            Self::Token { name } => {
-                let path = format!("/v1/accounts/{name}/token");
+            Self::Token { name, hash } => {
+                let query = hash.map(|hash| format!("?hash={hash}")).unwrap_or_default();
+                let path = format!("/v1/accounts/{name}/token{query}");
                 return show_opened(node, &node.client.post(&path, &()).await.map_err(explain)?);
             }
             Self::Settle(settlement) => return settlement.run(node).await,

@@ -43,9 +43,10 @@ impl Overseer for &Node {
                 .map(|all: Vec<TokenView>| Reply::Tokens(all.iter().map(|it| (it.name, it.roles)).collect())),
             Request::SetPolicy(Some(policy)) => client.put("/v1/policy", &policy).await.map(done),
             Request::SetPolicy(None) => client.delete("/v1/policy").await.map(done),
-            Request::Overview { after } => {
-                let query = after.map(|id| format!("?after={id}")).unwrap_or_default();
-                client.get(&format!("/v1/approvals{query}")).await.map(Reply::Overview)
+            Request::Overview { after, file } => {
+                let query = [after.map(|id| format!("after={id}")), file.map(|id| format!("file={id}"))];
+                let query = Vec::from_iter(query.into_iter().flatten()).join("&");
+                client.get(&format!("/v1/approvals?{query}")).await.map(Reply::Overview)
             }
             Request::Approval(id) => client.get(&format!("/v1/approvals/{id}")).await.map(Reply::Approval),
             Request::Approve(id) => {

@@ -73,9 +73,8 @@ fn no_route_lets_the_admin_token_act_alone_and_a_reset_raises_an_event() {
 
     // An account whose token is the admin's own.
     let admin = NodeConfig::read(&world.path("alice/tallow.toml")).unwrap().api.admin_token;
-    assert!(
-        error(&world, "PUT", "/accounts/twin", json!({"method": "KES@nairobi", "token": admin})).is_null()
-    );
+    let asked = error(&world, "PUT", "/accounts/twin", json!({"method": "KES@nairobi", "token": admin}));
+    world.run("alice", &format!("tallow approve {} --token $ANN_TOKEN", asked["approval"]["id"]));
     let credit = json!({"key": "k", "amount": "21"});
     assert_eq!(error(&world, "POST", "/accounts/twin/credits", credit)["code"], "awaits_approval");
 
@@ -112,4 +111,32 @@ fn what_waits_and_what_was_spent_outlast_a_takeover() {
         world.run("alice", "tallow approve $APPROVAL --token $ANN_TOKEN").contains("hold: 1000.00 → 1500.00")
     );
     assert!(world.run("alice", "tallow settings export").contains("hold = \"1500.00\""));
+}
+
+#[test]
+fn a_customer_brings_its_own_token_and_a_payroll_is_approved_as_one() {
+    let (mut world, _) = with_a_policy();
+    world.run_and_note("acme", "tallow token new");
+    type_in(&mut world, "alice", "tallow account add acme KES --hash $ACME_HASH # exits 7");
+    assert!(world.attempt("alice", "tallow balance -a acme --token $ACME_TOKEN").is_none());
+    world.run("alice", "tallow approve $APPROVAL --token $ANN_TOKEN");
+    world.run("alice", "tallow balance -a acme --token $ACME_TOKEN");
+
+    let rows = (0..30).map(|row| format!("r{row},{},50,KES\n", world.variable("BOB_ADDRESS")));
+    fs::write(
+        world.path("alice/may.csv"),
+        rows.fold("key,to,amount,asset\n".to_string(), |all, row| all + &row),
+    )
+    .unwrap();
+    world.fail("alice", "tallow pay --file may.csv --key may", 7);
+    let listed = world.json("alice", "tallow approvals");
+    let [file] = &listed.as_array().unwrap()[..] else { panic!("{listed}") };
+    assert_eq!(file["summary"], "Make 30 payments from main under the key \"may\": 1500.00 KES in all");
+    assert_eq!(
+        world.json("alice", &format!("tallow approvals {}", file["id"])).as_array().unwrap().len(),
+        30
+    );
+    world.run("alice", &format!("tallow approve {} --token $ANN_TOKEN", file["id"]));
+    eventually("every row is paid", || world.balance("alice") == "3352.50");
+    world.run("alice", "tallow pay --file may.csv --key may");
 }

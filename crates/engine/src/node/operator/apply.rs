@@ -192,7 +192,7 @@ impl Node {
             if let Some(caller) = it.caller {
                 self.oversight.check(caller, change.role().into())?;
                 it.is_grave =
-                    it.is_grave || (self.oversight.policy().is_some() && !self.is_harmless(cx, &change));
+                    it.is_grave || (self.oversight.policy().is_some() && !self.is_harmless(&change));
             }
             it.difference.shown.extend((it.tried.len() < MAX_SHOWN).then(|| (old, change.clone())));
             it.tried.push_back(change);

@@ -32,7 +32,7 @@ impl Node {
         change: &Change,
         may_reopen: bool,
     ) -> Result<Need, Refusal> {
-        if self.oversight.policy().is_none() || self.is_harmless(cx, change) {
+        if self.oversight.policy().is_none() || self.is_harmless(change) {
             return Ok(Need::one(change.role()));
         }
         if !may_reopen {
@@ -47,7 +47,7 @@ impl Node {
 
     /// For those of a file, each of which has been held to its role.
     pub(super) fn changing_all(&self, cx: &mut Context<'_>, changes: &[Change]) -> Need {
-        let grave = Vec::from_iter(changes.iter().filter(|it| !self.is_harmless(cx, it)).cloned());
+        let grave = Vec::from_iter(changes.iter().filter(|it| !self.is_harmless(it)).cloned());
         let summary = format!("Apply a file of settings that changes {}", name_entries(&grave));
         let rest = changes.len() - grave.len();
         let rest = (rest > 0).then(|| format!("and {rest} more changes, which need no approval"));
@@ -55,7 +55,7 @@ impl Node {
         Need::two(SETTERS, Meaning::with(summary, details)).unless(grave.is_empty())
     }
 
-    pub(in crate::node) fn is_harmless(&self, cx: &mut Context<'_>, change: &Change) -> bool {
+    pub(in crate::node) fn is_harmless(&self, change: &Change) -> bool {
         let old = &self.settings;
         match change {
             Change::Fee(_)
@@ -76,10 +76,10 @@ impl Node {
                     && new.lanes.iter().all(|(method, limits)| is_lower_lane(old, (*name, *method), *limits))
             }
             Change::Lane(name, method, Some(limits)) => is_lower_lane(old, (*name, *method), *limits),
-            Change::Account(name, Some(new)) => match old.accounts.get(name) {
-                Some(old) => is_lower_account(new, old),
-                None => can_spend_only_its_balance(new) && !self.was_closed(cx, *name),
-            },
+            // Whoever opens an account may keep its token, and spend what its owner brings later.
+            Change::Account(name, Some(new)) => {
+                old.accounts.get(name).is_some_and(|old| is_lower_account(new, old))
+            }
             Change::Maker(Some(new)) => old.maker.as_ref().is_some_and(|old| is_lower_maker(new, old)),
             Change::TrustedMakers(makers) => makers.is_subset(&old.trusted_makers),
             // It only warns.
@@ -119,10 +119,12 @@ impl Node {
             (Change::Account(name, Some(_)), Change::Account(_, None)) if self.was_closed(cx, *name) => Some(
                 format!("{name} is opened again, and whoever has the new token can spend all its balances"),
             ),
-            (Change::Account(name, Some(new)), Change::Account(_, Some(old)))
-                if new.token_sha256 != old.token_sha256 =>
+            (Change::Account(name, Some(new)), Change::Account(_, old))
+                if old.as_ref().is_none_or(|old| new.token_sha256 != old.token_sha256) =>
             {
-                Some(format!("whoever has the new token can spend all the balances of {name}"))
+                Some(format!(
+                    "the new token can spend all that {name} ever holds: ask its owner whether the hash is theirs"
+                ))
             }
             _ => None,
         };
@@ -154,20 +156,6 @@ fn is_lower_account(new: &Account, old: &Account) -> bool {
         }),
         ..old.clone()
     }
-}
-
-fn can_spend_only_its_balance(new: &Account) -> bool {
-    let Account {
-        overdraft,
-        retry_allowance,
-        interledger,
-        method: _,
-        token_sha256: _,
-        ceiling: _,
-        largest_packet: _,
-        count: _,
-    } = new;
-    *overdraft == Total::ZERO && *retry_allowance == Total::ZERO && interledger.accept_routes.is_empty()
 }
 
 fn is_lower_maker(new: &MakerSettings, old: &MakerSettings) -> bool {

@@ -7,7 +7,7 @@
 use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 use tallow_oversight::Role::{self, Accounts, Payments, Treasury};
-use tallow_oversight::{Meaning, Need, Purse, Who};
+use tallow_oversight::{Meaning, Need, Purse, Row, Who};
 use tallow_wire::PublicKey;
 
 use super::changes::{SETTERS, differences};
@@ -64,7 +64,8 @@ impl Node {
                 let meaning = Meaning::with(
                     format!("Credit {amount} {method} to {account}"),
                     [format!("key: {key:?}")],
-                );
+                )
+                .keyed(key, entry_key("credit", *account, key), &[]);
                 Need::counted(Accounts, Purse::Credits, (method.asset(), *amount), meaning)
                     .unless(self.is_repeat(cx, "credit", (*account, key))?)
             }
@@ -312,6 +313,13 @@ impl Node {
         );
         meaning.personal.extend(payee.as_ref().map(|payee| format!("payee: {:?}", payee.to_string())));
         meaning.personal.extend((!memo.is_empty()).then(|| format!("memo: {memo:?}")));
+        meaning.row = key.split_once('/').map(|(file, _)| Row {
+            file: format!("payments from {account} under the key {file:?}"),
+            asset: from.asset(),
+            amount: *amount,
+        });
+        let terms = serde_json::json!(Order { timeout_s: 0, ..order.clone() }).to_string();
+        let meaning = meaning.keyed(key, entry_key("sent", *account, key), terms.as_bytes());
         Ok(Need::counted(Payments, Purse::Moves, (from.asset(), *amount), meaning))
     }
 
@@ -330,7 +338,8 @@ impl Node {
             (Some(to), Some(memo)) => format!("to {memo} at the node with the key {to}"),
         };
         let meaning =
-            Meaning::with(format!("Move {amount} {method} from {from} {to}"), [format!("key: {key:?}")]);
+            Meaning::with(format!("Move {amount} {method} from {from} {to}"), [format!("key: {key:?}")])
+                .keyed(key, entry_key("payout", account, key), &[]);
         Ok(Need::counted(role, Purse::Moves, (method.asset(), amount), meaning).unless(self.is_repeat(
             cx,
             "payout",

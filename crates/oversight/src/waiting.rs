@@ -1,0 +1,190 @@
+//! The requests that wait, and the ways to find one.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallow_money::{Name, Total};
+use tallow_wire::{WallTime, encode, encoded_length, sha256};
+
+use crate::{Approval, ApprovalState, Caller, Meaning, Request};
+
+const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A file's id is this and that of its last row. So it names no row that is added after an approver has seen it.
+const FILE: &str = "file-";
+const ROWS_SHOWN: usize = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Waiting {
+    pub id: Name,
+    /// In the order of asking.
+    pub number: u64,
+    pub caller: Caller,
+    pub at: WallTime,
+    pub meaning: Meaning,
+    pub deed: Deed,
+    /// This approver has approved its file, and it only waits for its turn.
+    pub cleared_by: Option<Name>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Deed {
+    Own(Request),
+    Hosts(Vec<u8>),
+}
+
+/// All but the first follow from it.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Table {
+    by_id: BTreeMap<Name, Waiting>,
+    by_identity: BTreeMap<[u8; 32], Name>,
+    /// How many each token has, and their bytes.
+    usage: BTreeMap<Option<Name>, (usize, usize)>,
+    /// The rows of each token's files that have yet to be approved, by number.
+    files: BTreeMap<(Option<Name>, String), BTreeMap<u64, Name>>,
+    cleared: BTreeMap<u64, Name>,
+}
+
+/// What a repeat has in common with its first.
+pub(crate) fn identity(caller: Caller, meaning: &Meaning, deed: Option<&Deed>) -> [u8; 32] {
+    sha256(&match &meaning.key {
+        Some(key) => encode(&(true, &key.scope)),
+        None => encode(&(false, caller, meaning, deed)),
+    })
+}
+
+impl Waiting {
+    pub fn approval(&self) -> Approval {
+        Approval {
+            id: self.id,
+            state: ApprovalState::Waiting,
+            by: self.caller.name(),
+            at: self.at,
+            expires_at: self.at + LIFETIME,
+            summary: self.meaning.summary.clone(),
+            details: self.meaning.details.clone(),
+            decided_by: self.cleared_by,
+            ended_at: None,
+        }
+    }
+
+    pub fn shown(&self) -> Approval {
+        Approval { details: [&self.meaning.details[..], &self.meaning.personal].concat(), ..self.approval() }
+    }
+
+    pub fn size(&self) -> usize {
+        encoded_length(&(&self.meaning, &self.deed))
+    }
+
+    fn identity(&self) -> [u8; 32] {
+        identity(self.caller, &self.meaning, Some(&self.deed))
+    }
+
+    fn file(&self) -> Option<(Option<Name>, String)> {
+        let row = self.meaning.row.as_ref().filter(|_| self.cleared_by.is_none())?;
+        Some((self.caller.name(), row.file.clone()))
+    }
+}
+
+impl Table {
+    pub fn get(&self, id: Name) -> Option<&Waiting> {
+        self.by_id.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Waiting> {
+        self.by_id.values()
+    }
+
+    pub fn with_identity(&self, identity: [u8; 32]) -> Option<&Waiting> {
+        self.get(*self.by_identity.get(&identity)?)
+    }
+
+    pub fn usage(&self, caller: Caller) -> (usize, usize) {
+        self.usage.get(&caller.name()).copied().unwrap_or_default()
+    }
+
+    /// Ids sort by their second.
+    pub fn expired(&self, now: WallTime) -> impl Iterator<Item = Name> {
+        self.iter().take_while(move |it| it.at + LIFETIME <= now).map(|it| it.id)
+    }
+
+    pub fn undecided(&self, now: WallTime) -> usize {
+        (self.by_id.len() - self.cleared.len()).saturating_sub(self.expired(now).count())
+    }
+
+    pub fn first_cleared(&self) -> Option<&Waiting> {
+        self.get(*self.cleared.values().next()?)
+    }
+
+    /// Oldest first. A file of several rows is one entry, in the place of its last.
+    pub fn listed(&self, after: Option<Name>) -> impl Iterator<Item = Approval> {
+        let after = after.map(|id| last_row_of(id).unwrap_or(id));
+        let later = self.by_id.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        later.filter(|(_, it)| it.cleared_by.is_none()).filter_map(|(_, it)| {
+            match it.file().map(|file| &self.files[&file]) {
+                Some(rows) if rows.len() > 1 => {
+                    let is_last = rows.keys().next_back() == Some(&it.number);
+                    is_last.then(|| self.file(format!("{FILE}{}", it.id).parse().ok()?))?
+                }
+                _ => Some(it.shown()),
+            }
+        })
+    }
+
+    /// Those of the file with this id, in order.
+    pub fn rows(&self, file: Name, after: Option<Name>) -> Option<impl Iterator<Item = &Waiting>> {
+        let last = self.get(last_row_of(file)?)?;
+        let first = after.map_or(Some(0), |id| Some(self.get(id)?.number + 1))?;
+        let rows = self.files[&last.file()?].range(first..).take_while(|(number, _)| **number <= last.number);
+        Some(rows.map(|(_, id)| &self.by_id[id]))
+    }
+
+    pub fn file(&self, id: Name) -> Option<Approval> {
+        let mut rows =
+            Vec::from_iter(self.rows(id, None)?.filter_map(|it| Some((it, it.meaning.row.as_ref()?))));
+        let (&(first, row), mut totals) = (rows.first()?, BTreeMap::<Name, Total>::new());
+        rows.iter().for_each(|(_, row)| *totals.entry(row.asset).or_default() += row.amount);
+        let totals =
+            Vec::from_iter(totals.iter().map(|(asset, total)| format!("{total} {asset}"))).join(" and ");
+        let summary = format!("Make {} {}: {totals} in all", rows.len(), row.file);
+        rows.sort_by_key(|(_, row)| std::cmp::Reverse(row.amount));
+        let rest = (rows.len() > ROWS_SHOWN).then(|| {
+            format!("and {} that are no larger: `tallow approvals {id}` lists all", rows.len() - ROWS_SHOWN)
+        });
+        let details =
+            rows.iter().take(ROWS_SHOWN).map(|(it, _)| it.meaning.summary.clone()).chain(rest).collect();
+        Some(Approval { id, summary, details, ..first.approval() })
+    }
+
+    pub fn insert(&mut self, waiting: Waiting) {
+        let (Waiting { id, number, caller, .. }, (count, bytes)) = (&waiting, self.usage(waiting.caller));
+        self.by_identity.insert(waiting.identity(), *id);
+        self.usage.insert(caller.name(), (count + 1, bytes + waiting.size()));
+        waiting.file().map(|file| self.files.entry(file).or_default().insert(*number, *id));
+        self.cleared.extend(waiting.cleared_by.map(|_| (*number, *id)));
+        self.by_id.insert(*id, waiting);
+    }
+
+    pub fn remove(&mut self, id: Name) -> Option<Waiting> {
+        let waiting = self.by_id.remove(&id)?;
+        let token = waiting.caller.name();
+        self.by_identity.remove(&waiting.identity());
+        let left = self.usage.remove(&token).filter(|(count, _)| *count > 1);
+        self.usage.extend(left.map(|(count, bytes)| (token, (count - 1, bytes - waiting.size()))));
+        if let Some((file, mut rows)) = waiting.file().and_then(|file| self.files.remove_entry(&file)) {
+            rows.remove(&waiting.number);
+            self.files.extend((!rows.is_empty()).then_some((file, rows)));
+        }
+        self.cleared.remove(&waiting.number);
+        Some(waiting)
+    }
+}
+
+pub fn is_file(id: Name) -> bool {
+    last_row_of(id).is_some()
+}
+
+fn last_row_of(file: Name) -> Option<Name> {
+    file.as_str().strip_prefix(FILE)?.parse().ok()
+}
