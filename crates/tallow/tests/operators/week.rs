@@ -59,6 +59,33 @@ fn open_the_corridor() -> World {
     world
 }
 
+const HUBS: [&str; 2] = ["hub", "york"];
+
+fn close_day(world: &World, day: u32) {
+    HUBS.iter().for_each(|folder| _ = world.run(folder, &format!("tallow ledger close 2025-06-0{day}")));
+}
+
+/// Each of the maker's signed days begins where the last ended, and the week's last ends with its balance.
+fn check_statements(world: &World, folder: &str) {
+    let (mut balance, mut member) = (Signed::ZERO, Value::Null);
+    for day in 1..=7 {
+        let mut statement =
+            world.json(folder, &format!("tallow ledger statement $MAYA_INVITE --day 2025-06-0{day}"));
+        fs::write(world.path("maya/day.json"), statement.to_string()).unwrap();
+        world.run("maya", "tallow verify day.json");
+        let [opening, funded, released, captured, closing] =
+            ["opening", "funded", "released", "captured", "closing"]
+                .map(|it| amount(&statement["assets"][0][it]));
+        assert_eq!(opening, balance, "{statement}");
+        balance += sum(&statement["lines"], "amount") - funded + released + captured;
+        assert_eq!(closing, balance, "{statement}");
+        member = statement["member"].take();
+    }
+    let balances = world.json(folder, "tallow ledger balances");
+    let own = balances.as_array().unwrap().iter().find(|row| row[0][0] == member).unwrap();
+    assert_eq!(amount(&own[1]["available"]), balance);
+}
+
 #[test]
 fn a_script_that_acts_on_events_keeps_a_one_way_corridor_open_for_a_week() {
     let mut world = open_the_corridor();
@@ -81,6 +108,9 @@ fn a_script_that_acts_on_events_keeps_a_one_way_corridor_open_for_a_week() {
                 view.matches("\"due\": null").count() == 4
             });
         }
+        if day < 7 {
+            close_day(&world, day);
+        }
     }
     assert_eq!(world.balance("carol"), "0.00");
     assert!(!world.log("maya").contains("a person must look"), "{}", world.log("maya"));
@@ -98,4 +128,9 @@ fn a_script_that_acts_on_events_keeps_a_one_way_corridor_open_for_a_week() {
         amount(&profit["spread"]) > Total::whole(2).into() && amount(&profit["revaluation"]) < Signed::ZERO,
         "{profit}"
     );
+
+    // So that no capture follows the last closing.
+    ["carol", "maya", "alice"].iter().for_each(|node| _ = world.stop_node(node, Signal::KILL));
+    close_day(&world, 7);
+    HUBS.iter().for_each(|folder| check_statements(&world, folder));
 }
