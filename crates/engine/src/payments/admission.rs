@@ -37,7 +37,7 @@ const MAX_OWN_PARTS: usize = 1_024;
 pub(super) const RETRY_COST: u32 = 1;
 pub(super) const BUSY_RETRY_COST: u32 = 8;
 /// Refusals narrow a corridor once they have held up one payment for this long. Each try waits for a commit at every hop
-/// before the one that refuses it, so a hiccup alone can take half of this.
+/// before the one that refuses it, so a hiccup alone can take half of this. At a distance, a few tries for room take longer.
 const HELD_UP: Duration = LASTING.saturating_mul(2);
 const EARNED_BY_DELIVERY: u32 = 2;
 /// How long the payment at the front of a line sleeps, unless room comes sooner.
@@ -394,7 +394,7 @@ impl Payments {
         sending.retry_cost = if is_busy { BUSY_RETRY_COST } else { RETRY_COST };
         if is_unreachable(code) {
             corridor.unanswered(now, sending.tried_at, false);
-        } else if now >= since + HELD_UP {
+        } else if now >= since + if is_busy { HELD_UP } else { HELD_UP.max(sending.patience * 2) } {
             if is_busy {
                 corridor.unanswered(now, since, true);
             }

@@ -248,6 +248,7 @@ impl<'a> Shipment<'a> {
             is_underwritten: false,
             is_wide: false,
             thirst: Default::default(),
+            keeps_off: None,
             own_account: None,
         }
     }

@@ -12,6 +12,7 @@ use super::Payments;
 use super::admission::RETRY_COST;
 use super::host::Host;
 use super::plan::{Flight, Plan, Shipment, Stuck};
+use super::progress::expiry;
 use super::sending::Sending;
 use crate::failure::OVERTAKEN;
 use crate::frame::Rejection;
@@ -34,7 +35,8 @@ impl Sending {
             && (order.firm_quote().is_none() && progress.recall.is_none() && !order.is_way_back())
             && !(self.met_busy || self.is_closing(now) || host.parts.is_draining)
             && !host.parts.routes.is_crowded(now)
-            && self.unsettled.total() + self.in_flight() <= progress.principal()
+            // A copy may meet a stall too, but a receiver that sits on money must not draw one into every lane.
+            && self.unsettled.total() <= progress.principal()
             && self.in_flight() <= host.parts.accounts.available(order.account, order.from)
             && host.switch.claims.copies.allows(host.parts.settings, progress.exit().0, order.from.asset(), self.in_flight())
     }
@@ -79,12 +81,17 @@ impl Payments {
         let usual = sending.shipment(now, None, &[]);
         let (want, value) = (Want { avoid, ..usual.want }, sending.in_flight());
         // The copy itself can wait for a price, or for room on its first lane.
-        let path = match host.plan(cx, &Shipment { want, value, flights: &[], account: None, ..usual }) {
+        let path = match host
+            .plan(cx, &Shipment { want, value, flights: &[], account: None, is_wide: true, ..usual })
+        {
             Ok(plan) => plan.path,
             Err(Stuck::Unpriced(_, path)) => path,
             Err(_) => return,
         };
-        if avoid[sending.avoid.len()..].iter().all(|late| host.parts.routes.goes_round(cx.now, late, &path)) {
+        if avoid[sending.avoid.len()..]
+            .iter()
+            .all(|late| host.parts.routes.gone_round(cx.now, late, &path).is_some())
+        {
             let (order, corridor) = (sending.progress.payment.order.clone(), sending.progress.corridor());
             self.send_probe(cx, host, key, &order, corridor, path);
         }
@@ -109,11 +116,14 @@ impl Payments {
         let late = Rejection::new(Code::R00_TRANSFER_TIMED_OUT, OVERTAKEN);
         let setbacks = sending.setbacks;
         for attempt in std::mem::take(&mut sending.progress.attempts) {
-            let Some(Flight { id, plan: Some(plan), .. }) = sending.land(attempt.number) else {
+            let Some(Flight { id, plan: Some(plan), since, .. }) = sending.land(attempt.number) else {
                 unreachable!("each attempt has a flight with a plan")
             };
             host.parts.routes.vacate(&plan.path, &plan.amounts);
             host.switch.overtake(cx, &mut host.parts, id, (sending.progress.exit().0, plan.path.clone()));
+            let until = since + expiry(plan.path.steps.len());
+            sending.stalled_at =
+                host.parts.routes.gone_round(cx.now, &plan.path, &proven).map(|relay| (relay, until));
             sending.set_back(now, Some(plan.path), &late);
         }
         (sending.setbacks, sending.retry_cost, sending.proven) = (setbacks + 1, RETRY_COST, Some(proven));

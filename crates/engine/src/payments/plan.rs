@@ -78,6 +78,8 @@ pub(super) struct Shipment<'a> {
     /// The payment has few tries left, so it goes as far from the paths that failed as it can.
     pub is_wide: bool,
     pub thirst: super::drought::Thirst,
+    /// No path through this node will do.
+    pub keeps_off: Option<NodeId>,
     /// The paying account, if the receiving one has the same name. At this node, that is its own swap.
     pub own_account: Option<Name>,
 }
@@ -298,6 +300,10 @@ impl Surveyor<'_, '_> {
     fn fit(&mut self, path: &Path, shipment: &Shipment<'_>) -> Result<Plan, Stuck> {
         if !shipment.divisible && shipment.value > Amount::MAX.total() {
             return Err(too_large());
+        }
+        if path.steps.iter().any(|step| Some(step.node) == shipment.keeps_off) {
+            let message = "the only route with room passes a node that has yet to answer";
+            return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
         }
         let mut value = match shipment.exact {
             Some(exact) => self.cost(path, shipment, exact)?,

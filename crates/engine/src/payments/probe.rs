@@ -96,7 +96,7 @@ impl Payments {
             return None;
         }
         host.switch.let_leave(cx, &mut host.parts, id);
-        let overdue = self.retries.set(now + host.parts.routes.patience(), key);
+        let overdue = self.retries.set(now + host.parts.routes.patience(&path), key);
         self.probes.insert(key, Probe { corridor, path, since: now, overdue, waiter });
         Some(key)
     }

@@ -243,6 +243,7 @@ impl Payments {
             is_underwritten: false,
             is_wide: false,
             thirst: Default::default(),
+            keeps_off: None,
             own_account: enquiry.account.filter(|account| *account == to.account),
         };
         let planned = match enquiry.deliver.filter(|_| amount == Total::ZERO) {

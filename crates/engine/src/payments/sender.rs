@@ -19,7 +19,7 @@ use crate::history::PaymentState;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::prices;
-use crate::routes::{Outcome, Refusal, Trip};
+use crate::routes::{Outcome, Path, Refusal, Trip};
 use crate::timers::DUE_PER_ROUND;
 
 /// More fetches than these in a row mean that the payment is wandering from maker to maker.
@@ -184,8 +184,19 @@ impl Payments {
         }
     }
 
-    fn await_answer(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: Box<Sending>) {
-        self.park(key, sending, Some(cx.now.time + host.parts.routes.patience()));
+    fn await_answer(
+        &mut self,
+        cx: &Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        mut sending: Box<Sending>,
+    ) {
+        let (routes, plans) =
+            (&host.parts.routes, sending.flights().iter().filter_map(|it| it.plan.as_ref()));
+        let longest = plans.map(|plan| routes.patience(&plan.path)).max();
+        sending.patience = longest.unwrap_or_else(|| routes.patience(&Path::default()));
+        let overdue_at = cx.now.time + sending.patience;
+        self.park(key, sending, Some(overdue_at));
     }
 
     pub(super) fn park(&mut self, key: EntryKey, mut sending: Box<Sending>, retry_at: Option<Time>) {

@@ -60,6 +60,8 @@ pub(super) struct Sending {
     pub taken_on: WallTime,
     pub tried_at: Time,
     pub tried_value: Amount,
+    /// How long its last try could take before it was overdue.
+    pub patience: Duration,
     /// How long the bundle took whose outcome is being absorbed.
     pub answered_in: Option<Duration>,
     pub largest_piece: Amount,
@@ -99,6 +101,8 @@ pub(super) struct Sending {
     has_met_full_lane: bool,
     pub thirst: Thirst,
     pub avoid: Vec<Path>,
+    /// The relay that seems to sit on an overtaken piece, and when that expires. A wait for room elsewhere is shorter.
+    pub stalled_at: Option<(NodeId, Time)>,
     /// A probe has just come back on this route.
     pub proven: Option<Path>,
     /// The largest bundle and the largest part that the routes have not refused.
@@ -167,6 +171,7 @@ impl Sending {
             taken_on: WallTime(0),
             tried_at: Time(0),
             tried_value: Amount::ZERO,
+            patience: Duration::ZERO,
             answered_in: None,
             largest_piece: Amount::ZERO,
             hops: 0,
@@ -192,6 +197,7 @@ impl Sending {
             has_place: false,
             admitted_at: None,
             avoid: Vec::new(),
+            stalled_at: None,
             proven: None,
             window: Amount::MAX,
             room: Amount::MAX,
@@ -504,6 +510,10 @@ impl Sending {
                 && !self.progress.lacks_only_a_crumb(),
             thirst: self.thirst,
             is_wide: self.final_rejects > 0,
+            keeps_off: self
+                .stalled_at
+                .filter(|(_, until)| now < *until && value > Total::ZERO)
+                .map(|(relay, _)| relay),
             own_account: order.to.address().map(|to| to.account).filter(|to| *to == order.account),
             minimum: self.progress.rate_floor().filter(|_| self.progress.is_quoted()),
             max_fee: match (order.minimum, lowest_fee) {

@@ -105,8 +105,10 @@ impl Finder {
         self.view.reputation.grow_wary(now);
     }
 
-    pub fn patience(&self) -> Duration {
-        self.view.reputation.patience()
+    pub fn patience(&self, path: &Path) -> Duration {
+        self.view
+            .reputation
+            .patience_for(path.steps.iter().filter_map(|step| self.view.graph.node_index(step.node)))
     }
 
     /// A refusal `is_general` if whatever else took this path would meet it too.
@@ -132,9 +134,9 @@ impl Finder {
         }
         match outcome {
             // Among stallers, a search is what gets a payment through, however late other deliveries are.
-            Outcome::Delivered { took, .. } => {
-                self.effort.note_load(took > self.patience() && !self.view.reputation.is_wary(now))
-            }
+            Outcome::Delivered { took, .. } => self
+                .effort
+                .note_load(took > self.view.reputation.patience() && !self.view.reputation.is_wary(now)),
             Outcome::Refused { kind, .. } => self.effort.note_load(kind == Refusal::Busy),
             Outcome::Overdue | Outcome::TimedOut { .. } | Outcome::Short => {}
         }
@@ -154,9 +156,9 @@ impl Finder {
         }
     }
 
-    pub fn goes_round(&self, now: Time, late: &Path, other: &Path) -> bool {
-        let both = self.nodes_of(late).zip(self.nodes_of(other));
-        both.is_some_and(|(late, other)| self.view.reputation.goes_round(now, &late, &other))
+    pub fn gone_round(&self, now: Time, late: &Path, other: &Path) -> Option<NodeId> {
+        let node = self.view.reputation.gone_round(now, &self.nodes_of(late)?, &self.nodes_of(other)?)?;
+        Some(self.view.graph.node(node).id)
     }
 
     pub fn is_crowded(&self, now: Time) -> bool {

@@ -293,9 +293,9 @@ impl Routes {
         self.finder.time(now.time, path, trip);
     }
 
-    /// Whether `other` keeps off what has probably made the `late` path so.
-    pub fn goes_round(&self, now: Now, late: &Path, other: &Path) -> bool {
-        self.finder.goes_round(now.time, late, other)
+    /// The relay that has probably made the `late` path so, if `other` keeps off it.
+    pub fn gone_round(&self, now: Now, late: &Path, other: &Path) -> Option<NodeId> {
+        self.finder.gone_round(now.time, late, other)
     }
 
     /// Whether money is late whichever way it goes.
@@ -303,9 +303,9 @@ impl Routes {
         self.finder.is_crowded(now)
     }
 
-    /// How long a try may go unanswered before it is [`Outcome::Overdue`].
-    pub fn patience(&self) -> Duration {
-        self.finder.patience()
+    /// How long a try on this path may go unanswered before it is [`Outcome::Overdue`].
+    pub fn patience(&self, path: &Path) -> Duration {
+        self.finder.patience(path)
     }
 
     /// A node that has restarted has forgotten who stalls, so it probes as if it had just met such a node.

@@ -65,6 +65,8 @@ pub(super) struct Reputation {
     slowest: Option<NodeIndex>,
     /// Of the paths that keep off that node. If they are late too the mesh is crowded, and detours only add to that.
     common: Lateness,
+    /// The relays of the last bundle that was overdue.
+    last_overdue: Vec<NodeIndex>,
     wary_until: Time,
     suspects: usize,
 }
@@ -81,6 +83,8 @@ struct Record {
     struck: Option<Time>,
     deliveries: u8,
     delivered_at: Option<Time>,
+    /// About the shortest of its recent round trips, which says how far away it is.
+    quickest: Option<Duration>,
     /// Since when it may have been sitting on bundles, with no delivery to clear it.
     suspected: Option<Time>,
 }
@@ -200,6 +204,14 @@ impl Reputation {
         self.usual_delay.map_or(SLOW, |usual| MIN_PATIENCE.max(usual * 3).max(self.late_delay))
     }
 
+    /// No round trip is quicker than that to its farthest node, however near the sender's other receivers are.
+    pub fn patience_for(&self, nodes: impl Iterator<Item = NodeIndex>) -> Duration {
+        let quickest = |node: NodeIndex| self.records[node as usize].as_ref()?.quickest;
+        nodes
+            .map(|node| quickest(node).map_or(SLOW, |it| (it * 3).min(self.slow())))
+            .fold(self.patience(), Duration::max)
+    }
+
     fn slow(&self) -> Duration {
         SLOW.max(self.usual_delay.unwrap_or_default() * 8)
     }
@@ -222,9 +234,8 @@ impl Reputation {
         let record = |node: &NodeIndex| self.records[*node as usize].as_deref();
         let is_proven =
             |node| record(node).is_some_and(|record| record.has_delivered_after(now - PROOF_LASTS));
-        let relays = nodes.get(1..nodes.len() - 1).unwrap_or_default();
         nodes.iter().filter_map(record).any(|record| record.suspected.is_some())
-            || (self.is_wary(now) && !relays.iter().all(is_proven))
+            || (self.is_wary(now) && !relays_of(nodes).iter().all(is_proven))
     }
 
     /// `nodes` is this node and then each step's, so that an outcome's `by` is a place in it.
@@ -260,8 +271,14 @@ impl Reputation {
         if let Trip::Took(took) = trip {
             self.usual.add(now, took);
         }
-        // A bundle that a dead receiver sits on counts only once.
-        let is_news = !matches!(trip, Trip::Lasts(so_far) if so_far >= self.patience() * 2);
+        // A bundle that a dead receiver sits on counts only once, and so do all that one relay may be sitting on.
+        let is_news = match trip {
+            Trip::Took(_) => true,
+            Trip::Lasts(so_far) => {
+                let before = std::mem::replace(&mut self.last_overdue, relays_of(nodes).into());
+                so_far < self.patience() * 2 && !before.iter().any(|relay| nodes.contains(relay))
+            }
+        };
         if is_news && self.slowest.is_some_and(|node| !nodes.contains(&node)) {
             self.common.add(now, excess_ms);
         }
@@ -280,11 +297,16 @@ impl Reputation {
         self.records[node as usize].as_ref().map(|record| record.lateness).unwrap_or_default().suspicion(now)
     }
 
-    /// Whether `other` keeps off a node that is about as likely as any to be why the path of `nodes` is late.
-    pub fn goes_round(&self, now: Time, nodes: &[NodeIndex], other: &[NodeIndex]) -> bool {
+    /// A relay that `other` keeps off, and that is about as likely as any to be why the path of `nodes` is late. It is for
+    /// a probe to clear the receiver, which always looks the worst: few bundles end there, so each weighs more.
+    pub fn gone_round(&self, now: Time, nodes: &[NodeIndex], other: &[NodeIndex]) -> Option<NodeIndex> {
         let suspicion = |node: &NodeIndex| self.suspicion(now, *node);
-        let most = nodes.iter().map(suspicion).fold(0.0, f32::max);
-        nodes.iter().any(|node| !other.contains(node) && suspicion(node) * 2.0 >= most)
+        let most = relays_of(nodes).iter().map(suspicion).fold(0.0, f32::max);
+        let passed = relays_of(nodes)
+            .iter()
+            .copied()
+            .filter(|node| !other.contains(node) && suspicion(node) * 2.0 >= most);
+        passed.max_by(|a, b| suspicion(a).total_cmp(&suspicion(b)))
     }
 
     fn delivered(&mut self, now: Time, nodes: &[NodeIndex], shortfall: Ppm, took: Duration) {
@@ -297,6 +319,7 @@ impl Reputation {
         for node in nodes {
             let record = self.record(*node);
             (record.delivered_at, record.overdue) = (Some(now), Fading::default());
+            record.quickest = Some(record.quickest.map_or(took, |it| took.min(it + it / 16)));
             self.suspects -= usize::from(record.suspected.take().is_some());
         }
         if shortfall > FAIR_SHORTFALL {
@@ -378,4 +401,8 @@ impl Reputation {
     fn record(&mut self, node: NodeIndex) -> &mut Record {
         self.records[node as usize].get_or_insert_default()
     }
+}
+
+fn relays_of(nodes: &[NodeIndex]) -> &[NodeIndex] {
+    nodes.get(1..nodes.len() - 1).unwrap_or_default()
 }

@@ -146,3 +146,22 @@ fn a_receiver_that_fulfils_both_costs_the_customer_nothing_and_gets_no_copy_agai
         }
     }
 }
+
+#[test]
+fn a_copy_that_finds_no_room_waits_for_it_and_keeps_off_the_relay_that_stalled() {
+    let stalls = || Tamper(|frame| !matches!(frame, Frame::Prepare(it) if it.value() != Ok(Amount::ZERO)));
+    let mut layout = Rig::diamond().layer(1, stalls);
+    let lanes = layout.settings[2].peers.get_mut(&Process::Node(3).name()).map(|peer| &mut peer.lanes);
+    lanes
+        .unwrap()
+        .values_mut()
+        .for_each(|limits| (limits.cap, limits.largest_packet) = (Total::whole(2), units(1)));
+    let mut rig = start(layout);
+    let tickets = [0; 4].map(|_| {
+        let order = Order { amount: units(1).total(), ..whole(&mut rig) };
+        rig.begin(0, order)
+    });
+    rig.run(SECOND);
+    assert!(tickets.iter().all(|it| rig.reply(*it).is_some()));
+    assert_eq!(reserved(&mut rig), [4, 4, 0]);
+}

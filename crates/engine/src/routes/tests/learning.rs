@@ -200,7 +200,7 @@ fn late_deliveries_stretch_the_patience_and_prompt_ones_bring_it_back() {
     let mut deliver = |count, millis| {
         let outcome = Outcome::Delivered { shortfall: Ppm(0), took: Duration::from_millis(millis) };
         (0..count).for_each(|_| _ = sender.pay(0, 5, outcome));
-        sender.routes.patience().as_millis()
+        sender.routes.patience(&Path::default()).as_millis()
     };
     assert_eq!([deliver(50, 20), deliver(1, 250), deliver(50, 20)], [150, 375, 150]);
 }
@@ -219,4 +219,16 @@ fn a_clients_packets_keep_off_a_dry_lane_whatever_the_other_route_costs_and_soon
     let refused = (0..10_000).step_by(100).filter(&mut is_refused).count();
     assert!(refused < 10, "{refused} of 100");
     assert_eq!(sender.route(12_000, 3), [1, 3]);
+}
+
+#[test]
+fn a_far_or_unknown_path_is_not_overdue_by_the_time_of_near_ones() {
+    let map = Map::of_chains(&[&[0, 1], &[0, 2], &[0, 3]]);
+    let (mut routes, now) = (map.informed(0), after(0));
+    let paths = [1, 2, 3].map(|to| routes.find(now, &map.want(USD, to, USD), &mut |_| true).unwrap());
+    for (path, millis) in [(1, 160)].into_iter().chain([(0, 10); 200]) {
+        let took = Duration::from_millis(millis);
+        routes.report(now, &paths[path], Outcome::Delivered { shortfall: Ppm(0), took });
+    }
+    assert_eq!(paths.map(|path| routes.patience(&path).as_millis()), [150, 480, 500]);
 }
