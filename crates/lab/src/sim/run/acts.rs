@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use super::{Outcome, Run};
+use super::{Chore, Outcome, Run};
 use crate::market::Market;
 use crate::sim::world::{AT_REST, Act, Findings, Script, Troupe, World};
 
 /// Each of their own waits is shorter, and says more.
 const LONGEST_ACT: Duration = Duration::from_secs(1_500);
+/// From the end of the work, and within a script's patience.
+const LONG_SILENCE: Duration = Duration::from_secs(90);
 
 pub fn run_world(world: &World) -> Result<Outcome, String> {
     let (plan, market) = (&world.plan, Market::new(&world.plan));
@@ -20,6 +22,7 @@ pub fn run_world(world: &World) -> Result<Outcome, String> {
 
     let act = world.first_act();
     run.begin(&act, &world.scripts(&act));
+    run.chores.add(origin + act.until + LONG_SILENCE, Chore::AskSwallowers);
     let cores_busy = run.play(origin);
     let findings = run.finish(&act);
     run.clients.evidence.others = findings.flows;

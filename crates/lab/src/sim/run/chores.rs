@@ -10,7 +10,7 @@ use tallow_wire::{Time, earliest};
 
 use super::{OWN, Run};
 use crate::plan::{Churn, Condition, Process, Target, WARM_UP};
-use crate::scenario::{Disk, Fault};
+use crate::scenario::{Act, Disk, Fault};
 use crate::sim::Notice;
 use crate::sim::shadow::BROKEN;
 use crate::sim::world::Troupe;
@@ -28,6 +28,8 @@ pub(super) enum Chore {
     CopyDisk(Process),
     Reset,
     Tinker,
+    /// Those that swallowed bundles have stopped, but only a new connection asks them again.
+    AskSwallowers,
     Operate(usize, Box<Request>),
     /// The next stop or go of a process that limps.
     Limp(Process),
@@ -195,7 +197,19 @@ impl Run<'_> {
                 self.tinker();
                 self.repeat(Chore::Tinker, self.options.changes_per_s);
             }
-            Chore::Check | Chore::Reset | Chore::Tinker => {}
+            Chore::AskSwallowers if self.troupe.as_ref().is_some_and(|it| !it.is_done()) => {
+                let swallows = |node: &usize| {
+                    [Act::Stall, Act::StallMoney]
+                        .iter()
+                        .any(|act| self.plan.schedule.ever_performs(*node, *act))
+                };
+                for node in (0..self.plan.nodes.len()).filter(swallows) {
+                    for &peer in &self.plan.nodes[node].peers {
+                        self.mesh.reset_between(Process::Node(node), Process::Node(peer));
+                    }
+                }
+            }
+            Chore::AskSwallowers | Chore::Check | Chore::Reset | Chore::Tinker => {}
             Chore::Operate(node, request) => self.clients.operate(&mut self.mesh, node, request),
         }
     }

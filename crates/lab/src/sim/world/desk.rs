@@ -9,7 +9,6 @@ use tallow_ledger::{Movement, Order};
 use tallow_money::{Name, Round, Total};
 
 use super::stage::Stage;
-use crate::plan::Process;
 use crate::scenario::Act;
 
 /// A node, and an account there in its home method.
@@ -137,30 +136,10 @@ impl Stage {
             return Ok(payment);
         }
         let read = async || self.read_payment(node, payment.order.account, &payment.order.key).await;
-        let wait = async || self.until("it ended", async || Ok(Some(read().await?).filter(has_ended))).await;
-        let mut ended = wait().await;
-        if ended.is_err()
-            && self.swallowers_beside(node).next().is_some()
-            && read().await?.state == PaymentState::Abandoned
-        {
-            // They have stopped by now, but only a new connection asks them again.
-            for peer in self.swallowers_beside(node) {
-                self.mesh().reset_between(Process::Node(node), Process::Node(peer));
-            }
-            ended = wait().await;
-        }
-        match ended {
+        match self.until("it ended", async || Ok(Some(read().await?).filter(has_ended))).await {
             Err(error) => bail!("{error}: {:?}", read().await?),
             ended => ended,
         }
-    }
-
-    /// Its peers that have left bundles unanswered.
-    fn swallowers_beside(&self, node: usize) -> impl Iterator<Item = usize> {
-        let swallows = |peer: &usize| {
-            [Act::Stall, Act::StallMoney].iter().any(|act| self.plan().schedule.ever_performs(*peer, *act))
-        };
-        self.plan().nodes[node].peers.iter().copied().filter(swallows)
     }
 
     /// What the receiver's node says has come under this id, whether it is credited or held.
