@@ -480,6 +480,7 @@ fn a_restart_does_not_wait_out_a_packet_that_the_nodes_own_invoice_declined() {
 fn an_invoice_is_paid_while_the_price_falls_between_all_tries() {
     let mut layout = crate::swaps::market_layout();
     layout.settings[PAYEE].accounts.insert(customer(), Account::new(euros(), "token"));
+    layout.settings[1].maker.as_mut().unwrap().reprice_ms = 100;
     layout.hardware.delay = SECOND / 20;
     let (mut rig, to) = (layout.start(1), Address { method: euros(), ..Rig::address(PAYEE) });
     price_the_euro(&mut rig, "1.25");
