@@ -97,6 +97,9 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let machines = 0..plan.placement.machines();
     let mut absent: Vec<_> =
         machines.filter(|&machine| records.iter().all(|record| record.machine != machine)).collect();
+    // Any of these may have taken over. A machine that was destroyed by plan has told its takeovers in its beacons.
+    let unplanned = absent.iter().filter(|machine| plan.loss_of(**machine).is_none());
+    let unheard = Vec::from_iter(unplanned.flat_map(|machine| plan.instances_on(*machine)));
     let start_up = records.iter().filter_map(|record| record.start_up).max();
     let sum = |time: fn(&Record) -> Option<Duration>| {
         records.iter().map(time).sum::<Option<Duration>>().filter(|_| absent.is_empty())
@@ -142,7 +145,8 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let starts = Vec::from_iter(all.starts.iter().map(|(at, instance)| (at.since(all.run.start), *instance)));
     (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
     report.takeovers_s = list_takeovers(&starts);
-    for (_, instance) in starts.iter().filter(|(_, instance)| plan.nodes_move() && instance.number > 1) {
+    let served = starts.iter().map(|(_, instance)| *instance).chain(unheard);
+    for instance in served.filter(|instance| plan.nodes_move() && instance.number > 1) {
         if let Process::Node(node) = instance.process {
             all.evidence.dismiss_witness(node);
         }
