@@ -64,6 +64,11 @@ impl Lead {
 }
 
 impl<K> Claim<K> {
+    /// One that can use any amount.
+    pub fn plain(key: K, want: Total, weight: u64) -> Self {
+        Self { key, want, least: Total::ZERO, usable: Total::ZERO, weight, overdue: Duration::ZERO }
+    }
+
     fn weight(&self) -> i128 {
         self.weight.max(1).into()
     }
@@ -96,6 +101,12 @@ impl<K: Copy + Ord> Allocator<K> {
         self.add_to_lead(key, weight, fixed(amount));
     }
 
+    /// Each claim has a share in what any has borrowed. Otherwise one that comes later would be repaid for that loan.
+    pub fn note_loans(&mut self, sum: Total, claims: &[Claim<K>]) {
+        let level = level_of(sum, &Vec::from_iter(claims.iter().map(|claim| (0, claim))));
+        claims.iter().for_each(|claim| self.add_to_lead(claim.key, claim.weight, -fixed(claim.fill(level))));
+    }
+
     fn add_to_lead(&mut self, key: K, weight: u64, money: i128) {
         let (lead, weight) = (self.leads.entry(key).or_default(), weight.max(1).into());
         *lead = Lead { height: (lead.money() + money) / weight, weight };
@@ -103,6 +114,12 @@ impl<K: Copy + Ord> Allocator<K> {
 
     pub fn is_behind(&self, key: K) -> bool {
         self.leads.get(&key).is_some_and(|lead| lead.height < 0)
+    }
+
+    /// How much less than its share a claim has had.
+    pub fn deficit(&self, key: K) -> Total {
+        let lead = self.leads.get(&key).map_or(0, |lead| lead.money());
+        Total((lead >> FRACTION_BITS).min(0).unsigned_abs())
     }
 
     /// Grants in order of turn, each a multiple of the hub's unit, as `want` and `least` must be. `coming` is the
@@ -259,6 +276,15 @@ mod tests {
             let grants = allocator.allocate(money, Total::MAX, 0, &[0, 1].map(|key| claim(key, 99, 1, 1)));
             assert_eq!(grants, [(1, Total::whole(20)), (0, Total::whole(10))]);
         }
+    }
+
+    #[test]
+    fn f1_a_claim_that_comes_after_a_loan_is_owed_no_part_of_it() {
+        let (mut allocator, claims) = (Allocator::default(), [0, 1, 2].map(|key| claim(key, 999, 1, 1)));
+        allocator.note_borrowed(0, 1, Total::whole(60));
+        allocator.note_loans(Total::whole(60), &claims[..2]);
+        let grants = allocator.allocate(Total::whole(40), Total::MAX, 0, &claims);
+        assert_eq!(grants, [(1, Total::whole(35)), (2, Total::whole(5))]);
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! How small a lane's grant may be while money is short, and when the lane goes out of turn.
 //!
 //! A grant brings a lane to the credit that the largest packet in use needs. A lane that has lacked that for a
-//! while goes first, if it would not get far ahead of its share. One whose share is too thin for that waits its
-//! turn, and is kept alive meanwhile with an ordinary packet's worth, until it is several packets ahead.
+//! while goes first, if it would not get far ahead of its share. One whose share is too thin for that takes turns
+//! at an ordinary packet's worth, and is kept alive out of turn until it is several packets ahead.
 
 use std::time::Duration;
 
@@ -125,12 +125,8 @@ impl Need {
         if self.can_afford(credit, packets, &lead_after) {
             return (lack.max(packets.ordinary), overdue(self.cramped_since, CRAMPED));
         }
-        let overdue = overdue(self.dry_since, DRY);
         let most_lead = self.leeway(packets) + Total(packets.large.0 * MAX_LEAD);
-        if overdue.is_zero() || lead_after(packets.ordinary) > most_lead {
-            return (lack.max(packets.ordinary), Duration::ZERO);
-        }
-        (packets.ordinary, overdue)
+        (packets.ordinary, overdue(self.dry_since.filter(|_| lead_after(packets.ordinary) <= most_lead), DRY))
     }
 
     /// A grant ends the waits that it covers, however soon it is spent.
@@ -169,7 +165,7 @@ mod tests {
 
     #[test]
     fn f1_a_lane_ahead_of_its_share_is_only_kept_alive() {
-        assert_eq!(least_grant(2000, 1), (Total::whole(18), false));
+        assert_eq!(least_grant(2000, 1), (Total::whole(6), false));
         assert_eq!(least_grant(2600, 1), (Total::whole(6), true));
     }
 

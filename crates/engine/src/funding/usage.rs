@@ -75,6 +75,8 @@ pub struct Usage {
     pub target: Total,
     /// The credit that its last top-up gave it.
     pub filled_to: Total,
+    /// What it has given up while the account was short, and not had back.
+    pub lent: Total,
     /// A bundle was refused since the last batch.
     pub starved: bool,
     /// The peer's hold is to be released up to this total.
@@ -308,6 +310,12 @@ impl Usage {
         self.target.min(lane.hold_limit())
     }
 
+    /// Whether it has a part in what a short account shares out: it is in use, and lacks more than it has lent.
+    pub fn asks(&self, now: Time, lane: &Lane) -> bool {
+        let (full, is_wanted) = (self.full(lane).0, self.is_awaited(now) || lane.debt() > Total::ZERO);
+        is_wanted || (!self.is_idle(now) && (self.credit + self.lent).0 <= full - full / 4)
+    }
+
     /// The lane's claim for `want` when money is short. An idle lane claims only enough to carry its next packet.
     pub fn claim<K: Copy + Ord>(
         &self,
@@ -343,7 +351,9 @@ impl Usage {
 
     pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes, short: bool) {
         self.filled_to = self.credit + grant;
-        self.need.granted(grant, self.credit, sizes.within(largest_packet(lane)), short);
+        let repaid = grant.min(self.lent);
+        self.lent -= repaid;
+        self.need.granted(grant - repaid, self.credit + repaid, sizes.within(largest_packet(lane)), short);
     }
 
     /// The hold limit stands in for traffic not yet seen.

@@ -186,6 +186,7 @@ impl HubAccount {
         self.returned += released;
         if self.short && released > Total::ZERO {
             self.allocator.note_returned(Claimant::Lane(id), usage.weight(lane), released);
+            usage.lent += released;
         }
         self.supply.note_spent(now, sent);
         self.uncaptured += lane.uncaptured();

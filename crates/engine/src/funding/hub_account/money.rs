@@ -54,6 +54,7 @@ impl HubAccount {
         }
         if !self.short {
             self.allocator = Allocator::default();
+            self.lanes.values_mut().for_each(|usage| usage.lent = Total::ZERO);
             self.supply.note_plenty();
             self.outbox.set_aside(payouts);
             rows.iter_mut().for_each(|row| row.grant = row.want);
@@ -146,10 +147,12 @@ impl HubAccount {
             self.due = earliest([self.due, stalls_at.filter(|at| *at > now)]);
         }
         needs.sort_unstable(); // Bundles first: the last cent that one lacks is of more use than any other.
+        let mut loans = Total::ZERO;
         for (_, place, lack) in needs {
             let (id, grant) = (rows[place].id, lack.min(returned));
             rows[place].grant = grant;
             if grant > Total::ZERO {
+                loans += grant.saturating_sub(self.lanes[&id].lent);
                 self.allocator.note_borrowed(Claimant::Lane(id), self.lanes[&id].weight(&books[id]), grant);
             }
             (returned, money, lacking) = (returned - grant, money - grant, lacking + lack - grant);
@@ -158,12 +161,31 @@ impl HubAccount {
             self.due = earliest([self.due, Some(now + RELEASE_WITHIN)]);
         }
 
+        if loans > Total::ZERO {
+            let claim = |(row, usage): (&Row, &Usage)| {
+                let lane = &books[row.id];
+                let want =
+                    if usage.asks(now, lane) { row.want } else { row.grant }.saturating_sub(usage.lent);
+                Claim::plain(Claimant::Lane(row.id), want, usage.weight(lane))
+            };
+            self.allocator
+                .note_loans(loans, &Vec::from_iter(rows.iter().zip(self.lanes.values()).map(claim)));
+        }
+
         // The rest is shared by weight. Payouts weigh as much as all the lanes together, so neither can starve the other.
-        let claim = |(row, usage): (&Row, &Usage)| {
-            let (turn, want) = ((Claimant::Lane(row.id), &self.allocator), row.want);
-            usage.claim(now, turn, &books[row.id], (want, decimals), &self.sizes)
-        };
         let lanes = || rows.iter().zip(self.lanes.values()).filter(|(row, _)| row.want > Total::ZERO);
+        let is_asked_for = lanes().any(|(row, usage)| usage.asks(now, &books[row.id]) && !usage.refused);
+        let claim = |(row, usage): (&Row, &Usage)| {
+            let (key, lane) = (Claimant::Lane(row.id), &books[row.id]);
+            // A lane that is nearly full only catches up, while any other asks.
+            let is_content = is_asked_for && !usage.asks(now, lane) && usage.stalls_at().is_none();
+            let most = if is_content {
+                self.allocator.deficit(key).round_to(decimals, Round::Down)
+            } else {
+                row.want
+            };
+            usage.claim(now, (key, &self.allocator), lane, (row.want.min(most), decimals), &self.sizes)
+        };
         let is_contended = lanes().any(|(_, usage)| !usage.is_idle(now) && !usage.refused);
         let waiting = lanes().filter(|(row, usage)| {
             row.grant == Total::ZERO && !(is_contended && is_crowded_out(&books[row.id], usage))
@@ -171,14 +193,7 @@ impl HubAccount {
         let mut claims: Vec<_> = waiting.map(claim).collect();
         let weight = claims.iter().fold(0, |sum: u64, claim| sum.saturating_add(claim.weight));
         let want = payouts.saturating_sub(paid);
-        claims.push(Claim {
-            key: Claimant::Payouts,
-            want,
-            least: Total::ZERO,
-            usable: Total::ZERO,
-            weight,
-            overdue: Duration::MAX,
-        });
+        claims.push(Claim { overdue: Duration::MAX, ..Claim::plain(Claimant::Payouts, want, weight) });
         // A thin relay's income is only its own money coming back, and what waits at the hub earns none.
         let coming = if is_thin { expected.min(in_holds + self.uncaptured) } else { expected };
         let grants = self.allocator.allocate(money, coming, decimals, &claims);

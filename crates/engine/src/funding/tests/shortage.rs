@@ -275,3 +275,13 @@ fn f1_idle_lanes_that_gave_all_to_a_payout_get_their_share_back_beside_busy_ones
     assert!(least >= Some(usd("1")), "{least:?}");
     assert_eq!(circulate(&mut world, 1..4, 30, "1", 10), 1.0);
 }
+
+#[test]
+fn f1_a_lane_that_is_nearly_full_takes_nothing_from_one_that_asks() {
+    let mut world = World::new(2, "200");
+    for _ in 0..20 {
+        assert!(world.send(1, "1"));
+        press(&mut world, 1, "1", 1);
+    }
+    assert_eq!(world.hold(NODE, 1).funded, usd("100"));
+}
