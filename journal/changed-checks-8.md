@@ -27,6 +27,21 @@ Read up to 36b49651 by a second reader, who wrote none of them. From diffs only:
 | adadf832 | A client's lost packets | The loss may show up to one whole unit too low once its node has closed any lane, at any time. | Only if that lane had overdue flights. |
 | cce74a1d | A drill's closing | Customers are frozen before the books are read. That rightly stops money from moving, and flights must end. But it also ends a payment that would never have ended by itself. | Report how many the freeze stopped, and fail on those past their timeout. |
 
+## How each ended
+
+| Commit | Now |
+|---|---|
+| 904a968d | Unused edges are dropped at each round's end. A request still includes 300, which is not measured |
+| 73d83214 | F2's bound is the old one in every world. Makers have the old limits where no payment must pass |
+| afea7cc8 | 33 uses whose layers only edit or refuse frames have every feature again, and pass. They are not also run without marks |
+| a1a50606 | Rule 1 and the capital do not count `due`. The audit and every world demand zero on honest lanes at rest |
+| addc0fb3, 0ae79e89, 7525e983 | Strict, in 9acc46bc |
+| a79ae8d2, b7c24a69 | At rest, what customers have overdue or lost is held to their node's lanes: exactly in one method, and within 15% across prices. No honest lane may have an overdue flight |
+| 36b49651 | Narrowed to tries that left through a hop that replays frames. Each still allows the whole amount. The audit's `flow` holds the node's credits to its wire |
+| adadf832 | One unit of each lane on which the witness saw a flight given up |
+| 42bdd86e | Stands, by reading alone. Nobody can take a bundle before its mark, so a lost record costs what an unwritten one does. `mark-before-the-source` and `leave-before-durable` break the rules that this rests on |
+| cce74a1d | Stands, by reading alone. A freeze only brings a payment's timeout forward. The simulator demands an end with no freeze |
+
 ## Confirmed
 
 | Commits | Why |

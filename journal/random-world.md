@@ -76,7 +76,7 @@ inputs, but a fresh draw of twenty would probably score nearer the first figure.
 | [maker-through-another-counts-as-room](bugs/maker-through-another-counts-as-room.md) | `limits` |
 | [large-order-cannot-pay-crumb](bugs/large-order-cannot-pay-crumb.md) | `bills` |
 
-## Seeds that still fail
+## Seeds that failed
 
 Seeds 50,001 to 53,000 ran at 3c0053a3, and 15 failed. The 20,000 clean seeds that were aimed for have not been run. Any change to the engine moves what a seed does.
 
@@ -94,3 +94,20 @@ At c5f90245, 6 of seeds 60,001 to 64,000 failed. Three looked like kinds above. 
 In 60874 a hostile hop that posed as the previous release swallowed a bundle, and the payment stayed in doubt where the script expected an end. The posing played no part: only a new connection asks about an overdue flight.
 63207 looked the same, and was not. A hop had paid an old packet twice more by itself, so the receiver's total did not add up. Both are stated waits, and the scripts now end them.
 Takeover draw 13 once drifted by 6.879312. That build, with only [seed 734's fix](marks.md#a-second-reading) added, runs it clean.
+
+## 5,100 more seeds
+
+At 5d92f10f, 20 of the seeds from 100,001 failed. A seed in brackets shows the same symptom, and was not traced.
+
+| Seeds | Cause | Whose |
+|---|---|---|
+| 102152 (102671) | [A return dropped a rejected flight's money](bugs/return-drops-rejected-flight.md) | The product's |
+| 101949 | [Two routes took one panel from each other](bugs/two-routes-take-one-panel.md) | The product's |
+| 101304 | [A falling price outran an exact packet](bugs/falling-price-outruns-exact-packet.md) | The product's |
+| 100001 and three more | The check of due flights borrowed the mesh twice, and panicked | The lab's |
+| 100338 (103888) | The treasury swept away what scripts had paid in for their customers | The lab's |
+| 101053 and four more | A write-off judges overdue flights in the lane's whole units. The check allowed that only after a closing, and in the client's unit | The lab's |
+| 102205 | A swallower had used up the credit of every lane to it, which is the bound at work | The lab's |
+| 101845, 104465 (100323, 104092) | A swallowed flight waits for a new connection, and some scripts did not make one | The lab's |
+
+A seed's profile is flat: `memmove` has 6%, and nothing else over 2%. So no cheaper seed was built.
