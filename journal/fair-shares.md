@@ -106,3 +106,43 @@ and `lender-loses-its-share` 0.999. Without operators' sizing, the large network
   large bundles had borrowed it, and idle lanes were then left out as [designed](../docs/internals/funding.md#when-the-account-is-short).
 - On the large network's seed 103, all three lanes of one account waited 4.7 to 6.3 s, each with its exact share. That was not traced.
   On seed 102 some lanes in use got little or nothing without lending, perhaps because the node's targets are under the lab's parts of the capital.
+
+## One lane could sink the index
+
+The index still went with the dice. At one commit, `eight-short-nodes-starve-a-lane` gave 0.091: one lane in 897 had got 434 KES against a share of 4.
+A lane that gets too little costs at most its own part of the index. One that gets too much has no such bound. Traces of each lane's grants, share and lead showed four causes.
+
+| Cause | Rule now |
+|---|---|
+| A lane that was behind by any amount, or met the timer for small top-ups, claimed all its room | While any lane asks, a fuller one only catches up |
+| The least grant grew with what a lane had been granted, repayments included. So a repaid lender took lumps | Repayments do not count |
+| A loan put its borrower ahead, and nobody behind. A lane that came later was repaid for it | Those that ask at the time have a share in it |
+| A light lane waited for a whole large packet's turn, which may be more than its share of the shortage | Its turns are an ordinary packet's worth |
+
+| Small, on eight seeds chosen for being bad or in a test | Mean | Median | Under 0.98 |
+|---|---|---|---|
+| Before | 0.965 | 0.969 | 5 |
+| The first three rules | 0.962 | 0.981 | 4 |
+| And the fourth after 2.4 s without a large packet | 0.987 | 0.998 | 1 |
+| **All four** | 0.988 | 0.999 | 1 |
+| And no turns at all for such a lane | 0.989 | 0.999 | 1 |
+
+The first three were not measured one by one. The tests' four seeds now give 0.999. With eight nodes short and the third row's rules, seeds 1 and 2 went from 0.091 and 0.959 to 0.975 and 0.991.
+The large network's seed 1 gave 0.984 before and 0.981 after.
+
+**Loans are still the weak point.** The middle network's seeds 1 to 6 went from a median of 0.975 to 0.984, but their worst fell from 0.930 to 0.613, and two are under 0.95 where one was.
+There a light lane borrowed one large packet in an account with no income, which was 7.5 times its share. The promise of credit within 3 s demands that loan, and the index counts against it.
+A lender that is never repaid in full scores zero, which keeps the small network's seed 11 at 0.938.
+
+## A thin relay's money lay at the hub
+
+`thin_money`'s relay has 8 s for each payment, and took up to 8.1. Traces showed most of its money waiting at the hub to make up a large packet, or going by weight to lanes that sent nothing.
+
+| Rule | Payments over 4 s, for each seed of the rig | Slowest |
+|---|---|---|
+| Before | 25 | 7.4 s, and 8.1 without the four rules above |
+| A refusing lane borrows what it carries in a second | 26 | 8.2 s |
+| Any lane borrows back its floor | 31 | 9.0 s |
+| Income goes to dry lanes first | 12 | 7.5 s |
+| Money waits only for what is uncaptured | 5 | 4.6 s |
+| **Both of the last two** | 0 | 3.9 s, on six seeds that were run afterwards |

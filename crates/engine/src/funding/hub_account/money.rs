@@ -187,15 +187,21 @@ impl HubAccount {
             usage.claim(now, (key, &self.allocator), lane, (row.want.min(most), decimals), &self.sizes)
         };
         let is_contended = lanes().any(|(_, usage)| !usage.is_idle(now) && !usage.refused);
+        // A thin relay's income comes only through the lanes that have just spent theirs, so it goes back to those.
+        let is_dry = |row: &Row, usage: &Usage| usage.credit + usage.credit < floor(&books[row.id], usage);
+        let has_dry = is_thin
+            && lanes().any(|(row, usage)| is_dry(row, usage) && !usage.is_idle(now) && !usage.refused);
         let waiting = lanes().filter(|(row, usage)| {
-            row.grant == Total::ZERO && !(is_contended && is_crowded_out(&books[row.id], usage))
+            row.grant == Total::ZERO
+                && (!has_dry || is_dry(row, usage))
+                && !(is_contended && is_crowded_out(&books[row.id], usage))
         });
         let mut claims: Vec<_> = waiting.map(claim).collect();
         let weight = claims.iter().fold(0, |sum: u64, claim| sum.saturating_add(claim.weight));
         let want = payouts.saturating_sub(paid);
         claims.push(Claim { overdue: Duration::MAX, ..Claim::plain(Claimant::Payouts, want, weight) });
         // A thin relay's income is only its own money coming back, and what waits at the hub earns none.
-        let coming = if is_thin { expected.min(in_holds + self.uncaptured) } else { expected };
+        let coming = if is_thin { self.uncaptured } else { expected };
         let grants = self.allocator.allocate(money, coming, decimals, &claims);
         let granted: Total = grants.iter().map(|(_, grant)| *grant).sum();
         // What nobody claims is as good as given back: it goes to the next need first, and is no income then.
