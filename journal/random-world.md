@@ -111,3 +111,6 @@ At 5d92f10f, 20 of the seeds from 100,001 failed. A seed in brackets shows the s
 | 101845, 104465 (100323, 104092) | A swallowed flight waits for a new connection, and some scripts did not make one | The lab's |
 
 A seed's profile is flat: `memmove` has 6%, and nothing else over 2%. So no cheaper seed was built.
+
+After those fixes, 1 of seeds 200,001 to 201,540 failed. In 201229 a firm quote failed with T99 in a calm world, and nothing was sent. The one route whose price others confirmed had refused once with T04,
+and was not tried again in 30 s. Why not has not been traced.
