@@ -15,6 +15,7 @@ Only the chosen options were built. The others were ruled out by the reasoning h
 | **Sums by second and pair** | Four additions a swap, and a row a second for each pair | |
 
 A `Fulfilled` record already has its fill, and replay already books it into the positions. The open sums are part of the positions, so they need no record of their own.
+`price_costs` took 458, 477 and 382 ns to convert and settle a swap among 30 pairs, and 453, 508 and 409 ns with the sums. At 50,000 swaps a second, 31 ns is 0.16% of a core.
 A trade is dated within the income's current period, whatever the clock says. Otherwise an outage over a period's end, or a clock that went back, would put it into another period than its income.
 
 ## The lean
@@ -68,4 +69,4 @@ Real processes with no mirrors, a debug build, a crowded machine, three runs eac
 | `maker profit` | 52 to 55 | 27 to 46 |
 | `treasury` | 53 to 54 | 53 to 77 |
 
-Several were slower while small, so the machine's load outweighed the size.
+Several were slower while small, so the machine's load outweighed the size. A release build on a fuller machine took 14 to 52 ms for each request that needs a round, at 2 trades and at 909.

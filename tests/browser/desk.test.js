@@ -17,6 +17,7 @@ import {
 } from "./support.js";
 
 const { browser, west, maker, amina, bruno } = await setUpCorridor();
+const headers = { authorization: `Bearer ${maker.token}` };
 
 /** @param {import("node:test").TestContext} t @param {string} name Of the page. */
 async function pageOf(t, node, name) {
@@ -52,6 +53,17 @@ test("a dealer sees a trade and its profit, and records a hedge", async (t) => {
   await assertFits(page, "the desk");
 });
 
+test("the operator's stream has the trades that are listed, and the hedge", async () => {
+  const { body } = await fetch(`${maker.url}/v1/events?after=start`, { headers });
+  let text = "";
+  for await (const piece of body.pipeThrough(new TextDecoderStream())) {
+    if (/"type":"hedge".*\n/.test((text += piece))) break;
+  }
+  const events = [...text.matchAll(/^data: (.*)\n/gm)].map(([, json]) => JSON.parse(json));
+  const trades = events.filter(({ type }) => type === "trade").map(({ data }) => data);
+  assert.deepEqual(trades, (await maker.call("GET", "/v1/maker/trades")).trades);
+});
+
 test("a treasurer sets a band, is told what to deposit, and sees what was turned away", async (t) => {
   const page = await pageOf(t, maker, "Funding");
   await shown(page, "#treasury tr", new RegExp(`^${KES}.*none−.*(min|h|days)nothing`));
@@ -64,6 +76,8 @@ test("a treasurer sets a band, is told what to deposit, and sees what was turned
   await shown(page, "#treasury .badge", "deposit 2,000.00");
   await shown(page, "#problems", `deposit 2000.00 ${KES}`);
   await screenshot(page, "treasury");
+  const metrics = await fetch(`${maker.url}/metrics`, { headers });
+  assert.match(await metrics.text(), /^tallow_rebalance_due\{method="KES@nairobi",action="deposit"\} 2000/m);
   await press(page, `Band of ${KES}`);
   await answer(page, { min: "", max: "" }, "Save");
   await page.locator("#treasury .badge").waitFor({ state: "detached" });
