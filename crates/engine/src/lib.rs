@@ -60,6 +60,7 @@ pub use settings::{
     Account, Change, Difference, Gateway, HIDDEN, Interledger, Limits, OpenAccounts, Peer, Proposal, Seed,
     Settings, Webhook, name_entries,
 };
+pub use store::stays_on_disk;
 pub use store::{HistoryRow, TradePage};
 pub use switch::{CopyLimit, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{

@@ -36,6 +36,8 @@ pub enum Refusal {
     Busy(&'static str),
     #[error("the hub {0} is down, and too little credit is left at it for this payment")]
     HubDown(Name),
+    #[error("old history cannot be read from the backup's store just now: ask again, under the same key")]
+    Unavailable,
 }
 
 impl Refusal {

@@ -33,6 +33,8 @@ pub struct Write {
     pub bytes: Vec<u8>,
     /// The file is to end with these bytes. A crash may leave what followed them.
     pub truncates: bool,
+    /// It has no bytes. The file is to reach to `offset`, and all before that is given up and reads as zeros.
+    pub drops: bool,
 }
 
 /// The end of a [`Write`]: it is durable, or it has failed.
@@ -54,6 +56,11 @@ pub trait Disk {
     fn read(&mut self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
     fn size(&mut self, file: FileId) -> io::Result<u64>;
+
+    /// About how much of its start has been [given up](Write::drops).
+    fn dropped(&mut self, _file: FileId) -> u64 {
+        0
+    }
 
     /// By how much the files could still grow.
     fn free_bytes(&mut self) -> u64;

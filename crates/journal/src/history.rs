@@ -2,7 +2,8 @@
 
 use std::io;
 
-use crate::{Entry, EntryKey};
+use crate::backup::{Draft, Retention, Volume};
+use crate::{DayKeys, Entry, EntryKey, Whereabouts};
 
 pub trait History {
     /// The `end` of the last [`History::add`] that the index still has. After a restart it may be any earlier one.
@@ -19,6 +20,11 @@ pub trait History {
         false
     }
 
+    /// Whether so much waits for its part in the store that it takes no more. The end of that causes a round.
+    fn awaits_store(&self) -> bool {
+        false
+    }
+
     /// About how much disk it takes to index this much of an archive.
     fn disk_bytes(&self, _archive_bytes: u64) -> u64 {
         0
@@ -26,6 +32,29 @@ pub trait History {
 
     /// The value last added under `key`. An error stops the process.
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>>;
+
+    /// See [`Journal::fetch`](crate::Journal::fetch).
+    fn fetch(&mut self, _key: &EntryKey) -> Whereabouts {
+        Whereabouts::AtHand
+    }
+
+    /// Called in each round. Rows that are old enough may leave the disk once an edition has them.
+    fn follow(&mut self, _retention: Retention) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Becomes the latest edition. False while it waits for the store, whose answer causes a round.
+    fn adopt(&mut self, _retention: Retention) -> io::Result<bool> {
+        Err(io::Error::other("its older part is in the backup's store, and the config names none"))
+    }
+
+    /// The edition after `last`, once it follows that, and reaches to byte `least`. New volumes are siblings of `mould`.
+    fn draft(&mut self, _last: Option<Volume>, _mould: Volume, _least: u64) -> Option<Draft> {
+        None
+    }
+
+    /// For its other readers.
+    fn use_day_keys(&mut self, _keys: &DayKeys) {}
 
     /// Whether any entry was added with this owner. An error stops the process.
     fn has_owner(&mut self, owner: &str) -> io::Result<bool>;

@@ -4,6 +4,7 @@ pub mod backup;
 mod batches;
 mod channel;
 mod clock;
+mod day_keys;
 mod disk;
 mod epoch;
 mod failure;
@@ -23,12 +24,14 @@ mod settings;
 mod store;
 mod watch;
 
+pub use day_keys::DayKeys;
 pub use disk::{Completion, Disk, FileId, Write};
 pub use failure::{is_damage, is_fenced, is_outgrown};
 pub use gate::Gate;
 pub use history::History;
 pub use machine::{
     Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position, Urgency,
+    Whereabouts,
 };
 pub use mirror::{GatewaySettings, Mirror, MirrorLoad};
 pub use process::{

@@ -8,6 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Malformed, NetEvent, Network, Now, Time, WallTime};
 
+use crate::DayKeys;
+
 /// A place in this run's journal. It only grows while the process lives.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(pub u64);
@@ -40,6 +42,17 @@ impl Entry {
     pub const MAX_VALUE_BYTES: usize = 1 << 20;
 }
 
+/// How far away the answer to a lookup is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Whereabouts {
+    AtHand,
+    /// It is being read from there, and its arrival causes a round.
+    OnDisk,
+    InStore,
+    /// The store has just failed to give it. That says nothing of whether there is such an entry.
+    OutOfReach,
+}
+
 pub trait Journal {
     /// Returns the position that [`Journal::committed`] reaches once the record is durable.
     fn append(&mut self, urgency: Urgency, record: &[u8]) -> Position;
@@ -54,7 +67,17 @@ pub trait Journal {
     fn archive(&mut self, entry: Entry) -> Position;
 
     /// The value last archived under `key`, durable yet or not. A miss is cheap.
+    ///
+    /// Unless it is at hand, all waits for the disk or the store, and the process stops if that fails.
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>>;
+
+    /// Has another thread bring what [`Journal::find`] would wait for. Whatever a stranger can ask for comes here first.
+    fn fetch(&mut self, _key: &EntryKey) -> Whereabouts {
+        Whereabouts::AtHand
+    }
+
+    /// For the parts of entries that must one day be erased.
+    fn day_keys(&self) -> &DayKeys;
 
     /// Whether any committed entry has this owner.
     fn has_owner(&mut self, owner: &str) -> bool;

@@ -48,13 +48,19 @@ impl Features {
     const CLOCKS: u64 = 2;
     /// Heartbeats in parcels, and [`Reply::Unheard`].
     const CARRIED_BEATS: u64 = 4;
-    pub const OWN: Self = Self(Self::CHECKUPS | Self::CLOCKS | Self::CARRIED_BEATS);
+    /// [`Request::DropArchive`].
+    const FLOORS: u64 = 1 << 5;
+    pub const OWN: Self = Self(Self::CHECKUPS | Self::CLOCKS | Self::CARRIED_BEATS | Self::FLOORS);
 
     /// Fails for a program that is too old to talk to.
     pub fn check(self) -> Result<Self, Malformed> {
         let cause =
             "it is of release 4724764, which this program does not talk to: upgrade it to 0873548 first";
         if self.0 & Self::CHECKUPS == 0 { Err(Malformed(cause.into())) } else { Ok(self) }
+    }
+
+    pub fn has_floors(self) -> bool {
+        self.0 & Self::FLOORS != 0
     }
 
     pub fn has_clocks(self) -> bool {
@@ -120,6 +126,10 @@ pub enum Request<'a> {
     },
     /// For the journal's other instances.
     Tell(Word),
+    /// Gives up the archive before this offset. One that is shorter goes on from there.
+    DropArchive {
+        floor: u64,
+    },
     #[serde(other)]
     Unknown,
 }

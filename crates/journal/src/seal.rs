@@ -10,7 +10,7 @@ use crate::epoch::Epoch;
 const VERSION: u8 = 1;
 /// The version, then the whole length, the epoch's two halves and the nonce, as little-endian `u64`s.
 pub const HEADER_BYTES: usize = 33;
-const TAG_BYTES: usize = 16;
+pub const TAG_BYTES: usize = 16;
 pub const LEAST_SEALED_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
 /// Where sealed bytes belong. They open nowhere else.
@@ -30,7 +30,7 @@ pub struct Sealer {
 impl Sealer {
     pub fn new(owner: &SecretKey, epoch: Epoch) -> Self {
         let secret = owner.derive("journal");
-        Self { secret, epoch, key: epoch_key(&secret, epoch), sealed: 0 }
+        Self { secret, epoch, key: key_for(&secret, &epoch), sealed: 0 }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -57,7 +57,7 @@ impl Sealer {
         let [length, number, entropy, count] = header(bytes)?;
         let (sealed, rest) = bytes.split_at_checked(length.try_into().ok()?)?;
         let mut plain = sealed.get(HEADER_BYTES..)?.to_vec();
-        let key = epoch_key(&self.secret, Epoch { number, entropy });
+        let key = key_for(&self.secret, &Epoch { number, entropy });
         let length = key.open_in_place(nonce(count), aad(place), &mut plain).ok()?.len();
         plain.truncate(length);
         Some((plain, rest))
@@ -79,12 +79,12 @@ fn header(bytes: &[u8]) -> Option<[u64; 4]> {
     Some(fields.map(u64::from_le_bytes))
 }
 
-fn epoch_key(secret: &[u8; 32], epoch: Epoch) -> LessSafeKey {
-    let key = UnboundKey::new(&AES_256_GCM, &hmac(secret, &tallow_wire::encode(&epoch)));
+pub fn key_for(secret: &[u8; 32], purpose: &impl serde::Serialize) -> LessSafeKey {
+    let key = UnboundKey::new(&AES_256_GCM, &hmac(secret, &tallow_wire::encode(purpose)));
     LessSafeKey::new(key.expect("a hash is as long as a key"))
 }
 
-fn nonce(count: u64) -> Nonce {
+pub fn nonce(count: u64) -> Nonce {
     let mut nonce = [0; 12];
     nonce[..8].copy_from_slice(&count.to_le_bytes());
     Nonce::assume_unique_for_key(nonce)

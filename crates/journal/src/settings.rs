@@ -43,6 +43,8 @@ pub struct JournalSettings {
     pub gateway: Option<Endpoint>,
     /// Random, and new at every start. It tells twins apart, and keeps their sealing keys apart.
     pub entropy: u64,
+    /// Random and secret. Books that have no [day keys](crate::DayKeys) yet begin them with it.
+    pub first_day_key: [u8; 32],
     pub eager: Eager,
     pub sizes: Sizes,
     /// Starts from the one copy that is left when two are lost or old, though it may lack the last commits.
@@ -86,6 +88,7 @@ impl JournalSettings {
 
     pub fn new(key: SecretKey, mirrors: Vec<Endpoint>, entropy: u64) -> Self {
         Self {
+            first_day_key: key.derive("day keys"),
             key,
             mirrors,
             entropy,

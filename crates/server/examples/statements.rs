@@ -46,8 +46,12 @@ fn fill(index: &mut HistoryIndex, payments: u64) -> anyhow::Result<()> {
             let balance = balances.entry(payment.order.account).or_default();
             *balance += -amount;
             let booking = Some(Booking { change: -amount, balance: *balance });
-            let value = HistoryRow { activity: Cow::Owned(Activity::Sent(payment.clone().into())), booking }
-                .to_bytes();
+            let value = HistoryRow {
+                activity: Cow::Owned(Activity::Sent(payment.clone().into())),
+                booking,
+                sealed: Vec::new(),
+            }
+            .to_bytes();
             let key = *sha256(&number.to_le_bytes()).first_chunk().expect("a hash is longer than a key");
             entries.push(Entry { key, owner, at, value });
         }

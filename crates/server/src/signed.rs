@@ -59,6 +59,10 @@ pub enum Order {
     Backup(Option<BackupConfig>),
     /// Answers the [`tallow_journal::LostWindow`], if there was a restore to finish.
     FinishRestore,
+    /// Answers the time before which all personal details are erased, if any are.
+    Erase(tallow_wire::WallTime),
+    /// For how many days history stays on the disks. With none, for good.
+    Retain(Option<u32>),
 }
 
 impl Order {
@@ -68,6 +72,8 @@ impl Order {
             Self::Vouch => Some("vouch"),
             Self::Mirrors(Some(_)) => Some("mirrors"),
             Self::Backup(_) => Some("backup"),
+            Self::Retain(_) => Some("backup retain"),
+            Self::Erase(_) => Some("erase"),
             Self::FinishRestore => Some("restore --finish"),
             Self::Journal | Self::Mirrors(None) | Self::MirrorLists | Self::Reload | Self::ConfigProblems => {
                 None

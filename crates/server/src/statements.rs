@@ -70,7 +70,8 @@ struct Change {
 impl Change {
     /// Of the first release's rows, a receipt's stand each for what it added, and otherwise the last for all.
     fn of(history: &HistoryReader, offset: u64, entry: &Entry) -> io::Result<Option<Self>> {
-        let HistoryRow { activity, booking } = HistoryRow::read(&entry.value).map_err(io::Error::other)?;
+        let HistoryRow { activity, booking, .. } =
+            HistoryRow::open(&entry.value, &history.day_keys()).map_err(io::Error::other)?;
         let is_old = |entry: &Entry| HistoryRow::predates_bookings(&entry.value);
         let (amount, balance) = match booking {
             Some(Booking { change, balance }) => (change, Some(balance)),

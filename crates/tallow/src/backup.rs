@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tallow_engine::Node;
-use tallow_journal::backup::{self, Reader};
+use tallow_journal::backup::{self, Extent, Reader};
 use tallow_journal::{JournalStatus, LostWindow};
 use tallow_ledger::Hub;
 use tallow_server::backup::{Restored, Store};
@@ -56,6 +56,15 @@ enum Action {
     },
     /// Store no more. What is in the store stays there
     Off,
+    /// Keep only recent history on a node's disks. Older history is then in the store alone, and is read from there
+    Retain {
+        /// For how many days it stays on the disks
+        #[arg(required_unless_present = "off", value_parser = clap::value_parser!(u32).range(..=36_500))]
+        days: Option<u32>,
+        /// Drop nothing more
+        #[arg(long, conflicts_with = "days")]
+        off: bool,
+    },
     /// Read all of the latest backup, replay it, and check its books. It changes nothing
     Verify,
 }
@@ -65,6 +74,9 @@ pub struct Restore {
     /// Go on from the furthest copy that is left in the data folder or at a mirror
     #[arg(long)]
     without_backup: bool,
+    /// Fetch the history that has moved to the store too, and build its index again
+    #[arg(long, conflicts_with_all = ["without_backup", "finish"])]
+    whole_history: bool,
     /// Say to the running process that the lost requests have been dealt with
     #[arg(long, conflicts_with = "without_backup")]
     finish: bool,
@@ -80,11 +92,15 @@ impl Backup {
         let process = process_in(path)?;
         let config = match self.action {
             Action::Verify => return block_on(verify(path, &process, format)),
+            Action::Retain { days, .. } => return retain(&process, days, format),
             Action::Off => None,
             Action::Set { store, endpoint, region } => {
                 Some(tried_out(&process, store.trim().into(), endpoint, region)?)
             }
         };
+        let running = DataFolder::is_locked(&process.data).then(|| journal_of(path)).transpose()?;
+        let has_edition = running.and_then(|it| it.backup).is_some_and(|it| it.has_edition);
+        block_on(check_move(&process, has_edition, config.as_ref()))?;
         let table = config.as_ref().map(toml::to_string).transpose()?;
         let table = table.map(|text| text.parse::<toml_edit::DocumentMut>()).transpose()?;
         edit_toml(path, |file| match table {
@@ -98,6 +114,41 @@ impl Backup {
         remark(format!("Renew your copy of the config.{others}"));
         format.show(&json!({"done": done}), |_| &done)
     }
+}
+
+fn retain(process: &ProcessConfig, days: Option<u32>, format: &Format) -> anyhow::Result<()> {
+    send::<()>(process, &Order::Retain(days))?;
+    await_commit(process)?;
+    format.show(&json!({"days": days}), |_| match days {
+        Some(days) => {
+            format!("History that is over {days} days old will be in the store alone, so guard that well.")
+        }
+        None => "No more history will be dropped. What has been is still read from the store.".into(),
+    })
+}
+
+/// A store that has the only copy of old history can be left only for a copy of it.
+async fn check_move(
+    process: &ProcessConfig,
+    has_edition: bool,
+    to: Option<&BackupConfig>,
+) -> anyhow::Result<()> {
+    let Some(from) = &process.backup else { return Ok(()) };
+    let stored = reader(process, from)?.read_log().await.ok().map(|it| it.retention);
+    let is_needed = has_edition || stored.is_some_and(|it| it.shelved.is_some());
+    let has_copy = async || {
+        let mut reader = reader(process, to?).ok()?;
+        let backup = reader.read_log().await.ok().filter(|it| it.retention.shelved.is_some())?;
+        let latest = stored.unwrap_or(backup.retention);
+        Some(latest == backup.retention && reader.has_index(&backup).await.ok()?)
+    };
+    let is_same = to.is_some_and(|to| (&to.store, &to.endpoint) == (&from.store, &from.endpoint));
+    ensure!(
+        !is_needed || is_same || has_copy().await == Some(true),
+        "the store has the only copy of old history. Run `tallow backup retain --off`. Then copy all its objects to the \
+         new store, or fetch them back with `tallow restore --whole-history`"
+    );
+    Ok(())
 }
 
 fn tried_out(
@@ -199,13 +250,13 @@ fn check_books(path: &Path, backup: &backup::Backup) -> anyhow::Result<()> {
 async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow::Result<()> {
     let mut reader = reader(process, process.backup.as_ref().context(NO_BACKUP)?)?;
     let (began, reading) = (wall_time(), spinner("Reading the backup"));
-    let read = reader.read(&mut ()).await;
+    let read = reader.read(&mut (), Extent::HistoryAndIndex).await;
     drop(reading);
     if !reader.damage.is_empty() {
         let whole =
             read.map_or_else(|it| it.to_string(), |it| format!("one from {} is whole", timestamp(it.at())));
         return Err(Exit::Refused.because(format!(
-            "{}\nand {whole}. While the process runs, delete what is damaged: it is then stored again",
+            "{}\nand {whole}. While the process runs, delete what is damaged: it is then stored again, unless the disks have dropped it",
             Vec::from_iter(reader.damage).join("\nand ")
         )));
     }
@@ -244,7 +295,8 @@ impl Restore {
         let mut reader = reader(&process, config)?;
         block_on(async {
             let fetching = spinner("Fetching the backup");
-            let restored = restore.with_backup(&mut reader, |backup| check_books(path, backup)).await;
+            let extent = if self.whole_history { Extent::History } else { Extent::Recent };
+            let restored = restore.with_backup(&mut reader, extent, |backup| check_books(path, backup)).await;
             drop(fetching);
             reader.damage.iter().for_each(|damage| remark(format!("warning: {damage}")));
             let Restored { backup, was_kept, set_aside } = restored?;
@@ -295,5 +347,8 @@ pub fn rows(journal: &JournalStatus) -> impl Iterator<Item = [String; 2]> + use<
         row!["Disk", format!("{:.1} GB free{}", disk.free_bytes as f64 / 1e9, days.unwrap_or_default())]
     });
     let lost = journal.restore.map(|window| row!["Lost", format!("what was confirmed {}", span(window))]);
-    [row!["Backup", backup]].into_iter().chain(disk).chain(lost)
+    let days = journal.backup.as_ref().and_then(|backup| backup.retained_days);
+    let kept =
+        days.map(|days| row!["History", format!("{days} days on the disk, and the rest in the store")]);
+    [row!["Backup", backup]].into_iter().chain(kept).chain(disk).chain(lost)
 }

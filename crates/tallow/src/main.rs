@@ -2,6 +2,7 @@
 
 mod backup;
 mod config_edits;
+mod erase;
 mod exit;
 #[cfg(all(target_os = "linux", target_env = "gnu", target_arch = "x86_64"))]
 mod huge_pages;
@@ -76,6 +77,8 @@ enum Command {
     ///
     /// What was confirmed after the backup is lost. No other copy of the process may run.
     Restore(backup::Restore),
+    /// Erase payers' and payees' details from a node's older history, its mirrors and its backup
+    Erase(erase::Erase),
     /// Run a node
     Node(Serve),
     /// Run a hub
@@ -121,6 +124,7 @@ impl Command {
             Self::Tail(tail) => tail.run(),
             Self::Backup(backup) => backup.run(),
             Self::Restore(restore) => restore.run(),
+            Self::Erase(erase) => erase.run(),
             Self::Verify(verify) => verify.run(),
             Self::Vouch(file) => voters::vouch(&file.config),
             Self::Node(serve) => serve.run(|config| run_node(config, &Direct, Ok)),

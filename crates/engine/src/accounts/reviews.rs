@@ -93,6 +93,10 @@ impl Reviews {
             .collect()
     }
 
+    pub fn all_open(&self) -> impl Iterator<Item = &Review> {
+        self.open.values()
+    }
+
     /// For a change that moves no money.
     pub fn amend(&mut self, cx: &mut Context<'_>, review: &Review) {
         let held = self.all_held_in(review.method);

@@ -24,6 +24,7 @@ use super::{OwnLine, Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
 use crate::event::Event;
 use crate::store::HubProgress;
+use crate::store::Needs;
 
 /// The usual time between two batches. Each costs a commit here and at the hub, and wakes the peers that it funds.
 const PACE: Duration = Duration::from_millis(200);
@@ -322,10 +323,12 @@ impl HubClient {
                 (orders.into_iter().zip(outcomes))
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }
-            (Request::Statement { after, .. }, Reply::Statement(lines)) => {
+            (Request::Statement { after, .. }, Reply::Statement(lines))
+                if !Needs::of_lines(cx, &lines).is_in_store() =>
+            {
                 self.on_statement(cx, own, (after, &lines), parts)?
             }
-            (Request::Statement { .. }, Reply::Refused(_)) => {
+            (Request::Statement { .. }, Reply::Refused(_) | Reply::Statement(_)) => {
                 self.deposits.next_request = cx.now.time + BACK_OFF
             }
             (request, Reply::Refused(refusal)) => {

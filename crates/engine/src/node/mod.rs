@@ -7,6 +7,7 @@ mod business;
 mod cashier;
 mod desk;
 mod equity;
+mod erasure;
 mod invariants;
 mod lost;
 mod operator;
@@ -21,6 +22,7 @@ mod treasury;
 mod underwriting;
 mod unpaid;
 mod views;
+mod waiting;
 
 use std::cell::Cell;
 
@@ -32,6 +34,7 @@ use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time,
 
 use self::operator::{Applications, RemovedPeers, RouteOrigins, Unstarted};
 use self::oversight::InJournal;
+use self::waiting::Waiting;
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
 use crate::bookmarks::Bookmarks;
@@ -113,6 +116,7 @@ pub struct Node {
     route_origins: RouteOrigins,
 
     gate: Gate,
+    waiting: Waiting,
     /// This round's, which come out at its end.
     events: Vec<Event>,
     /// Set once the node takes no new work, with those who wait for the old to end.
@@ -157,6 +161,7 @@ impl Node {
             bookmarks: Bookmarks::default(),
             route_origins: RouteOrigins::new(),
             gate: Gate::default(),
+            waiting: Waiting::default(),
             events: Vec::new(),
 
             draining: None,
@@ -201,6 +206,7 @@ impl Node {
             _ if self.links[link].conn().is_none() => {
                 return Err(Malformed("a link opens with a Ping".into()));
             }
+            Frame::Prepare(bundle) if self.waiting.hold(cx, conn, &bundle, bytes) => {}
             Frame::Prepare(bundle) => self.on_prepare(cx, (link, conn), bundle)?,
             Frame::Marks(marks, forgotten) => {
                 self.with_switch(|switch, parts| switch.on_marks(cx, parts, link, marks));
@@ -251,6 +257,7 @@ impl Node {
         if let Some(link) = self.links.disconnect(conn) {
             let (peer, node) = (self.links[link].key, self.links[link].node);
             self.gate.end_connection(conn);
+            self.waiting.end_connection(conn);
             self.hear_lanes(link, Vec::new());
             self.routes.link_down(node);
             self.prices.link_down(node);
@@ -305,6 +312,7 @@ impl Engine for Node {
         self.current_period(cx);
         self.with_payments(|payments, host| payments.absorb_waiting(cx, host));
         let Some(request) = self.applications.let_pass(ticket, request) else { return };
+        let Some(request) = self.await_rows(cx, ticket, request) else { return };
         let is_answer = matches!(request, Request::Answer { .. });
         let reply = self.serve(cx, ticket, request);
         self.tell_maker();
@@ -521,7 +529,9 @@ impl Machine for Node {
         if let NetEvent::Frame(conn, bytes) = event
             && let Some(link) = self.links.hear(conn, cx.now.time)
         {
-            if let Err(error) = self.on_frame(cx, link, conn, bytes) {
+            if !self.waiting.queue(conn, bytes)
+                && let Err(error) = self.on_frame(cx, link, conn, bytes)
+            {
                 tracing::warn!(peer = %self.links[link].key, %error, "closing a link");
                 cx.net.close(conn);
             }
@@ -539,6 +549,7 @@ impl Machine for Node {
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
         self.current_period(cx);
+        self.resume_waiting(cx);
         self.release(cx);
         self.go_on_applying(cx);
         self.pay_approved_rows(cx);
@@ -575,6 +586,7 @@ impl Machine for Node {
     fn deadline(&self) -> Option<Time> {
         earliest([
             self.switch.deadline(),
+            self.waiting.look_at,
             self.links.deadline(),
             self.removed.deadline(),
             self.applications.deadline(),

@@ -17,6 +17,7 @@ use super::progress::expiry;
 use super::quotes::Enquiry;
 use super::reminders::Reminder;
 use super::statuses::Heard;
+use super::untold::PER_NOTE;
 use crate::address::Address;
 use crate::business::{Check, PayeeDetails, SignedStatus};
 use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
@@ -25,6 +26,7 @@ use crate::history::{PaymentState, own_account};
 use crate::origin::Recall;
 use crate::request::Ticket;
 use crate::routes::{self, Path, Want};
+use crate::store::Needs;
 use crate::switch::{Delivery, Outcome, Reception, lesson};
 use crate::upstream::Upstream;
 
@@ -92,6 +94,9 @@ impl Payments {
         from: ExchangeKey,
         note: Note,
     ) -> Answer {
+        if self.needs_of(cx, &from, &note).0.is_some() {
+            return Answer::Unknown;
+        }
         let decimals = host.funding.decimals_of(delivery.to.method).ok().flatten();
         match note {
             Note::Check(payee) => {
@@ -125,6 +130,23 @@ impl Payments {
             }
             Note::Decimals => decimals.map_or(Answer::Unknown, Answer::Decimals),
         }
+    }
+
+    fn needs_of(&self, cx: &mut Context<'_>, from: &ExchangeKey, note: &Note) -> Needs {
+        let mut needs = Needs::default();
+        match note {
+            Note::Minimum(recall) => needs.payment(cx, self.seals.pad(recall.id, from, recall.ticket)),
+            Note::Status { recall: Recall { id, .. }, .. } | Note::Reminder(Reminder { id, .. }) => {
+                needs.receipt(cx, *id)
+            }
+            Note::Statuses(statuses) => {
+                for (ticket, status) in statuses.iter().take(PER_NOTE) {
+                    needs.row(cx, self.seals.pad(status.id, from, *ticket));
+                }
+            }
+            _ => {}
+        }
+        needs
     }
 
     /// `None` if the note or its answer was lost on the way.

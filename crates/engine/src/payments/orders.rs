@@ -496,7 +496,7 @@ impl Order {
     /// the command of 0873548 gave as `whole`.
     fn check_repeats(&self, first: &Self) -> Result<(), Refusal> {
         let mode = if self.invoice.is_some() { self.mode } else { first.mode };
-        let same = *self == Self { timeout_s: self.timeout_s, mode, ..first.clone() };
+        let same = *self == Self { timeout_s: self.timeout_s, mode, ..first.clone().or_details_of(self) };
         if same { Ok(()) } else { Err(Refusal::KeyReused(self.key.clone())) }
     }
 }

@@ -115,7 +115,7 @@ impl Payments {
         let payment = match self.sending.get(&key) {
             Some(sending) => sending.progress.payment.clone().into(),
             // A stranger chose the ticket, so it may name a row that is no activity.
-            None => match Activity::read(&cx.journal.find(&key)?) {
+            None => match Activity::open(&cx.journal.find(&key)?, cx.journal.day_keys()) {
                 Ok(Activity::Sent(payment)) => payment,
                 _ => return None,
             },

@@ -114,6 +114,10 @@ impl Debug for Preparer {
 }
 
 impl PreparedOrder {
+    pub(crate) fn entry_key(&self) -> EntryKey {
+        self.key
+    }
+
     pub fn order(&self) -> &Order {
         &self.order
     }

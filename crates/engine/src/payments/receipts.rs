@@ -9,7 +9,25 @@ use crate::address::Address;
 use crate::business::{Disbursement, Id, Review};
 use crate::frame::Rejection;
 use crate::history::Receipt;
+use crate::store::Needs;
 use crate::upstream::Upstream;
+
+/// The receipt of the payment to `destination`, and its key.
+pub(super) fn fetch_receipt(
+    cx: &mut Context<'_>,
+    to: &Address,
+    destination: &str,
+) -> Result<(EntryKey, Receipt), Rejection> {
+    let (id, mut needs) = (Id::of_payment(to, destination), Needs::default());
+    needs.row(cx, id.bytes);
+    check_at_hand(&needs).map(|()| (id.bytes, Receipt::with_id(cx, to, id)))
+}
+
+/// The sender's next try finds them here.
+pub(super) fn check_at_hand(needs: &Needs) -> Result<(), Rejection> {
+    let cause = "the receiver is fetching old history";
+    if needs.is_in_store() { Err(Rejection::new(Code::T05_RATE_LIMITED, cause)) } else { Ok(()) }
+}
 
 impl Host<'_> {
     /// Whether the next money for this receipt is kept apart. An account's own swaps are not.

@@ -7,6 +7,7 @@ use tallow_money::{Amount, Round, Total};
 use tallow_wire::sha256;
 
 use super::envelope::{Envelope, Tally, Terms, Verdict, sender_of, terms_of};
+use super::receipts::{check_at_hand, fetch_receipt};
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice};
 use crate::frame::{Bundle, Part, Rejection};
@@ -14,6 +15,7 @@ use crate::history::Receipt;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::request::LONGEST_MEMO;
+use crate::store::Needs;
 use crate::switch::{Delivery, Passage, Reception};
 use crate::upstream::Upstream;
 
@@ -90,7 +92,16 @@ impl Payments {
         destination: &str,
         opened: &Opened,
     ) -> Result<(Tally, Result<Amount, Reject>), Rejection> {
-        let (key, mut receipt) = Receipt::open(cx, to, destination);
+        let (key, mut receipt) = fetch_receipt(cx, to, destination)?;
+        let (mut needs, named) =
+            (Needs::default(), opened.terms.particulars.as_ref().and_then(|it| it.invoice));
+        needs.invoice(cx, to.account, receipt.invoice.or(named));
+        if let Some(recall) = &opened.terms.recall
+            && let Some(from) = sender_of(destination)
+        {
+            needs.payment(cx, self.seals.pad(recall.id, &from, recall.ticket));
+        }
+        check_at_hand(&needs)?;
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
         if would_begin && passage.fill.is_none() && matches!(passage.upstream, Upstream::Peer { .. }) {

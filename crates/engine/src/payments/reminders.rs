@@ -19,7 +19,7 @@ use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, SignedStatus};
 use crate::history::{Activity, Receipt, own_account};
 use crate::origin::{Origin, Voucher};
-use crate::store::Side;
+use crate::store::{Needs, Side};
 
 /// Between two walks through the recourses. A return that is younger is not late.
 const PERIOD: Duration = Duration::from_secs(30);
@@ -30,7 +30,7 @@ const NOTES_PER_STEP: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Reminder {
-    id: Id,
+    pub id: Id,
     origin: Origin,
     word: Word,
 }
@@ -77,6 +77,7 @@ impl Payments {
         key: EntryKey,
         voucher: Option<Voucher>,
     ) -> Option<()> {
+        Needs::default().row(cx, key).then_some(())?;
         let Activity::Sent(payment) = Activity::find(cx, &key)? else { return None };
         let (id, method, to) = (payment.id?, payment.order.from, *payment.order.to.address()?);
         let status = payment.status.map(|status| Word::GoesBack(status.receipt.into()));

@@ -19,7 +19,7 @@ use crate::business::{Id, Invoice, Review, ReviewState};
 use crate::history::{Activity, PaymentState, Receipt, own_account};
 use crate::order::{Minimum, Mode, Order};
 use crate::origin::Recall;
-use crate::store::{Party, Record, Return, Side};
+use crate::store::{Needs, Party, Record, Return, Side};
 
 /// After so long a return becomes a review. Time in which the node did not run does not count.
 const PATIENCE: Duration = Duration::from_secs(3_600);
@@ -78,6 +78,11 @@ impl Payments {
 
     pub(super) fn ask_minimum(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, id: EntryKey) {
         let back @ Return { origin, method, .. } = *self.remittances.returns.get(&id).expect("it is due");
+        let mut needs = Needs::default();
+        needs.receipt(cx, Id { bytes: id });
+        if needs.is_in_store() {
+            return self.remittances.returns.pause(cx.now.time, id);
+        }
         if self.may_give_up(cx, host, &id) {
             return self.give_up_return(cx, host, id, back);
         }

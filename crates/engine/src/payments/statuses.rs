@@ -17,7 +17,9 @@ use crate::request::LONGEST_MEMO;
 
 /// That of a payment which names a payee, and has arrived whole. A stranger may have chosen the id.
 fn remittance(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
-    let Ok(Activity::Received(receipt)) = Activity::read(&cx.journal.find(id)?) else { return None };
+    let Ok(Activity::Received(receipt)) = Activity::open(&cx.journal.find(id)?, cx.journal.day_keys()) else {
+        return None;
+    };
     let is_whole = receipt.closed && !receipt.short && receipt.delivered > Total::ZERO;
     (is_whole && receipt.payee.is_some()).then_some(receipt)
 }

@@ -14,7 +14,7 @@ use super::host::Host;
 use super::notes::{Answer, Asker, Note};
 use super::statuses::{Heard, status_of};
 use crate::business::{Id, SignedStatus};
-use crate::store::Record;
+use crate::store::{Needs, Record};
 
 const MAX_UNTOLD: usize = 131_072;
 const TRIED_FOR: Duration = Duration::from_secs(86_400);
@@ -122,7 +122,13 @@ impl Payments {
         for _ in 0..PER_ROUND {
             let Some(&(_, id)) = self.untold.due.first().filter(|(at, _)| *at <= now) else { break };
             let entry = self.untold.entries[&id];
-            if (self.may_have_old_books(cx) && !entry.may_be_old) || self.is_held || host.parts.is_draining {
+            let mut needs = Needs::default();
+            needs.receipt(cx, Id { bytes: id });
+            if needs.is_in_store()
+                || (self.may_have_old_books(cx) && !entry.may_be_old)
+                || self.is_held
+                || host.parts.is_draining
+            {
                 self.untold.set(id, Some(Entry { due: tick_after(now + FIRST_PAUSE), ..entry }));
                 continue;
             }

@@ -142,6 +142,6 @@ impl Invoice {
     }
 }
 
-fn key_of(account: Name, id: Id) -> EntryKey {
+pub(super) fn key_of(account: Name, id: Id) -> EntryKey {
     entry_key("invoice", account, &id.to_string())
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tallow_journal::{Context, Entry, EntryKey, Position};
+use tallow_journal::{Context, DayKeys, Entry, EntryKey, Position};
 use tallow_money::{Name, Total};
 use tallow_wire::{Malformed, sha256, with_encoded};
 
@@ -18,9 +18,18 @@ pub struct HistoryRow<'a> {
     pub activity: Cow<'a, Activity>,
     /// If the row moved a balance.
     pub booking: Option<Booking>,
+    /// Its personal details.
+    pub sealed: Vec<u8>,
 }
 
 impl HistoryRow<'_> {
+    /// With its personal details, unless they have been erased.
+    pub fn open(value: &[u8], keys: &DayKeys) -> Result<Self, Malformed> {
+        let mut row = Self::read(value)?;
+        row.activity.to_mut().unseal(keys, &row.sealed).map(|()| row)
+    }
+
+    /// Without them.
     pub fn read(value: &[u8]) -> Result<Self, Malformed> {
         read_whole(value)
     }
@@ -50,7 +59,7 @@ impl Id {
 impl Receipt {
     pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
         // The caller chose the key, so it may name any row: another account's, or one that is no activity.
-        match cx.journal.find(&id.bytes).map(|value| Activity::read(&value)) {
+        match cx.journal.find(&id.bytes).map(|value| Activity::open(&value, cx.journal.day_keys())) {
             Some(Ok(Activity::Received(it)))
                 if it.account == account && it.delivered > it.withheld + it.apart =>
             {
@@ -70,12 +79,7 @@ impl Receipt {
         }
     }
 
-    /// The receipt of the payment to `destination`, which is empty if nothing has arrived, and its key.
-    pub(crate) fn open(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Self) {
-        let id = Id::of_payment(to, destination);
-        (id.bytes, Self::with_id(cx, to, id))
-    }
-
+    /// It is empty if nothing has arrived.
     pub(crate) fn with_id(cx: &mut Context<'_>, to: &Address, id: Id) -> Self {
         if let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes) {
             return receipt;
@@ -124,12 +128,27 @@ impl Payout {
 
 impl Activity {
     /// Reads the value of a history's entry.
+    pub fn open(value: &[u8], keys: &DayKeys) -> Result<Self, Malformed> {
+        HistoryRow::open(value, keys).map(|row| row.activity.into_owned())
+    }
+
+    /// The same, as if its personal details were erased.
     pub fn read(value: &[u8]) -> Result<Self, Malformed> {
         HistoryRow::read(value).map(|row| row.activity.into_owned())
     }
 
     pub(crate) fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Self> {
-        cx.journal.find(key).map(|value| Self::read(&value).expect("the history holds what we wrote"))
+        cx.journal
+            .find(key)
+            .map(|value| Self::open(&value, cx.journal.day_keys()).expect("the history holds what we wrote"))
+    }
+
+    fn to_value(&self, cx: &Context<'_>, booking: Option<Booking>) -> Vec<u8> {
+        let (activity, sealed) = match self.sealed(cx.journal.day_keys()) {
+            Some((erased, sealed)) => (Cow::Owned(erased), sealed),
+            None => (Cow::Borrowed(self), Vec::new()),
+        };
+        HistoryRow { activity, booking, sealed }.to_bytes()
     }
 
     /// For a row that moves no balance.
@@ -139,7 +158,7 @@ impl Activity {
 
     /// For a row that no history lists until its review is released.
     pub(crate) fn hide(&self, cx: &mut Context<'_>, key: EntryKey) {
-        let value = HistoryRow { activity: Cow::Borrowed(self), booking: None }.to_bytes();
+        let value = self.to_value(cx, None);
         cx.journal.archive(Entry { key, owner: String::new(), at: cx.now.wall, value });
     }
 
@@ -169,7 +188,7 @@ impl Activity {
             Self::Payout(payout) => payout.account.as_str(),
             Self::Packets(account, _) => account.as_str(),
         };
-        let row = HistoryRow { activity: Cow::Borrowed(self), booking: booking.into() };
-        cx.journal.archive(Entry { key, owner: owner.into(), at: cx.now.wall, value: row.to_bytes() })
+        let value = self.to_value(cx, booking.into());
+        cx.journal.archive(Entry { key, owner: owner.into(), at: cx.now.wall, value })
     }
 }

@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use tallow_wire::{Now, SecretKey, encode};
 
 use super::catalog::Catalog;
+use super::editions::{Press, Retention, SEGMENTS_PER_EDITION};
 use super::objects::{Anchor, Object, Point, Segment, Slice, digest};
 use super::shelf::Shelf;
 use super::tidying::Chores;
-use super::{BackupError, Bucket, News, Snapshot, Source, Stored};
+use super::{BackupError, Bucket, News, Snapshot, Source, Stored, Volume};
 use crate::Sizes;
 use crate::batches::count_up_to;
 use crate::epoch::Epoch;
@@ -22,12 +23,12 @@ use crate::seal::Sealer;
 
 /// The log is stored whole again once a point needs this many slices, each of which costs a restore a request.
 const LONGEST_CHAIN: usize = 256;
-/// In units of [`Sizes::log_bytes`], so 16 MiB and 64 MiB.
-const SLICE_LOGS: usize = 32;
-const SEGMENT_LOGS: u64 = 128;
+/// In units of [`Sizes::log_bytes`], so 8 MiB each. An object is held whole, so this bounds the memory.
+const SLICE_LOGS: usize = 16;
+const SEGMENT_LOGS: u64 = 16;
 
-/// Its driver calls [`Keeper::store`] every [`PERIOD`](super::PERIOD), and [`Keeper::tidy`] as often. Neither waits
-/// for the other.
+/// Its driver calls [`Keeper::store`] every [`PERIOD`](super::PERIOD), and [`Keeper::tidy`] and
+/// [`Keeper::shelve`] as often. None waits for another.
 pub struct Keeper<B, S> {
     pub(super) shelf: Shelf<B>,
     pub(super) source: S,
@@ -38,6 +39,7 @@ pub struct Keeper<B, S> {
     pub(super) segment_bytes: u64,
     pub(super) known: RefCell<Known>,
     pub(super) chores: RefCell<Chores>,
+    pub(super) press: RefCell<Press>,
 }
 
 #[derive(Default)]
@@ -46,12 +48,24 @@ pub(super) struct Known {
     pub catalog: Catalog,
     /// What that point needs.
     pub chain: Vec<Slice>,
+    /// From the floor on. A keeper leaves the segments before that alone, since it could not store them again.
     pub history: Vec<Segment>,
+    pub retention: Retention,
     /// A slice of the chain is damaged.
     pub is_broken: bool,
     /// There may be too many to list in each round.
     pub segments: BTreeSet<Segment>,
     has_segments: bool,
+}
+
+impl Known {
+    fn follow(&mut self, retention: Retention) {
+        let floor = retention.floor().offset;
+        if std::mem::replace(&mut self.retention, retention).floor().offset < floor {
+            self.segments.retain(|it| it.start.offset >= floor);
+            self.history.retain(|it| it.start.offset >= floor);
+        }
+    }
 }
 
 impl<B: Bucket, S: Source> Keeper<B, S> {
@@ -64,6 +78,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
             segment_bytes: SEGMENT_LOGS * sizes.log_bytes as u64,
             known: RefCell::default(),
             chores: RefCell::default(),
+            press: RefCell::default(),
         }
     }
 
@@ -74,17 +89,22 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
 
     async fn store_point(&self) -> Result<Option<Now>, BackupError> {
         let mut catalog = Catalog(self.shelf.list().await?);
-        let Some(snapshot) = self.source.snapshot(self.survey(&catalog)).await else { return Ok(None) };
+        let Some(mut snapshot) = self.source.snapshot(self.survey(&catalog)).await else { return Ok(None) };
+        self.known.borrow_mut().follow(snapshot.retention);
         if !self.known.borrow().has_segments {
             self.list_segments().await?;
         }
         let history = self.store_history(snapshot.settled).await?;
         let end = history.last().map(|last| last.end).unwrap_or_default();
         let last = self.store_log(&snapshot, end, &mut catalog).await?;
-        let known = &mut *self.known.borrow_mut();
+        let mut known = self.known.borrow_mut();
         known.chain = catalog.chain(last).expect("it goes on from slices that were listed");
         (known.catalog, known.history) = (catalog, history);
         known.is_broken &= !snapshot.tail.is_whole();
+        drop(known);
+        if let Some(draft) = snapshot.draft.take() {
+            self.begin_edition(draft, Volume { stored_in: snapshot.tail.epoch, ..Volume::default() });
+        }
         Ok(Some(snapshot.at))
     }
 
@@ -101,6 +121,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         Stored {
             latest: catalog.points().next().and_then(|(last, _)| last.reach()),
             own: own.and_then(Slice::reach).map(|reach| reach.mark),
+            wants_draft: (SEGMENTS_PER_EDITION * self.segment_bytes, self.press.borrow().begun),
         }
     }
 
@@ -135,8 +156,10 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     pub(super) async fn list_segments(&self) -> Result<(), BackupError> {
         // Those that are stored meanwhile may not be in the listing.
         let before = self.known.borrow().segments.clone();
-        let listed = self.shelf.list().await?;
+        let floor = self.known.borrow().retention.floor().offset;
+        let mut listed: BTreeSet<Segment> = self.shelf.list_from(Segment::FOLDER, floor).await?;
         let known = &mut *self.known.borrow_mut();
+        listed.retain(|it| it.start.offset >= known.retention.floor().offset);
         for missing in before.difference(&listed) {
             if known.segments.remove(missing) && known.history.binary_search(missing).is_ok() {
                 self.report_lost(missing);
@@ -149,7 +172,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
 
     /// Fills each gap up to `end`, and returns the segments that then lead there.
     async fn store_history(&self, end: u64) -> Result<Vec<Segment>, BackupError> {
-        let (mut history, mut reached) = (Vec::new(), Anchor::default());
+        let (mut history, mut reached) = (Vec::new(), self.known.borrow().retention.floor());
         for next in self.own_segments(end)?.into_iter().map(Some).chain([None]) {
             let gap_end = next.map_or(end, |next| next.start.offset);
             while reached.offset < gap_end {

@@ -4,21 +4,26 @@
 //! with no clock or I/O of their own, so the server and the simulator run the same code. No commit waits for either.
 
 mod catalog;
+mod editions;
 mod keeper;
 mod objects;
 mod reader;
 mod shelf;
 mod tidying;
+mod volumes;
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tallow_wire::Now;
 
 use crate::log::{Mark, Tail};
+pub use editions::{Draft, Retention};
 pub use keeper::Keeper;
-pub use reader::{ArchiveFile, Backup, Folder, Reader};
+pub use reader::{ArchiveFile, Backup, Extent, Folder, Reader};
+pub use volumes::{BLOCK_BYTES, Edition, PART_BYTES, Shelved, Volume, Volumes};
 
 /// How often a point is stored.
 pub const PERIOD: Duration = Duration::from_secs(5);
@@ -32,10 +37,11 @@ const _: () = assert!(2 * PERIOD.as_secs() < MAX_LAG.as_secs(), "one round may f
 
 /// One journal's part of a store. An object appears whole or not at all, and a call that fails may have taken effect.
 pub trait Bucket {
-    /// The names that begin with `folder/`.
-    fn list(&self, folder: &str) -> impl Future<Output = io::Result<Vec<String>>>;
+    /// The names that begin with `folder/`, and sort after `after`.
+    fn list(&self, folder: &str, after: &str) -> impl Future<Output = io::Result<Vec<String>>>;
 
-    fn get(&self, name: &str) -> impl Future<Output = io::Result<Option<Bytes>>>;
+    /// All of it, or as much of a range as it has.
+    fn get(&self, name: &str, range: Option<Range<u64>>) -> impl Future<Output = io::Result<Option<Bytes>>>;
 
     /// Leaves an object that has this name as it is.
     fn put(&self, name: &str, bytes: Bytes) -> impl Future<Output = io::Result<()>>;
@@ -62,6 +68,8 @@ pub struct Stored {
     pub(crate) latest: Option<Reach>,
     /// What this keeper can go on from.
     pub(crate) own: Option<Mark>,
+    /// It takes a draft of this much more, once the journal has named an edition that reaches so far.
+    pub(crate) wants_draft: (u64, u64),
 }
 
 /// How far a point in the store has the journal. All of it was committed.
@@ -81,6 +89,9 @@ pub struct Snapshot {
     pub(crate) settled: u64,
     /// It holds all that was confirmed before this.
     pub(crate) at: Now,
+    /// As far as that is committed.
+    pub(crate) retention: Retention,
+    pub(crate) draft: Option<Draft>,
 }
 
 #[derive(Debug)]
@@ -88,6 +99,8 @@ pub enum News {
     /// A round has ended. That of a process which serves has stored all that was confirmed before this time.
     Stored(Result<Option<Now>, BackupError>),
     Tidied(Result<(), BackupError>),
+    /// With any edition that the store now has all of.
+    Shelved(Result<Option<Shelved>, BackupError>),
     /// This object was missing or damaged, and is being stored again.
     Lost(String),
 }

@@ -2,6 +2,7 @@
 //!
 //! The order of each kind's fields is a stored format.
 
+use serde::{Deserialize, Serialize};
 use tallow_wire::{WallTime, sha256};
 
 use super::Reach;
@@ -19,6 +20,10 @@ pub fn digest(bytes: &[u8]) -> Digest {
 pub trait Object: Copy + Ord {
     const FOLDER: &str;
 
+    fn folder(&self) -> &str {
+        Self::FOLDER
+    }
+
     fn digest(&self) -> Digest;
 
     fn fields(&self) -> Vec<u64>;
@@ -27,7 +32,7 @@ pub trait Object: Copy + Ord {
 }
 
 /// A place between two groups of the archive. The end of the seal before it tells apart histories that have parted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Anchor {
     pub offset: u64,
     pub tag: u64,

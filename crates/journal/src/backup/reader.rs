@@ -7,9 +7,10 @@ use std::ops::Range;
 use tallow_wire::{SecretKey, WallTime, decode};
 
 use super::catalog::Catalog;
-use super::objects::{Anchor, Point, Segment, Slice, digest};
+use super::objects::{Anchor, Object, Point, Segment, Slice, digest};
 use super::shelf::Shelf;
-use super::{BackupError, Bucket, Reach};
+use super::volumes::{Part, Volume};
+use super::{BackupError, Bucket, Reach, Retention};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Log, Tail};
@@ -54,6 +55,16 @@ pub struct Backup {
     key: SecretKey,
     log: Log,
     point: Point,
+    pub retention: Retention,
+}
+
+/// How much of a backup is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    /// What a start needs: the history from the floor on, or all of it if the store lacks some of the index.
+    Recent,
+    History,
+    HistoryAndIndex,
 }
 
 /// How a data folder stands to a backup.
@@ -74,13 +85,55 @@ impl<B: Bucket> Reader<B> {
     }
 
     /// The latest point that is whole. Its history is checked, and goes to `archive`.
-    pub async fn read(&mut self, archive: &mut impl ArchiveFile) -> Result<Backup, BackupError> {
+    pub async fn read(
+        &mut self,
+        archive: &mut impl ArchiveFile,
+        extent: Extent,
+    ) -> Result<Backup, BackupError> {
         loop {
             let backup = self.read_log().await?;
-            if self.read_history(backup.point.history, archive).await? {
+            let is_short = extent == Extent::Recent && self.has_index(&backup).await?;
+            let start = if is_short { backup.retention.floor().offset } else { 0 };
+            if self.read_history(start, backup.point.history, archive).await? {
+                if extent == Extent::HistoryAndIndex {
+                    self.check_index().await?;
+                }
                 return Ok(backup);
             }
         }
+    }
+
+    /// Whether every part of its edition is listed.
+    pub async fn has_index(&mut self, backup: &Backup) -> Result<bool, BackupError> {
+        let Some(edition) = backup.retention.edition() else { return Ok(true) };
+        let read = self.shelf.volumes_of(edition).await;
+        let Some(volumes) = self.unless_unsound(read)? else { return Ok(false) };
+        let mut listed: BTreeSet<Part> = self.shelf.list().await?;
+        listed.append(&mut self.shelf.list_from(Part::LASTING_FOLDER, 0).await?);
+        Ok(volumes.into_iter().flat_map(Volume::parts).all(|part| listed.contains(&part)))
+    }
+
+    /// What has gone is no damage if the latest edition does without it.
+    async fn check_index(&mut self) -> Result<(), BackupError> {
+        let mut unsound = Vec::new();
+        for part in self.latest_volumes().await?.into_iter().flat_map(Volume::parts) {
+            match self.shelf.read(part.0, part.range()).await {
+                Err(cause @ (BackupError::Damaged(_) | BackupError::Missing(_))) => {
+                    unsound.push((part.0, cause))
+                }
+                read => drop(read?),
+            }
+        }
+        let needed = if unsound.is_empty() { Vec::new() } else { self.latest_volumes().await? };
+        unsound.retain(|(volume, _)| needed.contains(volume));
+        self.damage.extend(unsound.iter().map(|(_, cause)| cause.to_string()));
+        Ok(())
+    }
+
+    async fn latest_volumes(&mut self) -> Result<Vec<Volume>, BackupError> {
+        let Some(edition) = self.read_log().await?.retention.edition() else { return Ok(Vec::new()) };
+        let read = self.shelf.volumes_of(edition).await;
+        Ok(self.unless_unsound(read)?.unwrap_or(vec![edition]))
     }
 
     /// The same, with the files of a [`MemoryDisk`] that has it.
@@ -89,7 +142,8 @@ impl<B: Bucket> Reader<B> {
         sizes: Sizes,
     ) -> Result<(Backup, BTreeMap<FileId, Vec<u8>>), BackupError> {
         let mut archive = Vec::new();
-        let backup = self.read(&mut archive).await?;
+        let backup = self.read(&mut archive, Extent::Recent).await?;
+        archive.resize(backup.history_bytes() as usize, 0);
         let mut files = backup.log_files(sizes);
         files.insert(FileId::Archive(self.key.public()), archive);
         Ok((backup, files))
@@ -104,7 +158,9 @@ impl<B: Bucket> Reader<B> {
             catalog.0.retain(|slice| !self.unsound_slices.contains(slice));
             let (chain, point) = self.choose(&points, &catalog).ok_or(BackupError::NoBackup)?;
             if let Some(log) = self.read_chain(&chain, point.base).await? {
-                return Ok(Backup { key: self.key.clone(), log, point });
+                let read = read_log(&Sealer::new(&self.key, log.epoch), &log, None, |_, _| Ok(()));
+                let retention = read.map_err(unusable)?.roster.retention;
+                return Ok(Backup { key: self.key.clone(), log, point, retention });
             }
         }
     }
@@ -149,17 +205,18 @@ impl<B: Bucket> Reader<B> {
     /// From the end backwards, since the newest segments are the ones that a keeper joins. Returns whether it is whole.
     async fn read_history(
         &mut self,
+        floor: u64,
         mut end: Anchor,
         archive: &mut impl ArchiveFile,
     ) -> Result<bool, BackupError> {
         let (mut segments, mut listings, mut way) = (BTreeSet::new(), 0, vec![end]);
-        while end.offset > 0 {
+        while end.offset > floor {
             if let Some(start) = self.read_segment(&segments, end, archive).await? {
                 (end, listings) = (start, 0);
                 way.push(end);
             } else if listings < 2 {
                 // One listing may miss both a segment that is being joined and its pieces.
-                (segments, listings) = (self.shelf.list().await?, listings + 1);
+                (segments, listings) = (self.shelf.list_from(Segment::FOLDER, floor).await?, listings + 1);
             } else {
                 self.damage
                     .insert(format!("no sound segment has the history just before byte {}", end.offset));
@@ -218,7 +275,7 @@ impl<B: Bucket> Reader<B> {
     }
 }
 
-fn unusable(cause: impl std::fmt::Display) -> BackupError {
+pub(super) fn unusable(cause: impl std::fmt::Display) -> BackupError {
     BackupError::Unusable(format!("this program cannot use the backup: {cause}"))
 }
 

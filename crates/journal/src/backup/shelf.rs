@@ -11,8 +11,8 @@ use super::objects::{Object, digest};
 use super::{BackupError, Bucket};
 
 pub struct Shelf<B> {
-    bucket: B,
-    secret: [u8; 32],
+    pub(super) bucket: B,
+    pub(super) secret: [u8; 32],
 }
 
 impl<B: Bucket> Shelf<B> {
@@ -22,7 +22,8 @@ impl<B: Bucket> Shelf<B> {
 
     pub fn name<O: Object>(&self, object: &O) -> String {
         let fields = object.fields().into_iter().chain(object.digest());
-        let signed = format!("{}/{}", O::FOLDER, String::from_iter(fields.map(|it| format!("{it:016x}-"))));
+        let signed =
+            format!("{}/{}", object.folder(), String::from_iter(fields.map(|it| format!("{it:016x}-"))));
         let signature = u128::from_be_bytes(hmac(&self.secret, signed.as_bytes()).as_chunks().0[0]);
         format!("{signed}{signature:032x}")
     }
@@ -37,13 +38,19 @@ impl<B: Bucket> Shelf<B> {
 
     /// Any other file is left out, and so left alone.
     pub async fn list<O: Object>(&self) -> Result<BTreeSet<O>, BackupError> {
-        let names = self.bucket.list(O::FOLDER).await.map_err(BackupError::Store)?;
+        self.list_from(O::FOLDER, 0).await
+    }
+
+    /// Those whose first field is at least `least`.
+    pub async fn list_from<O: Object>(&self, folder: &str, least: u64) -> Result<BTreeSet<O>, BackupError> {
+        let names =
+            self.bucket.list(folder, &format!("{folder}/{least:016x}")).await.map_err(BackupError::Store)?;
         Ok(names.iter().filter_map(|name| self.parse(name)).collect())
     }
 
     pub async fn get(&self, object: &impl Object) -> Result<Bytes, BackupError> {
         let name = self.name(object);
-        match self.bucket.get(&name).await.map_err(BackupError::Store)? {
+        match self.bucket.get(&name, None).await.map_err(BackupError::Store)? {
             Some(bytes) if digest(&bytes) == object.digest() => Ok(bytes),
             Some(_) => Err(BackupError::Damaged(name)),
             None => Err(BackupError::Missing(name)),
@@ -52,8 +59,17 @@ impl<B: Bucket> Shelf<B> {
 
     /// It counts as stored only once it has been read back.
     pub async fn put(&self, object: &impl Object, bytes: Vec<u8>) -> Result<(), BackupError> {
+        self.put_checked(object, bytes, self.get(object)).await
+    }
+
+    pub(super) async fn put_checked<T>(
+        &self,
+        object: &impl Object,
+        bytes: Vec<u8>,
+        read: impl Future<Output = Result<T, BackupError>>,
+    ) -> Result<(), BackupError> {
         self.bucket.put(&self.name(object), bytes.into()).await.map_err(BackupError::Store)?;
-        let read = self.get(object).await;
+        let read = read.await;
         if let Err(BackupError::Damaged(_)) = read {
             self.delete(object).await?;
         }

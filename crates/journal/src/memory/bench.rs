@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use tallow_wire::{Conn, Endpoint, Instance, NetEvent, Network, Now, PublicKey, Time, WallTime};
 
-use crate::{Context, Entry, EntryKey, Journal, Machine, Position, Urgency};
+use crate::{Context, DayKeys, Entry, EntryKey, Journal, Machine, Position, Urgency};
 
 /// A journal that commits only when it is told to.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,7 @@ pub struct MemoryJournal {
     pub is_restoring: bool,
     pub has_restarted_copies: bool,
     pub is_on_one_machine: bool,
+    day_keys: DayKeys,
     appended: Position,
     urgent: Position,
     committed: Position,
@@ -61,6 +62,10 @@ impl Journal for MemoryJournal {
     fn values_after(&mut self, place: u64) -> Option<(Vec<Vec<u8>>, u64)> {
         let (_, entry) = self.entries.get(place as usize).filter(|(at, _)| *at <= self.committed)?;
         Some((vec![entry.value.clone()], place + 1))
+    }
+
+    fn day_keys(&self) -> &DayKeys {
+        &self.day_keys
     }
 
     fn has_owner(&mut self, owner: &str) -> bool {

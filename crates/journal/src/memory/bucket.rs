@@ -12,12 +12,21 @@ use crate::backup::{ArchiveFile, Bucket};
 pub type Objects = Rc<RefCell<BTreeMap<String, Bytes>>>;
 
 impl Bucket for Objects {
-    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        Ok(self.borrow().keys().filter(|name| name.starts_with(folder)).cloned().collect())
+    async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        Ok(self
+            .borrow()
+            .keys()
+            .filter(|name| name.starts_with(folder) && name.as_str() > after)
+            .cloned()
+            .collect())
     }
 
-    async fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        Ok(self.borrow().get(name).cloned())
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        Ok(self
+            .borrow()
+            .get(name)
+            .map(|all| all.slice(all.len().min(start as usize)..all.len().min(end as usize))))
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -47,12 +56,12 @@ impl<F: AsyncFn() -> io::Result<()>> MemoryBucket<F> {
 }
 
 impl<F: AsyncFn() -> io::Result<()>> Bucket for MemoryBucket<F> {
-    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.call(self.objects.list(folder)).await
+    async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        self.call(self.objects.list(folder, after)).await
     }
 
-    async fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        self.call(self.objects.get(name)).await
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
+        self.call(self.objects.get(name, range)).await
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {

@@ -32,6 +32,9 @@ impl MemoryDisk {
             self.truncate(write.file, write.offset);
         }
         self.put(write.file, write.offset as usize, &write.bytes);
+        if write.drops {
+            self.put(write.file, 0, &vec![0; write.offset as usize]);
+        }
         self.completed.push_back(Completion { file: write.file, result: Ok(()) });
         true
     }
@@ -51,6 +54,9 @@ impl MemoryDisk {
         while let Some(write) = self.in_flight.pop_front() {
             if write.truncates && survives() {
                 self.truncate(write.file, write.offset);
+            }
+            if write.drops && survives() {
+                self.put(write.file, 0, &vec![0; write.offset as usize]);
             }
             for (index, piece) in write.bytes.chunks(PIECE).enumerate().filter(|_| survives()) {
                 self.put(write.file, write.offset as usize + index * PIECE, piece);

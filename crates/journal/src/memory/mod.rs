@@ -4,8 +4,10 @@ mod bench;
 mod bucket;
 mod disk;
 mod history;
+mod shelved;
 
 pub use bench::{Bench, MemoryJournal, RecordingNetwork};
 pub use bucket::{MemoryBucket, Objects};
 pub use disk::MemoryDisk;
 pub use history::MemoryHistory;
+pub use shelved::ShelvedHistory;

@@ -26,6 +26,8 @@ use crate::store::{Replica, Store, Summary, read_archive};
 const MAX_WAITING_READS: usize = 8192;
 /// A client keeps within its window, but may dial again while a stuck disk still has its last one.
 const MAX_PENDING_ARCHIVE_BYTES: u64 = 4 * MAX_WINDOW_BYTES;
+/// Far from where a sum of offsets could overflow.
+const MAX_FLOOR: u64 = 1 << 60;
 /// How often a refused journal is considered again.
 const RETRY: Duration = Duration::from_secs(2);
 const TOO_FAR_BEHIND: &str = "the mirror's disk is too far behind";
@@ -235,6 +237,15 @@ impl Client {
                 self.refuse(io.now.time, Growth::default(), TOO_FAR_BEHIND)
             }
             Request::CutArchive { end } => store.change(self.key).cut_archive(end),
+            Request::DropArchive { floor } if floor > MAX_FLOOR => {
+                return malformed("a floor beyond any archive");
+            }
+            Request::DropArchive { .. }
+                if store.archive_writes.pending_bytes(self.key) > MAX_PENDING_ARCHIVE_BYTES =>
+            {
+                self.refuse(io.now.time, Growth::default(), TOO_FAR_BEHIND)
+            }
+            Request::DropArchive { floor } => store.drop_archive(io.disk, self.key, floor),
         }
         Ok(())
     }
@@ -379,6 +390,8 @@ impl Client {
             }
         };
         let Some(bytes) = bytes else { return malformed("groups that are not in the log") };
+        // Or a client could fill what it has dropped, and have none of that count.
+        store.replica_mut(self.key).into_iter().for_each(|it| it.dropped = it.dropped.min(offset));
         let growth =
             Growth { log_bytes: 0, archive_bytes: (offset + bytes.len() as u64).saturating_sub(end) };
         if store.archive_writes.pending_bytes(self.key) > MAX_PENDING_ARCHIVE_BYTES {

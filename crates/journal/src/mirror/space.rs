@@ -87,7 +87,8 @@ impl Space {
     ) -> Result<(), Shortage> {
         let (disk, memory) = (growth.disk_bytes(), growth.memory_bytes());
         let log_bytes = store.replica(key).map_or(0, Replica::log_bytes) as u64;
-        let held = Growth { log_bytes, archive_bytes: store.archive_end(key) };
+        let dropped = store.replica(key).map_or(0, |replica| replica.dropped);
+        let held = Growth { log_bytes, archive_bytes: store.archive_end(key).saturating_sub(dropped) };
         let shortage = |space: &Self| {
             let disk = (!space.fits(held.disk_bytes(), disk, space.free_disk)).then_some(Shortage::Disk);
             disk.or((!space.fits(held.memory_bytes(), memory, space.free_memory)).then_some(Shortage::Memory))

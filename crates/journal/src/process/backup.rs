@@ -8,7 +8,7 @@ use tallow_wire::{Now, Time, WallTime};
 use super::roster::Roster;
 use super::startup::Stage;
 use super::{Live, Process};
-use crate::backup::{BackupError, MAX_LAG, News, Reach, Snapshot, Stored};
+use crate::backup::{BackupError, MAX_LAG, News, Reach, Retention, Snapshot, Stored, Volume};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Mark, Tail};
@@ -33,6 +33,7 @@ pub struct Watch {
     stored: Option<Now>,
     failure: Option<String>,
     tidy_failure: Option<String>,
+    shelf_failure: Option<String>,
     objects_lost: u64,
     last_loss: Option<Time>,
 }
@@ -48,6 +49,10 @@ pub struct BackupStatus {
     /// Those that this run has found missing or damaged, and stored again.
     pub objects_lost: u64,
     pub has_lost_lately: bool,
+    /// See [`Retention::days`].
+    pub retained_days: Option<u32>,
+    /// The store has some of the index, so old history may be there alone.
+    pub has_edition: bool,
 }
 
 /// What a restore may have lost: all that was confirmed between these times. Its layout is a stored format.
@@ -93,6 +98,7 @@ impl Watch {
                 note(&mut self.failure, outcome.err());
             }
             News::Tidied(outcome) => note(&mut self.tidy_failure, outcome.err()),
+            News::Shelved(outcome) => note(&mut self.shelf_failure, outcome.err()),
             News::Lost(object) => {
                 tracing::error!(object, "the store has lost or damaged part of the backup: storing it again");
                 (self.objects_lost, self.last_loss) = (self.objects_lost + 1, Some(now));
@@ -100,14 +106,18 @@ impl Watch {
         }
     }
 
-    pub fn status(&self, now: Time, serves: bool) -> BackupStatus {
+    pub fn status(&self, now: Time, serves: bool, retention: Retention) -> BackupStatus {
         let since = self.stored.map_or(self.since, |stored| stored.time);
         BackupStatus {
             stored_at: self.stored.map(|stored| stored.wall),
             lag: if serves { now.since(since) } else { Duration::ZERO },
-            failure: self.failure.clone().or_else(|| self.tidy_failure.clone()),
+            failure: [&self.failure, &self.tidy_failure, &self.shelf_failure]
+                .into_iter()
+                .find_map(Option::clone),
             objects_lost: self.objects_lost,
             has_lost_lately: self.last_loss.is_some_and(|at| now < at + DAMAGE_SHOWS),
+            retained_days: retention.days,
+            has_edition: retention.shelved.is_some(),
         }
     }
 }
@@ -183,7 +193,17 @@ impl<M: Machine> Process<M> {
         self.writer.offsite.as_mut()?.offered = Some(committed);
         let tail = log.tail(stored.own);
         let tail = Tail { batches: tail.batches.into_owned().into(), ..tail };
-        Some(Snapshot { tail, restored_in: roster.restored_in(), settled: running.archive.settled, at: now })
+        let (retention, (step, begun)) = (running.archive.retention, stored.wants_draft);
+        let (shelved, mould) = (
+            retention.shelved.map_or(0, |it| it.indexed),
+            Volume { stored_in: log.epoch, ..Volume::default() },
+        );
+        let wants_draft = retention.days.is_some() && retention == roster.retention && shelved >= begun;
+        let draft = wants_draft
+            .then(|| self.writer.history.draft(retention.edition(), mould, shelved + step))
+            .flatten();
+        let (restored_in, settled) = (roster.restored_in(), running.archive.settled);
+        Some(Snapshot { tail, restored_in, settled, at: now, retention, draft })
     }
 
     pub fn is_committed(&self, snapshot: &Snapshot) -> bool {
@@ -201,6 +221,10 @@ impl<M: Machine> Process<M> {
                     running.swaps.is_unrecorded |=
                         !std::mem::replace(&mut copies.mirrors.roster.is_backed_up, true);
                 }
+                News::Shelved(Ok(Some(shelved))) => {
+                    (copies.mirrors.roster.retention.shelved, running.swaps.is_unrecorded) =
+                        (Some(shelved), true)
+                }
                 News::Stored(Err(BackupError::OwnArchive(offset)))
                 | News::Tidied(Err(BackupError::OwnArchive(offset))) => running.repair_archive(now, offset),
                 _ => {}
@@ -214,9 +238,33 @@ impl<M: Machine> Process<M> {
         watch.hear(now, news);
     }
 
+    /// As the log last said, committed or not.
+    pub fn retention(&self) -> Retention {
+        self.live.as_ref().map(|live| live.copies.mirrors.roster.retention).unwrap_or_default()
+    }
+
+    /// See [`Retention::days`].
+    pub fn retain(&mut self, days: Option<u32>) -> Result<(), String> {
+        if days.is_some() && self.live.as_ref().is_some_and(|live| live.copies.backup.is_none()) {
+            return Err("old history can move only to a backup's store: run `tallow backup set` first".into());
+        }
+        self.amend_roster(|roster| roster.retention.days = days)
+    }
+
+    /// Destroys the [keys](crate::DayKeys) of the days before that of `at`. Returns how far all are destroyed.
+    pub fn erase(&mut self, at: WallTime) -> Result<Option<WallTime>, String> {
+        let first = self.writer.day_keys().first_from(at);
+        self.amend_roster(|roster| roster.day_key = Some(first))?;
+        self.writer.use_day_keys(first.into());
+        if let Some(Live { stage: Stage::Ready(running), .. }) = &mut self.live {
+            running.must_checkpoint = true;
+        }
+        Ok(first.erased_before())
+    }
+
     /// The operator's word that the journal is to have no backup.
     pub fn give_up_backup(&mut self) -> Result<(), String> {
-        self.amend_roster(|roster| roster.is_backed_up = false)
+        self.amend_roster(|roster| (roster.is_backed_up, roster.retention.days) = (false, None))
     }
 
     /// Returns what the restore may have lost, or None if there is none to finish.

@@ -84,7 +84,7 @@ struct Live {
 }
 
 impl<M: Machine> Process<M> {
-    pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History + Send>) -> Self {
+    pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History>) -> Self {
         let mut writer = Writer::new(history);
         (writer.has_standbys, writer.has_accepted_loss) = (settings.standby.is_some(), settings.accept_loss);
         let (lobby, lack_log) = Default::default();
@@ -285,6 +285,12 @@ impl<M: Machine> Process<M> {
             copies.mirrors.serves = true;
             copies.backup.iter_mut().for_each(|watch| watch.begin_serving(io.now.time));
             self.writer.offsite = copies.backup.as_ref().map(|_| Default::default());
+            copies
+                .mirrors
+                .roster
+                .day_key
+                .into_iter()
+                .for_each(|first| self.writer.use_day_keys(first.into()));
             self.writer.is_restoring = copies.mirrors.roster.restore.is_some();
             self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =

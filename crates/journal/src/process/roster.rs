@@ -9,6 +9,8 @@ use super::backup::LostWindow;
 use super::lists::MirrorLists;
 use super::mirrors::{Link, Mirrors, Seat};
 use crate::JournalSettings;
+use crate::backup::Retention;
+use crate::day_keys::FirstKey;
 use crate::epoch::Epoch;
 use crate::log::Mark;
 use crate::store::Summary;
@@ -36,6 +38,8 @@ pub struct Roster {
     pub is_backed_up: bool,
     /// The run that began these books empty. Release 0873548 did not record it.
     pub began_in: Option<Epoch>,
+    pub retention: Retention,
+    pub day_key: Option<FirstKey>,
 }
 
 /// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
@@ -74,8 +78,21 @@ impl Roster {
         let (found_old, doubts) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
         let (folder, lists) = if bytes.is_empty() { (None, None) } else { take(&mut bytes)? };
         let (restore, is_backed_up) = if bytes.is_empty() { (None, false) } else { take(&mut bytes)? };
-        let began_in = if bytes.is_empty() { None } else { decode(bytes)? };
-        Ok(Self { members, cuts, found_old, doubts, folder, lists, restore, is_backed_up, began_in })
+        let began_in = if bytes.is_empty() { None } else { take(&mut bytes)? };
+        let (retention, day_key) = if bytes.is_empty() { Default::default() } else { decode(bytes)? };
+        Ok(Self {
+            members,
+            cuts,
+            found_old,
+            doubts,
+            folder,
+            lists,
+            restore,
+            is_backed_up,
+            began_in,
+            retention,
+            day_key,
+        })
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -83,7 +100,7 @@ impl Roster {
             &(&self.members, &self.cuts, self.found_old, &self.doubts, self.folder, &self.lists),
             out,
         );
-        encode_into(&(self.restore, self.is_backed_up, self.began_in), out);
+        encode_into(&(self.restore, self.is_backed_up, self.began_in, self.retention, self.day_key), out);
     }
 
     pub fn doubts(&self) -> &[Doubt] {

@@ -41,6 +41,8 @@ pub struct Running {
     pub swaps: Swaps,
     sizes: Sizes,
     checkpointing: Checkpointing,
+    /// The log has a record that is to be destroyed.
+    pub must_checkpoint: bool,
     checkpointed_at: Time,
     checkpoint_bytes: usize,
     everywhere: u64,
@@ -69,6 +71,7 @@ impl Running {
             swaps: Swaps::default(),
             sizes,
             checkpointing,
+            must_checkpoint: false,
             checkpointed_at: now,
             checkpoint_bytes,
             everywhere,
@@ -107,6 +110,13 @@ impl Running {
                 self.archive.committed = archive_end;
             }
         }
+        if self.archive.retention != copies.mirrors.roster.retention
+            && !self.swaps.is_unrecorded
+            && self.safe_tip(copies) >= self.swaps.recorded_in
+        {
+            self.archive.retention = copies.mirrors.roster.retention;
+        }
+        writer.history.follow(self.archive.retention).map_err(Failure::History)?;
         let holds_wanted = |copy: Summary| (copy.archived >= self.archive.wanted).then_some(());
         if !self.archive.is_settled()
             && holds_wanted(copies.own().durable).and(copies.safe(holds_wanted)).is_some()
@@ -129,7 +139,8 @@ impl Running {
         copies.writes_to_all = self.marking.is_some();
         self.observe(now, copies);
         let archived = self.archive.committed;
-        self.growth.observe(now, io.disk, || archived + writer.history.disk_bytes(archived));
+        self.growth
+            .observe(now, io.disk, || archived - self.archive.floor() + writer.history.disk_bytes(archived));
         self.swap_mirrors(io, copies, writer);
         self.commit_if_due(now, copies, writer);
         self.plan_checkpoint(now, copies, writer, machine);
@@ -190,15 +201,21 @@ impl Running {
     /// The archive moves on between checkpoints and during them, so that no large write to it holds commits up.
     fn plan_checkpoint(&mut self, now: Time, copies: &Copies, writer: &Writer, machine: &impl Machine) {
         let gathered = (self.archive.committed - self.archive.wanted) as usize;
-        if matches!(self.checkpointing, Checkpointing::Idle) && self.wants_checkpoint(now, copies) {
+        if matches!(self.checkpointing, Checkpointing::Idle)
+            && (std::mem::take(&mut self.must_checkpoint) || self.wants_checkpoint(now, copies))
+        {
             (self.checkpointing, self.archive.wanted) = (Checkpointing::Settling, self.archive.committed);
         }
+        // A standby follows an edition only once it has read that far.
+        let lacks_edition = self.archive.retention.shelved.is_some_and(|it| it.indexed > self.archive.wanted);
         match self.checkpointing {
             _ if !self.archive.is_settled() => {}
             Checkpointing::Settling if writer.is_all_sealed() => {
                 self.checkpointing = Checkpointing::Writing(Draft::new(tip(copies), &self.archive, machine));
             }
-            Checkpointing::Idle | Checkpointing::Writing(_) if gathered >= self.sizes.log_bytes => {
+            Checkpointing::Idle | Checkpointing::Writing(_)
+                if gathered >= self.sizes.log_bytes || lacks_edition =>
+            {
                 self.archive.wanted = self.archive.committed
             }
             _ => {}

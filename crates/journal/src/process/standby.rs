@@ -105,6 +105,7 @@ impl Standby {
             }
         }
         let indexed = reading.history.indexed();
+        reading.history.follow(copies.mirrors.roster.retention).map_err(Failure::History)?;
         self.catch_up(io, copies, reading.history)?;
         if reading.history.indexed() > indexed {
             hearing.replayer.show_history(&self.sealer, reading.history, reading.machine)?;
@@ -185,7 +186,12 @@ impl Standby {
     ) -> Result<(), Failure> {
         let (indexed, archived) = (history.indexed(), copies.store.archive_end(copies.key));
         let end = furthest_archive(copies);
-        if self.catching_up.is_none() && indexed.min(archived) < end && io.now.time >= self.retry_at {
+        // Only the log says where the archive begins.
+        if self.has_checked
+            && self.catching_up.is_none()
+            && indexed.min(archived) < end
+            && io.now.time >= self.retry_at
+        {
             let from = if self.is_misaligned { 0 } else { archived };
             self.catching_up = Some((Restore::resume(indexed, from), end));
         }

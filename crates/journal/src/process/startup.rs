@@ -2,7 +2,7 @@
 
 use tallow_wire::{Time, earliest};
 
-use super::archive::{Restore, index_groups};
+use super::archive::{Restore, index_groups, read_sound};
 use super::backup::LostWindow;
 use super::batch::Replayed;
 use super::copies::Copies;
@@ -14,6 +14,7 @@ use super::roster::{Cut, Doubt, cut_for};
 use super::running::Running;
 use super::standby::Standby;
 use super::verdict::Lack;
+use crate::day_keys::FirstKey;
 use crate::failure::Failure;
 use crate::log::Log;
 use crate::seal::{Sealer, sealed_by};
@@ -175,10 +176,19 @@ impl<M: Machine> Startup<'_, M> {
             let unfinished = &mut copies.mirrors.roster.restore;
             let from = unfinished.map_or(settings.lost_from, |earlier| earlier.from.min(settings.lost_from));
             *unfinished = Some(LostWindow { from, until: io.now.wall });
+            // A restore that has fetched all the history depends on no edition.
+            let (archived, shelved) = (copies.own().archived, &mut copies.mirrors.roster.retention.shelved);
+            if shelved.is_some_and(|it| archived >= it.floor.offset)
+                && read_sound(io.disk, copies.key, &sealer, 0..archived)?.is_some()
+            {
+                *shelved = None;
+                history.clear().map_err(Failure::History)?;
+            }
         }
         if log.adopted.is_none_or(|adopted| adopted.tip == 0) {
             copies.mirrors.roster.began_in = Some(log.epoch);
         }
+        copies.mirrors.roster.day_key.get_or_insert(FirstKey::new(settings.first_day_key));
         if let Some(watch) = &copies.backup {
             watch.check(&copies.mirrors.roster, (log.epoch, log.adopted))?;
         }
@@ -232,7 +242,7 @@ impl<M: Machine> Startup<'_, M> {
     /// The end of the archive came with the log, and only now is it known to be committed.
     fn index_tail(&mut self, mut running: Running) -> Result<Running, Failure> {
         let archive = &mut running.archive;
-        archive.committed = archive.end();
+        (archive.committed, archive.retention) = (archive.end(), self.copies.mirrors.roster.retention);
         if self.copies.own().archived > archive.settled {
             // So that the first scrub covers all that the files hold.
             archive.wanted = archive.committed;

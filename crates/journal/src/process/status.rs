@@ -149,7 +149,10 @@ impl JournalStatus {
             spares: spares.filter(|link| link.listing.is_some()).map(status).collect(),
             has_accepted_loss: settings.accept_loss,
             mirrors: members,
-            backup: copies.backup.as_ref().map(|watch| watch.status(now, mirrors.serves)),
+            backup: copies
+                .backup
+                .as_ref()
+                .map(|watch| watch.status(now, mirrors.serves, mirrors.roster.retention)),
             is_backed_up: mirrors.roster.is_backed_up,
             restore: mirrors.roster.restore,
             disk: if let Stage::Ready(running) = stage { running.growth.status() } else { None },

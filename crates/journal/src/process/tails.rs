@@ -23,7 +23,7 @@ pub fn saving(tail: Tail<'_>, log: &Log, archive_end: u64) -> Write {
     let later = log.batches.iter().skip(tail.after.saturating_sub(log.base) as usize).map(group_bytes).sum();
     let file = FileId::Tail { epoch: tail.epoch.number, tip: tail.mark().tip };
     let bytes = encode(&Saved { offset: archive_end.saturating_sub(later), tail });
-    Write { file, offset: 0, bytes, truncates: false }
+    Write { file, offset: 0, bytes, truncates: false, drops: false }
 }
 
 /// The rows of history in such a file.

@@ -9,7 +9,7 @@ use tallow_wire::{Time, Timings};
 use super::batch::Records;
 use super::offsite::Offsite;
 use crate::failure::Failure;
-use crate::{Entry, EntryKey, History, Journal, Position, Urgency};
+use crate::{DayKeys, Entry, EntryKey, History, Journal, Position, Urgency, Whereabouts};
 
 /// How long an [`Urgency::Soon`] record waits for a commit to ride with.
 const SOON: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ const STALL: Duration = Duration::from_secs(1);
 
 pub struct Writer {
     pub now: Time,
-    pub history: Box<dyn History + Send>,
+    pub history: Box<dyn History>,
     /// A lookup failed, so what the machine did after it must never commit.
     pub failure: Option<Failure>,
     /// Too few copies can be reached for anything to commit.
@@ -40,6 +40,7 @@ pub struct Writer {
     pub is_on_one_machine: bool,
     /// The next batch must say that the books are old.
     pub marks_as_old: bool,
+    day_keys: DayKeys,
     gathering: Batch,
     last_begun_at: Time,
     in_flight: VecDeque<Commit>,
@@ -74,7 +75,7 @@ struct Commit {
 }
 
 impl Writer {
-    pub fn new(history: Box<dyn History + Send>) -> Self {
+    pub fn new(history: Box<dyn History>) -> Self {
         let (gathering, in_flight, uncommitted, appended, committed) = Default::default();
         Self {
             now: Time(0),
@@ -90,6 +91,7 @@ impl Writer {
             has_mirrors: false,
             is_on_one_machine: false,
             marks_as_old: false,
+            day_keys: DayKeys::default(),
             gathering,
             last_begun_at: Time(0),
             in_flight,
@@ -102,6 +104,11 @@ impl Writer {
             history_height: 0,
             committed,
         }
+    }
+
+    pub fn use_day_keys(&mut self, keys: DayKeys) {
+        self.history.use_day_keys(&keys);
+        self.day_keys = keys;
     }
 
     pub fn is_committing(&self) -> bool {
@@ -212,6 +219,14 @@ impl Journal for Writer {
             self.failure = Some(Failure::History(error));
             None
         })
+    }
+
+    fn fetch(&mut self, key: &EntryKey) -> Whereabouts {
+        if self.uncommitted.contains_key(key) { Whereabouts::AtHand } else { self.history.fetch(key) }
+    }
+
+    fn day_keys(&self) -> &DayKeys {
+        &self.day_keys
     }
 
     fn has_owner(&mut self, owner: &str) -> bool {

@@ -8,6 +8,9 @@ use tallow_wire::PublicKey;
 use crate::failure::Failure;
 use crate::{Disk, FileId, Write};
 
+/// A drop that waits counts as this much, so that those are bounded too.
+const DROP_BYTES: u64 = 64 << 10;
+
 #[derive(Default)]
 pub struct ArchiveWrites(BTreeMap<PublicKey, Queue>);
 
@@ -26,19 +29,37 @@ impl Queue {
     }
 
     fn bytes(&self) -> u64 {
-        self.extents().map(|extent| extent.end - extent.start).sum()
+        self.extents().map(|extent| extent.end - extent.start).sum::<u64>()
+            + DROP_BYTES * self.waiting.iter().filter(|it| it.drops).count() as u64
     }
 }
 
 impl ArchiveWrites {
     /// Sound archives never disagree, so writes may overlap.
     pub fn write(&mut self, disk: &mut dyn Disk, key: PublicKey, offset: u64, bytes: Vec<u8>) {
-        let write = Write { file: FileId::Archive(key), offset, bytes, truncates: false };
+        self.push(
+            disk,
+            key,
+            Write { file: FileId::Archive(key), offset, bytes, truncates: false, drops: false },
+        );
+    }
+
+    /// An archive that is shorter then goes on from there.
+    pub fn drop_before(&mut self, disk: &mut dyn Disk, key: PublicKey, offset: u64) {
+        let (file, bytes) = (FileId::Archive(key), Vec::new());
+        self.push(disk, key, Write { file, offset, bytes, truncates: false, drops: true });
+    }
+
+    fn push(&mut self, disk: &mut dyn Disk, key: PublicKey, write: Write) {
         let Some(queue) = self.0.get_mut(&key) else {
             self.0.insert(key, Queue { in_flight: extent(&write), waiting: VecDeque::new() });
             return disk.write(write);
         };
-        match queue.waiting.back_mut().filter(|last| extent(last).end == offset) {
+        match queue
+            .waiting
+            .back_mut()
+            .filter(|last| extent(last).end == write.offset && !last.drops && !write.drops)
+        {
             Some(last) => last.bytes.extend(write.bytes),
             None => queue.waiting.push_back(write),
         }

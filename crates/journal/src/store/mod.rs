@@ -89,6 +89,7 @@ impl Store {
             let file = FileId::Archive(*key);
             let size = disk.size(file).or_else(|error| Failure::Read(file, error).tolerate_damage())?;
             replica.archived = replica.archived.min(size);
+            replica.dropped = disk.dropped(file).min(replica.archived);
             replica.durable = replica.summary();
         }
         let (changed, writing, blocks_begun, blocks_written, archive_writes) = Default::default();
@@ -148,6 +149,12 @@ impl Store {
     pub fn archive_end(&self, key: PublicKey) -> u64 {
         let archived = self.replica(key).map_or(0, |replica| replica.archived);
         archived.max(self.archive_writes.end(key).unwrap_or(0))
+    }
+
+    pub fn drop_archive(&mut self, disk: &mut dyn Disk, key: PublicKey, floor: u64) {
+        if std::mem::replace(&mut self.replicas.entry(key).or_default().dropped, floor) < floor {
+            self.archive_writes.drop_before(disk, key, floor);
+        }
     }
 
     /// Has the next [`Store::flush`] write even if nothing has changed, and returns that block's number.
@@ -244,6 +251,7 @@ impl Store {
                 }
                 (FileId::Archive(key), Err(failure)) => {
                     self.archive_writes.abandon(key);
+                    self.replicas.entry(key).or_default().dropped = 0;
                     completed.failed.push((key, failure));
                 }
                 (FileId::Log(_), Ok(())) => {

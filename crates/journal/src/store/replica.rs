@@ -37,6 +37,8 @@ pub struct Replica {
     pub is_witness: bool,
     /// Nor is this. It goes by the mirror's [`Uptime`](crate::clock::Uptime).
     pub clock: Option<Clock>,
+    /// Nor how much of its archive has been dropped.
+    pub dropped: u64,
     log: Option<Log>,
     /// The last turn of the ring in which it was written, and the batch after which that turn has them all.
     written: Option<(u64, u64)>,
@@ -76,6 +78,7 @@ impl Replica {
 
     /// The file stays as long, and is written over.
     pub fn cut_archive(&mut self, end: u64) {
+        self.dropped = 0;
         (self.archived, self.durable.archived) = (self.archived.min(end), self.durable.archived.min(end));
     }
 

@@ -70,7 +70,13 @@ impl Ring {
 
     /// A write that must be durable before the next block.
     pub fn next_erasure(&mut self) -> Option<Write> {
-        self.to_erase.pop().map(|file| Write { file, offset: 0, bytes: Vec::new(), truncates: true })
+        self.to_erase.pop().map(|file| Write {
+            file,
+            offset: 0,
+            bytes: Vec::new(),
+            truncates: true,
+            drops: false,
+        })
     }
 
     /// How much disk the files take.
@@ -123,6 +129,6 @@ impl Ring {
             self.file_bytes[file] = end;
         }
         bytes.resize(end - offset, 0);
-        Write { file: FileId::Log(file as u8), offset: offset as u64, bytes, truncates }
+        Write { file: FileId::Log(file as u8), offset: offset as u64, bytes, truncates, drops: false }
     }
 }

@@ -9,19 +9,19 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::{LocalBoxFuture, join};
+use futures_util::future::{LocalBoxFuture, join3};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tallow_journal::backup::{Folder, Keeper, News, Reader, Snapshot, Source, Stored};
-use tallow_journal::memory::{MemoryBucket, MemoryHistory, Objects};
+use tallow_journal::memory::{MemoryBucket, Objects, ShelvedHistory};
 use tallow_journal::{BackupStatus, Disk, Eager, FileId, JournalSettings, Process, Sizes};
 
 use crate::chain::Chain;
 use crate::host::Host;
 use crate::world::World;
 
-/// Segments of 16 KiB and slices of 4 KiB, so that a short run joins many.
-const KEEPER_SIZES: Sizes = Sizes { log_bytes: 128, ..Sizes::SMALL };
+/// Segments and slices of 16 KiB, so that a short run joins many.
+const KEEPER_SIZES: Sizes = Sizes { log_bytes: 1024, ..Sizes::SMALL };
 const PERIOD_STEPS: u32 = 25;
 
 struct Shared {
@@ -78,7 +78,7 @@ async fn wait(mut steps: u32) {
 
 struct Site {
     shared: Rc<Shared>,
-    keepers: BTreeMap<usize, LocalBoxFuture<'static, ((), ())>>,
+    keepers: BTreeMap<usize, LocalBoxFuture<'static, ((), (), ())>>,
 }
 
 impl Site {
@@ -120,7 +120,9 @@ impl Site {
                 wait(PERIOD_STEPS).await;
             }
         }
-        let keep = async move { join(repeat(|| keeper.store()), repeat(|| keeper.tidy())).await };
+        let keep = async move {
+            join3(repeat(|| keeper.store()), repeat(|| keeper.tidy()), repeat(|| keeper.shelve())).await
+        };
         self.keepers.insert(host, keep.boxed_local());
     }
 
@@ -170,7 +172,8 @@ impl Site {
         let mut host = Host::new(settings.key.public());
         let settings = JournalSettings { accept_loss: true, sizes: Sizes::SMALL, ..settings };
         host.disk.files = files;
-        host.boot(world.now, Process::new(settings, Chain::default(), Box::<MemoryHistory>::default()));
+        let history = ShelvedHistory::new(&settings.key, self.shared.objects.clone(), |_| false);
+        host.boot(world.now, Process::new(settings, Chain::default(), Box::new(history)));
         loop {
             host.step(world.now, &mut world.random);
             let process = host.service.as_mut().unwrap_or_else(|| panic!("{:?}", host.halted));
@@ -248,6 +251,61 @@ fn a_kill_at_any_step_of_storing_loses_nothing_and_stores_nothing_uncommitted() 
         let whole = site.expect_whole();
         assert!(restored.iter().all(|chain| whole.starts_with(chain)), "seed {seed}");
         assert!(kills > 3 && most_segments > 3, "seed {seed}: {kills} kills, {most_segments} segments");
+    }
+}
+
+/// Each start checks that its history has every link of its log.
+#[test]
+fn a_kill_at_any_step_of_moving_history_to_the_store_loses_nothing() {
+    for seed in 0..3 {
+        let (mut site, mut seen, mut kills) = (Site::new(seed, 2), None, 0);
+        site.world().journals[0].store = Some(site.shared.objects.clone());
+        site.world().padding = 1_500;
+        site.world().load = 0.1;
+        site.restart(0);
+        site.await_point();
+        let now = site.world().now;
+        site.world().hosts[0].with(now, |process, _| process.retain(Some(0))).unwrap().unwrap();
+        site.await_point();
+        site.shared.failures.set(0.01);
+        for _ in 0..5_000 {
+            site.run(1);
+            let retention = site.world().hosts[0].service.as_ref().map(Process::retention);
+            let step = Some((site.names("index"), site.names("rows"), retention));
+            if std::mem::replace(&mut seen, step) == seen {
+                continue;
+            }
+            site.expect_whole();
+            let (victim, is_emptied) = site.world().random.random::<(u8, bool)>();
+            match usize::from(victim % 10) {
+                mirror @ 0..2 => {
+                    site.world().kill_mirror(mirror);
+                    site.world().mirrors[mirror].disk.files.retain(|_, _| !is_emptied);
+                    site.world().boot_mirror(mirror);
+                }
+                2..4 => {
+                    site.kill(0);
+                    site.world().hosts[0].disk.files.retain(|_, _| !is_emptied);
+                    site.restart(0);
+                }
+                _ => continue,
+            }
+            site.world().expect_progress();
+            site.until("whole mirrors", |site| site.world().status(0).mirrors.iter().all(|it| it.caught_up));
+            site.world().expect_progress();
+            kills += 1;
+        }
+        site.run(2_000);
+        let archives =
+            site.disks().into_iter().flatten().filter(|(file, _)| matches!(file, FileId::Archive(_)));
+        for (_, archive) in archives {
+            let dropped = archive.iter().take_while(|byte| **byte == 0).count();
+            assert!(
+                kills > 5 && dropped > archive.len() * 3 / 4,
+                "{kills} kills, {dropped} of {}",
+                archive.len()
+            );
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallow_journal::memory::MemoryHistory;
+use tallow_journal::memory::{MemoryHistory, Objects, ShelvedHistory};
 use tallow_journal::{
     Eager, Entry, EntryKey, History, JournalSettings, JournalStatus, Mirror, Process, Service, Sizes,
     StandbySettings,
@@ -26,6 +26,8 @@ pub struct Journal {
     pub confirmed: Vec<u64>,
     /// Without one, each start indexes the whole archive.
     pub kept_index: Option<Index>,
+    /// With one, its index has editions there.
+    pub store: Option<Objects>,
 }
 
 #[derive(Clone, Default)]
@@ -134,7 +136,7 @@ impl World {
         for index in 0..journals {
             let settings = JournalSettings::new(SecretKey::from_seed([index as u8; 32]), Vec::new(), 0);
             let settings = JournalSettings { eager, sizes: Sizes::SMALL, ..settings };
-            world.journals.push(Journal { settings, confirmed: Vec::new(), kept_index: None });
+            world.journals.push(Journal { settings, confirmed: Vec::new(), kept_index: None, store: None });
         }
         let endpoints: Vec<_> = (0..mirrors).map(|_| world.add_mirror()).collect();
         for index in 0..journals {
@@ -198,8 +200,11 @@ impl World {
         let settings = JournalSettings { entropy: self.random.random(), standby, ..journal.settings.clone() };
         let mut chain = Chain::default();
         (chain.ballast_bytes, chain.is_older) = (self.ballast_bytes, self.boots_older_program);
-        let index = journal.kept_index.clone().unwrap_or_default();
-        self.hosts[host].boot(self.now, Process::new(settings, chain, Box::new(index)));
+        let index: Box<dyn History> = match &journal.store {
+            Some(store) => Box::new(ShelvedHistory::new(&settings.key, store.clone(), |_| false)),
+            None => Box::new(journal.kept_index.clone().unwrap_or_default()),
+        };
+        self.hosts[host].boot(self.now, Process::new(settings, chain, index));
     }
 
     pub fn boot_mirror(&mut self, mirror: usize) {

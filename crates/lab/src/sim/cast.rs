@@ -83,6 +83,8 @@ fn cast_for(world: &World, programs: &mut Vec<(Process, Program)>, addresses: &A
     for instances in programs.chunk_by_mut(|(a, _), (b, _)| a == b) {
         let (process, lineage) = (instances[0].0, Rc::default());
         instances.iter_mut().for_each(|(_, program)| program.lineage = Some(Rc::clone(&lineage)));
+        let store = instances[0].1.store.clone();
+        instances.iter_mut().for_each(|(_, program)| program.store = store.clone());
         if world.put_back.contains(&process) {
             let own =
                 Vec::from_iter(numbers.by_ref().take(instances[0].1.mirrors.len()).map(Process::Mirror));

@@ -429,8 +429,8 @@ impl Ask {
 /// The ILP code nearest to a refusal.
 fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
-        Refusal::Busy(_) => "T03",
         Refusal::HubDown(_) => "T04",
+        Refusal::Busy(_) | Refusal::Unavailable => "T03",
         Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => "T04",
         Refusal::Unreachable(_) => "F02",
         Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) | Refusal::Frozen(_) => "F00",

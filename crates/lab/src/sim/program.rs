@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Settings};
-use tallow_journal::memory::MemoryHistory;
+use tallow_journal::memory::{Objects, ShelvedHistory};
 use tallow_journal::pacing::{LONGEST_ROUND_MS, Pace};
 use tallow_journal::{GatewaySettings, JournalSettings, Machine, Mirror, Process, Service, StandbySettings};
 use tallow_ledger::Hub;
@@ -32,6 +32,8 @@ pub struct Program {
     pub yields: bool,
     /// A node that has one is checked from the inside.
     pub lineage: Option<Rc<Lineage>>,
+    /// Its backup's, which its other instances share.
+    pub store: Objects,
     pub role: Role,
 }
 
@@ -60,6 +62,7 @@ impl Program {
             accepts_loss: false,
             yields: false,
             lineage: None,
+            store: Objects::default(),
             role,
         }
     }
@@ -100,11 +103,11 @@ impl Program {
                     None => Box::new(blank()?),
                 };
                 let node = wrap(node, witness.notes.clone());
-                Running::Node(journalled(journal(), Layered::new(witness, node)))
+                Running::Node(journalled(journal(), &self.store, Layered::new(witness, node)))
             }
             Role::Hub(settings) => {
                 let hub = Hub::new(settings.clone()).map_err(|error| error.to_string())?;
-                Running::Hub(journalled(journal(), hub.sealing(&self.key)))
+                Running::Hub(journalled(journal(), &self.store, hub.sealing(&self.key)))
             }
             Role::Mirror { clients, gateway } => Running::Mirror(Box::new(
                 Mirror::new(clients.iter().copied(), sizes).with_gateway(gateway.clone()),
@@ -114,8 +117,9 @@ impl Program {
     }
 }
 
-fn journalled<M: Machine>(settings: JournalSettings, machine: M) -> Box<Process<M>> {
-    Box::new(Process::new(settings, machine, Box::new(MemoryHistory::default())))
+fn journalled<M: Machine>(settings: JournalSettings, store: &Objects, machine: M) -> Box<Process<M>> {
+    let history = ShelvedHistory::new(&settings.key, store.clone(), tallow_engine::stays_on_disk);
+    Box::new(Process::new(settings, machine, Box::new(history)))
 }
 
 impl Running {

@@ -201,6 +201,14 @@ impl Journal for Tee<'_> {
         self.journal.find(key)
     }
 
+    fn fetch(&mut self, key: &EntryKey) -> tallow_journal::Whereabouts {
+        self.journal.fetch(key)
+    }
+
+    fn day_keys(&self) -> &tallow_journal::DayKeys {
+        self.journal.day_keys()
+    }
+
     fn has_owner(&mut self, owner: &str) -> bool {
         self.journal.has_owner(owner)
     }

@@ -50,6 +50,7 @@ const MUST_HAPPEN: &[&str] = &[
     "hubs put back",
     "backups verified",
     "sites restored",
+    "editions stored",
     "requests at the counter",
 ];
 

@@ -109,6 +109,7 @@ impl From<Refusal> for ApiError {
             }
             Refusal::Unreachable(_) => Cause::Unreachable,
             Refusal::Busy(_) | Refusal::HubDown(_) => Cause::Busy,
+            Refusal::Unavailable => Cause::Unavailable,
         };
         Self::new(code, refusal)
     }

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallow_engine::Activity;
 use tallow_engine::statement::{self, Kind};
-use tallow_journal::Entry;
+use tallow_journal::{DayKeys, Entry};
 use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
@@ -112,8 +112,10 @@ pub async fn page(
     let history = api.history.clone();
     // The turn is held even if the caller leaves.
     let walking = spawn_blocking(move || {
+        let keys = &api.history.day_keys();
         let is_wanted = |entry: &Entry| {
-            search.is_empty() || Activity::read(&entry.value).ok().is_none_or(|it| search.may_match(&it))
+            search.is_empty()
+                || Activity::open(&entry.value, keys).ok().is_none_or(|it| search.may_match(&it))
         };
         Ok((api.history.walk_page(&owner, before, limit, (since, until), is_wanted)?, search, turn))
     });
@@ -131,7 +133,9 @@ pub async fn page(
         .as_ref()
         .map(|next| (header::LINK, format!("<?limit={limit}{filters}&before={next}>; rel=\"next\"")));
     let writing = spawn_blocking(move || {
-        let page = history.entries_of(walk).and_then(|entries| write_page(&entries, &search, next));
+        let page = history
+            .entries_of(walk)
+            .and_then(|entries| write_page(&entries, &history.day_keys(), &search, next));
         let page = page.inspect_err(|error| tracing::error!(%error, "the history cannot be read"))?;
         io::Result::Ok(pieces(page.into(), turn.per_piece()).map(io::Result::Ok))
     });
@@ -170,7 +174,12 @@ pub fn unreadable(error: io::Error) -> ApiError {
     ApiError::new(Cause::Unavailable, "the history cannot be read: see the node's log")
 }
 
-fn write_page(entries: &[Entry], search: &Search, next: Option<String>) -> io::Result<Vec<u8>> {
+fn write_page(
+    entries: &[Entry],
+    keys: &DayKeys,
+    search: &Search,
+    next: Option<String>,
+) -> io::Result<Vec<u8>> {
     let now = wall_time();
     let as_of_now = |activity| match activity {
         Activity::Invoice(mut invoice) => {
@@ -180,8 +189,10 @@ fn write_page(entries: &[Entry], search: &Search, next: Option<String>) -> io::R
         Activity::Received(receipt) => Activity::Received(receipt.credited()),
         other => other,
     };
-    let entries =
-        entries.iter().map(|entry| Activity::read(&entry.value).map(as_of_now)).collect::<Result<_, _>>();
+    let entries = entries
+        .iter()
+        .map(|entry| Activity::open(&entry.value, keys).map(as_of_now))
+        .collect::<Result<_, _>>();
     let mut entries: Vec<_> = entries.map_err(io::Error::other)?;
     entries.retain(|activity| search.matches(activity));
     Ok(serde_json::to_vec(&HistoryPage { entries, next })?)

@@ -11,7 +11,7 @@ use tallow_wire::{Now, SecretKey, Time};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::Store;
+use super::{Library, Store};
 use crate::config::BackupConfig;
 use crate::storage::{DataFolder, Device, Files};
 
@@ -25,6 +25,7 @@ pub struct Keeping {
     waker: Waker,
     config: Option<BackupConfig>,
     link: Option<Link>,
+    pub library: Arc<Library>,
 }
 
 /// The thread ends when this is dropped.
@@ -50,14 +51,25 @@ struct ToLogic {
 
 impl Keeping {
     pub fn start(key: &SecretKey, data: &DataFolder, waker: Waker, config: Option<BackupConfig>) -> Self {
-        let mut keeping = Self { key: key.clone(), files: Arc::new(data.files()), waker, config, link: None };
+        let mut keeping = Self {
+            key: key.clone(),
+            files: Arc::new(data.files()),
+            waker,
+            config,
+            link: None,
+            library: Arc::default(),
+        };
         keeping.relink();
         keeping
     }
 
     /// Goes on with another store, or with none.
     pub fn set<M: Machine>(&mut self, process: &mut Process<M>, now: Time, config: Option<BackupConfig>) {
-        if std::mem::replace(&mut self.config, config) != self.config {
+        if config.is_none() && self.config.is_some() && process.retention().shelved.is_some() {
+            tracing::error!(
+                "the config names no backup, but old history is in its store: going on with that"
+            );
+        } else if std::mem::replace(&mut self.config, config) != self.config {
             process.set_keeper(now, self.config.is_some());
             self.relink();
         }
@@ -101,6 +113,7 @@ impl Keeping {
     }
 
     fn relink(&mut self) {
+        self.library.set(&self.key, self.config.as_ref());
         self.link = self.config.as_ref().map(|config| {
             let ((sender, messages), serves) = (mpsc::channel(), watch::Sender::new(false));
             let to_logic = || ToLogic {
@@ -146,16 +159,17 @@ async fn keep(keeper: &Keeper<Store, ToLogic>, mut serves: watch::Receiver<bool>
             sleep_until(began + HURRIED_PERIOD).await;
         }
     };
-    let tidy = async {
+    async fn repeat(chore: impl AsyncFn()) {
         loop {
             sleep(PERIOD).await;
-            keeper.tidy().await;
+            chore().await;
         }
-    };
+    }
     tokio::select! {
         _ = link.wait_for(|_| false) => {}
         () = store => {}
-        _ = tidy => {}
+        () = repeat(|| keeper.tidy()) => {}
+        () = repeat(|| keeper.shelve()) => {}
     }
 }
 

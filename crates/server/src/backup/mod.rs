@@ -1,10 +1,12 @@
 //! Backups and restores on real stores, files and clocks. [`tallow_journal::backup`] has their logic.
 
 mod keeping;
+mod library;
 mod restore;
 mod store;
 
 pub(crate) use keeping::Keeping;
+pub use library::Library;
 pub(crate) use restore::Acceptance;
 pub use restore::{Restore, Restored};
 pub use store::Store;

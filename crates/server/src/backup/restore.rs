@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tallow_journal::backup::{ArchiveFile, Backup, Folder, Reader};
+use tallow_journal::backup::{ArchiveFile, Backup, Extent, Folder, Reader};
 use tallow_journal::{FileId, Sizes};
 use tallow_wire::{PublicKey, WallTime};
 
@@ -98,12 +98,17 @@ impl Restore {
     pub async fn with_backup(
         self,
         reader: &mut Reader<Store>,
+        extent: Extent,
         check: impl Fn(&Backup) -> anyhow::Result<()>,
     ) -> anyhow::Result<Restored> {
         let mut backup = reader.read_log().await?;
         if !self.has_all_of(&backup)? {
             // Damage to the history may lead to an earlier point.
-            backup = self.stage(reader).await?;
+            backup = self.stage(reader, extent).await?;
+        } else if extent == Extent::History || !reader.has_index(&backup).await? {
+            let mut own = Staged(File::options().read(true).write(true).open(self.path.join(&self.archive))?);
+            reader.read(&mut own, Extent::History).await?;
+            own.0.sync_all()?;
         }
         let was_kept = self.has_all_of(&backup)?;
         let set_aside = if was_kept { None } else { check(&backup).and_then(|()| self.install(&backup))? };
@@ -123,13 +128,13 @@ impl Restore {
         }
     }
 
-    async fn stage(&self, reader: &mut Reader<Store>) -> anyhow::Result<Backup> {
+    async fn stage(&self, reader: &mut Reader<Store>, extent: Extent) -> anyhow::Result<Backup> {
         let path = self.path.join(STAGING).join(&self.archive);
         if !path.exists() {
             write_private(&path, "")?;
         }
         let mut staged = Staged(File::options().read(true).write(true).open(path)?);
-        let backup = reader.read(&mut staged).await?;
+        let backup = reader.read(&mut staged, extent).await?;
         staged.0.set_len(backup.history_bytes()).and_then(|()| staged.0.sync_all())?;
         Ok(backup)
     }

@@ -1,6 +1,7 @@
 //! A folder or an S3 bucket, as a [`Bucket`]. Every call has a time limit.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use tallow_journal::backup::Bucket;
 use tallow_wire::PublicKey;
 use tokio::time::timeout;
@@ -87,8 +88,8 @@ impl Store {
         let name = format!("trial/{:x}", u128::from_le_bytes(random_bytes()));
         self.put(&name, name.clone().into()).await.context("cannot write to the store")?;
         let is_read =
-            self.get(&name).await.context("cannot read from the store")?.is_some_and(|it| it == name);
-        let is_listed = self.list("trial").await.context("cannot list the store")?.contains(&name);
+            self.get(&name, None).await.context("cannot read from the store")?.is_some_and(|it| it == name);
+        let is_listed = self.list("trial", "trial/0").await.context("cannot list the store")?.contains(&name);
         self.delete(&name).await.context("cannot delete from the store")?;
         anyhow::ensure!(is_read && is_listed, "the store does not give back what was just written to it");
         Ok(())
@@ -125,21 +126,23 @@ async fn in_time<T>(bytes: u64, call: impl Future<Output = T>) -> io::Result<T> 
 }
 
 impl Bucket for Store {
-    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let (mut listing, mut names) = (self.objects()?.list(Some(&self.path(folder))), Vec::new());
+    async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        let (mut listing, mut names) =
+            (self.objects()?.list_with_offset(Some(&self.path(folder)), &self.path(after)), Vec::new());
         while let Some(object) = in_time(0, listing.try_next()).await?.map_err(failure)? {
             names.extend(object.location.filename().map(|name| format!("{folder}/{name}")));
         }
         Ok(names)
     }
 
-    async fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let object = match in_time(0, self.objects()?.get(&self.path(name))).await? {
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let object = match in_time(0, self.objects()?.get_opts(&self.path(name), options)).await? {
             Err(Error::NotFound { .. }) => return Ok(None),
             Ok(object) if object.meta.size > MAX_OBJECT_BYTES => return Ok(Some(Bytes::new())),
             found => found.map_err(failure)?,
         };
-        in_time(object.meta.size, object.bytes()).await?.map(Some).map_err(failure)
+        in_time(object.range.end - object.range.start, object.bytes()).await?.map(Some).map_err(failure)
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {

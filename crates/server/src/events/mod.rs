@@ -197,7 +197,8 @@ impl Event {
     }
 
     fn of_entry(history: &HistoryReader, entry: &Entry, cursor: Cursor) -> io::Result<Option<Self>> {
-        let HistoryRow { activity, booking } = HistoryRow::read(&entry.value).map_err(io::Error::other)?;
+        let HistoryRow { activity, booking, .. } =
+            HistoryRow::open(&entry.value, &history.day_keys()).map_err(io::Error::other)?;
         let at = activity.at().unwrap_or(entry.at);
         let body = match activity.into_owned() {
             Activity::Sent(payment) => match payment.news {

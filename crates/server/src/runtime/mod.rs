@@ -93,7 +93,7 @@ fn serve_hub(
     let work = async || tokio::try_join!(serving, hearing).map(drop);
     let side = Side::<HubConfig>::spawn(path, driver.waker(), work)?;
     let hub = Hub::new(hub)?.named(config.name).sealing(&key).with_standbys(config.instance.is_some());
-    let mut process = journalled(hub, key, &config, data.history()?, harness)?;
+    let mut process = journalled(hub, key, &config, data.history(Default::default())?, harness)?;
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
     let (mut modified, mut edited, mut has_served) = (None, None, false);
     let mut watcher = Watcher::spawn(&config)?;
@@ -117,6 +117,8 @@ fn serve_hub(
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),
                 Order::FinishRestore => caller.answer(process.finish_restore()),
+                Order::Retain(_) => caller
+                    .answer::<()>(Err("a hub keeps all its history, which has nothing for a payment".into())),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
                 Order::MirrorLists => caller.answer(process.mirror_lists()),
@@ -131,7 +133,9 @@ fn serve_hub(
                     hub.reset_policy(cx);
                     Ok(())
                 }),
-                Order::ResetTokens(_) => caller.answer::<()>(Err("that is no order for a hub".into())),
+                Order::ResetTokens(_) | Order::Erase(_) => {
+                    caller.answer::<()>(Err("that is no order for a hub".into()))
+                }
             }
         }
         // A takeover reads the config as any start does, and may come in any round.
@@ -233,6 +237,7 @@ fn journalled<M: Machine>(
     }
     let settings = JournalSettings {
         eager: config.eager,
+        first_day_key: random_bytes(),
         accept_loss: acceptance.is_some(),
         lost_from: acceptance.and_then(|it| it.lost_from),
         has_backup: config.backup.is_some(),

@@ -29,7 +29,7 @@ use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
 use crate::inline::Inline;
 use crate::signed::{Order, Orders};
-use crate::storage::DataFolder;
+use crate::storage::{DataFolder, Surroundings};
 
 /// A node that is told to stop waits no longer than this for its packets, by when all have expired.
 const DRAIN_TIMEOUT: Duration = tallow_engine::LONGEST_EXPIRY.saturating_add(Duration::from_secs(1));
@@ -72,7 +72,9 @@ fn serve_node<E: Engine>(
     let inline = Inline::new(&mut sockets)?;
     let mut driver = Driver::on(sockets, &data, Pace::new(config.longest_round()), harness);
     let listener = crate::api::listen(api.listen)?;
-    let history = data.history()?;
+    let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
+    let (library, waker) = (keeping.library.clone(), driver.waker());
+    let history = data.history(Surroundings { library, waker, stays: tallow_engine::stays_on_disk })?;
     let (mut dispatcher, access) =
         Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());
     let webhooks = Webhooks::open(data.webhooks(), access.events.clone(), access.node.clone());
@@ -89,7 +91,6 @@ fn serve_node<E: Engine>(
     };
     let (signs, mut saw_log_at) = (access.signs.clone(), None);
     let (api, feed) = (reloader.api.subscribe(), reloader.feed.subscribe());
-    let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let side = Side::<NodeConfig>::spawn(path, driver.waker(), move || async move {
         let feed = poll_feeds(feed, access.node.clone());
@@ -140,6 +141,11 @@ fn serve_node<E: Engine>(
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
                 Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),
                 Order::FinishRestore => caller.answer(process.finish_restore()),
+                Order::Retain(days) => caller.answer(process.retain(days)),
+                Order::Erase(before) => {
+                    let checked = process.machine().node().check_erasure(driver.now().wall, before);
+                    caller.answer(checked.and_then(|()| process.erase(before)))
+                }
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
                 Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
                 Order::MirrorLists => caller.answer(process.mirror_lists()),

@@ -11,7 +11,8 @@ fn packets_since_an_upgrade_stand_after_the_first_releases_rows_on_pages_of_any_
     let (account, method): (Name, Method) = ("amina".parse().unwrap(), "KES@nairobi".parse().unwrap());
     let old_credit = |amount| encode(&(2u8, account, "key", method, Total::whole(amount), WallTime(1)));
     let booking = Some(Booking { change: Signed::ZERO, balance: Total::whole(380).into() });
-    let packets = HistoryRow { activity: Cow::Owned(Activity::Packets(account, method)), booking };
+    let packets =
+        HistoryRow { activity: Cow::Owned(Activity::Packets(account, method)), booking, sealed: Vec::new() };
     // The first two are versions of one entry.
     let rows = [(1, old_credit(100)), (1, old_credit(300)), (2, old_credit(100)), (3, packets.to_bytes())];
     let entry =

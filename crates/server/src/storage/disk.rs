@@ -16,6 +16,10 @@ pub trait Device: Send + Sync {
 
     fn size(&self, file: FileId) -> io::Result<u64>;
 
+    fn dropped(&self, _file: FileId) -> u64 {
+        0
+    }
+
     fn free_bytes(&self) -> u64;
 }
 
@@ -95,6 +99,10 @@ impl Disk for ThreadedDisk {
 
     fn size(&mut self, file: FileId) -> io::Result<u64> {
         self.writer.device.size(file)
+    }
+
+    fn dropped(&mut self, file: FileId) -> u64 {
+        self.writer.device.dropped(file)
     }
 
     fn free_bytes(&mut self) -> u64 {

@@ -6,7 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use rustix::fs::{Mode, OFlags, open, statvfs};
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, open, seek, statvfs};
+use rustix::io::Errno;
 use tallow_journal::{FileId, Sizes, Write};
 
 use super::Device;
@@ -14,6 +15,8 @@ use super::Device;
 const SECTOR_BYTES: usize = Sizes::REAL.sector_bytes;
 /// A longer block is written in parts, so that it is not held in memory twice.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
+/// Freeing many more blocks at once would hold up every sync on the file system.
+const BYTES_PER_HOLE: u64 = 64 << 20;
 
 #[derive(Debug)]
 pub struct Files {
@@ -56,7 +59,12 @@ impl Files {
 impl Device for Files {
     fn write(&self, write: &Write) -> io::Result<()> {
         let FileId::Log(turn) = write.file else {
-            return self.open_to_write(write.file, OFlags::empty())?.write_all_at(&write.bytes, write.offset);
+            let file = self.open_to_write(write.file, OFlags::empty())?;
+            return if write.drops {
+                drop_before(&file, write.offset)
+            } else {
+                file.write_all_at(&write.bytes, write.offset)
+            };
         };
         let log = self.log(turn)?;
         if write.truncates {
@@ -87,11 +95,42 @@ impl Device for Files {
         open_if_present(&self.folder, file)?.map_or(Ok(0), |file| Ok(file.metadata()?.len()))
     }
 
+    fn dropped(&self, file: FileId) -> u64 {
+        open_if_present(&self.folder, file).ok().flatten().map_or(0, |file| first_data(&file))
+    }
+
     /// A file system that does not say is taken to have room, until a write fails.
     fn free_bytes(&self) -> u64 {
         let known = statvfs(&self.folder).ok().filter(|space| space.f_blocks > 0);
         known.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
     }
+}
+
+/// Frees the blocks before `end`, and makes the file reach there. Every offset stays as it was.
+pub(super) fn drop_before(file: &File, end: u64) -> io::Result<()> {
+    if file.metadata()?.len() < end {
+        file.set_len(end)?;
+    }
+    for start in (first_data(file)..end).step_by(BYTES_PER_HOLE as usize) {
+        match fallocate(
+            file,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            start,
+            BYTES_PER_HOLE.min(end - start),
+        ) {
+            Err(Errno::OPNOTSUPP) => {
+                tracing::warn!("this file system has no sparse files, so old history stays on it");
+                break;
+            }
+            punched => punched?,
+        }
+        file.sync_all()?;
+    }
+    file.sync_all()
+}
+
+fn first_data(file: &File) -> u64 {
+    seek(file, rustix::fs::SeekFrom::Data(0)).unwrap_or(u64::MAX)
 }
 
 fn open_if_present(folder: &Path, file: FileId) -> io::Result<Option<File>> {

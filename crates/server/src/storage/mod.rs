@@ -18,7 +18,8 @@ use crate::config::{read_key, write_key};
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
 pub(crate) use files::{create_folder, sync_folder};
-pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch, is_index_damage};
+pub(crate) use history::lock;
+pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch, Surroundings, is_index_damage};
 
 /// Present while the process that has the folder drains, so that its successor waits for it.
 const STOPPING: &str = "stopping";
@@ -99,9 +100,10 @@ impl DataFolder {
         Files::new(self.path.clone())
     }
 
-    pub fn history(&self) -> anyhow::Result<HistoryIndex> {
+    pub fn history(&self, surroundings: Surroundings) -> anyhow::Result<HistoryIndex> {
         let path = self.path.join(HISTORY);
-        HistoryIndex::open(&path).with_context(|| format!("cannot open the history in {}", path.display()))
+        HistoryIndex::open_in(&path, surroundings)
+            .with_context(|| format!("cannot open the history in {}", path.display()))
     }
 }
 

@@ -86,6 +86,10 @@ impl Payments {
         }
     }
 
+    pub(crate) fn invoice_id(&self, node: NodeId, account: Name, name: &str) -> Option<Id> {
+        Some(self.invitations.unseal(node, account, name)?.0)
+    }
+
     /// The invoice that a connection pays, if its address names one.
     pub(super) fn invoice_of(
         &self,

@@ -18,6 +18,8 @@ use crate::history::Receipt;
 use crate::payments::Payments;
 use crate::payments::envelope::{Envelope, aim_of, unpaid_of};
 use crate::payments::host::Host;
+use crate::payments::receipts::{check_at_hand, fetch_receipt};
+use crate::store::Needs;
 use crate::switch::{Passage, Reception};
 use crate::upstream::Upstream;
 
@@ -67,7 +69,11 @@ impl Payments {
             || Rejection::new(Code::F06_UNEXPECTED_PAYMENT, "the packet is not for this receiver");
         let [Part { amount, condition, data }] = bundle.parts[..] else { return Err(unexpected()) };
         let request = envelope.open_part(data).ok_or_else(unexpected)?;
-        let (key, mut receipt) = open_receipt(cx, &to, bundle.destination);
+        let mut needs = Needs::default();
+        let name = Address::split(bundle.destination).and_then(|(_, rest)| rest.split_once('.'));
+        needs.invoice(cx, to.account, name.and_then(|(_, name)| self.invoice_id(to.node, to.account, name)));
+        check_at_hand(&needs)?;
+        let (key, mut receipt) = open_receipt(cx, &to, bundle.destination)?;
         let seal = |kind, amount: Amount, frames| {
             envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames })
         };
@@ -166,25 +172,29 @@ fn of_invoice(
 }
 
 /// The receipt of the address's present connection, which is the first that is not closed.
-fn open_receipt(cx: &mut Context<'_>, to: &Address, destination: &str) -> (EntryKey, Receipt) {
-    let mut found = Receipt::open(cx, to, destination);
-    let mut nth = |number: u64| Receipt::open(cx, to, &format!("{destination} {number}"));
+fn open_receipt(
+    cx: &mut Context<'_>,
+    to: &Address,
+    destination: &str,
+) -> Result<(EntryKey, Receipt), Rejection> {
+    let mut found = fetch_receipt(cx, to, destination)?;
+    let mut nth = |number: u64| fetch_receipt(cx, to, &format!("{destination} {number}"));
     // Doubling and then halving, since an address may have been paid thousands of times.
     let (mut closed, mut open, mut carried) = (0, 0, Total::ZERO);
     while found.1.closed {
         (closed, open, carried) = (open, 2 * open + 1, found.1.stream_total);
-        found = nth(open);
+        found = nth(open)?;
     }
     while closed + 1 < open {
         let middle = closed.midpoint(open);
-        match nth(middle) {
+        match nth(middle)? {
             (_, Receipt { closed: true, stream_total, .. }) => (closed, carried) = (middle, stream_total),
             earlier => (found, open) = (earlier, middle),
         }
     }
     // A review's decision closes a receipt under its sender, which may yet ask what has arrived.
     found.1.stream_total = found.1.stream_total.max(carried);
-    found
+    Ok(found)
 }
 
 fn closes(request: &Packet) -> bool {

@@ -34,6 +34,8 @@ layout!(
         activity: Cow<'_, Activity>,
         #[since(2, None)]
         booking: Option<Booking>,
+        #[since(4, Vec::new())]
+        sealed: Vec<u8>,
     }
 );
 layout!(

@@ -23,6 +23,8 @@ const RETRY: Duration = Duration::from_secs(30);
 pub struct Feed {
     conn: Conn,
     window: Window,
+    /// The last that the mirror was told of.
+    floor: u64,
     refill: Task,
     repair: Task,
 }
@@ -67,7 +69,13 @@ impl Task {
 
 impl Feed {
     pub fn new(conn: Conn, archived: u64) -> Self {
-        Self { conn, window: Window::new(archived), refill: Task::default(), repair: Task::default() }
+        Self {
+            conn,
+            window: Window::new(archived),
+            floor: 0,
+            refill: Task::default(),
+            repair: Task::default(),
+        }
     }
 
     pub fn conn(&self) -> Conn {
@@ -88,9 +96,13 @@ impl Feed {
         if !connection.is_writable() {
             return Ok(false);
         }
-        let is_sent = |group: &u64| *group < archive.settled.min(self.window.sent);
+        let is_sent = |group: &u64| (archive.floor()..archive.settled.min(self.window.sent)).contains(group);
         connection.damaged.retain(is_sent);
-        let repaired = match connection.damaged.first().copied() {
+        let damaged = connection.damaged.first().copied();
+        if self.floor < archive.floor() {
+            self.raise_floor(io.now.time, copies, archive.floor());
+        }
+        let repaired = match damaged {
             Some(group) => self.repair(io, copies, sealer, group..archive.settled)?,
             None => false,
         };
@@ -102,8 +114,24 @@ impl Feed {
         Ok(repaired)
     }
 
+    /// A mirror of release 0873548 keeps all that it has.
+    fn raise_floor(&mut self, now: Time, copies: &mut Copies, floor: u64) {
+        let log = copies.store.replica(copies.key).and_then(Replica::log);
+        let Some((connection, log)) = copies.mirrors.connection(self.conn).zip(log) else { return };
+        let lacking = floor.saturating_sub(self.window.sent);
+        (self.floor, self.refill) = (floor, Task::default());
+        if connection.report.is_some_and(|report| report.features.has_floors()) {
+            connection.send_log(now, log);
+            connection.channel.queue(&Request::DropArchive { floor });
+            (lacking > 0).then(|| self.window.send(now, lacking));
+        } else if lacking > 0 {
+            connection.refusal =
+                Some("its release needs history that has moved to the store: upgrade it".into());
+        }
+    }
+
     fn wants_more(&self, archive: &Archive) -> bool {
-        self.window.sent < archive.wanted && self.window.has_room()
+        (self.floor..archive.wanted).contains(&self.window.sent) && self.window.has_room()
     }
 
     fn repair(
@@ -190,7 +218,7 @@ impl Feed {
         if self.refill.reader.is_none() {
             // A file that was cut short may end inside a group, and only those before it say where that begins.
             let opens = read_sound(io.disk, copies.key, sealer, sent..settled)?.is_some();
-            self.refill.reader = Some(Reader::at(if opens { sent } else { 0 }));
+            self.refill.reader = Some(Reader::at(if opens { sent } else { self.floor }));
         }
         let read = self.refill.read(io, copies, sealer, settled)?;
         Ok(read.map(|(offset, groups)| groups.get((sent - offset) as usize..).unwrap_or_default().to_vec()))

@@ -12,10 +12,11 @@ mod window;
 
 use std::ops::Range;
 
+use crate::backup::Retention;
 use crate::failure::Failure;
 use crate::seal::{Place, Sealer, sealed_length};
 use crate::{Entry, History};
-pub use reader::sound_groups;
+pub use reader::{read_sound, sound_groups};
 pub use restore::Restore;
 pub use upkeep::Upkeep;
 
@@ -27,11 +28,18 @@ pub struct Archive {
     pub committed: u64,
     /// How much the copies are to be given. It moves in large steps, since each costs them a sync.
     pub wanted: u64,
+    /// As far as that is committed.
+    pub retention: Retention,
 }
 
 impl Archive {
     pub fn new(settled: u64, tail: Vec<u8>) -> Self {
-        Self { settled, tail, committed: settled, wanted: settled }
+        Self { settled, tail, committed: settled, wanted: settled, retention: Retention::default() }
+    }
+
+    /// No copy need have what lies before this.
+    pub fn floor(&self) -> u64 {
+        self.retention.floor().offset
     }
 
     pub fn end(&self) -> u64 {

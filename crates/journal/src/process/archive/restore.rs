@@ -36,9 +36,23 @@ impl Restore {
         settled: u64,
     ) -> Result<bool, Failure> {
         self.is_busy = false;
+        let retention = copies.mirrors.roster.retention;
+        let floor = retention.floor().offset;
+        if self.reader.offset < floor {
+            // The index causes a round once the store has answered.
+            if history.indexed() < floor && !history.adopt(retention).map_err(Failure::History)? {
+                return Ok(false);
+            }
+            self.reader = Reader::at(floor);
+        }
+        copies.store.drop_archive(disk, copies.key, floor);
+        history.follow(retention).map_err(Failure::History)?;
+        if history.awaits_store() {
+            return Ok(false);
+        }
         let offset = self.reader.offset;
         if offset >= settled || copies.store.archive_writes.pending_bytes(copies.key) > MAX_WINDOW_BYTES {
-            return Ok(offset >= settled && copies.own().archived >= settled);
+            return Ok(offset >= settled && copies.own().archived >= settled.max(floor));
         }
         match self.reader.next(disk, copies, sealer, settled)? {
             Next::Groups(groups) => {

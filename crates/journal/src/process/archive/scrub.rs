@@ -2,6 +2,7 @@
 //!
 //! Only the owner can tell that a group is sound. It reads its own file, and sends the mirrors checksums.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tallow_wire::Time;
@@ -62,18 +63,21 @@ impl Scrub {
         }
     }
 
-    pub fn step(&mut self, io: &mut Io<'_>, copies: &mut Copies, sealer: &Sealer, settled: u64) {
-        let now = io.now.time;
+    pub fn step(&mut self, io: &mut Io<'_>, copies: &mut Copies, sealer: &Sealer, kept: Range<u64>) {
+        let (now, floor, settled) = (io.now.time, kept.start, kept.end.max(kept.start));
         if now < self.due {
             return;
         }
         self.is_wanted &= self.pass.is_some();
         if std::mem::take(&mut self.is_first) {
-            let start = sealer.epoch().random() % (settled / PIECE_BYTES + 1) * PIECE_BYTES;
-            (self.pass, self.is_seeking) = (Some((Reader::at(start), settled)), start > 0);
-            self.wraps_to = (start > 0).then_some(settled);
+            let start = floor + sealer.epoch().random() % ((settled - floor) / PIECE_BYTES + 1) * PIECE_BYTES;
+            (self.pass, self.is_seeking) = (Some((Reader::at(start), settled)), start > floor);
+            self.wraps_to = (start > floor).then_some(settled);
         }
         let (reader, end) = self.pass.get_or_insert((Reader::at(0), settled));
+        if reader.offset < floor {
+            (*reader, self.is_seeking) = (Reader::at(floor), false);
+        }
         if self.is_seeking && reader.offset < *end {
             let found = reader.seek(io.disk, copies.key, sealer, *end);
             self.is_seeking = matches!(found, Ok(false)) && reader.offset < *end;
@@ -89,7 +93,7 @@ impl Scrub {
             Some(Ok(Next::Pending)) => return,
             Some(Ok(Next::Groups(groups))) => {
                 check_mirrors(copies, offset, &groups);
-                let share = groups.len() as f64 / settled as f64;
+                let share = groups.len() as f64 / (settled - floor) as f64;
                 self.due = if was_damaged { now } else { now + INTERVAL.min(MAX_PASS.mul_f64(share)) };
                 return;
             }

@@ -34,6 +34,7 @@ impl Upkeep {
             let bytes = archive.tail_piece(offset..archive.wanted, COPIED_PIECE_BYTES);
             copies.store.archive_writes.write(io.disk, copies.key, offset, bytes);
         }
+        copies.store.drop_archive(io.disk, copies.key, archive.floor());
         self.feeds.retain(|feed| copies.mirrors.connection(feed.conn()).is_some());
         for connection in copies.mirrors.connections() {
             let is_new = self.feeds.iter().all(|feed| feed.conn() != connection.conn());
@@ -47,7 +48,7 @@ impl Upkeep {
                 self.scrub.hurry(now);
             }
         }
-        self.scrub.step(io, copies, sealer, archive.settled);
+        self.scrub.step(io, copies, sealer, archive.floor()..archive.settled);
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use std::ops::Range;
 use tallow_engine::TradePage;
 use tallow_engine::prices::Trade;
 use tallow_journal::backup::{News, Snapshot, Stored};
+use tallow_journal::memory::Objects;
 use tallow_journal::{Disk, FileId, Sizes};
 use tallow_wire::{SecretKey, WallTime};
 
@@ -43,6 +44,14 @@ macro_rules! look {
 impl Mesh {
     pub fn key_of(&self, process: Process) -> SecretKey {
         self.host(process).program.key.clone()
+    }
+
+    pub fn store_of(&self, process: Process) -> Objects {
+        self.host(process).program.store.clone()
+    }
+
+    pub fn retain(&mut self, instance: Instance) {
+        call!(self, instance, |process, _| process.retain(Some(0)).ok());
     }
 
     pub fn sizes(&self) -> Sizes {

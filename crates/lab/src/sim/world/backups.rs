@@ -7,18 +7,20 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{join, select};
+use futures_util::future::{join3, select};
 use tallow_engine::{Node, Settings};
-use tallow_journal::Sizes;
-use tallow_journal::backup::{Backup, HURRIED_PERIOD, Keeper, News, Reader, Snapshot, Source, Stored};
+use tallow_journal::backup::{
+    Backup, Extent, HURRIED_PERIOD, Keeper, News, Reader, Snapshot, Source, Stored,
+};
 use tallow_journal::memory::{MemoryBucket, Objects};
+use tallow_journal::{FileId, Sizes};
 use tallow_wire::WallTime;
 
 use super::stage::{SECOND, Stage};
 use crate::plan::{Instance, Process};
 
 /// Short segments, so that a world joins some.
-const SIZES: Sizes = Sizes { log_bytes: 256, ..Sizes::SMALL };
+const SIZES: Sizes = Sizes { log_bytes: 64, ..Sizes::SMALL };
 const COMMIT_POLL: Duration = Duration::from_millis(20);
 
 pub async fn play(stage: Stage) -> Result<()> {
@@ -44,6 +46,9 @@ pub struct Vault<'a> {
     stage: &'a Stage,
     pub process: Process,
     objects: Objects,
+    /// Old history moves to the store.
+    retains: bool,
+    has_edition: Cell<bool>,
     /// The time of the last point that was reported, and how many points were begun since.
     reported: Cell<Option<(WallTime, u32)>>,
     /// The keys of the payments that have left Tallow while the store worked.
@@ -62,14 +67,20 @@ impl<'a> Vault<'a> {
         Self {
             stage,
             process,
-            objects: Objects::default(),
+            objects: stage.mesh().store_of(process),
+            retains: matches!(process, Process::Node(_)) && !stage.once_in(3),
             reported: Cell::new(None),
+            has_edition: Cell::new(false),
             exits: RefCell::default(),
         }
     }
 
     pub fn has_point(&self) -> bool {
         self.reported.get().is_some()
+    }
+
+    pub fn awaits_edition(&self) -> bool {
+        self.retains && !self.has_edition.get()
     }
 
     pub async fn keep_during<T>(&self, work: impl Future<Output = T>) -> T {
@@ -92,14 +103,18 @@ impl<'a> Vault<'a> {
             if stage.once_in(40) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
         };
         stage.mesh().set_keeper(instance, true);
+        if self.retains {
+            stage.mesh().retain(instance);
+        }
         let bucket = MemoryBucket { objects: self.objects.clone(), travel };
         let keeper = Keeper::new(&stage.mesh().key_of(self.process), SIZES, bucket, &run);
-        join(run.repeat(|| keeper.store()), run.repeat(|| keeper.tidy())).await;
+        join3(run.repeat(|| keeper.store()), run.repeat(|| keeper.tidy()), run.repeat(|| keeper.shelve()))
+            .await;
     }
 
     async fn verify(&self) -> Result<()> {
         let mut reader = self.reader();
-        let backup = reader.read(&mut ()).await?;
+        let backup = reader.read(&mut (), Extent::HistoryAndIndex).await?;
         self.check(&reader, &backup)
     }
 
@@ -108,6 +123,9 @@ impl<'a> Vault<'a> {
         let (mut reader, sizes) = (self.reader(), self.stage.mesh().sizes());
         let (backup, files) = reader.read_to_memory(sizes).await?;
         self.check(&reader, &backup)?;
+        if files.iter().any(|(file, bytes)| matches!(file, FileId::Archive(_)) && bytes.first() == Some(&0)) {
+            self.stage.count("sites restored from an edition");
+        }
         self.stage.mesh().replace_files(instance, files);
         self.reported.set(None);
         Ok(())
@@ -185,6 +203,10 @@ impl Source for &Run<'_> {
         match &news {
             News::Stored(Ok(Some(at))) => reported.set(Some((at.wall, 0))),
             News::Lost(name) => stage.fail(format_args!("the keeper of {process} misses {name}")),
+            News::Shelved(Ok(Some(_))) => {
+                self.vault.has_edition.set(true);
+                stage.count("editions stored")
+            }
             _ => {}
         }
         if self.check_alive().is_ok() {

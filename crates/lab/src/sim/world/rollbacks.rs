@@ -81,7 +81,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()
         stage.sleep(stage.millis(&[100, 1_000, 3_000, 6_000])).await;
         let process = stage.one_of(&stage.act.put_back);
         if let Some(vault) = vault.filter(|vault| vault.process == process) {
-            if vault.has_point() {
+            if vault.has_point() && (!vault.awaits_edition() || stage.once_in(4)) {
                 pieces.extend(Pieces::send(stage, process).await);
                 destroy(stage, vault).await?;
             }

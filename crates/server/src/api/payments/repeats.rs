@@ -103,7 +103,7 @@ async fn latest_like(api: &Api, order: Order) -> Result<Option<Payment>, ApiErro
 
 fn latest_ended(history: &HistoryReader, order: &Order) -> io::Result<Option<Payment>> {
     let since = WallTime(wall_time().0.saturating_sub(LATELY.as_millis() as u64));
-    let like = |entry: &Entry| match Activity::read(&entry.value) {
+    let like = |entry: &Entry| match Activity::open(&entry.value, &history.day_keys()) {
         Ok(Activity::Sent(payment)) if is_like(order, &payment) => Some(*payment),
         _ => None,
     };

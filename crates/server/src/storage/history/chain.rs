@@ -28,7 +28,7 @@ impl HistoryReader {
 
     /// The offset of the owner's newest row.
     pub fn newest(&self, owner: &str) -> io::Result<Option<u64>> {
-        self.locate(self.salt.name_owner(owner))
+        self.locate(self.salt().name_owner(owner))
     }
 
     /// For an offset that a caller has given.
@@ -43,7 +43,7 @@ impl HistoryReader {
 
     /// The row with the same key that the one at `offset` took the place of.
     pub fn replaced_by(&self, offset: u64) -> io::Result<Option<Entry>> {
-        let earlier = self.locate(self.salt.name_replaced_by(offset))?;
+        let earlier = self.locate(self.salt().name_replaced_by(offset))?;
         earlier.map(|earlier| Ok(self.known_row(earlier)?.entry)).transpose()
     }
 
@@ -53,12 +53,12 @@ impl HistoryReader {
         (offset, entry): (u64, &Entry),
         counts: impl Fn(&Entry) -> bool,
     ) -> io::Result<bool> {
-        let mut version = self.locate(self.salt.name_key(&entry.key))?;
+        let mut version = self.locate(self.salt().name_key(&entry.key))?;
         while let Some(later) = version.filter(|version| *version > offset) {
             if counts(&self.known_row(later)?.entry) {
                 return Ok(false);
             }
-            version = self.locate(self.salt.name_replaced_by(later))?;
+            version = self.locate(self.salt().name_replaced_by(later))?;
         }
         Ok(true)
     }
@@ -75,7 +75,7 @@ impl Chain<'_> {
             self.window = stored.rows_from(self.window_start, (end - self.window_start) as usize)?;
         }
         let bytes = offset.checked_sub(self.window_start).and_then(|at| self.window.get(at as usize..));
-        let row = bytes.and_then(|bytes| Row::decode(bytes, self.history.salt));
+        let row = bytes.and_then(|bytes| self.history.decode(bytes));
         row.map_or_else(|| self.history.known_row(offset), Ok)
     }
 }

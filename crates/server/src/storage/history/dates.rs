@@ -103,7 +103,7 @@ impl HistoryReader {
             start = if from == 0 { Some(0) } else { self.row_start_after(from)?.filter(|it| *it < place) };
         }
         while let Some(at) = start.filter(|at| *at <= place) {
-            start = Some(at + self.known_row(at)?.encode(self.salt).len() as u64);
+            start = Some(at + self.known_row(at)?.encode(self.salt()).len() as u64);
         }
         Ok(None)
     }
@@ -115,11 +115,11 @@ impl HistoryReader {
     }
 
     /// A row is known by its checksum, which is salted so that no memo can pass for one.
-    fn row_start_after(&self, place: u64) -> io::Result<Option<u64>> {
+    pub(super) fn row_start_after(&self, place: u64) -> io::Result<Option<u64>> {
         let mut bytes = self.bytes_from(place, PROBE_BYTES)?;
         let is_row = |at: &usize, bytes: &[u8]| {
             checked_length(&bytes[*at..]).is_some_and(|length| length <= bytes.len() - at)
-                && Row::decode(&bytes[*at..], self.salt).is_some()
+                && self.decode(&bytes[*at..]).is_some()
         };
         if bytes.len() < PROBE_BYTES {
             // The files end here, and the rest is in memory.

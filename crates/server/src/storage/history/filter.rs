@@ -50,16 +50,24 @@ impl Filter {
         (((name >> 64) * self.0.len() as u128) >> 64) as usize
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        bytemuck::cast_slice_mut(&mut self.0)
+    }
+
     /// It is not synced: one that fails its checksum is made again from its run.
     pub fn save(&self, path: &Path, seed: u32) -> io::Result<()> {
-        let (mut file, bytes) = (File::create(path)?, bytemuck::cast_slice(&self.0));
+        let (mut file, bytes) = (File::create(path)?, self.bytes());
         file.write_all(bytes)?;
         file.write_all(&checksum(bytes, seed))
     }
 
     /// Fills an empty filter, and says whether the file was sound. If not, the filter stays empty.
     pub fn load(&mut self, path: &Path, seed: u32) -> bool {
-        let (bytes, mut sum) = (bytemuck::cast_slice_mut(&mut self.0), [0; 4]);
+        let (bytes, mut sum) = (self.bytes_mut(), [0; 4]);
         let read = File::open(path).and_then(|mut it| it.read_exact(bytes).and(it.read_exact(&mut sum)));
         let is_sound = read.is_ok() && sum == checksum(bytes, seed);
         if !is_sound {

@@ -8,7 +8,7 @@ use std::io;
 use tallow_journal::Entry;
 
 use super::HistoryReader;
-use super::row::{Row, checked_length};
+use super::row::checked_length;
 
 /// How much one read looks at, unless a single row is longer.
 const STRETCH_BYTES: usize = 256 << 10;
@@ -36,8 +36,8 @@ impl HistoryReader {
 
     /// The place after the owner's latest row, or the start if it has none.
     pub fn end_of(&self, owner: &str) -> io::Result<u64> {
-        let Some(offset) = self.locate(self.salt.name_owner(owner))? else { return Ok(0) };
-        Ok(offset + self.known_row(offset)?.encode(self.salt).len() as u64)
+        let Some(offset) = self.locate(self.salt().name_owner(owner))? else { return Ok(0) };
+        Ok(offset + self.known_row(offset)?.encode(self.salt()).len() as u64)
     }
 
     /// Returns once there is something after `place`.
@@ -60,7 +60,7 @@ impl HistoryReader {
         }
         let foreign =
             || io::Error::new(io::ErrorKind::InvalidInput, "this cursor is not from this node's history");
-        let most = STRETCH_BYTES.max(self.claimed_row(place)?.ok_or_else(foreign)?.encode(self.salt).len());
+        let most = STRETCH_BYTES.max(self.claimed_row(place)?.ok_or_else(foreign)?.encode(self.salt()).len());
         let Some(owner) = owner else { return self.scan(place, most) };
         if let Some(stretch) = self.walk(owner, place, end)? {
             return Ok(stretch);
@@ -80,7 +80,7 @@ impl HistoryReader {
     pub(super) fn scan(&self, place: u64, most: usize) -> io::Result<Stretch> {
         let bytes = self.bytes_from(place, most)?;
         let (mut stretch, mut rest) = (Stretch { entries: Vec::new(), next: place }, &bytes[..]);
-        while let Some((row, length)) = Row::decode(rest, self.salt).zip(checked_length(rest)) {
+        while let Some((row, length)) = self.decode(rest).zip(checked_length(rest)) {
             (stretch.next, rest) = (stretch.next + length as u64, &rest[length..]);
             stretch.entries.push((row.entry, stretch.next));
         }
@@ -89,13 +89,13 @@ impl HistoryReader {
 
     /// Goes back along the owner's own rows, so that a quiet customer of a busy node costs little.
     fn walk(&self, owner: &str, place: u64, end: u64) -> io::Result<Option<Stretch>> {
-        let (mut entries, mut previous) = (Vec::new(), self.locate(self.salt.name_owner(owner))?);
+        let (mut entries, mut previous) = (Vec::new(), self.locate(self.salt().name_owner(owner))?);
         while let Some(offset) = previous.filter(|offset| *offset >= place) {
             if entries.len() == MAX_WALK {
                 return Ok(None);
             }
             let row = self.known_row(offset)?;
-            let next = offset + row.encode(self.salt).len() as u64;
+            let next = offset + row.encode(self.salt()).len() as u64;
             previous = row.previous;
             entries.push((row.entry, next));
         }

@@ -5,13 +5,19 @@
 
 mod chain;
 mod dates;
+mod editions;
+mod fetches;
 mod filter;
 mod follow;
+mod kept;
 mod pages;
 mod queue;
+mod reach;
 mod recent;
 mod row;
 mod run;
+mod shelf;
+mod shelving;
 mod steps;
 mod stored;
 #[cfg(test)]
@@ -20,14 +26,23 @@ mod upkeep;
 
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::task::Waker;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use tallow_journal::{Entry, EntryKey, History};
+use tallow_journal::backup::{Draft, Retention, Volume};
+use tallow_journal::{DayKeys, Entry, EntryKey, History, Whereabouts};
 use tokio::sync::Notify;
 
+use crate::backup::Library;
+use fetches::Fetches;
 pub use follow::Stretch;
 pub use pages::{Page, PageCursor};
 use queue::Queue;
+use reach::Reach;
 use recent::Recent;
 use row::{Name, Row, Salt};
 use stored::Stored;
@@ -40,12 +55,37 @@ const FLUSH_BYTES: usize = 2 << 20;
 const BACKLOG_BYTES: usize = 64 << 20;
 /// With this much `add` does, as in a restore. That stops the whole process, so the commits in flight must not reach it.
 const MAX_BACKLOG_BYTES: usize = 2 * BACKLOG_BYTES;
+/// Or this much, while the runs are on their way from the store.
+const BACKLOG_WITHOUT_RUNS_BYTES: usize = 4 * BACKLOG_BYTES;
+/// How soon the store is tried again, and how often rows are looked at for their age.
+const RETRY: Duration = Duration::from_secs(1);
+const SHELVING_PERIOD: Duration = Duration::from_secs(600);
+
+/// What an index needs to have a part in the store, and to answer later.
+pub struct Surroundings {
+    pub library: Arc<Library>,
+    /// Causes a round of the logic.
+    pub waker: Waker,
+    /// Whether an entry must stay on the disk, however old it is.
+    pub stays: fn(&Entry) -> bool,
+}
+
+impl Default for Surroundings {
+    fn default() -> Self {
+        Self { library: Arc::default(), waker: Waker::noop().clone(), stays: |_| true }
+    }
+}
 
 pub struct HistoryIndex {
     reader: HistoryReader,
     upkeep: Arc<Upkeep>,
     loading: Option<Work>,
     flush: Option<Work>,
+    shelving: Option<Work>,
+    /// What that was last started with, and when.
+    shelved: Option<(Retention, Instant)>,
+    adopting: Option<mpsc::Receiver<Option<editions::Opened>>>,
+    fetches: Fetches,
     indexed: u64,
     /// The bytes of the entries that have come since the last flush began.
     gathered: usize,
@@ -54,14 +94,17 @@ pub struct HistoryIndex {
 /// Sees every committed entry, from any thread.
 #[derive(Clone)]
 pub struct HistoryReader {
-    salt: Salt,
     shared: Arc<Shared>,
 }
 
 struct Shared {
+    /// It changes only when an edition is adopted, which is before the process serves.
+    salt: AtomicU64,
+    surroundings: Surroundings,
     layers: Mutex<Layers>,
     making_rows: Mutex<()>,
     grown: Notify,
+    day_keys: Mutex<DayKeys>,
 }
 
 /// Newest first.
@@ -92,18 +135,51 @@ impl Layers {
 
 impl HistoryIndex {
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let layers = Layers::new(Stored::open(folder)?);
+        Self::open_in(folder, Surroundings::default())
+    }
+
+    pub fn open_in(folder: &Path, surroundings: Surroundings) -> io::Result<Self> {
+        let layers = Layers::new(Stored::open(folder, &surroundings.library)?);
         let (salt, indexed, has_runs) =
             (layers.stored.salt(), layers.recent.indexed, !layers.stored.runs.is_empty());
-        let shared = Shared { layers: layers.into(), making_rows: Mutex::default(), grown: Notify::new() };
-        let reader = HistoryReader { salt, shared: shared.into() };
+        let shared = Shared {
+            salt: salt.0.into(),
+            surroundings,
+            layers: layers.into(),
+            making_rows: Mutex::default(),
+            day_keys: Mutex::default(),
+            grown: Notify::new(),
+        };
+        let reader = HistoryReader { shared: shared.into() };
         let upkeep = Upkeep::new(reader.clone());
         let loading = has_runs.then(|| upkeep.spawn("history-load", |it| it.load_filters())).transpose()?;
-        Ok(Self { reader, upkeep, loading, flush: None, indexed, gathered: 0 })
+        let (flush, shelving, shelved, adopting, fetches) = Default::default();
+        Ok(Self {
+            reader,
+            upkeep,
+            loading,
+            flush,
+            shelving,
+            shelved,
+            adopting,
+            fetches,
+            indexed,
+            gathered: 0,
+        })
     }
 
     pub fn reader(&self) -> HistoryReader {
         self.reader.clone()
+    }
+
+    fn flush_if_due(&mut self) -> io::Result<()> {
+        if self.gathered >= MAX_BACKLOG_BYTES || self.flush.as_ref().is_some_and(Work::is_finished) {
+            self.finish_flush()?;
+        }
+        if self.gathered >= FLUSH_BYTES && self.flush.is_none() && self.upkeep.stored().has_its_runs() {
+            (self.flush, self.gathered) = (Some(self.upkeep.spawn("history", Upkeep::flush)?), 0);
+        }
+        Ok(())
     }
 
     fn finish_flush(&mut self) -> io::Result<()> {
@@ -111,7 +187,27 @@ impl HistoryIndex {
     }
 
     fn stop_upkeep(&mut self) -> io::Result<()> {
-        self.finish_flush().and(self.upkeep.stop()).and(self.loading.take().map_or(Ok(()), finish))
+        let stopped = self.finish_flush().and(self.upkeep.stop());
+        [self.loading.take(), self.shelving.take()]
+            .into_iter()
+            .flatten()
+            .map(finish)
+            .fold(stopped, Result::and)
+    }
+
+    fn replace(&mut self, with: impl FnOnce(&Stored) -> io::Result<Stored>) -> io::Result<()> {
+        self.stop_upkeep()?;
+        let (_turn, mut layers) = (lock(&self.reader.shared.making_rows), self.reader.layers());
+        *layers = Layers::new(with(&layers.stored)?);
+        self.reader.shared.salt.store(layers.stored.salt().0, Relaxed);
+        (self.upkeep, self.indexed) = (Upkeep::new(self.reader.clone()), layers.recent.indexed);
+        (self.gathered, self.shelved, self.fetches) = Default::default();
+        Ok(())
+    }
+
+    fn is_due_for_shelving(&self, retention: Retention) -> bool {
+        let Some((_, at)) = self.shelved.filter(|(last, _)| *last == retention) else { return true };
+        at.elapsed() >= if self.upkeep.has_shelved.load(Relaxed) { SHELVING_PERIOD } else { RETRY }
     }
 }
 
@@ -129,45 +225,115 @@ impl History for HistoryIndex {
     }
 
     fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
+        self.fetches.forget(&entries);
         {
-            let (queued, salt) = (&mut self.reader.layers().queued, self.reader.salt);
+            let (queued, salt) = (&mut self.reader.layers().queued, self.reader.salt());
             self.gathered += entries.iter().map(|it| queued.push(salt.name_key(&it.key), it)).sum::<usize>();
             (queued.indexed, self.indexed) = (end, end);
         }
         self.reader.shared.grown.notify_waiters();
         self.loading.take_if(|loading| loading.is_finished()).map_or(Ok(()), finish)?;
-        if self.gathered >= MAX_BACKLOG_BYTES || self.flush.as_ref().is_some_and(Work::is_finished) {
-            self.finish_flush()?;
-        }
-        if self.gathered >= FLUSH_BYTES && self.flush.is_none() {
-            (self.flush, self.gathered) = (Some(self.upkeep.spawn("history", Upkeep::flush)?), 0);
-        }
-        Ok(())
+        self.flush_if_due()
     }
 
     fn clear(&mut self) -> io::Result<()> {
-        self.stop_upkeep()?;
-        (self.upkeep, self.indexed, self.gathered) = (Upkeep::new(self.reader.clone()), 0, 0);
-        let (_turn, mut layers) = (lock(&self.reader.shared.making_rows), self.reader.layers());
-        *layers = Layers::new(layers.stored.cleared()?);
-        Ok(())
+        self.replace(Stored::cleared)
+    }
+
+    fn awaits_store(&self) -> bool {
+        self.gathered >= BACKLOG_WITHOUT_RUNS_BYTES
     }
 
     fn is_backlogged(&self) -> bool {
-        self.gathered >= BACKLOG_BYTES && self.flush.as_ref().is_some_and(|flush| !flush.is_finished())
+        self.awaits_store()
+            || self.gathered >= BACKLOG_BYTES && self.flush.as_ref().is_some_and(|flush| !flush.is_finished())
     }
 
     /// The rows hold the entries again, and the runs their names.
     fn disk_bytes(&self, archive_bytes: u64) -> u64 {
-        archive_bytes + archive_bytes / 2
+        let stored = self.upkeep.stored();
+        stored.disk_bytes() + archive_bytes.saturating_sub(stored.empty_successor().indexed) * 5 / 4
     }
 
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.reader.find(key)?.map(|entry| entry.value))
+        self.fetches.find(key).map_or_else(|| Ok(self.reader.find(key)?.map(|entry| entry.value)), Ok)
+    }
+
+    fn fetch(&mut self, key: &EntryKey) -> Whereabouts {
+        self.fetches.fetch(&self.reader, key)
+    }
+
+    fn follow(&mut self, retention: Retention) -> io::Result<()> {
+        let Some(shelved) = retention.shelved else { return Ok(()) };
+        self.shelving.take_if(|work| work.is_finished()).map_or(Ok(()), finish)?;
+        if self.shelving.is_none() && self.is_due_for_shelving(retention) {
+            let work = move |upkeep: &Arc<Upkeep>| {
+                let shelved = upkeep.shelve(retention);
+                upkeep.has_shelved.store(matches!(shelved, Ok(true)), Relaxed);
+                match shelved {
+                    Err(error) if tallow_journal::is_damage(&error) => return Err(error),
+                    // A store that is down stops nothing.
+                    Err(error) => tracing::warn!(%error, "the index cannot keep up with the store"),
+                    Ok(_) => {}
+                }
+                Ok(())
+            };
+            self.shelving = Some(self.upkeep.spawn("history-shelf", work)?);
+            self.shelved = Some((retention, Instant::now()));
+            // It is followed only once the files reach as far.
+            if (self.upkeep.stored().empty_successor().indexed + 1..=self.indexed).contains(&shelved.indexed)
+                && self.gathered > 0
+            {
+                self.gathered = self.gathered.max(FLUSH_BYTES);
+            }
+        }
+        self.flush_if_due()
+    }
+
+    fn adopt(&mut self, retention: Retention) -> io::Result<bool> {
+        match self.adopting.as_ref().map(mpsc::Receiver::try_recv) {
+            Some(Ok(Some(edition))) if Some(edition.0) == retention.edition() => {
+                self.replace(|stored| stored.replaced_by(edition))?;
+                return self.follow(retention).map(|()| true);
+            }
+            Some(Err(mpsc::TryRecvError::Empty)) => return Ok(false),
+            _ => {}
+        }
+        let (edition, shared) =
+            (retention.edition().expect("a floor has its edition"), self.reader.shared.clone());
+        let (sender, answer) = mpsc::channel();
+        self.adopting = Some(answer);
+        let work = move || {
+            let opened = editions::open(&shared.surroundings.library, edition).inspect_err(|error| {
+                tracing::error!(%error, "this start needs the index from the store: if that has lost it, run `tallow restore`");
+                thread::sleep(RETRY);
+            });
+            sender.send(opened.ok()).ok();
+            shared.surroundings.waker.wake_by_ref();
+        };
+        thread::Builder::new().spawn(work).map(|_| false)
+    }
+
+    fn draft(&mut self, last: Option<Volume>, mould: Volume, least: u64) -> Option<Draft> {
+        let stored = self.upkeep.stored();
+        let list = stored.shelf.list();
+        let is_ready =
+            (last.is_none() || list.edition == last) && !list.lacks_kept_files && stored.has_its_runs();
+        (is_ready && stored.empty_successor().indexed >= least)
+            .then(|| stored.draft(mould, last.is_some()))?
+    }
+
+    fn use_day_keys(&mut self, keys: &DayKeys) {
+        *lock(&self.reader.shared.day_keys) = keys.clone();
     }
 
     fn has_owner(&mut self, owner: &str) -> io::Result<bool> {
-        Ok(self.reader.newest(owner)?.is_some())
+        let stored = self.upkeep.stored();
+        if stored.has_its_runs() {
+            return Ok(self.reader.newest(owner)?.is_some());
+        }
+        let is_queued = self.reader.layers().queued.entries().any(|(_, entry)| entry.owner == owner);
+        Ok(is_queued || stored.locate(stored.salt().name_owner(owner), Reach::ANYWHERE)?.is_some())
     }
 
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
@@ -178,22 +344,48 @@ impl History for HistoryIndex {
 
 impl HistoryReader {
     pub fn find(&self, key: &EntryKey) -> io::Result<Option<Entry>> {
-        let (name, layers) = (self.salt.name_key(key), self.layers());
+        self.find_within(key, Reach::ANYWHERE)
+    }
+
+    fn find_within(&self, key: &EntryKey, reach: Reach) -> io::Result<Option<Entry>> {
+        let (name, layers) = (self.salt().name_key(key), self.layers());
         if let Some(entry) = layers.queued.find(name).or_else(|| layers.taken.as_ref()?.find(name)) {
             return Ok(Some(entry));
         }
-        locate(layers, name)?.map(|offset| Ok(self.known_row(offset)?.entry)).transpose()
+        let Some(offset) = locate(layers, name, reach)? else { return Ok(None) };
+        let row = self.recent_row(offset).or_else(|stored| match stored.kept_row(offset, reach)? {
+            Some(row) if row.entry.key == *key => Ok(Some(row)),
+            _ => stored.row(offset, reach),
+        })?;
+        row.map(|row| Some(row.entry)).ok_or_else(|| self.layers().stored.damaged())
+    }
+
+    pub fn day_keys(&self) -> DayKeys {
+        lock(&self.shared.day_keys).clone()
+    }
+
+    fn salt(&self) -> Salt {
+        Salt(self.shared.salt.load(Relaxed))
+    }
+
+    /// The row that `bytes` begin with.
+    fn decode(&self, bytes: &[u8]) -> Option<Row> {
+        Row::decode(bytes, self.salt()).or_else(|| {
+            let stored = self.layers().stored.clone();
+            stored.decode(bytes)
+        })
     }
 
     fn locate(&self, name: Name) -> io::Result<Option<u64>> {
-        locate(self.whole_layers()?, name)
+        locate(self.whole_layers()?, name, Reach::ANYWHERE)
     }
 
     fn row(&self, offset: u64) -> io::Result<Option<Row>> {
-        match self.in_memory(|recent| Some(Row::decode(recent.rows_from(offset)?, self.salt))) {
-            Ok(row) => Ok(row),
-            Err(stored) => stored.row(offset),
-        }
+        self.recent_row(offset).or_else(|stored| stored.row(offset, Reach::ANYWHERE))
+    }
+
+    fn recent_row(&self, offset: u64) -> Result<Option<Row>, Arc<Stored>> {
+        self.in_memory(|recent| Some(Row::decode(recent.rows_from(offset)?, self.salt())))
     }
 
     fn known_row(&self, offset: u64) -> io::Result<Row> {
@@ -220,12 +412,12 @@ impl HistoryReader {
 }
 
 /// The offset of the newest row with this name. The lock is never held over a read.
-fn locate(layers: MutexGuard<'_, Layers>, name: Name) -> io::Result<Option<u64>> {
+fn locate(layers: MutexGuard<'_, Layers>, name: Name, reach: Reach) -> io::Result<Option<u64>> {
     let found = layers.look(|recent| recent.names.get(&name).copied());
     drop(layers);
-    found.map(Some).or_else(|stored| stored.locate(name))
+    found.map(Some).or_else(|stored| stored.locate(name, reach))
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

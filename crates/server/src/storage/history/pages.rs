@@ -104,10 +104,10 @@ impl HistoryReader {
 
     /// The offsets of a key's last row up to `newest`, and of its last row of all.
     fn versions(&self, key: &EntryKey, newest: u64) -> io::Result<Option<(u64, u64)>> {
-        let now = self.locate(self.salt.name_key(key))?;
+        let now = self.locate(self.salt().name_key(key))?;
         let mut then = now;
         while let Some(later) = then.filter(|offset| *offset > newest) {
-            then = self.locate(self.salt.name_replaced_by(later))?;
+            then = self.locate(self.salt().name_replaced_by(later))?;
         }
         Ok(then.zip(now))
     }

@@ -5,12 +5,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tallow_journal::Entry;
 
+use super::reach::Reach;
 use super::row::{Name, Row};
 use super::{HistoryReader, lock};
+
+/// How long a reader waits for the runs to come from the store, and how often it looks.
+const PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Queue {
@@ -39,7 +46,7 @@ impl Queue {
         Some(take(&mut &self.bytes[*self.starts.get(&key)?..])?.1)
     }
 
-    fn entries(&self) -> impl Iterator<Item = (Name, Entry)> {
+    pub fn entries(&self) -> impl Iterator<Item = (Name, Entry)> {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || take(&mut rest))
     }
@@ -54,6 +61,13 @@ fn take(bytes: &mut &[u8]) -> Option<(Name, Entry)> {
 impl HistoryReader {
     /// Makes rows of all that was committed before the call.
     pub(super) fn make_rows(&self) -> io::Result<()> {
+        let began = Instant::now();
+        while !self.layers().stored.has_its_runs() {
+            if began.elapsed() > PATIENCE {
+                return Err(io::Error::other("the index is still arriving from the store"));
+            }
+            thread::sleep(POLL);
+        }
         let _turn = lock(&self.shared.making_rows);
         // What an earlier call failed at comes first.
         self.finish_rows()?;
@@ -68,7 +82,7 @@ impl HistoryReader {
 
     /// The logic needs the layers for each lookup, so they are locked only a few times, and never over a read.
     fn finish_rows(&self) -> io::Result<()> {
-        let (Some(queue), salt) = (self.layers().taken.clone(), self.salt) else { return Ok(()) };
+        let (Some(queue), salt) = (self.layers().taken.clone(), self.salt()) else { return Ok(()) };
         let entries = Vec::from_iter(queue.entries().map(|(key, it)| (key, salt.name_owner(&it.owner), it)));
         let (mut new, known, flushing, stored) = {
             let layers = self.layers();
@@ -84,7 +98,7 @@ impl HistoryReader {
             let mut point_here = |name| {
                 let in_memory = (new.names.insert(name, offset))
                     .or_else(|| known.get(&name).or_else(|| flushing.as_ref()?.names.get(&name)).copied());
-                in_memory.map_or_else(|| stored.locate(name), |before| Ok(Some(before)))
+                in_memory.map_or_else(|| stored.locate(name, Reach::ANYWHERE), |before| Ok(Some(before)))
             };
             let (replaced, previous) = (point_here(key)?, point_here(owner)?);
             new.names.extend(replaced.map(|replaced| (salt.name_replaced_by(offset), replaced)));

@@ -11,12 +11,16 @@ use tallow_journal::{Entry, EntryKey};
 pub type Name = u128;
 
 /// Keeps customers from choosing keys that crowd one bucket, or a value that passes for a row.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Salt(u64);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Salt(pub u64);
+
+pub fn random() -> u64 {
+    RandomState::new().hash_one(0)
+}
 
 impl Salt {
     pub fn random() -> Self {
-        Self(RandomState::new().hash_one(0))
+        Self(random())
     }
 
     pub fn name_key(self, key: &EntryKey) -> Name {

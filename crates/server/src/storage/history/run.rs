@@ -5,16 +5,22 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
+use tallow_journal::Whereabouts;
+use tallow_journal::backup::{PART_BYTES, Volume};
 
 use super::filter::Filter;
-use super::row::{Name, Salt, checksum};
+use super::reach::Reach;
+use super::row::{Name, Salt, checksum, random};
+use super::shelf::Shelf;
+use crate::backup::Library;
+use crate::storage::sync_folder;
 
 const BUCKET_BYTES: usize = 512;
 const SLOT_BYTES: usize = 24;
@@ -41,6 +47,9 @@ pub struct Shape {
     pub names: u64,
     homes: u64,
     buckets: u64,
+    /// The name of its volume. Two copies of an index give their next runs the same id, but not this.
+    #[serde(skip)]
+    pub token: u64,
 }
 
 impl Shape {
@@ -60,22 +69,103 @@ impl Shape {
 pub struct Run {
     pub shape: Shape,
     salt: Salt,
-    file: File,
+    file: OnceLock<File>,
+    /// Where it is read until its file has arrived.
+    shelved: Option<(Arc<Library>, Volume)>,
     path: PathBuf,
     filter: OnceLock<Filter>,
 }
 
 impl Run {
-    pub fn open(folder: &Path, salt: Salt, shape: Shape) -> io::Result<Self> {
+    pub fn open(folder: &Path, salt: Salt, shape: Shape, shelf: Option<&Shelf>) -> io::Result<Self> {
         let path = folder.join(shape.file_name());
-        let file = File::options().read(true).write(true).open(&path)?;
-        if file.metadata()?.len() != shape.buckets * BUCKET_BYTES as u64 {
+        let shelved = shelf.and_then(|shelf| Some((shelf.library.clone(), shelf.list().file(shape.token)?)));
+        let run = Self { shape, salt, file: OnceLock::new(), shelved, path, filter: OnceLock::new() };
+        if run.shelved.is_none() || run.path.exists() {
+            run.open_file()?;
+        }
+        Ok(run)
+    }
+
+    fn open_file(&self) -> io::Result<()> {
+        let file = File::options().read(true).write(true).open(&self.path)?;
+        if file.metadata()?.len() != self.shape.buckets * BUCKET_BYTES as u64 {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let run = Self { shape, salt, file, path, filter: OnceLock::new() };
+        self.file.get_or_init(|| file);
         // So that a file of another index is found at the start.
-        run.read_buckets(shape.buckets - 1, &mut Vec::new())?;
-        Ok(run)
+        self.read_buckets(self.shape.buckets - 1, &mut Vec::new())
+    }
+
+    pub fn is_here(&self) -> bool {
+        self.file.get().is_some()
+    }
+
+    fn read(&self, bytes: &mut [u8], offset: u64, reach: Reach) -> io::Result<()> {
+        match (self.file.get(), &self.shelved) {
+            (Some(file), _) => reach.read(file, bytes, offset),
+            (None, shelved) => {
+                let (library, volume) = shelved.as_ref().expect("a run is somewhere");
+                reach.allows(Whereabouts::InStore)?;
+                library
+                    .read(*volume, offset..offset + bytes.len() as u64)
+                    .map(|read| bytes.copy_from_slice(&read))
+            }
+        }
+    }
+
+    /// Of its own volume, and of its filter's.
+    pub fn names(&self) -> [u64; 2] {
+        [self.shape.token, !self.shape.token]
+    }
+
+    /// Those names, each with its length. A filter that is quick to make again has none.
+    pub fn volumes(&self) -> [(u64, u64); 2] {
+        let ([own, of_filter], filter) =
+            (self.names(), self.filter.get().filter(|_| self.shape.names >= LEAST_SAVED_NAMES));
+        [
+            (own, self.shape.buckets * BUCKET_BYTES as u64),
+            (of_filter, filter.map_or(0, |it| it.bytes().len() as u64)),
+        ]
+    }
+
+    /// None unless the volume is one of these. Only sound buckets are given.
+    pub fn read_volume(&self, name: u64, range: Range<u64>) -> Option<io::Result<Vec<u8>>> {
+        let [own, of_filter] = self.names();
+        if name == of_filter {
+            return Some(Ok(self.filter.get()?.bytes()[range.start as usize..range.end as usize].to_vec()));
+        }
+        (name == own).then(|| {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            self.read(&mut bytes, range.start, Reach::ANYWHERE)?;
+            for (index, bucket) in (range.start / BUCKET_BYTES as u64..).zip(bytes.as_chunks().0) {
+                _ = decode(bucket, self.salt.seed(self.shape.id, index))?;
+            }
+            Ok(bytes)
+        })
+    }
+
+    /// Fetches one of them.
+    pub fn bring(&self, library: &Library, volume: Volume, is_stopping: &AtomicBool) -> io::Result<()> {
+        let mut parts =
+            (0..volume.bytes).step_by(PART_BYTES as usize).map(|start| match is_stopping.load(Relaxed) {
+                true => Err(io::ErrorKind::Interrupted.into()),
+                false => library.read(volume, start..volume.bytes.min(start + PART_BYTES)),
+            });
+        if volume.name != self.shape.token {
+            let (None, Some(mut filter)) = (self.filter.get(), self.shape.empty_filter()) else {
+                return Ok(());
+            };
+            let mut unfilled = filter.bytes_mut();
+            parts.try_for_each(|part| unfilled.write_all(&part?))?;
+            return self.keep_filter(filter);
+        }
+        let draft = self.path.with_extension("draft");
+        let mut file = File::create(&draft)?;
+        parts.try_for_each(|part| file.write_all(&part?).and_then(|()| file.sync_data()))?;
+        fs::rename(draft, &self.path)?;
+        self.path.parent().map_or(Ok(()), sync_folder)?;
+        self.open_file().and_then(|()| self.load_filter(is_stopping))
     }
 
     /// Makes one run of the `newest` slots and of `older` runs, which come newest first.
@@ -101,7 +191,7 @@ impl Run {
         most: u64,
         slots: impl Iterator<Item = io::Result<Slot>>,
     ) -> io::Result<Self> {
-        let mut shape = Shape { id, names: 0, homes: most.div_ceil(MEAN_SLOTS), buckets: 0 };
+        let mut shape = Shape { id, names: 0, homes: most.div_ceil(MEAN_SLOTS), buckets: 0, token: random() };
         let mut file = BufWriter::with_capacity(1 << 16, File::create(folder.join(shape.file_name()))?);
         let (mut bucket, mut filter) = (Vec::with_capacity(SLOTS), shape.empty_filter());
         for slot in slots {
@@ -120,7 +210,7 @@ impl Run {
         file.write_all(&encode(bucket.drain(..), salt.seed(id, shape.buckets)))?;
         shape.buckets += 1;
         file.into_inner()?.sync_data()?;
-        let run = Self::open(folder, salt, shape)?;
+        let run = Self::open(folder, salt, shape, None)?;
         filter.map_or(Ok(()), |filter| run.keep_filter(filter)).map(|()| run)
     }
 
@@ -156,9 +246,10 @@ impl Run {
         fs::remove_file(self.filter_path()).ok();
         fs::remove_file(&self.path)?;
         // A reader may still have it.
-        let Some(run) = Arc::into_inner(self) else { return Ok(()) };
-        let cuts = 1..=run.shape.buckets * BUCKET_BYTES as u64 / BYTES_PER_CUT;
-        cuts.rev().try_for_each(|cut| run.file.set_len(cut * BYTES_PER_CUT).and(run.file.sync_data()))
+        let buckets = self.shape.buckets;
+        let Some(file) = Arc::into_inner(self).and_then(|run| run.file.into_inner()) else { return Ok(()) };
+        let cuts = 1..=buckets * BUCKET_BYTES as u64 / BYTES_PER_CUT;
+        cuts.rev().try_for_each(|cut| file.set_len(cut * BYTES_PER_CUT).and(file.sync_data()))
     }
 
     pub fn prefetch(&self, name: Name) {
@@ -170,13 +261,13 @@ impl Run {
         !self.filter.get().is_some_and(|filter| filter.lacks(name))
     }
 
-    pub fn locate(&self, name: Name) -> io::Result<Option<u64>> {
+    pub fn locate(&self, name: Name, reach: Reach) -> io::Result<Option<u64>> {
         if !self.may_have(name) {
             return Ok(None);
         }
         for index in self.shape.home(name)..self.shape.buckets {
             let mut bucket = [0; BUCKET_BYTES];
-            self.file.read_exact_at(&mut bucket, index * BUCKET_BYTES as u64)?;
+            self.read(&mut bucket, index * BUCKET_BYTES as u64, reach)?;
             let mut slots = decode(&bucket, self.salt.seed(self.shape.id, index))?;
             if let Some((found, offset)) = slots.find(|(other, _)| *other >= name) {
                 return Ok((found == name).then_some(offset));
@@ -200,7 +291,7 @@ impl Run {
 
     fn read_buckets(&self, first: u64, slots: &mut Vec<Slot>) -> io::Result<()> {
         let mut bytes = vec![0; BUCKETS_PER_READ.min(self.shape.buckets - first) as usize * BUCKET_BYTES];
-        self.file.read_exact_at(&mut bytes, first * BUCKET_BYTES as u64)?;
+        self.read(&mut bytes, first * BUCKET_BYTES as u64, Reach::ANYWHERE)?;
         for (index, bucket) in (first..).zip(bytes.as_chunks().0) {
             slots.extend(decode(bucket, self.salt.seed(self.shape.id, index))?);
         }

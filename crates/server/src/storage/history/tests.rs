@@ -4,6 +4,7 @@ use tallow_wire::WallTime;
 
 use super::*;
 
+mod cold;
 mod size;
 
 const OWNERS: [&str; 3] = ["ana", "bo", "cy"];

@@ -22,12 +22,14 @@ const LAST_LOOKUP: Duration = Duration::from_millis(5);
 pub type Work = JoinHandle<io::Result<()>>;
 
 pub struct Upkeep {
-    history: HistoryReader,
+    pub history: HistoryReader,
     /// Held while a manifest is written.
     publishing: Mutex<()>,
     /// Oldest first.
     merges: Mutex<Vec<Merge>>,
-    is_stopping: AtomicBool,
+    pub is_stopping: AtomicBool,
+    /// The last shelving left nothing to do.
+    pub has_shelved: AtomicBool,
 }
 
 struct Merge {
@@ -39,8 +41,8 @@ struct Merge {
 
 impl Upkeep {
     pub fn new(history: HistoryReader) -> Arc<Self> {
-        let (publishing, merges, is_stopping) = Default::default();
-        Arc::new(Self { history, publishing, merges, is_stopping })
+        let (publishing, merges, is_stopping, has_shelved) = Default::default();
+        Arc::new(Self { history, publishing, merges, is_stopping, has_shelved })
     }
 
     pub fn spawn(
@@ -57,7 +59,11 @@ impl Upkeep {
 
     /// Until a run has its filter, each lookup reads it.
     pub fn load_filters(&self) -> io::Result<()> {
-        self.stored().runs.iter().try_for_each(|run| run.load_filter(&self.is_stopping))
+        self.stored()
+            .runs
+            .iter()
+            .filter(|run| run.is_here())
+            .try_for_each(|run| run.load_filter(&self.is_stopping))
     }
 
     pub fn flush(self: &Arc<Self>) -> io::Result<()> {
@@ -71,7 +77,7 @@ impl Upkeep {
         let mut slots = Vec::from_iter(flushing.names.iter().map(|(name, offset)| (*name, *offset)));
         slots.sort_unstable();
         let (id, taken) = self.choose(slots.len() as u64, FLUSH_NAMES)?;
-        self.stored().write_rows(&flushing)?;
+        self.stored().write_rows(&flushing.rows, flushing.start)?;
         self.write(id, slots, taken, |stored| stored.note_rows(&flushing))?;
         self.history.layers().flushing = None;
         self.start_merge()
@@ -118,7 +124,7 @@ impl Upkeep {
         amend: impl FnOnce(&mut Stored),
     ) -> io::Result<()> {
         let folder = self.stored().folder.clone();
-        let merged = Run::merge(&folder, (self.history.salt, id), slots, &taken, &self.is_stopping)?;
+        let merged = Run::merge(&folder, (self.history.salt(), id), slots, &taken, &self.is_stopping)?;
         {
             let _turn = lock(&self.publishing);
             let mut stored = self.stored().with_run(merged, &taken);
@@ -143,7 +149,11 @@ impl Upkeep {
         lock(&self.merges).drain(..).map(|merge| finish(merge.work)).fold(Ok(()), Result::and)
     }
 
-    fn stored(&self) -> Arc<Stored> {
+    pub fn check_running(&self) -> io::Result<()> {
+        if self.is_stopping.load(Relaxed) { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+    }
+
+    pub fn stored(&self) -> Arc<Stored> {
         self.history.layers().stored.clone()
     }
 }

@@ -1,0 +1,98 @@
+//! The rows that a piece of work is about to read. They are sent for first, so that it can wait while all else goes on.
+
+use tallow_journal::{Context, Entry, EntryKey, Whereabouts};
+use tallow_ledger::{Line, Trace};
+use tallow_money::{Name, Total};
+
+use super::entry_key;
+use super::invoices::key_of;
+use crate::business::{Id, RemittanceState, Review, ReviewState};
+use crate::history::{Activity, PaymentState, PayoutState};
+
+/// A refund or a return seldom has more.
+const MOST_TRIES: u32 = 64;
+
+/// The furthest of them, unless all are at hand.
+#[derive(Default)]
+pub(crate) struct Needs(pub Option<(Whereabouts, EntryKey)>);
+
+impl Needs {
+    /// Returns whether it is at hand.
+    pub fn row(&mut self, cx: &mut Context<'_>, key: EntryKey) -> bool {
+        let place = Some(cx.journal.fetch(&key)).filter(|place| *place != Whereabouts::AtHand);
+        self.0 = self.0.max(place.map(|place| (place, key)));
+        place.is_none()
+    }
+
+    pub fn keyed(&mut self, cx: &mut Context<'_>, kinds: &[&str], account: Name, key: &str) {
+        kinds.iter().for_each(|kind| _ = self.row(cx, entry_key(kind, account, key)));
+    }
+
+    /// A stranger may have chosen the key, so it may name a row that is no activity.
+    fn activity(&mut self, cx: &mut Context<'_>, key: EntryKey) -> Option<Activity> {
+        Activity::read(&self.row(cx, key).then(|| cx.journal.find(&key))??).ok()
+    }
+
+    pub fn invoice(&mut self, cx: &mut Context<'_>, account: Name, id: Option<Id>) {
+        id.into_iter().for_each(|id| _ = self.row(cx, key_of(account, id)));
+    }
+
+    /// With its fee, which a return gives back.
+    pub fn payment(&mut self, cx: &mut Context<'_>, key: EntryKey) {
+        if let Some(Activity::Sent(payment)) = self.activity(cx, key) {
+            self.keyed(cx, &["fee"], payment.order.account, &payment.order.key);
+        }
+    }
+
+    /// With its review and its invoice.
+    pub fn receipt(&mut self, cx: &mut Context<'_>, id: Id) {
+        if let Some(Activity::Received(receipt)) = self.activity(cx, id.bytes) {
+            self.row(cx, Review::entry_key(receipt.account, id.bytes));
+            self.invoice(cx, receipt.account, receipt.invoice);
+        }
+    }
+
+    pub fn review(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
+        self.row(cx, Review::entry_key(account, id.bytes));
+        self.receipt(cx, id);
+    }
+
+    /// The payments that have tried to send one amount back.
+    pub fn tries(&mut self, cx: &mut Context<'_>, account: Name, series: &str) {
+        (1..=MOST_TRIES).all(|number| {
+            self.activity(cx, entry_key("sent", account, &format!("{series}:{number}"))).is_some()
+        });
+    }
+
+    /// The payouts that a hub's statement shows coming back.
+    pub fn of_lines(cx: &mut Context<'_>, lines: &[Line]) -> Self {
+        let mut needs = Self::default();
+        for line in lines {
+            if let Some(Trace::Returns(key)) = line.trace {
+                needs.row(cx, key);
+            }
+        }
+        needs
+    }
+
+    /// For work that cannot be put aside. It waits for a disk, and is turned away rather than wait for the store.
+    pub fn is_in_store(&self) -> bool {
+        self.0.is_some_and(|(place, _)| place >= Whereabouts::InStore)
+    }
+}
+
+/// Whether the node may read this entry unasked, so that it must not have to wait for the store.
+pub fn stays_on_disk(entry: &Entry) -> bool {
+    match Activity::read(&entry.value) {
+        Ok(Activity::Sent(payment)) => {
+            payment.state == PaymentState::Returning
+                || payment.status.is_some_and(|status| status.state == RemittanceState::Returning)
+        }
+        Ok(Activity::Received(receipt)) => receipt.short && receipt.apart > Total::ZERO,
+        Ok(Activity::Review(review)) => matches!(review.state, ReviewState::Held | ReviewState::Returning),
+        Ok(Activity::Payout(payout)) => payout.state == PayoutState::Pending,
+        // These are few, and so are the node's own notes.
+        Ok(Activity::Hedge(_) | Activity::Oversight(_)) | Err(_) => true,
+        Ok(_) => false,
+    }
+}

@@ -1,0 +1,137 @@
+//! Stores the history's index, so that the copies can drop what it covers.
+//!
+//! First its volumes, then the edition that lists them, then a committed record that names the edition. Only what follows
+//! that record drops or deletes anything, so a crash before it leaves nothing but unused objects.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+use tallow_wire::encode;
+
+use super::objects::Anchor;
+use super::volumes::{Edition, Part, Shelved, Volume};
+use super::{BackupError, Bucket, Keeper, News, Source};
+
+/// An edition follows this many segments. The copies keep as many before its end, for a standby that lags.
+pub(super) const SEGMENTS_PER_EDITION: u64 = 4;
+
+/// What the journal says of its old history. Its layout is a stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// How long rows stay on an instance's disk. With none, nothing more is dropped.
+    pub days: Option<u32>,
+    pub shelved: Option<Shelved>,
+}
+
+impl Retention {
+    pub(crate) fn floor(&self) -> Anchor {
+        self.shelved.map(|it| it.floor).unwrap_or_default()
+    }
+
+    pub fn edition(&self) -> Option<Volume> {
+        self.shelved.map(|it| it.edition)
+    }
+}
+
+pub type ReadVolume = Box<dyn FnMut(Volume, Range<u64>) -> io::Result<Vec<u8>> + Send>;
+
+/// An edition that has yet to be stored.
+pub struct Draft {
+    pub indexed: u64,
+    pub edition: Edition,
+    /// Those of its volumes that the store lacks.
+    pub new: Vec<Volume>,
+    pub read: ReadVolume,
+}
+
+impl fmt::Debug for Draft {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Draft").field("indexed", &self.indexed).finish_non_exhaustive()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Press {
+    job: Option<Job>,
+    /// No other is begun until the journal has named the one that reaches here.
+    pub begun: u64,
+    /// The edition after which the unused volumes were last deleted.
+    swept: Option<Volume>,
+}
+
+struct Job {
+    shelved: Shelved,
+    edition: Vec<u8>,
+    parts: VecDeque<Part>,
+    read: ReadVolume,
+}
+
+impl<B: Bucket, S: Source> Keeper<B, S> {
+    /// `mould` is of this run.
+    pub(super) fn begin_edition(&self, Draft { indexed, edition, new, read }: Draft, mould: Volume) {
+        let (known, edition) = (self.known.borrow(), encode(&edition));
+        let volume = mould.sibling(!indexed, edition.len() as u64, false);
+        let (limit, size) =
+            (indexed.saturating_sub(SEGMENTS_PER_EDITION * self.segment_bytes), self.segment_bytes);
+        // No segment is ever joined across the end of a full one.
+        let full = known.history.iter().filter(|it| it.start.offset / size < it.end.offset / size);
+        let floor = full.map(|it| it.end).rfind(|end| end.offset <= limit).unwrap_or(known.retention.floor());
+        let shelved = Shelved { edition: volume, indexed, previous: known.retention.edition(), floor };
+        let parts = new.into_iter().chain([volume]).flat_map(Volume::parts).collect();
+        let press = &mut *self.press.borrow_mut();
+        (press.job, press.begun) = (Some(Job { shelved, edition, parts, read }), indexed);
+    }
+
+    /// Stores the edition that is due, if one is. It may take long, and holds up no point.
+    pub async fn shelve(&self) {
+        if self.known.borrow().retention != Retention::default() {
+            self.source.report(News::Shelved(self.store_edition().await));
+        }
+    }
+
+    async fn store_edition(&self) -> Result<Option<Shelved>, BackupError> {
+        let current = self.known.borrow().retention.shelved;
+        if let Some(current) = current.filter(|it| Some(it.edition) != self.press.borrow().swept) {
+            self.sweep(current).await?;
+            self.press.borrow_mut().swept = Some(current.edition);
+        }
+        // A sweep that came after its first part would take that for unused.
+        let swept = self.press.borrow().swept;
+        let Some(mut job) = self.press.borrow_mut().job.take_if(|job| job.shelved.previous == swept) else {
+            return Ok(None);
+        };
+        let stored = self.store_parts(&mut job).await.map(|()| Some(job.shelved));
+        stored.inspect_err(|_| self.press.borrow_mut().job = Some(job))
+    }
+
+    async fn store_parts(&self, job: &mut Job) -> Result<(), BackupError> {
+        while let Some(&part) = job.parts.front() {
+            let range = part.range();
+            let plain = match part.0 == job.shelved.edition {
+                true => job.edition[range.start as usize..range.end as usize].to_vec(),
+                false => (job.read)(part.0, range).map_err(BackupError::Folder)?,
+            };
+            self.shelf.put_part(part, plain).await?;
+            job.parts.pop_front();
+        }
+        Ok(())
+    }
+
+    /// A later run uses no volume of an earlier one but those of the edition that it found.
+    async fn sweep(&self, Shelved { edition, previous, .. }: Shelved) -> Result<(), BackupError> {
+        let mut used = BTreeSet::new();
+        for edition in previous.into_iter().chain([edition]) {
+            match self.shelf.volumes_of(edition).await {
+                Err(BackupError::Missing(_) | BackupError::Damaged(_)) if Some(edition) == previous => {}
+                volumes => used.extend(volumes?),
+            }
+        }
+        let is_unused = |Part(it, _): &Part| it.stored_in <= edition.stored_in && !used.contains(it);
+        for part in self.shelf.list().await?.into_iter().filter(is_unused) {
+            self.shelf.delete(&part).await?;
+        }
+        Ok(())
+    }
+}

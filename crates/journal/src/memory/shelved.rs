@@ -1,0 +1,128 @@
+use std::collections::HashMap;
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use tallow_wire::{SecretKey, decode, encode};
+
+use super::{MemoryHistory, Objects};
+use crate::backup::{Draft, Edition, Retention, Volume, Volumes};
+use crate::{Entry, EntryKey, History, Whereabouts};
+
+/// What has been fetched stays at hand for this many rounds.
+const ROUNDS_AT_HAND: u64 = 2_000;
+
+/// A [`MemoryHistory`] that has editions. What one of them holds takes a round or two to fetch, unless it is to stay.
+pub struct ShelvedHistory {
+    all: MemoryHistory,
+    store: Volumes<Objects>,
+    stays: fn(&Entry) -> bool,
+    /// The edition that it follows, how far that reaches, and its rows.
+    followed: (Option<Volume>, u64, Vec<Volume>),
+    /// The groups since then, each with its end.
+    later: Vec<(Vec<Entry>, u64)>,
+    /// The round from which each entry that has left is at hand, if it has been asked for.
+    away: HashMap<EntryKey, Option<u64>>,
+    round: u64,
+}
+
+impl ShelvedHistory {
+    pub fn new(key: &SecretKey, objects: Objects, stays: fn(&Entry) -> bool) -> Self {
+        let (all, followed, later, away, round) = Default::default();
+        Self { all, store: Volumes::new(key, objects), stays, followed, later, away, round }
+    }
+
+    fn read<T: serde::de::DeserializeOwned>(&self, volume: Volume) -> io::Result<T> {
+        let reading = pin!(self.store.read(volume, 0..volume.bytes));
+        let Poll::Ready(read) = reading.poll(&mut Context::from_waker(Waker::noop())) else {
+            unreachable!("this store answers at once");
+        };
+        decode(&read.map_err(io::Error::other)?).map_err(io::Error::other)
+    }
+}
+
+impl History for ShelvedHistory {
+    fn indexed(&self) -> u64 {
+        self.all.indexed()
+    }
+
+    fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
+        entries.iter().for_each(|entry| _ = self.away.remove(&entry.key));
+        self.later.push((entries.clone(), end));
+        self.all.add(entries, end)
+    }
+
+    fn clear(&mut self) -> io::Result<()> {
+        (self.followed, self.later, self.away) = Default::default();
+        self.all.clear()
+    }
+
+    fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>> {
+        self.all.find(key)
+    }
+
+    fn fetch(&mut self, key: &EntryKey) -> Whereabouts {
+        // As if a filter had let a new key past.
+        let is_known = self.all.find(key).is_ok_and(|found| found.is_some());
+        if !is_known && self.followed.0.is_some() && key[0] < 32 {
+            self.away.entry(*key).or_default();
+        }
+        let place = if is_known { Whereabouts::InStore } else { Whereabouts::OnDisk };
+        let Some(from) = self.away.get_mut(key) else { return Whereabouts::AtHand };
+        from.take_if(|from| self.round > *from + ROUNDS_AT_HAND);
+        if self.round < *from.get_or_insert(self.round + 2) { place } else { Whereabouts::AtHand }
+    }
+
+    fn follow(&mut self, retention: Retention) -> io::Result<()> {
+        self.round += 1;
+        let is_news =
+            |it: &crate::backup::Shelved| Some(it.edition) != self.followed.0 && it.indexed <= self.indexed();
+        let Some(shelved) = retention.shelved.filter(is_news) else { return Ok(()) };
+        // A standby's log may be so old that its edition has gone.
+        let Ok(Edition { volumes, .. }) = self.read(shelved.edition) else { return Ok(()) };
+        self.followed.0 = Some(shelved.edition);
+        if shelved.indexed > self.followed.1 {
+            (self.followed.1, self.followed.2) = (shelved.indexed, volumes);
+            for (entries, end) in &self.later {
+                for entry in entries {
+                    match *end <= shelved.indexed && !(self.stays)(entry) {
+                        true => self.away.insert(entry.key, None),
+                        false => self.away.remove(&entry.key),
+                    };
+                }
+            }
+            self.later.retain(|(_, end)| *end > shelved.indexed);
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, retention: Retention) -> io::Result<bool> {
+        let edition = self.read::<Edition>(retention.edition().expect("a floor has its edition"));
+        let Ok(Edition { volumes, .. }) = edition else { return Ok(false) };
+        self.clear()?;
+        for volume in volumes {
+            let groups: Vec<(Vec<Entry>, u64)> = self.read(volume)?;
+            groups.into_iter().try_for_each(|(entries, end)| self.add(entries, end))?;
+        }
+        self.follow(retention).map(|()| true)
+    }
+
+    fn draft(&mut self, _: Option<Volume>, mould: Volume, least: u64) -> Option<Draft> {
+        let indexed = Some(self.indexed()).filter(|it| *it >= least)?;
+        let bytes = encode(&self.later);
+        let new = vec![mould.sibling(indexed, bytes.len() as u64, true)];
+        let edition = Edition { volumes: [&self.followed.2[..], &new].concat(), contents: Vec::new() };
+        let read = move |_, range: std::ops::Range<u64>| {
+            Ok(bytes[range.start as usize..range.end as usize].to_vec())
+        };
+        Some(Draft { indexed, edition, new, read: Box::new(read) })
+    }
+
+    fn has_owner(&mut self, owner: &str) -> io::Result<bool> {
+        self.all.has_owner(owner)
+    }
+
+    fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
+        self.all.values_after(place)
+    }
+}

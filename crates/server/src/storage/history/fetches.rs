@@ -1,0 +1,102 @@
+//! Lookups that other threads make for the logic, and what they have lately found.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use tallow_journal::{Entry, EntryKey, Whereabouts, is_damage};
+use tokio::runtime::{Builder, Runtime};
+
+use super::reach::{Reach, needed};
+use super::{HistoryReader, lock};
+
+const MAX_KEPT: usize = 65_536;
+/// So long, all who waited hear of a failure. Then it is tried again.
+const FAILURE_SHOWS: Duration = Duration::from_secs(1);
+
+/// Apart, so that a store that hangs holds up no read of the disk. Their threads come and go with the work.
+static FOR_DISK: LazyLock<Runtime> = LazyLock::new(|| pool(8));
+static FOR_STORE: LazyLock<Runtime> = LazyLock::new(|| pool(64));
+
+fn pool(threads: usize) -> Runtime {
+    let built =
+        Builder::new_current_thread().thread_name("history-fetch").max_blocking_threads(threads).build();
+    built.expect("it has no driver that could fail")
+}
+
+#[derive(Default)]
+pub struct Fetches {
+    /// A lookup follows its fetch at once, and need not look again.
+    last: Option<(EntryKey, Option<Vec<u8>>)>,
+    known: HashMap<EntryKey, Arc<Mutex<Fetch>>>,
+    /// Oldest first.
+    order: VecDeque<EntryKey>,
+}
+
+enum Fetch {
+    From(Whereabouts),
+    Done(Option<Vec<u8>>),
+    Failed(Instant),
+}
+
+impl Fetches {
+    pub fn fetch(&mut self, history: &HistoryReader, key: &EntryKey) -> Whereabouts {
+        if self.last.as_ref().is_some_and(|(last, _)| last == key) {
+            return Whereabouts::AtHand;
+        }
+        match self.known.get(key).map(|fetch| lock(fetch)).as_deref() {
+            Some(Fetch::From(place)) => return *place,
+            Some(Fetch::Done(_)) => return Whereabouts::AtHand,
+            Some(Fetch::Failed(at)) if at.elapsed() < FAILURE_SHOWS => return Whereabouts::OutOfReach,
+            _ => {}
+        }
+        let found = history.find_within(key, Reach(Whereabouts::AtHand));
+        let Some(place) = found.as_ref().err().and_then(needed) else {
+            // The lookup meets any other error again, and stops the process.
+            self.last = found.ok().map(|found| (*key, found.map(|entry| entry.value)));
+            return Whereabouts::AtHand;
+        };
+        if self.order.len() == MAX_KEPT {
+            self.order.pop_front().and_then(|oldest| self.known.remove(&oldest));
+        }
+        let fetch = Arc::new(Mutex::new(Fetch::From(place)));
+        send_for(history.clone(), *key, place, Arc::downgrade(&fetch));
+        self.known.insert(*key, fetch);
+        self.order.push_back(*key);
+        place
+    }
+
+    pub fn find(&self, key: &EntryKey) -> Option<Option<Vec<u8>>> {
+        if let Some((_, value)) = self.last.as_ref().filter(|(last, _)| last == key) {
+            return Some(value.clone());
+        }
+        if let Fetch::Done(value) = &*lock(self.known.get(key)?) { Some(value.clone()) } else { None }
+    }
+
+    /// These outdate what was found under their keys, or is being looked for.
+    pub fn forget(&mut self, entries: &[Entry]) {
+        self.last = None;
+        if !self.known.is_empty() {
+            entries.iter().for_each(|entry| drop(self.known.remove(&entry.key)));
+        }
+    }
+}
+
+fn send_for(history: HistoryReader, key: EntryKey, place: Whereabouts, fetch: Weak<Mutex<Fetch>>) {
+    let pool = if place == Whereabouts::OnDisk { &FOR_DISK } else { &FOR_STORE };
+    pool.spawn_blocking(move || {
+        let Some(state) = fetch.upgrade() else { return };
+        let found = history.find_within(&key, Reach(place));
+        let further = found.as_ref().err().and_then(needed);
+        *lock(&state) = match (found, further) {
+            (Ok(found), _) => Fetch::Done(found.map(|entry| entry.value)),
+            (_, Some(further)) => Fetch::From(further),
+            (Err(error), _) if place == Whereabouts::OnDisk || is_damage(&error) => {
+                Fetch::From(Whereabouts::AtHand)
+            }
+            (Err(_), _) => Fetch::Failed(Instant::now()),
+        };
+        history.shared.surroundings.waker.wake_by_ref();
+        further.into_iter().for_each(|further| send_for(history.clone(), key, further, fetch.clone()));
+    });
+}

@@ -1,0 +1,118 @@
+//! Moves the index between the disk and the store, on a thread of its own.
+//!
+//! Each step first writes what it needs, then the list that says so, and only then frees anything.
+
+use std::io;
+use std::time::Duration;
+
+use tallow_journal::backup::{PART_BYTES, Retention};
+use tallow_wire::WallTime;
+
+use super::editions;
+use super::kept::Kept;
+use super::stored::{Stored, replace_file};
+use super::upkeep::Upkeep;
+use crate::clock::wall_time;
+
+/// Rows leave in stretches of between these lengths, each of which may leave a file behind.
+const STRETCH_BYTES: [u64; 2] = [8 << 20, 64 << 20];
+/// Few enough to follow the next edition in time.
+const STEPS_AT_ONCE: usize = 32;
+const DAY: Duration = Duration::from_secs(86_400);
+
+impl Upkeep {
+    /// Returns whether nothing is left to do for now.
+    pub fn shelve(&self, retention: Retention) -> io::Result<bool> {
+        let stored = self.stored();
+        // Its volumes are deleted once two later editions do without them.
+        let gone =
+            |error: io::Error| if error.kind() == io::ErrorKind::NotFound { stored.damaged() } else { error };
+        self.bring_files(&stored).map_err(gone)?;
+        if let Some(shelved) = retention.shelved
+            && stored.shelf.list().edition != Some(shelved.edition)
+            && shelved.indexed <= stored.empty_successor().indexed
+        {
+            let (edition, volumes, contents) = editions::open(&stored.shelf.library, shelved.edition)?;
+            stored.shelf.amend(|list| list.follow(edition, volumes, contents.salts))?;
+        }
+        let now = wall_time();
+        // A wrong clock's date in the future must not keep all later rows here.
+        let is_old = |at| retention.days.is_some_and(|days| at >= now + DAY || now >= at + DAY * days);
+        stored.free_dropped_rows()?;
+        for _ in 0..STEPS_AT_ONCE {
+            if !(self.bring_rows(&stored, is_old)? || self.drop_rows(&stored, is_old)?) {
+                return Ok(retention.edition() == stored.shelf.list().edition);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The shortest first: filters soon make new keys cheap, and small runs are the first to be deleted.
+    fn bring_files(&self, stored: &Stored) -> io::Result<()> {
+        let (list, library) = (stored.shelf.list(), &stored.shelf.library);
+        let absent = stored.runs.iter().filter(|run| !run.is_here());
+        let mut wanted =
+            Vec::from_iter(absent.flat_map(|run| run.names().map(|name| (list.file(name), run))));
+        wanted.sort_by_key(|(volume, _)| volume.map(|it| it.bytes));
+        for (volume, run) in wanted {
+            volume.map_or(Ok(()), |volume| run.bring(library, volume, &self.is_stopping))?;
+        }
+        self.history.shared.surroundings.waker.wake_by_ref();
+        for kept in list.kept.iter().filter(|_| list.lacks_kept_files) {
+            self.check_running()?;
+            if let Some(volume) =
+                list.file(kept.name).filter(|_| !stored.folder.join(kept.file_name()).exists())
+            {
+                replace_file(&stored.folder, &kept.file_name(), &library.read(volume, 0..volume.bytes)?)?;
+            }
+        }
+        if list.lacks_kept_files { stored.shelf.amend(|list| list.lacks_kept_files = false) } else { Ok(()) }
+    }
+
+    /// The newest first, as far back as they are to be on the disk. Returns whether there were any.
+    fn bring_rows(&self, stored: &Stored, is_old: impl Fn(WallTime) -> bool) -> io::Result<bool> {
+        let end = stored.shelf.local_from();
+        let start = stored.shelf.list().dropped().max(end.saturating_sub(PART_BYTES));
+        if start == end {
+            return Ok(false);
+        }
+        self.check_running()?;
+        if let Some(oldest) = self.history.row_start_after(end)?
+            && is_old(self.history.known_row(oldest)?.entry.at)
+        {
+            return Ok(false);
+        }
+        stored.write_rows(&stored.rows_from(start, (end - start) as usize)?, start)?;
+        stored.shelf.amend(|list| list.local_from = start).map(|()| true)
+    }
+
+    /// Returns whether a stretch was old enough.
+    fn drop_rows(&self, stored: &Stored, is_old: impl Fn(WallTime) -> bool) -> io::Result<bool> {
+        let (history, start) = (&self.history, stored.shelf.list().dropped());
+        let limit = stored.shelf.list().rows_end().min(start + STRETCH_BYTES[1]);
+        let (mut end, mut staying) = (start, Vec::new());
+        'rows: while end < limit {
+            self.check_running()?;
+            for (entry, next) in history.after(end, None)?.entries {
+                if end >= limit || !is_old(entry.at) {
+                    break 'rows;
+                }
+                if (history.shared.surroundings.stays)(&entry)
+                    && history.is_last_version((end, &entry), |_| true)?
+                {
+                    staying.push((end, stored.rows_from(end, (next - end) as usize)?));
+                }
+                end = next;
+            }
+        }
+        if end < start + STRETCH_BYTES[0] {
+            return Ok(false);
+        }
+        let kept = Kept::write(&stored.folder, end, &staying)?;
+        stored.shelf.amend(|list| {
+            list.kept.push(kept);
+            list.local_from = list.local_from.max(end);
+        })?;
+        stored.free_dropped_rows().map(|()| true)
+    }
+}

@@ -1,0 +1,47 @@
+//! The command that erases personal details.
+
+use anyhow::Context;
+use clap::Args;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use serde_json::json;
+use tallow_server::signed::Order;
+use tallow_wire::WallTime;
+
+use crate::exit::Exit;
+use crate::output::{Format, timestamp};
+use crate::setup::ConfigFile;
+use crate::voters::{await_commit, process_in, send};
+
+#[derive(Args)]
+pub struct Erase {
+    /// Erase what began before this day in UTC, such as 2027-01-31
+    #[arg(long, value_name = "DATE", value_parser = |text: &str| Date::strptime("%F", text.trim()))]
+    before: Date,
+    /// Do it. It cannot be undone
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    file: ConfigFile,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Erase {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (process, day) = (process_in(&self.file.config)?, self.before);
+        let start = day.to_zoned(TimeZone::UTC)?.timestamp().as_millisecond();
+        let before = WallTime(start.try_into().context("the date is before 1970")?);
+        if !self.yes {
+            return Err(Exit::Refused.because(format!(
+                "this erases the payers and payees of all that began before {day}, for good: add --yes to do it"
+            )));
+        }
+        let erased: Option<WallTime> = send(&process, &Order::Erase(before))?;
+        await_commit(&process)?;
+        self.format.show(&json!({"erased_before": erased}), |_| match erased {
+            Some(at) => format!("Personal details from before {} are erased.", timestamp(at)),
+            None => "Nothing that can be erased is that old.".into(),
+        })
+    }
+}

@@ -1,0 +1,63 @@
+"""With retention on, old history leaves every disk, and is still found by key, search and statement.
+
+That must hold while the store is away, after a start on an empty disk, and after the site is restored. Then all of it is
+fetched back, and the store is given up.
+"""
+
+import shutil
+from decimal import Decimal
+
+from frame import run
+from long_history import PAYER, PAYMENTS, order, pay_all, share_on_disk
+from operators import Network, Node, need
+from restores import copies, restore_site
+
+COUNT = 36_000
+
+
+def reading(node: Node, to: str) -> object:
+    """It repeats some keys too."""
+    pay_all(node, to, range(0, COUNT, 37))
+    first = node.get(f"{PAYMENTS}/key-0.")
+    until = first["ended_at"] + 1
+    found = node.get(f"/v1/accounts/main/history?reference=key-0.&until={until}")["entries"]
+    return first, found, node.get(f"/v1/accounts/main/statement?until={until}"), node.balance("shop")
+
+
+def case(net: Network, _control: bool) -> tuple[bool, str]:
+    a, store = net.node("a", net.hub("york", "USD:2"), "1000 USD"), net.folder / "store"
+    to, data = a.open_account("shop", "USD"), a.folder / "data"
+    other = a.open_account("other", "USD")
+    a.must("backup", "set", store)
+    pay_all(a, to, range(COUNT))
+    before = reading(a, to)
+    a.must("backup", "retain", "0")
+    files = [data / "history/rows", *(folder / f"archive-{a.key}" for folder in copies(a))]
+    need("every disk to drop old history", lambda: all(share_on_disk(file) < 0.5 for file in files), 120)
+    seen = {"dropped": reading(a, to) == before, "kept": a.run("backup", "off").code != 0}
+
+    store.rename(net.folder / "away")
+    a.restart()
+    seen["new key"] = a.pay(other, "1", 30).complete
+    seen["old key"] = a.insist("POST", PAYMENTS, order(to, 1))[0] == 503
+    (net.folder / "away").rename(store)
+
+    a.stop()
+    shutil.rmtree(data)
+    a.start()
+    seen["empty disk"] = reading(a, to) == before and share_on_disk(files[0]) < 0.5
+    restore_site(a)
+    seen["restored"] = reading(a, to) == before and share_on_disk(files[1]) < 0.5
+
+    a.must("backup", "retain", "--off")
+    a.stop()
+    a.must("restore", "--whole-history")
+    a.start()
+    need("the store to be given up", lambda: a.run("backup", "off").code == 0, 60)
+    store.rename(net.folder / "away")
+    seen["fetched back"] = reading(a, to) == before and a.get(f"{PAYMENTS}/key-1.")["order"]["payer"] == PAYER
+    seen["paid once"] = a.balance("shop") == COUNT * Decimal("0.01")
+    return all(seen.values()), f"expected all to hold; saw {seen}"
+
+
+run(case)
