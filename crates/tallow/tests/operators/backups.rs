@@ -297,14 +297,16 @@ fn a_store_that_is_gone_or_damaged_raises_alerts_and_stops_no_payment() {
 
     world.signal_node("alice", Signal::STOP);
     fs::rename(world.path("unmounted"), world.path("store")).unwrap();
-    objects(&world, "history").iter().for_each(|object| fs::write(object, "rot").unwrap());
+    let damaged = objects(&world, "history");
+    damaged.iter().for_each(|object| fs::write(object, "rot").unwrap());
     assert!(world.fail("alice", "tallow backup verify", 3).contains("is damaged in the store"));
     world.signal_node("alice", Signal::CONT);
     await_output(&world, "alice", "tallow status", "has lost or damaged");
     await_output(&world, "alice", "tallow backup verify", "add up");
     let metrics = metrics(&world);
     assert!(
-        metrics.contains("tallow_backup_objects_lost_total 1") && metrics.contains("\ntallow_disk_days_left")
+        metrics.contains(&format!("tallow_backup_objects_lost_total {}\n", damaged.len()))
+            && metrics.contains("\ntallow_disk_days_left")
     );
 
     world.run("alice", "tallow backup off");
