@@ -107,7 +107,7 @@ fn run_journal(
     let data = DataFolder::lock(&folder.join(settings.key.public().to_string()))?;
     let net = Sockets::new(&settings.key, None)?;
     let ticker = Ticker { gap, next: Time(0), waiting: Gate::default(), delays: Vec::new() };
-    let mut process = Process::new(settings, ticker, Box::new(data.history()?));
+    let mut process = Process::new(settings, ticker, Box::new(data.history(Default::default())?));
     drive(&mut process, net, &data, began)?;
     Ok(std::mem::take(&mut process.machine_mut().delays))
 }

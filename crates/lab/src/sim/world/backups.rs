@@ -19,8 +19,6 @@ use tallow_wire::WallTime;
 use super::stage::{SECOND, Stage};
 use crate::plan::{Instance, Process};
 
-/// Short segments, so that a world joins some.
-const SIZES: Sizes = Sizes { log_bytes: 64, ..Sizes::SMALL };
 const COMMIT_POLL: Duration = Duration::from_millis(20);
 
 pub async fn play(stage: Stage) -> Result<()> {
@@ -97,17 +95,26 @@ impl<'a> Vault<'a> {
         let (stage, instance) = (self.stage, self.stage.mesh().primary(self.process));
         let Some(epoch) = epoch_of(stage, instance) else { return };
         let run = Run { vault: self, instance, epoch };
+        // Short segments, so that a world joins some. To drop any takes shorter ones, and so a better store.
+        let (log_bytes, trouble) = if self.retains { (64, 16) } else { (2_048, 1) };
         let travel = async || {
-            stage.sleep(stage.millis(&[1, 1, 10, 10, 50, 300])).await;
+            stage
+                .sleep(stage.millis(if stage.once_in(trouble) { &[1, 1, 10, 10, 50, 300] } else { &[1] }))
+                .await;
             run.check_alive()?;
-            if stage.once_in(40) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+            if stage.once_in(40 * trouble) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
         };
         stage.mesh().set_keeper(instance, true);
         if self.retains {
             stage.mesh().retain(instance);
         }
         let bucket = MemoryBucket { objects: self.objects.clone(), travel };
-        let keeper = Keeper::new(&stage.mesh().key_of(self.process), SIZES, bucket, &run);
+        let keeper = Keeper::new(
+            &stage.mesh().key_of(self.process),
+            Sizes { log_bytes, ..Sizes::SMALL },
+            bucket,
+            &run,
+        );
         join3(run.repeat(|| keeper.store()), run.repeat(|| keeper.tidy()), run.repeat(|| keeper.shelve()))
             .await;
     }
