@@ -119,7 +119,6 @@ pub(super) enum Verdict {
 /// The keys of one payment.
 #[derive(Debug)]
 pub(super) struct Envelope {
-    secret: [u8; 32],
     keys: Keys,
 }
 
@@ -147,7 +146,7 @@ impl Particulars {
 
 impl Envelope {
     pub fn new(secret: [u8; 32]) -> Self {
-        Self { secret, keys: Keys::new(&secret) }
+        Self { keys: Keys::new(&secret) }
     }
 
     /// `agreed` is what its sender and its receiver share.
@@ -188,11 +187,7 @@ impl Envelope {
     /// One sequence may be sealed with different contents, so the IV is made from the packet itself. Where payments can share a
     /// secret, `salt` tells their packets apart.
     pub fn seal(&self, salt: &[u8], packet: &Packet) -> Vec<u8> {
-        let text = packet.encode();
-        self.keys.seal(
-            *hmac(&self.secret, &[salt, &text].concat()).first_chunk().expect("32 bytes hold 12"),
-            &text,
-        )
+        self.keys.seal_repeatably(salt, packet)
     }
 
     pub fn open(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<Packet> {

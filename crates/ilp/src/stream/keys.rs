@@ -14,6 +14,7 @@ const TAG: usize = 16;
 
 /// What derives from a shared secret.
 pub struct Keys {
+    secret: Hmac<Sha256>,
     encryption: [u8; 32],
     /// Made where it is first used.
     cipher: OnceLock<LessSafeKey>,
@@ -27,6 +28,7 @@ impl Keys {
             encryption: sign(&secret, b"ilp_stream_encryption"),
             cipher: OnceLock::new(),
             fulfillment: keyed(&sign(&secret, b"ilp_stream_fulfillment")),
+            secret,
         }
     }
 
@@ -42,19 +44,34 @@ impl Keys {
 
     /// Gives the IV, the tag and then the ciphertext. Neither end may use one IV for two plaintexts.
     pub fn seal(&self, iv: [u8; IV], plaintext: &[u8]) -> Vec<u8> {
-        self.seal_with(iv, plaintext.len(), |sealed| sealed.extend_from_slice(plaintext))
+        self.seal_with(|_| iv, plaintext.len(), |sealed| sealed.extend_from_slice(plaintext))
     }
 
     pub fn seal_packet(&self, iv: [u8; IV], packet: &Packet) -> Vec<u8> {
+        self.seal_with(|_| iv, super::USUAL_BYTES, |sealed| packet.encode_into(sealed))
+    }
+
+    /// The IV is a keyed hash of `salt` and the packet, so they always give the same bytes.
+    pub fn seal_repeatably(&self, salt: &[u8], packet: &Packet) -> Vec<u8> {
+        let iv = |text: &[u8]| {
+            let hash = self.secret.clone().chain_update(salt).chain_update(text).finalize().into_bytes();
+            *hash.first_chunk().expect("a hash is longer than an IV")
+        };
         self.seal_with(iv, super::USUAL_BYTES, |sealed| packet.encode_into(sealed))
     }
 
-    fn seal_with(&self, iv: [u8; IV], room: usize, plaintext: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    fn seal_with(
+        &self,
+        iv: impl FnOnce(&[u8]) -> [u8; IV],
+        room: usize,
+        plaintext: impl FnOnce(&mut Vec<u8>),
+    ) -> Vec<u8> {
         let mut sealed = Vec::with_capacity(IV + TAG + room);
-        sealed.extend(iv);
-        sealed.extend([0; TAG]);
+        sealed.extend([0; IV + TAG]);
         plaintext(&mut sealed);
         let (header, text) = sealed.split_at_mut(IV + TAG);
+        let iv = iv(text);
+        header[..IV].copy_from_slice(&iv);
         let tag =
             self.cipher().seal_in_place_separate_tag(Nonce::assume_unique_for_key(iv), Aad::empty(), text);
         header[IV..].copy_from_slice(tag.expect("a packet is far below the limit of AES-GCM").as_ref());

@@ -10,8 +10,8 @@ pub use crate::Kind;
 use crate::oer::{self, Malformed, Reader, Write};
 
 const VERSION: u8 = 1;
-/// Room for a packet that carries only money.
-const USUAL_BYTES: usize = 64;
+/// Room for a packet that carries money and its terms.
+const USUAL_BYTES: usize = 96;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Packet {
