@@ -7,7 +7,7 @@ use std::cell::Cell;
 use anyhow::{Result, ensure};
 use futures_util::future::{try_join, try_join_all};
 use tallow_engine::business::{
-    BudgetTerms, FeeSchedule, FirmOrder, FirmQuote, Fixed, Request as Business, ReviewState, WayBack,
+    BudgetTerms, FeeSchedule, FirmOrder, FirmQuote, Fixed, Remit, Request as Business, ReviewState, WayBack,
 };
 use tallow_engine::{Doubt, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, own_account};
 use tallow_money::{Ppm, Round, Signed, Total};
@@ -199,7 +199,9 @@ async fn quote(
     };
     // One that fixes what arrives costs a little more than the order.
     firm.ask_cover(order.amount + Total(order.amount.0 / 4));
-    let Ok(Reply::FirmQuote(quote)) = stage.ask(from.0, Business::QuoteFirm(asked.into())).await else {
+    let Ok(Reply::FirmQuote(quote)) =
+        stage.ask(from.0, Request::Remit(from.1, Remit::Quote(asked.into(), None))).await
+    else {
         return None;
     };
     Some(quote)
