@@ -29,6 +29,12 @@ def status_of(payment: Event) -> str | None:
     return str(payment["status"]["state"]) if "status" in payment else None
 
 
+async def _in_batch(node: Node, account: str, kind: str, line: Event) -> Event:
+    """The line's outcome, which is empty if none came."""
+    reply = await call(node, f"POST {path_of(account)}/batches/{kind}", line, account)
+    return dict(reply.json()) if reply.status == 200 and reply.content.endswith(b"\n") else {}
+
+
 class Firms:
     """The previous release has none of this, so an upgrade has no firms."""
 
@@ -87,10 +93,15 @@ class Firms:
     async def _quote(self, node: Node, body: Event) -> Event:
         """Gives the field that pays the quote, if there is one."""
         asked = {field: body[field] for field in ("key", "to", "amount", "payee")} | {"expires_in_s": QUOTE_S}
-        if (reply := await call(node, f"POST {path_of(FIRM)}/quotes", asked, FIRM)).status != 200:
+        if self._rng.random() < 0.5:
+            quote = (await _in_batch(node, FIRM, "quotes", asked)).get("quote")
+        else:
+            reply = await call(node, f"POST {path_of(FIRM)}/quotes", asked, FIRM)
+            quote = reply.json() if reply.status == 200 else None
+        if not quote:
             return {}
-        self._machine.record.add("firm quote", node=node.name, asked=asked, quote=reply.json())
-        return {"quote": reply.json()["id"]}
+        self._machine.record.add("firm quote", node=node.name, asked=asked, quote=quote)
+        return {"quote": quote["id"]}
 
     async def _pay(self, node: Node, body: Event) -> Event | None:
         self._machine.record.add("remittance", id=order_id(node.name, FIRM, body["key"]), body=body)
@@ -121,11 +132,19 @@ class Firms:
             reviews = (await get(node, f"{path_of(BUREAU)}/remittances"))["reviews"]
             for review in reviews:
                 self._machine.record.add("offered", node=node.name, id=review["id"], amount=review["amount"])
-            await asyncio.gather(*(self._hand_over(node, review, clerk) for review in reviews for clerk in CLERKS))
+            await asyncio.gather(
+                *(self._hand_over(node, review, clerk) for review in reviews for clerk in self._rng.sample(CLERKS, 2))
+            )
 
     async def _hand_over(self, node: Node, review: Event, clerk: str) -> None:
         request = f"POST {path_of(BUREAU)}/remittances/{review['id']}"
-        if (await call(node, f"{request}/take", {"key": clerk}, BUREAU)).status != 200:
+        if clerk == CLERKS[0]:
+            has_it = (await call(node, f"{request}/take", {"key": clerk}, BUREAU)).status == 200
+        else:
+            has_it = "review" in await _in_batch(
+                node, BUREAU, "remittances", {"id": review["id"], "take": {"key": clerk}}
+            )
+        if not has_it:
             return
         decision = review["memo"] or random.Random(review["id"] + clerk).choice([PAID_OUT, PAID_OUT, RETURNED])
         self._machine.record.add("taken", id=review["id"], clerk=clerk, decision=decision)
