@@ -11,6 +11,16 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [The witness](witness.md) | Following a flight across restarts, from the frames alone |
 | [Voters](voters.md) | One quorum rule, and three machines |
 | [Settings](settings.md) | One home for each setting and token |
+| [Approvals](approvals.md) | Where the rule for two people lives, and the ways round it |
+| [A hub's day](hub-days.md) | Pending withdrawals, and closing a day without a long round |
+| [A maker's desk](makers-desk.md) | Trades as sums, the lean, and hedges |
+| [The treasury](treasury.md) | Funds, pace, warnings and demand |
+| [On call](on-call.md) | Histograms, and what can be checked without a container engine |
+| [Old history](retention.md) | What goes to the store, answering later, and a key for each day |
+| [The node's window](node-window.md) | Limiting a node's payments by their delay |
+| [Hub outages](hub-outages.md) | Payments whose hub is down, and one asset at two hubs |
+| [Starved primaries](starved-primaries.md) | Moving a primary that gets no CPU, and slow disks |
+| [Light nodes](light-nodes.md) | What wakes a light node or a standby, shared memory, and the spacing of rounds |
 | [Posting](posting.md) | One double-entry way to move money |
 | [The Interledger edge](interledger-edge.md) | Recording what it used to guess |
 | [Ordinary networks](ordinary-networks.md) | Proxies, firewalls, certificates and bare hosts |
