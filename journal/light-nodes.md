@@ -5,7 +5,7 @@ passes at 600,000 packets a second and misses at 700,000. The aims there were tw
 
 **Method.** `release` builds, on AMD EPYC virtual machines. [A probe](light-nodes-probe.patch) sums each round's CPU by its cause. On a shared machine, drills of 160 light nodes ran
 side by side on the same 10 cores, with the load that pacing sees fixed at 55%. Other drills ran alone on 32 quiet cores, and are one run of 11 s unless a table says otherwise.
-On one machine the mirrors are local and there is no gateway. **Nothing here has run on several machines.**
+On one machine the mirrors are local and there is no gateway. [Runs on many machines](full-size-runs.md) have their own page.
 
 ## The roofline
 
@@ -29,7 +29,8 @@ The payment's own 5.4 and their commits' answers come to about 2,200 µs, which 
 
 | Change | Without and with, µs a payment | Gain | Cost |
 |---|---|---|---|
-| Empty batches go with their history's commit, unanswered | 7,288 to 6,837; 6,641 to 6,370; 7,086 to 6,647 | 5.5% | Perhaps fairness: see below |
+| Empty batches go with their history's commit, unanswered | 7,288 to 6,837; 6,641 to 6,370; 7,086 to 6,647 | 5.5% | |
+| The same, added last, on 500 nodes | 6,429 to 5,918; 6,523 to 5,805; 6,303 to 5,742 | 10% | **Left out:** see below |
 | Shared memory to a local mirror or gateway | 6,837 to 6,548; 6,370 to 5,983; 6,647 to 6,274 | 5.3% | `unsafe` code, and two or three open files at each end |
 | Mirrors gather for 2 ms and hubs for 5, while many call | 500 nodes: 7,866 to 5,525. With half of each, 6,635 | 30% | p50 from 9.2 ms to 13.6, or 10.8 |
 | The same at 200,000 | 1,724 to 1,657 | 4% | p50 from 15.6 ms to 19.7 |
@@ -40,7 +41,8 @@ The payment's own 5.4 and their commits' answers come to about 2,200 µs, which 
 Spacing is now 900 ms over the root at 90% of the cores, and goes by the fifth power below. [The sixth power](rounds.md#the-sixth-power-was-wrong) did harm on several machines, but
 began from 450 ms at 65%, where this gives 177. The longest round stays 40 ms.
 
-**Empty batches** cannot be rarer, since a hub must hear of new history within half a second. So they were made cheap.
+**Empty batches** cannot be rarer, since a hub must hear of new history within half a second. So [a patch](light-nodes-empty-batches.patch) makes them cheap. It is not applied yet, though the totals on this page include it.
+Their answers were also how a node noticed a hub that was cut off silently. The patch now pings a hub that has been quiet, which was not timed. Before that, the simulated surge at a relay also failed with it, and was not traced.
 
 **Shared memory** carries the connection's TLS bytes. Without TLS it would save perhaps 4% more, but the memory's other end would need a proof of its own. A plain Unix socket
 was estimated at half the gain. The bell is an event counter to which zero is added: adding one could be made to block by a hostile gateway.
@@ -63,9 +65,43 @@ after five seconds. Believing a full machine at once did not cure that. First se
 
 ## Fairness among short nodes
 
-`scale/eight-short-nodes-starve-a-lane` wants a Jain's index of 0.95, and **gets 0.917**. The change to empty batches alone took three seeds from a pass, 0.994 and 0.965 to 0.928, 0.983 and 0.946.
-The cause is not known. Letting orders go early with an empty batch, as they used to, was a wrong guess: a later build with that gave 0.832, 0.946 and 0.914. The answer to an empty batch also
-brought a hub's waiting news, which has not been tried.
+With the new empty batches, `scale/eight-short-nodes-starve-a-lane` once got a Jain's index of 0.917, where it wants 0.95, and three seeds all fell. **That they were the cause was a wrong guess,** as far as more seeds show.
+Of seeds 301 to 320, those that ended within 200 s gave 0.887 to 0.989 without them, with 2 of 11 under 0.95. With them it was 0.943 to 0.989, and 1 of 8. The index moves with any change.
+
+## What standbys cost
+
+At full size, a machine with 312 idle pairs sent 55,000 TCP segments a second, and used 1.6 cores. These are 120 nearly idle pairs with spares, in six groups on one machine, each with a gateway. It is one run of each build.
+
+| For each pair, in a second | Before | After | By |
+|---|---|---|---|
+| The primary's rounds for heartbeats | 9.3 | 4.4 | One round for all mirrors |
+| Its writes to sockets | 16.2 | 3.0 | Heartbeats go through the gateway |
+| Wake-ups of its pulse | 5.0 | 0 | Rounds put the thread's timer off |
+| The standby's rounds | 7.4 | 1.5 | A poll every 2 s, one report for it, and 20 ms for the reports to gather |
+| Its writes to sockets, and to its disk | 5.1; 1.0 | 3.1; 0.5 | The same poll |
+| Its CPU, µs | 1,190 | 560 | Those, and replaying only what is new |
+| All segments | 75 | 49 | |
+
+Most of the 49 were the gateways' streams, which cost a machine the same for 20 pairs as for 300. Gateways have since gathered heartbeats for 20 ms, which was not measured.
+The price is that a standby which hangs counts as ready for 4 s, and not 3.
+
+Under load, these are 240 nodes in three groups, at 40 packets a second each, with standbys and round trips of 40 to 300 ms. The machine was shared, so only the counts are sure.
+
+| For each payment | Rounds | Wake-ups | Segments | µs |
+|---|---|---|---|---|
+| Before | 54.9 | 98 | 83 | 12,089 |
+| The changes above, and a drill's delayed frames cause no round | 55.2 | 117 | 74 | 12,868 |
+| Mirrors count the journals behind a gateway; clients wait at a standby; empty batches | 38.2 | 68 | 65 | 11,006 |
+| Without standbys or distance: before; after | 41.1; 34.0 | 68; 54 | 46; 48 | 8,730; 8,540 |
+
+- **The second row was worse.** A mirror gathered only while many connections spoke, and the heartbeats had been those connections. So between machines, without standbys, it had never gathered. Its syncs fell from 9.6 a payment to 2.8.
+- **Five rounds a payment were the lab's own:** one for each delayed frame that left. The thread still wakes for those.
+- **A client whose answer was late asked the standby ten times a second.** It now waits there. The standbys' HTTP threads woke 0.4 times a payment, from 1.2.
+- **A mirror or gateway costs a tenth to a third of a core, however little it carries.** The lab gave each machine of the 10,000 five mirrors, and now gives it one. That changes the deployment and not the product, and was not measured by itself.
+- One heartbeat for a whole machine was turned down. A gateway is not trusted, and cannot tell that a process is frozen.
+
+**3,000 µs is still far off.** 500 nodes take 6,303 to 6,523, or 5,742 to 5,918 with the patch, at a p50 of 11 ms and a p99 of 32. The nodes' 21 rounds a payment are now 6.8 for its own frames, 6.1 for commits' answers, 3.6 for hubs, 2.0 for prices and
+0.9 for the own disk. Marks and notices cause about 1.4 of the first. By estimate, no single cut that is left gains over 5%.
 
 ## What was left out
 
