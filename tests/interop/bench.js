@@ -33,6 +33,7 @@ const SECONDS = Number(process.env.BENCH_SECONDS ?? 3);
 const RUNS = Number(process.env.BENCH_RUNS ?? 3);
 const MICROS_PER_TICK = 10_000;
 const LONE_EVERY_MS = 50;
+const INVOICE_EVERY_MS = 25;
 const HISTORY = 300_000;
 const LONG_HISTORY = 10_000_000;
 
@@ -210,7 +211,8 @@ async function openPayments(mesh) {
   const { west, east } = await mesh.corridor("private_pointers = true");
   const { receiver, pay } = await customers(west, east, KES);
   const bill = () => receiver.call("POST", "/invoices", { key: randomUUID(), amount: "100" });
-  const bills = (length) => sleep(LONE_EVERY_MS).then(() => Promise.all(Array.from({ length }, bill)));
+  // A node answers only 200 such requests a second from one address.
+  const bills = (length) => sleep(length * INVOICE_EVERY_MS).then(() => Promise.all(Array.from({ length }, bill)));
   const payAll = (count, invoices) => Promise.all(invoices.map(({ url }) => pay({ to: url, mode: "auto" }))).then(() => count);
   const processes = [...west.children, ...east.children];
   return [{ label: "Open Payments, invoices", sizes: [1, 40], processes, measure: inTurn(payAll, bills) }];
