@@ -92,3 +92,32 @@ links, uncommitted rows and the graph. Bundle ids, which a peer picks freely, ke
 
 Together they would not double the rate. That needs a payment to stay on one core from its order to its reply, with several such cores, and only its
 transfer crossing to the books.
+
+## Another try
+
+The target was three times the rate of 0873548 on four cores. That leaves the logic 6 µs a payment, against the 3.6 of the roofline. **It is missed, and the sender is still slower than 0873548's.**
+
+| The logic's time before these changes | Share |
+|---|---|
+| Sockets and TLS | 13% |
+| Planning, half of it prices | 12% |
+| Sealing a part and opening its reply | 11% |
+| Absorbing an outcome and ending the payment | 14% |
+| Commits and the history's queue | 8% |
+| Notices and Fulfills | 8% |
+| Launching a flight | 6% |
+| Looking its key up | 4% |
+
+Copies were 14%, spread over all of these. Workers could take the sockets, the seals and the commits, which is a third. So they could not give three times, and were not built.
+
+| Change | The logic's µs a payment, side by side on the same CPUs | |
+|---|---|---|
+| Orders that name no method are prefetched, a cipher is expanded where it is used, and an opinion prices a plan once | 34.0, 34.7, 38.8 to 27.9, 26.7, 33.1 | 18%. They were not timed apart. In the profiles, the key's lookup fell from 4.1% to 2.2%, and the cipher from 5.4% to 2.7% |
+| Those, a part that is sealed in place, and other new features | 19.2, 27.6, 22.0 to 17.3, 23.3, 15.0 | 19% |
+| That build against 0873548 | 15.9, 12.4, 10.7 to 19.9, 14.2, 22.3 | **Slower.** 44, 57 and 75 thousand a second, to 39, 38 and 38 |
+| The heap in huge pages; four arenas; 1,500 in flight for 4,000 | | No clear gain, in two pairs each |
+
+The machine had a load of over 100. One after another, the same builds overlapped wholly: 0873548 carried 39, 26 and 39 thousand, the build before these changes 27, 35 and 34, and the one after 28, 26 and 56.
+
+**Remittances of 21 packets** to 200 receivers took the logic about 100 µs each in a drill, so about 9,000 a second fill it. Searches were 9% of that, and the kernel 16%.
+Each delivery earns more searching, so a [ceiling](busiest-sender-search-ceiling.patch) of 2,000 such deliveries a second was tried. It lost: among 800 simulated nodes the p99 rose from 369 ms to 836, and 99.0% completed, for 99.8%.

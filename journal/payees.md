@@ -31,7 +31,32 @@
 
 **The goal, 70% of the highest passing rate, is missed.** No rate met the scenario's p99 of 250 ms. Two runs at 30,000 had a p99 of 2.4 s, which is not explained.
 The profile is flat, and led by the kernel's wake-ups. A remittance crosses the mesh three times, and takes three HTTP requests of its own, each with a commit.
-Batches of quotes and of payouts are the next thing to try.
+
+### Batches, and a cushion
+
+On a busier machine, 40,000 packets a second had a p50 of 3.2 s, mostly at the busiest senders. The simulator, once it could send remittances, showed that 3 to 7% of firm payments were refused with F04:
+an exact bundle has no room for a price to move. That was taken for the cause, which was a wrong guess. With batches and no cushion the p50 was 141 ms.
+
+| Change | Gain |
+|---|---|
+| Quotes, takes and payouts go in batches. A quote is made in the round that brings its check's answer, and that answer waits for no commit | p99 from 10.6 s to 381 ms at 40,000, in one drill each. The three were not timed apart |
+| A firm quote's bundles aim 0.02% over | In the simulator, at 100,000 on 10 cores: refused payments from 799 to 124 of 23,503, and the p99 from 188 ms to 131 |
+| The same with 0.05% | None refused, and 126 ms. Not chosen, since it gives the receiver's node a tenth of the usual margin |
+
+These are single drills on the same 117 nodes, with a load of about 130 beside them. All but the last of the remittances completed every payment.
+
+| Traffic | Packets a second | p99 in each run, ms | CPU of the mesh for a payment, µs |
+|---|---|---|---|
+| Plain | 450,000 | 199, 242 | 320 to 326 |
+| Plain | 550,000; 600,000 | 249.9; 270 | 256 |
+| Remittances | 70,000, while the load rose to 260 | 283, 360, 565 | 1,207 to 1,801 |
+| Remittances | 80,000 | 130 | 1,129 |
+| Remittances | 120,000 | 147, 410, 500 | 1,020 to 1,302 |
+| Remittances | 150,000; 180,000 | 532; 385 | 1,047; 840 |
+| Remittances | 240,000, with 98% complete | 1,245 | 720 |
+
+**The goal is still missed: at best about 22%.** The profile is flat, with a quarter in the kernel and about 5% in signatures. Three crossings of the mesh cost two and a half times what one does, and two of them count in the wait.
+Only a check that travels with its payment would come near 70%, and the customer could then not see the result before paying.
 
 Plain payments at 160,000 packets a second cost 633, 648 and 647 µs before any of this work, and 689, 637 and 616 µs after it, in alternating runs.
 
