@@ -36,6 +36,7 @@ ALONE = {
     "journal/standby-ready-before-its-index": "large",
     "scale/idle-peers-of-200-starve-core": "large",
     "peers/crashes-halve-a-lanes-room": "timed",
+    "peers/false-marks-and-notices": "timed",
 }
 FORM = re.compile(r'"(--(?!control")[a-z-]+)" in sys\.argv')
 VERDICTS = {0: "holds", 1: "BUG"}
