@@ -1,6 +1,8 @@
 //! A customer withdraws, and the hub's operator confirms or fails that and closes the day. A failed withdrawal comes back
 //! once, and each day's statement adds up from the last.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use data_encoding::HEXLOWER;
 use tallow_engine::{PayoutState, Request};
@@ -110,7 +112,13 @@ async fn read(stage: &Stage, (hub, account): (PublicKey, PublicKey), day: Date) 
 }
 
 async fn ask(stage: &Stage, hub: PublicKey, request: Office) -> Result<office::Reply> {
-    let (answer, answered) = futures_channel::oneshot::channel();
+    let (answer, mut answered) = futures_channel::oneshot::channel();
     stage.mesh().instruct(|operator| operator.ask(hub, request.clone(), answer));
-    answered.await?.map_err(|refusal| anyhow::anyhow!("the hub refused {request:?}: {refusal}"))
+    // Scripts run only when a timer is due or a process has news, and the operator's answer is neither.
+    loop {
+        if let Some(answer) = answered.try_recv()? {
+            return answer.map_err(|refusal| anyhow::anyhow!("the hub refused {request:?}: {refusal}"));
+        }
+        stage.sleep(Duration::from_millis(20)).await;
+    }
 }
