@@ -45,3 +45,15 @@ lowered meanwhile, a review that has grown and a peer with another key, with no 
 
 Prices stay outside. They come many times a second, and pinning the config's `[feed]` in the policy would stop a maker whose standby has the file at another path,
 while the file itself could still be edited. The limits that bound a false price take two.
+
+## What a payroll costs
+
+One run of the commands against two nodes, with the tests' build on a machine with a load of 100. The node was killed and started again while the rows waited, and each was paid once. Seconds:
+
+| Rows | `pay --file` | `approvals` | `approve` | Until all are paid | The slowest other call meanwhile |
+|---|---|---|---|---|---|
+| 100 | 0.07 | 0.05 | 0.02 | 0.07 | 0.02 |
+| 2,000 | 3.3 | 0.04 | 0.04 | 1.2 | 0.04 |
+| 20,000 | 30 | 0.10 | 0.23 | 14 | 0.19 |
+
+Running the file again once all was paid took as long as asking, so that time is not the approvals'.

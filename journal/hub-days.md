@@ -26,3 +26,15 @@ would then stop withdrawals.
 One signature over a whole day would have the hub read all of its lines for each request. So each page is signed, with the totals and its number.
 
 A member gets no proof that the operator's total includes its balance. That needs a tree of sums over all accounts at the close, which is the work that this design avoids.
+
+## What it costs
+
+One run of `examples/hub_day.rs`, with the tests' build on a machine with a load of 100, so only the proportions count. Milliseconds:
+
+| | 100 members | 10,000 |
+|---|---|---|
+| The close | 11 | 32 |
+| A deposit for each member, before the close and just after it | 53, 50 | 394, 424 |
+| All pages of members | 0.3 | 374 |
+| All pages of as many pending withdrawals | 0.2 | 800 |
+| A statement of as many lines, fetched and verified | 0.4 | 804 |
