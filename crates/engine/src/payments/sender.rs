@@ -346,6 +346,8 @@ impl Payments {
                 sending.give_up(now);
                 sending.was_crowded_out = false;
             }
+            // No other route will do, and only the best of those that have failed would be offered again.
+            Stuck::ForNow(_) if sending.progress.outside.is_none() => sending.avoid.clear(),
             _ => {}
         }
         if matches!(code, Code::T01_PEER_UNREACHABLE | Code::T02_PEER_BUSY) {
