@@ -63,3 +63,21 @@ This is 100 grown nodes at round trips of 100 to 250 ms, simulated, on the worst
 - Guides that are joined only through nodes that rest do not learn of each other's parts. Nothing detects that.
 - A busy sender with few peers, among 100,000, keeps the ways to only about 150 receivers.
 - A flood can now fill 64 MiB at a guide, not 32.
+
+## The start
+
+1,500 real nodes on 10 crowded cores, one run each. The four changes were not run apart, and other work landed between the builds.
+
+| | Ready, s | CPU, s | TCP segments | Dials in vain |
+|---|---|---|---|---|
+| Before | 73 | 485 | 4.8 million | 332,000 |
+| After | 48 | 330 | 2.8 million | 223,000 |
+
+- While a table keeps growing, its peers are told in turn. Every link had carried a summary each second, though a node pulls only twice a second.
+- The drill asked every node for its status again and again, and each look pings all that node's quiet links. It now asks 16 at a time.
+- It starts nodes from several threads.
+- Its plan skips second choices, unless limits are planned.
+
+Routes were 9% of the CPU that was left. The guess that nodes announce twice, and so cause signature checks, was wrong by reading.
+
+A raised fee that has yet to spread costs a payment with a slippage nothing while it stays within that. By reading, an exact amount is refused on that route, and fails if it has no other for 30 s.
