@@ -46,3 +46,16 @@ A minute on 256 cores collapsed, and its audit found three nodes' books one paym
 `drill-audits-moving-money.py` gives the same violations with six nodes, by payments that outlast the traffic. Now every customer is frozen, and all machines meet twice, before any books are read. A node that does not stop fails the audit.
 
 Starvation alone did not provoke it (100 nodes on one core; 200 on three, as two machines), and the large run's records are gone. So that run must be repeated. A freeze does not stop a node's own returns.
+
+## Short forms on fresh seeds
+
+The faults were compressed: a machine is lost at 10 s, corridors shift at 5 s, and restarts come twelve times as often. So these are not the hour's rates. One run each.
+
+| Bad payments | Seed 11 | 12 | 13 |
+|---|---|---|---|
+| 100 nodes, simulated, 18 s | 12 | 0 | |
+| 100 nodes, 40 s and 94,000 payments, on 10 cores of a machine whose load was 160 to 200 | 12,797 | 7 | 27,871 |
+| 375 nodes, simulated, 14 s and 132,000 payments | 1,627 | | |
+
+The drills' audits were clean. Seed 13 was starved, with 11 needless takeovers and 377,000 USD of drift. On seed 11 most met a lane's cap, and four runs of 12 s had from 184 to 3,289 bad payments.
+Among 375 nodes the p99 stayed over 7 s after the loss, and the commonest cause was a stalled journal.
