@@ -53,7 +53,7 @@ fn flows(plan: &Plan, evidence: &Evidence, node: usize) -> Option<BTreeMap<usize
     let customer = evidence.customers.get(&node).copied().unwrap_or_default();
     let (paid, got) = evidence.others.get(&node).copied().unwrap_or_default();
     let own = Flow {
-        taken: customer.sent + customer.doubtful_sent + customer.copied + paid,
+        taken: customer.sent + customer.doubtful_sent + customer.copied.min(copy_limit(plan, node)) + paid,
         given: customer.received + got,
     };
     let mut flows = BTreeMap::from([(plan.nodes[node].home, own)]);
@@ -69,4 +69,12 @@ fn flows(plan: &Plan, evidence: &Evidence, node: usize) -> Option<BTreeMap<usize
         flow.given += least_owed.into_iter().flatten().max()?;
     }
     Some(flows)
+}
+
+/// The default for its customer's asset, which a world only lowers.
+fn copy_limit(plan: &Plan, node: usize) -> Total {
+    let lanes = plan.nodes[node].lanes.iter().map(|&place| &plan.lanes[place]);
+    let in_asset =
+        lanes.filter(|lane| plan.methods[lane.method].name.asset() == plan.home(node).name.asset());
+    in_asset.map(|lane| plan.limits(lane, node).cap).max().unwrap_or_default()
 }
