@@ -74,10 +74,13 @@ impl Node {
         }
     }
 
-    /// Waits until the hub can show what the peer of a closed lane has taken.
+    /// Waits until the hub can show what the peer of a closed lane has taken, and no open flight may explain that.
     pub(super) fn judge_closed_lanes(&mut self, cx: &mut Context<'_>) {
         let is_due = |lane: &LaneId| {
-            self.books[*lane].limits.is_none() && self.funding.knows_all_holds(self.books[*lane].method.hub())
+            let lane = &self.books[*lane];
+            lane.limits.is_none()
+                && lane.flying_out.value <= lane.counters().due
+                && self.funding.knows_all_holds(lane.method.hub())
         };
         for lane in Vec::from_iter(self.switch.lanes_with_overdue().filter(is_due)) {
             self.with_switch(|switch, parts| switch.judge(cx, parts, lane));

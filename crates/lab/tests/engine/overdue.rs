@@ -267,3 +267,19 @@ fn an_open_of_several_pages_loses_no_answer() {
     rig.run(SECOND * 5);
     assert_eq!((gain(&mut rig, 0), drift(&mut rig, 0, 1)), (-i128::from(units(90).0), Total::ZERO));
 }
+
+#[test]
+fn a_flight_that_is_still_open_hides_no_loss_when_its_lane_is_closed() {
+    let keeps_fulfills = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
+    let mut rig = Rig::line(2).layer(1, keeps_fulfills).start(2);
+    let ticket = send(&mut rig, 0, 1, units(50));
+    let (id, _) = delivery(&mut rig);
+    fulfill(&mut rig, 1, id, PREIMAGE);
+    rig.run(SECOND * 4);
+    send(&mut rig, 0, 1, units(20));
+    answer(&mut rig, ticket).unwrap_err();
+    assert_eq!(reserved(&mut rig), [70, 50, 0]);
+    rig.ask(0, Request::Change(Change::Lane(Process::Node(1).name(), Rig::method(), None))).unwrap();
+    rig.run(SECOND * 30);
+    assert_eq!(reserved(&mut rig), [50, 0, 50]);
+}
