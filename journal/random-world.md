@@ -115,5 +115,6 @@ A seed's profile is flat: `memmove` has 6%, and nothing else over 2%. So no chea
 After those fixes, 1 of seeds 200,001 to 201,540 failed. In 201229 a firm quote failed with T99 in a calm world, and nothing was sent. The one route whose price others confirmed had refused once with T04,
 and was not tried again in 30 s. Why not has not been traced.
 
-Of about 1,500 from 300,001, only 300801 failed. A lane was closed with one flight overdue and one still open. The open one seemed to explain most of what the peer had captured, so the node bore a loss that was its customer's,
+Of the first 1,600 from 300,001, two failed. In 300801 a lane was closed with one flight overdue and one still open. The open one seemed to explain most of what the peer had captured, so the node bore a loss that was its customer's,
 within the bound. A closed lane is now judged once its open flights have ended. A write-off is still judged at once.
+In 301574 a node and one of its mirrors were each killed for under 0.1 s, close together. The node's start then waited 5 s for a mirror, so its peer's flights expired, within the bound. Why it waited so long has not been traced.
