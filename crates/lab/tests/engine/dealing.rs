@@ -20,7 +20,8 @@ pub const MAKER: usize = 1;
 pub fn swap(rig: &mut Rig, price: &str, dollars: u32) {
     price_the_euro(rig, price);
     let order = in_euros(rig, 2, units(dollars));
-    assert_eq!(pay(rig, 0, order).failure, None);
+    let payment = pay(rig, 0, order);
+    assert_eq!((payment.state, payment.failure), (PaymentState::Complete, None));
 }
 
 pub fn deposit_euros(rig: &mut Rig, amount: Total) {
