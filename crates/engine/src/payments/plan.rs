@@ -376,9 +376,18 @@ impl Surveyor<'_, '_> {
             && all > value.total()
             && plan.scaled(plan.delivered, all).is_some_and(|whole| whole < least + plan.rounding(all, 1))
         {
-            let message =
-                "the minimum leaves no room for each piece to be rounded down: ask for a little less";
-            return Err(Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message)));
+            let (code, message) = match shipment.slippage {
+                // The node set that minimum with room for rounding, so the route has shrunk since, and may grow again.
+                Some(_) => (
+                    Code::T04_INSUFFICIENT_LIQUIDITY,
+                    "the route now takes only pieces too small to keep the minimum",
+                ),
+                None => (
+                    Code::F04_INSUFFICIENT_DESTINATION_AMOUNT,
+                    "the minimum leaves no room for each piece to be rounded down: ask for a little less",
+                ),
+            };
+            return Err(Stuck::ForGood(Rejection::new(code, message)));
         }
         if plan.lean > Ppm(0) && plan.ends_under_minimum(shipment) {
             let message = "the maker's price would lean under the minimum before the last piece: lower the minimum, or pay less";
