@@ -148,11 +148,13 @@ impl Corridor {
     /// Tries have not reached the receiver `since` then.
     pub fn unanswered(&mut self, now: Time, since: Time, is_busy: bool) {
         if !self.has_answered_since(since) {
-            let silence =
-                self.silence.get_or_insert(Silence { since, noticed_at: now, probe_at: now, is_busy: false });
-            // A hop that has only just slowed down refuses the first probes.
-            silence.is_busy = is_busy && (silence.is_busy || now >= since.min(silence.noticed_at) + LASTING);
+            self.silence.get_or_insert(Silence { since, noticed_at: now, probe_at: now, is_busy }).is_busy =
+                is_busy;
         }
+    }
+
+    pub fn has_long_been_silent(&self, now: Time) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.is_busy || now >= silence.noticed_at + LASTING)
     }
 
     /// Payments wait for a receiver that is down, but more of them would only keep a busy one so.

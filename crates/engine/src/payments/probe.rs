@@ -18,7 +18,7 @@ use crate::address::Address;
 use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
 use crate::order::Order;
 use crate::routes::{self, Path};
-use crate::switch::{Outcome, lesson};
+use crate::switch::{MAX_LAG, Outcome, lesson};
 use crate::upstream::Upstream;
 
 impl Payments {
@@ -125,7 +125,14 @@ impl Payments {
         }
         match outcome.rejection().map(|rejection| rejection.reject.code) {
             Some(code) if is_unreachable(code) || is_busy(code) => {
-                self.corridors.entry(corridor).or_default().unanswered(now, since, is_busy(code));
+                // A hop whose disks have just slowed down refuses the first probes. This node's then have too.
+                let has_slowed = cx.journal.lag(now) + cx.journal.round_trip() >= MAX_LAG / 4;
+                let corridor = self.corridors.entry(corridor).or_default();
+                corridor.unanswered(
+                    now,
+                    since,
+                    is_busy(code) && (!has_slowed || corridor.has_long_been_silent(now)),
+                );
                 // A probe never waits for the budget, but it leaves less for retries.
                 _ = is_busy(code) && self.retry_budget.take_many(now, BUSY_RETRY_COST);
             }
