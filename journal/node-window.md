@@ -58,6 +58,13 @@ The limit is the recent rate times a target: 2.5 times the usual delay, and at l
 Half the longest spacing of rounds gained nothing. The simulator charged a refusal as much as a payment, 160 µs against a real 4.5, and so showed a collapse under every design.
 It now charges 6, but still too much for payments that wait and are then refused, so its first second of a surge is worse than a drill's. That 47 above is overstated for the same reason.
 
+### Two more that lost
+
+| Patch | Gain | Why it lost |
+|---|---|---|
+| `node-window-slow-mirrors.patch` takes slow syncs for distance | With 200 ms on every disk of a full machine, three drills refused nothing. Without it, two of three refused a fifth | A starved mirror counts its wait for a core as a sync. A simulated surge to twice the capacity then collapsed, with a p99 of 12 s. Syncs must first be timed by the thread that makes them |
+| `node-window-without-lag.patch` refuses for the journal's lag only after a second | It deletes a rule that refuses payments on machines that lose time to their host | A mesh whose disks are all behind took on a backlog of 8 s. It was tried only on top of the first |
+
 ## Where it stands
 
 Drills of 50 nodes on 3 cores, which carried 8,400 to 13,700 payments a second as the load on the other cores varied. The surge lasts 10 s, and clients repeat `busy` for 2 s.
@@ -66,7 +73,7 @@ Drills of 50 nodes on 3 cores, which carried 8,400 to 13,700 payments a second a
 |---|---|---|---|---|---|
 | 19,000 | 41, 42, 43 | 9,090, 9,882, 8,590 | 918, 1,425, 1,360 | 65, 74, 82; 205, 274, 426 | 100, 99.4, 100 |
 | 38,000 | 41, 42, 43 | 8,019, 5,763, 7,580 | 1,065, 1,524, 2,163 | 80, 97, 104; 356, 655, 1,114 | 99.4, 95.9, 100 |
-| 85,000, before the last two changes | 1 | 2,762 | 2,359 | 172; 4,588 | 78 |
+| 85,000, on an earlier build | 1 | 2,762 | 2,359 | 172; 4,588 | 78 |
 
 ## What is left
 
