@@ -103,7 +103,7 @@ and the pieces of an atomic payment raise no event. So the rule is now that **th
 
 | For money that leaves Tallow | Why not, or why |
 |---|---|
-| Tell the operator not to repeat it. This was the first answer | A backend retries by itself, and the test below paid a wallet twice |
+| Tell the operator not to repeat it. This was the first answer | A backend retries by itself, and a wallet then got 80 for a payment of 40 |
 | Record its key at the hub | That may burn in the same fire, and a hub that is down would stop payments |
 | Refuse every unknown key for a while after a restore | No time is long enough, and new payments have unknown keys too |
 | **Wait for a point that has its order, and ask for that at once** | It needs no new object. A restore finds the payment pending, and already knew what to do with that |

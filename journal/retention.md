@@ -61,3 +61,6 @@ The run was stopped there, after 11 minutes, since the disk was shared and 30 mi
 
 Segments were cut from 64 MiB to 8, and not streamed: a name holds its object's hash, and a conditional write takes one request. The sender's peak memory was 136 MB in its first million, with editions, where joining had made it about 200.
 It was about 270 MB after a start on an empty disk, while the archive since the edition is indexed.
+
+With a backup but no retention, and both nodes' indexes put out of the page cache ten times a second, the first four millions went at 26,400, 23,800, 25,000 and 31,400 a second on ten cores.
+The peak memory was 153 MB. The disks then had 1,688 and 769 MB. The p99 was not measured, and the reads that now leave the logic's thread were not timed by themselves.

@@ -49,8 +49,11 @@ impl HistoryReader {
             return Ok(if time > span.latest { span.end } else { span.start });
         }
         let (mut earlier, mut later) = (span.start, span.end);
+        // The disk's oldest row comes first, so that a recent time is found without the store.
+        let mut edge =
+            Some(self.layers().stored.shelf.local_from()).filter(|it| (earlier + 1..later).contains(it));
         while later - earlier > 2 * PROBE_BYTES as u64 {
-            let middle = earlier.midpoint(later);
+            let middle = edge.take().unwrap_or(earlier.midpoint(later));
             let Some(start) = self.row_start_after(middle)? else { break };
             // The first release dated a row by when its payment began, so one row alone may mislead.
             let rows = self.scan(start, PROBE_BYTES)?.entries;
