@@ -1,13 +1,20 @@
 //! The command that erases personal details.
 
-use anyhow::Context;
+use std::path::Path;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
 use clap::Args;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde_json::json;
+use tallow_journal::backup::{HURRIED_PERIOD, MAX_LAG};
 use tallow_server::signed::Order;
+use tallow_server::wall_time;
 use tallow_wire::WallTime;
 
+use crate::config_edits::journal_of;
 use crate::exit::Exit;
 use crate::output::{Format, timestamp};
 use crate::setup::ConfigFile;
@@ -39,9 +46,22 @@ impl Erase {
         }
         let erased: Option<WallTime> = send(&process, &Order::Erase(before))?;
         await_commit(&process)?;
+        await_backup(&self.file.config)?;
         self.format.show(&json!({"erased_before": erased}), |_| match erased {
             Some(at) => format!("Personal details from before {} are erased.", timestamp(at)),
             None => "Nothing that can be erased is that old.".into(),
         })
     }
+}
+
+fn await_backup(config: &Path) -> anyhow::Result<()> {
+    let (erased_at, began) = (wall_time(), Instant::now());
+    while journal_of(config)?.backup.is_some_and(|backup| backup.stored_at < Some(erased_at)) {
+        ensure!(
+            began.elapsed() < MAX_LAG,
+            "the node has erased them, but a restore would bring them back: run this again once the backup has caught up"
+        );
+        thread::sleep(HURRIED_PERIOD);
+    }
+    Ok(())
 }

@@ -128,15 +128,19 @@ impl Payments {
             return Heard::Known;
         }
         let order = &payment.order;
+        let erased = order.payee.as_deref().filter(|payee| payee.is_erased()).cloned();
+        let payee = if erased.is_some() { Some(&status.payee) } else { order.payee.as_deref() };
         let is_of_payment = (status.sender, Some(&status.to), Some(status.id), Some(&status.payee))
-            == (host.parts.id, order.to.address(), payment.id, order.payee.as_deref());
+            == (host.parts.id, order.to.address(), payment.id, payee);
         let is_well_formed = status.number == state.number()
             && state != RemittanceState::Returning
             && status.note.len() <= LONGEST_MEMO;
         if !(is_of_payment && status.amount >= payment.delivered && is_well_formed && status.is_genuine()) {
             return Heard::False;
         }
-        payment.status = Some(PaymentStatus { state, receipt: status }.into());
+        // The receiver's word must not bring an erased name back.
+        let receipt = SignedStatus { payee: erased.unwrap_or(status.payee), ..status };
+        payment.status = Some(PaymentStatus { state, receipt }.into());
         payment.settle_status();
         payment.news = News::Status;
         if matches!(state, RemittanceState::Taken | RemittanceState::Returned) {

@@ -63,13 +63,19 @@ impl Activity {
     }
 }
 
+impl PayeeDetails {
+    pub(crate) fn is_erased(&self) -> bool {
+        self.name == ERASED
+    }
+}
+
 impl Order {
     /// Details that are erased cannot tell a repeat from another order.
     pub(crate) fn or_details_of(mut self, repeat: &Self) -> Self {
         if self.payer.as_ref().is_some_and(|it| it.name == ERASED) && repeat.payer.is_some() {
             self.payer.clone_from(&repeat.payer);
         }
-        if self.payee.as_ref().is_some_and(|it| it.name == ERASED) && repeat.payee.is_some() {
+        if self.payee.as_ref().is_some_and(|it| it.is_erased()) && repeat.payee.is_some() {
             self.payee.clone_from(&repeat.payee);
         }
         self
