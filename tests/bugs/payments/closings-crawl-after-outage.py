@@ -9,43 +9,48 @@ import signal
 import sys
 import time
 
-from operators import SetupError, need, network, within
+from operators import Node, SetupError, need, network, within
 
 
-def batch(prefix, count):
+def batch(c: Node, prefix: str, count: int) -> bytes:
     orders = [{"key": f"{prefix}{n}", "to": c.address, "amount": "0.25", "timeout_s": 5} for n in range(count)]
-    a.request(
-        "POST", "/v1/accounts/main/batches?wait_s=8", "".join(json.dumps(order) + "\n" for order in orders).encode()
-    )
+    return "".join(json.dumps(order) + "\n" for order in orders).encode()
 
 
-def pending():
+def pending(a: Node) -> int:
     return a.get("/v1/status")["pending_payments"]
 
 
-try:
+def case() -> None:
     with network() as net:
-        a, b, c = net.line(3, "100000 USD", "10000 USD")
+        a, _, c = net.line(3, "100000 USD", "10000 USD")
         need("a payment", lambda: a.pay(a.open_account("other", "USD"), "100").complete)
         need("a payment to c", lambda: a.pay(c.address, "1").complete)
+        wages = batch(c, "wage", 100 if "--control" in sys.argv else 8000)
         c.process.send_signal(signal.SIGSTOP)
         order = {"key": "rent", "to": c.address, "amount": "50", "timeout_s": 25}
         a.api("POST", "/v1/accounts/other/payments?wait_s=0", order)
-        batch("wage", 100 if "--control" in sys.argv else 8000)
-        before = pending()
+        a.request("POST", "/v1/accounts/main/batches?wait_s=8", wages)
+        before = pending(a)
         if before < 1800 and "--control" not in sys.argv:
             raise SetupError(f"only {before} payments had left before a noticed the silence")
         c.restart()
         back = time.monotonic()
         need("a new payment to c", lambda: a.pay(c.address, "1").complete)
-        within(25, lambda: not pending())
-        left, waited, rent = pending(), time.monotonic() - back, a.get("/v1/accounts/other/payments/rent")
+        within(25, lambda: not pending(a))
+        left, waited, rent = pending(a), time.monotonic() - back, a.get("/v1/accounts/other/payments/rent")
         print(
             f"expected: nothing pending once c answers, and the other customer's payment complete; seen: {left} of {before} "
             f"pending {waited:.0f} s after c was back, {a.balance(field='reserved')} USD reserved; "
             f"the other's payment is {rent['state']} after {rent['attempts']} attempts"
         )
         sys.exit(1 if left or rent["state"] != "complete" else 0)
-except SetupError as error:
-    print(f"set-up failed: {error}")
-    sys.exit(2)
+
+
+# The batch races a's doubts about the route. Only the set-up is tried again, and the first that succeeds is judged.
+for _ in range(8):
+    try:
+        case()
+    except SetupError as error:
+        print(f"set-up failed: {error}")
+sys.exit(2)
