@@ -66,8 +66,13 @@ async fn hedge_and_undo(stage: &Stage, maker: usize) -> Result<()> {
                 stage.crash(maker).await;
             }
         };
-        let first = reply!(Hedge, join(stage.must(maker, request.clone()), crash).await.0?);
-        let again = reply!(Hedge, stage.must(maker, request).await?);
+        // The script `settings` may end its making for a while, and the calm with that.
+        let ask = async || match stage.insist(maker, request.clone()).await? {
+            Err(refusal) if !stage.is_calm() && refusal.to_string() == "this node is not a maker" => Ok(None),
+            answer => Ok(Some(answer?)),
+        };
+        let first = reply!(Hedge, join(stage.until("it was a maker again", ask), crash).await.0?);
+        let again = reply!(Hedge, stage.until("it was a maker again", ask).await?);
         ensure!(first == again && hedging().await? == before + first.gain, "{first:?} does not count once");
         stage.count("hedges recorded");
     }
