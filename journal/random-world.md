@@ -115,6 +115,7 @@ A seed's profile is flat: `memmove` has 6%, and nothing else over 2%. So no chea
 After those fixes, 1 of seeds 200,001 to 201,540 failed. In 201229 a firm quote failed with T99 in a calm world, and nothing was sent. The one route whose price others confirmed had refused once with T04,
 and was not tried again in 30 s. Why not has not been traced.
 
-Of the first 1,600 from 300,001, two failed. In 300801 a lane was closed with one flight overdue and one still open. The open one seemed to explain most of what the peer had captured, so the node bore a loss that was its customer's,
+Of about 2,250 from 300,001, eight failed. In four, `dealing` hedged while `settings` had stopped the maker, and it now waits. In 300801 a lane was closed with one flight overdue and one still open. The open one seemed to explain most of what the peer had captured, so the node bore a loss that was its customer's,
 within the bound. A closed lane is now judged once its open flights have ended. A write-off is still judged at once.
 In 301574 a node and one of its mirrors were each killed for under 0.1 s, close together. The node's start then waited 5 s for a mirror, so its peer's flights expired, within the bound. Why it waited so long has not been traced.
+In 301742 and 301770 a payer of dollars could not pay an invoice's last 3 or 34 billionths of a shilling: R01, with nothing sent. Neither has been traced.
