@@ -290,9 +290,6 @@ class Faults:
     async def _twin(self, target: Process, seconds: float) -> None:
         """Clients go on asking the older copy, which must confirm nothing once it is fenced."""
         await self._processes.run_with_twin(target, seconds)
-        if self._machine.programs.of(target) == self._machine.programs.old:
-            # That release may refuse the fenced copy's folder, and its guide says to empty it.
-            shutil.rmtree(self._processes.disk(target), ignore_errors=True)
         await self._restore(target)
 
     def _damage(self, target: Process) -> None:
