@@ -64,3 +64,16 @@ It was about 270 MB after a start on an empty disk, while the archive since the 
 
 With a backup but no retention, and both nodes' indexes put out of the page cache ten times a second, the first four millions went at 26,400, 23,800, 25,000 and 31,400 a second on ten cores.
 The peak memory was 153 MB. The disks then had 1,688 and 769 MB. The p99 was not measured, and the reads that now leave the logic's thread were not timed by themselves.
+
+## Independent testing
+
+A model that wrote none of this found six bugs on real processes.
+
+| Bug | State |
+|---|---|
+| A remittance whose payee the sender had erased never got its later status | Fixed |
+| With the store down, `erase` succeeded, and a restore brought the names back | It now waits for a point |
+| Rows were dropped although the store had lost them | Each stretch is now read from the store first |
+| After the store is lost, no backup is whole again, since the archive is dropped whatever its age | Open. The rows on the disk could fill a new store |
+| After `restore --whole-history`, only the scrub refills the mirrors, and `backup off` does not wait for it | Open |
+| `backup set` takes a copy of the store by its names alone | Open |

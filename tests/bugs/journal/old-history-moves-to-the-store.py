@@ -46,8 +46,10 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     shutil.rmtree(data)
     a.start()
     seen["empty disk"] = reading(a, to) == before and share_on_disk(files[0]) < 0.5
+    # A point from before the floor would be restored with all its history.
+    need("a point of this run", lambda: a.get("/v1/status")["journal"]["backup"]["stored_at"], 60)
     restore_site(a)
-    seen["restored"] = reading(a, to) == before and share_on_disk(files[1]) < 0.5
+    seen["restored"], seen["fetched little"] = reading(a, to) == before, share_on_disk(files[1]) < 0.5
 
     a.must("backup", "retain", "--off")
     a.stop()

@@ -7,7 +7,7 @@ import shutil
 
 from frame import run
 from long_history import PAYMENTS, pay_all, share_on_disk
-from operators import Clock, Network, need
+from operators import Clock, Network, need, within
 
 COUNT = 18_000
 
@@ -35,7 +35,10 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a.stop()
     clock.set_ahead(31 * 86_400)
     a.start()
+    seen["last copy stays"] = not within(3, lambda: share_on_disk(data / "history/rows") < 1)
+    away.rename(store)
     need("the rows to leave", lambda: share_on_disk(data / "history/rows") < 0.5, 120)
+    store.rename(away)
     pay_all(a, to, range(COUNT, COUNT + 100))
     a.restart()
     since = a.get(f"{PAYMENTS}/key-{COUNT}.")["at"]

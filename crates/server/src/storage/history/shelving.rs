@@ -108,6 +108,11 @@ impl Upkeep {
         if end < start + STRETCH_BYTES[0] {
             return Ok(false);
         }
+        // The store may have lost them since they were stored, and these would be the last copy.
+        for offset in (start..end).step_by(PART_BYTES as usize) {
+            self.check_running()?;
+            stored.shelf.read_rows(&mut vec![0; PART_BYTES.min(end - offset) as usize], offset)?;
+        }
         let kept = Kept::write(&stored.folder, end, &staying)?;
         stored.shelf.amend(|list| {
             list.kept.push(kept);
