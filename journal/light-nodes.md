@@ -38,8 +38,10 @@ The payment's own 5.4 and their commits' answers come to about 2,200 µs, which 
 | Rounds half as far apart again on a full one, up to 60 ms | At 1,000,000: 472 to 440, and p99 573 ms to 113 | 7% | |
 | No penalty for a late mirror, as a bound on the rule that was kept | At 1,000,000: own-disk writes from 0.06 a payment to 0.02 | Unclear, since the host robbed the first run | |
 
-Spacing is now 900 ms over the root at 90% of the cores, and goes by the fifth power below. [The sixth power](rounds.md#the-sixth-power-was-wrong) did harm on several machines, but
-began from 450 ms at 65%, where this gives 177. The longest round stays 40 ms.
+Spacing is now 400 ms over the root from 77% of the cores, and goes by the fifth power below. The longest round stays 40 ms.
+
+**The wider rounds on a full machine were taken out again:** 900 ms from 90%, which is [this patch](light-nodes-wider-rounds.patch). The figures below were measured with them.
+Where other work fills the machine, a pause gathers nothing, and each hop only waits. Ten streams with one packet in flight each carried 118 and 124 packets a second, against 301 and 393 before, and a script that took 26 s no longer ended in 90.
 
 **Empty batches** cannot be rarer, since a hub must hear of new history within half a second. So [a patch](light-nodes-empty-batches.patch) makes them cheap. It is not applied yet, though the totals on this page include it.
 Their answers were also how a node noticed a hub that was cut off silently. The patch now pings a hub that has been quiet, which was not timed. Before that, the simulated surge at a relay also failed with it, and was not traced.

@@ -30,11 +30,11 @@ const HUB_GATHERS: Duration = Duration::from_millis(5);
 /// A long round commits this often as it goes, so that its end finds most of its answers durable and sends them.
 const EARLY_COMMIT: Duration = Duration::from_millis(4);
 /// On a crowded machine, rounds are this far apart, over the square root of the inputs a second.
-const SPACING: Duration = Duration::from_millis(900);
+const SPACING: Duration = Duration::from_millis(400);
 /// This is added to that rate, so that a quiet process does not wait long for inputs that are not coming.
 const BASE_INPUTS_PER_S: f64 = 200.0;
 /// The share of its cores at which a machine is crowded.
-const CROWDED: f64 = 0.9;
+const CROWDED: f64 = 0.77;
 /// Below that, spacing goes by this power of the share. It grows no further above it, since the fullest machine
 /// would then set the tail for all: see `journal/rounds.md`.
 const STEEPNESS: i32 = 5;
@@ -235,14 +235,14 @@ mod tests {
 
     #[test]
     fn a_busier_process_gets_shorter_rounds() {
-        assert_eq!([3_400.0, 14_200.0].map(|rate| spacing_ms(rate, CROWDED)), [15.0, 7.5]);
+        assert_eq!([700.0, 3_400.0].map(|rate| spacing_ms(rate, CROWDED)), [13.5, 6.5]);
     }
 
     #[test]
     fn a_quiet_machine_holds_no_round_back() {
         assert_eq!(
             [0.3, 0.65, 0.8, 0.9, 1.0].map(|crowding| spacing_ms(2_300.0, crowding)),
-            [0.5, 3.5, 10.0, 18.0, 18.0]
+            [0.5, 3.5, 8.0, 8.0, 8.0]
         );
         assert_eq!(pauses(Duration::from_micros(200), 1, 0.25)[999], Duration::ZERO);
     }
