@@ -21,6 +21,8 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Hub outages](hub-outages.md) | Payments whose hub is down, and one asset at two hubs |
 | [Starved primaries](starved-primaries.md) | Moving a primary that gets no CPU, and slow disks |
 | [Light nodes](light-nodes.md) | What wakes a light node or a standby, shared memory, and the spacing of rounds |
+| [Patience](patience.md) | Why three walls were missed, and what each step gained |
+| [Interfaces](interfaces.md) | Each interface beside the last release and `ilp-connector` |
 | [Posting](posting.md) | One double-entry way to move money |
 | [The Interledger edge](interledger-edge.md) | Recording what it used to guess |
 | [Ordinary networks](ordinary-networks.md) | Proxies, firewalls, certificates and bare hosts |

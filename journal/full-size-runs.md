@@ -10,6 +10,7 @@ One machine of 32 cores cannot hold 10,000 busy nodes: 3,500 collapsed on 14 cor
 4. The peak then refused 3.5%. Was that the code or the machines? One eighth of it on one machine shows no loss against 0873548, so both must run in turn on the same 32.
 5. What is bad in the bad hour at full size while there is CPU to spare, at a fifth of its rate? And what do its 20,000 processes cost when idle?
 6. Once heartbeats go through the gateways, is the network between machines still full, and what limits both scenarios of 10,000 nodes next? One machine has no such network.
+7. What do the last nodes of a start wait for, and does the node's new window end the refusals on machines that lose time to their hosts? Does it bound the busiest sender's wait at the peak?
 
 ## Runs
 
@@ -48,3 +49,15 @@ On those machines fca0f0de was ready in 137 s, and had 93,070 bad payments in a 
 with no payments at all, a machine sent 55,000 TCP segments a second and received 45,000, and its virtual network was as busy as under load. Idle processes took 1.6 of its 8 cores.
 
 The audit, which lacked one machine, reported 107 violations at about a dozen nodes. Their standbys probably served from that machine, so that half of each witness is missing.
+
+### With heartbeats through the gateways
+
+One run each of 50f261e1, on a fourth set. Its hosts took up to half of some machines' time. The lab now plans one mirror for each machine, where it planned five, which lowers the CPU too.
+
+| Scenario | Ready, s | Delivered | Bad in a million | p50, p99 | Mesh, µs a payment | Audit |
+|---|---|---|---|---|---|---|
+| `ten-thousand.toml`, 25 s | 67 | 86.0% | 168,943 | 381 ms, 14 s | 8,261 | Clean |
+| `bad-hour.toml`, 40 s at a fifth of its rate | 104 | 96.7% | 65,596 | 655 ms, 18 s | 28,984 | Clean, of 98% of the witnesses |
+
+An idle machine sent 5,000 packets a second to the others and 8,000 to itself, where both together had been 55,000, and its processes took 0.7 cores. Needless takeovers fell to 10.
+Most bad payments were two fixed refusals, for an overloaded machine and a journal that is behind. Both starts ended with 20 to 35 s in which the machines were nearly idle.

@@ -65,6 +65,7 @@ def do_business(corridor: Corridor) -> None:
 def every_panel_has_data(net: Network) -> None:
     corridor = net.corridor("1000 USD", "130000 KES", '{"USD": "1", "KES": "0.0077"}')
     corridor.sender.must("backup", "set", net.folder / "store")
+    corridor.sender.must("treasury", "set", "USD", "--min", "50000")
     api = start_prometheus(net, [corridor.sender, corridor.maker, corridor.receiver])
     text = (DEPLOY / "grafana.json").read_text()
     for variable, value in GRAFANA_VARIABLES.items():
