@@ -43,6 +43,11 @@ pub trait History {
         Ok(())
     }
 
+    /// Whether some of its rows are in the store alone.
+    fn needs_store(&self) -> bool {
+        false
+    }
+
     /// Becomes the latest edition. False while it waits for the store, whose answer causes a round.
     fn adopt(&mut self, _retention: Retention) -> io::Result<bool> {
         Err(io::Error::other("its older part is in the backup's store, and the config names none"))

@@ -48,7 +48,7 @@ impl Features {
     const CLOCKS: u64 = 2;
     /// Heartbeats in parcels, and [`Reply::Unheard`].
     const CARRIED_BEATS: u64 = 4;
-    /// [`Request::DropArchive`].
+    /// [`Request::DropArchive`] and [`Request::SyncArchive`].
     const FLOORS: u64 = 1 << 5;
     pub const OWN: Self = Self(Self::CHECKUPS | Self::CLOCKS | Self::CARRIED_BEATS | Self::FLOORS);
 
@@ -130,6 +130,8 @@ pub enum Request<'a> {
     DropArchive {
         floor: u64,
     },
+    /// Asks for [`Reply::ArchiveSynced`]. A write within the archive changes no [`Report`].
+    SyncArchive,
     #[serde(other)]
     Unknown,
 }
@@ -238,6 +240,8 @@ pub enum Reply<'a> {
     SlowSyncs(Duration),
     /// What another instance has said in a [`Request::Tell`].
     Told(Word),
+    /// All that was written before the [`Request::SyncArchive`] is durable.
+    ArchiveSynced,
     #[serde(other)]
     Unknown,
 }

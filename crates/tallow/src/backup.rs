@@ -11,7 +11,7 @@ use tallow_engine::Node;
 use tallow_journal::backup::{self, Extent, Reader};
 use tallow_journal::{JournalStatus, LostWindow};
 use tallow_ledger::Hub;
-use tallow_server::backup::{Restored, Store};
+use tallow_server::backup::{Reliance, Restored, Store};
 use tallow_server::config::{BackupConfig, Config, HubConfig, NodeConfig, ProcessConfig, read_key};
 use tallow_server::signed::Order;
 use tallow_server::storage::DataFolder;
@@ -98,9 +98,7 @@ impl Backup {
                 Some(tried_out(&process, store.trim().into(), endpoint, region)?)
             }
         };
-        let running = DataFolder::is_locked(&process.data).then(|| journal_of(path)).transpose()?;
-        let has_edition = running.and_then(|it| it.backup).is_some_and(|it| it.has_edition);
-        block_on(check_move(&process, has_edition, config.as_ref()))?;
+        check_move(path, &process, config.as_ref())?;
         let table = config.as_ref().map(toml::to_string).transpose()?;
         let table = table.map(|text| text.parse::<toml_edit::DocumentMut>()).transpose()?;
         edit_toml(path, |file| match table {
@@ -127,28 +125,33 @@ fn retain(process: &ProcessConfig, days: Option<u32>, format: &Format) -> anyhow
     })
 }
 
-/// A store that has the only copy of old history can be left only for a copy of it.
-async fn check_move(
-    process: &ProcessConfig,
-    has_edition: bool,
-    to: Option<&BackupConfig>,
-) -> anyhow::Result<()> {
-    let Some(from) = &process.backup else { return Ok(()) };
-    let stored = reader(process, from)?.read_log().await.ok().map(|it| it.retention);
-    let is_needed = has_edition || stored.is_some_and(|it| it.shelved.is_some());
-    let has_copy = async || {
-        let mut reader = reader(process, to?).ok()?;
-        let backup = reader.read_log().await.ok().filter(|it| it.retention.shelved.is_some())?;
-        let latest = stored.unwrap_or(backup.retention);
-        Some(latest == backup.retention && reader.has_index(&backup).await.ok()?)
+fn check_move(path: &Path, process: &ProcessConfig, to: Option<&BackupConfig>) -> anyhow::Result<()> {
+    let is_left =
+        |from: &&BackupConfig| to.is_none_or(|to| (&to.store, &to.endpoint) != (&from.store, &from.endpoint));
+    let Some(from) = process.backup.as_ref().filter(is_left) else { return Ok(()) };
+    let mut reliance = if DataFolder::is_locked(&process.data) {
+        let status = journal_of(path)?.backup.unwrap_or_default();
+        Reliance { needs_store: status.needs_store, edition: status.edition }
+    } else {
+        Reliance::of_folder(&process.data, &read_key(&process.key_file)?)?
     };
-    let is_same = to.is_some_and(|to| (&to.store, &to.endpoint) == (&from.store, &from.endpoint));
-    ensure!(
-        !is_needed || is_same || has_copy().await == Some(true),
-        "the store has the only copy of old history. Run `tallow backup retain --off`. Then copy all its objects to the \
-         new store, or fetch them back with `tallow restore --whole-history`"
-    );
-    Ok(())
+    block_on(async {
+        if let Ok(backup) = reader(process, from)?.read_log().await {
+            reliance.add(backup.retention);
+        }
+        if !reliance.needs_store {
+            return Ok(());
+        }
+        let to = to.context(
+            "old history still needs the store. Run `tallow backup retain --off`, and fetch it back with `tallow restore \
+             --whole-history`. Then let the node run until every mirror has it, and empty each standby's data folder",
+        )?;
+        let _reading = spinner("Reading the new store");
+        reliance.check_copy(reader(process, to)?).await.context(
+            "the store has the only copy of old history. Run `tallow backup retain --off`, and copy all its objects. The \
+             new store is no whole copy",
+        )
+    })
 }
 
 fn tried_out(

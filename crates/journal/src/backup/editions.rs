@@ -23,11 +23,28 @@ pub struct Retention {
     /// How long rows stay on an instance's disk. With none, nothing more is dropped.
     pub days: Option<u32>,
     pub shelved: Option<Shelved>,
+    /// A restore has fetched back the archive before this, and some mirror may still lack it.
+    pub(crate) hollow: u64,
 }
 
 impl Retention {
     pub(crate) fn floor(&self) -> Anchor {
         self.shelved.map(|it| it.floor).unwrap_or_default()
+    }
+
+    /// Whether the store may have the only copy of some history, or the only one beside the data folder's.
+    pub fn needs_store(&self) -> bool {
+        self.shelved.is_some() || self.hollow > 0
+    }
+
+    /// How far the edition reaches, and its name.
+    pub fn imprint(&self) -> Option<(u64, u64)> {
+        self.shelved.map(|it| (it.indexed, it.edition.name))
+    }
+
+    /// The data folder has all the archive again.
+    pub(crate) fn unshelve(&mut self) {
+        (self.hollow, self.shelved) = (self.hollow.max(self.floor().offset), None);
     }
 
     pub fn edition(&self) -> Option<Volume> {

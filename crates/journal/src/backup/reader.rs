@@ -279,6 +279,15 @@ pub(super) fn unusable(cause: impl std::fmt::Display) -> BackupError {
     BackupError::Unusable(format!("this program cannot use the backup: {cause}"))
 }
 
+impl Retention {
+    /// What a stopped process's own log says, if it has a sound one.
+    pub fn on_disk(key: &SecretKey, disk: &mut dyn Disk, sizes: Sizes) -> Option<Self> {
+        let store = Store::open(disk, sizes).ok()?;
+        let log = store.replica(key.public())?.log()?;
+        Some(read_log(&Sealer::new(key, log.epoch), log, None, |_, _| Ok(())).ok()?.roster.retention)
+    }
+}
+
 impl Backup {
     /// It holds all that was confirmed before this.
     pub fn at(&self) -> WallTime {

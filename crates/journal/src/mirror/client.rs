@@ -40,6 +40,8 @@ pub struct Client {
     pub report_waits: bool,
     /// More is durable than it has been told.
     pub has_advanced: bool,
+    /// It is owed a [`Reply::ArchiveSynced`].
+    pub awaits_sync: bool,
     reported: Summary,
     pub sync_time: Duration,
     told_sync_time: Duration,
@@ -105,6 +107,7 @@ impl Client {
             report_due,
             report_waits: false,
             has_advanced,
+            awaits_sync: false,
             reported,
             sync_time: Duration::ZERO,
             told_sync_time: Duration::ZERO,
@@ -246,6 +249,7 @@ impl Client {
                 self.refuse(io.now.time, Growth::default(), TOO_FAR_BEHIND)
             }
             Request::DropArchive { floor } => store.drop_archive(io.disk, self.key, floor),
+            Request::SyncArchive => self.awaits_sync = true,
         }
         Ok(())
     }
@@ -453,6 +457,10 @@ impl Client {
         if !self.channel.is_blocked() {
             if let Some(sent_at) = self.ping.take() {
                 self.channel.queue(&Reply::Pong(sent_at));
+            }
+            if self.awaits_sync && !self.is_refused() && store.archive_writes.end(self.key).is_none() {
+                self.awaits_sync = false;
+                self.channel.queue(&Reply::ArchiveSynced);
             }
             if std::mem::take(&mut self.report_due) {
                 let (claimed, durable) = (self.promised(store), store.durable(self.key));

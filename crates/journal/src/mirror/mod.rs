@@ -256,7 +256,7 @@ impl Mirror {
             for (name, client) in self.clients.range_mut(key.instances()) {
                 client.has_advanced = client.wants_news(store);
                 client.sync_time = self.syncs.time();
-                if client.end_trial(store) || client.has_advanced {
+                if client.end_trial(store) || client.has_advanced || client.awaits_sync {
                     self.owed.insert(*name);
                 }
             }

@@ -12,7 +12,7 @@ use crate::backup::{BackupError, MAX_LAG, News, Reach, Retention, Snapshot, Stor
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Mark, Tail};
-use crate::{Journal, Machine};
+use crate::{History, Journal, Machine};
 
 /// A start that no witnesses vouch for waits this long for the store, which may show that its books are old.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -51,8 +51,10 @@ pub struct BackupStatus {
     pub has_lost_lately: bool,
     /// See [`Retention::days`].
     pub retained_days: Option<u32>,
-    /// The store has some of the index, so old history may be there alone.
-    pub has_edition: bool,
+    /// See [`Retention::needs_store`].
+    pub needs_store: bool,
+    /// See [`Retention::imprint`].
+    pub edition: Option<(u64, u64)>,
 }
 
 /// What a restore may have lost: all that was confirmed between these times. Its layout is a stored format.
@@ -106,7 +108,13 @@ impl Watch {
         }
     }
 
-    pub fn status(&self, now: Time, serves: bool, retention: Retention) -> BackupStatus {
+    pub fn status(
+        &self,
+        now: Time,
+        serves: bool,
+        retention: Retention,
+        history: &dyn History,
+    ) -> BackupStatus {
         let since = self.stored.map_or(self.since, |stored| stored.time);
         BackupStatus {
             stored_at: self.stored.map(|stored| stored.wall),
@@ -117,7 +125,8 @@ impl Watch {
             objects_lost: self.objects_lost,
             has_lost_lately: self.last_loss.is_some_and(|at| now < at + DAMAGE_SHOWS),
             retained_days: retention.days,
-            has_edition: retention.shelved.is_some(),
+            needs_store: retention.needs_store() || history.needs_store(),
+            edition: retention.imprint(),
         }
     }
 }
@@ -241,6 +250,11 @@ impl<M: Machine> Process<M> {
     /// As the log last said, committed or not.
     pub fn retention(&self) -> Retention {
         self.live.as_ref().map(|live| live.copies.mirrors.roster.retention).unwrap_or_default()
+    }
+
+    /// See [`Retention::needs_store`].
+    pub fn needs_store(&self) -> bool {
+        self.retention().needs_store() || self.writer.history.needs_store()
     }
 
     /// See [`Retention::days`].

@@ -46,6 +46,8 @@ pub struct Connection {
     pub refusal: Option<String>,
     /// The groups from which the mirror's archive is to be written again.
     pub damaged: BTreeSet<u64>,
+    /// A [`Request::SyncArchive`] has yet to be answered.
+    pub awaits_sync: bool,
     /// The pieces of the log that have come and are not yet taken, each with whether it is the last.
     pub log_pieces: VecDeque<(Option<Tail<'static>>, bool)>,
     /// By offset, each with its answer once that has come.
@@ -91,6 +93,7 @@ impl Connection {
             backlog: Backlog::default(),
             refusal: None,
             damaged: BTreeSet::new(),
+            awaits_sync: false,
             log_pieces: VecDeque::new(),
             archive_reads: BTreeMap::new(),
             words: Vec::new(),
@@ -313,6 +316,7 @@ impl Connection {
                 self.archive_reads.entry(offset).and_modify(|read| *read = Some(bytes.into_vec()));
             }
             Some(Reply::Damaged { group }) => self.note_damage(group),
+            Some(Reply::ArchiveSynced) => self.awaits_sync = false,
             Some(Reply::SlowSyncs(time)) => self.pace.sync_time = time,
             Some(Reply::Told(word)) => self.words.push(word),
             Some(Reply::Pong(sent_at)) => self.pace.measured(now.since(sent_at)),

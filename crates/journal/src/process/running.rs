@@ -141,6 +141,9 @@ impl Running {
         let archived = self.archive.committed;
         self.growth
             .observe(now, io.disk, || archived - self.archive.floor() + writer.history.disk_bytes(archived));
+        if copies.mirrors.roster.retention.hollow > 0 && self.upkeep.has_filled(copies, &self.archive) {
+            (copies.mirrors.roster.retention.hollow, self.swaps.is_unrecorded) = (0, true);
+        }
         self.swap_mirrors(io, copies, writer);
         self.commit_if_due(now, copies, writer);
         self.plan_checkpoint(now, copies, writer, machine);

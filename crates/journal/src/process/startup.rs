@@ -177,11 +177,11 @@ impl<M: Machine> Startup<'_, M> {
             let from = unfinished.map_or(settings.lost_from, |earlier| earlier.from.min(settings.lost_from));
             *unfinished = Some(LostWindow { from, until: io.now.wall });
             // A restore that has fetched all the history depends on no edition.
-            let (archived, shelved) = (copies.own().archived, &mut copies.mirrors.roster.retention.shelved);
-            if shelved.is_some_and(|it| archived >= it.floor.offset)
+            let (archived, retention) = (copies.own().archived, &mut copies.mirrors.roster.retention);
+            if retention.shelved.is_some_and(|it| archived >= it.floor.offset)
                 && read_sound(io.disk, copies.key, &sealer, 0..archived)?.is_some()
             {
-                *shelved = None;
+                retention.unshelve();
                 history.clear().map_err(Failure::History)?;
             }
         }

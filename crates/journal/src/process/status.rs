@@ -59,7 +59,7 @@ pub struct JournalStatus {
     pub is_changing: bool,
     /// None if the config names no backup.
     #[serde(default)]
-    pub backup: Option<BackupStatus>,
+    pub backup: Option<Box<BackupStatus>>,
     /// The journal has had a backup, and no operator has turned that off.
     #[serde(default)]
     pub is_backed_up: bool,
@@ -104,7 +104,7 @@ impl JournalStatus {
              repeated, then run `tallow restore --finish`"
                 .into()
         });
-        self.backup.iter().flat_map(BackupStatus::problems).chain(restore)
+        self.backup.iter().flat_map(|backup| backup.problems()).chain(restore)
     }
 
     pub(super) fn of(
@@ -149,10 +149,9 @@ impl JournalStatus {
             spares: spares.filter(|link| link.listing.is_some()).map(status).collect(),
             has_accepted_loss: settings.accept_loss,
             mirrors: members,
-            backup: copies
-                .backup
-                .as_ref()
-                .map(|watch| watch.status(now, mirrors.serves, mirrors.roster.retention)),
+            backup: copies.backup.as_ref().map(|watch| {
+                watch.status(now, mirrors.serves, mirrors.roster.retention, &*writer.history).into()
+            }),
             is_backed_up: mirrors.roster.is_backed_up,
             restore: mirrors.roster.restore,
             disk: if let Stage::Ready(running) = stage { running.growth.status() } else { None },

@@ -150,7 +150,7 @@ impl Site {
     }
 
     fn status(&self) -> BackupStatus {
-        self.world().status(0).backup.unwrap()
+        *self.world().status(0).backup.unwrap()
     }
 
     fn names(&self, folder: &str) -> Vec<String> {

@@ -65,7 +65,7 @@ impl Keeping {
 
     /// Goes on with another store, or with none.
     pub fn set<M: Machine>(&mut self, process: &mut Process<M>, now: Time, config: Option<BackupConfig>) {
-        if config.is_none() && self.config.is_some() && process.retention().shelved.is_some() {
+        if config.is_none() && self.config.is_some() && process.needs_store() {
             tracing::error!(
                 "the config names no backup, but old history is in its store: going on with that"
             );

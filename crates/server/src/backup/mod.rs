@@ -2,11 +2,13 @@
 
 mod keeping;
 mod library;
+mod reliance;
 mod restore;
 mod store;
 
 pub(crate) use keeping::Keeping;
 pub use library::Library;
+pub use reliance::Reliance;
 pub(crate) use restore::Acceptance;
 pub use restore::{Restore, Restored};
 pub use store::Store;

@@ -18,8 +18,8 @@ use crate::config::{read_key, write_key};
 pub use disk::{Device, ThreadedDisk};
 pub use files::Files;
 pub(crate) use files::{create_folder, sync_folder};
-pub(crate) use history::lock;
 pub use history::{HistoryIndex, HistoryReader, Page, PageCursor, Stretch, Surroundings, is_index_damage};
+pub(crate) use history::{SHELF, lock};
 
 /// Present while the process that has the folder drains, so that its successor waits for it.
 const STOPPING: &str = "stopping";

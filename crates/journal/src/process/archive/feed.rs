@@ -10,6 +10,7 @@ use super::window::Window;
 use super::{Archive, piece_length};
 use crate::Io;
 use crate::failure::Failure;
+use crate::process::connection::Connection;
 use crate::process::copies::Copies;
 use crate::protocol::{COPIED_PIECE_BYTES, PIECE_BYTES, Request, Source};
 use crate::seal::Sealer;
@@ -27,6 +28,9 @@ pub struct Feed {
     floor: u64,
     refill: Task,
     repair: Task,
+    /// What the mirror had when this began, and has not been sent again. It may have dropped some of that.
+    inherited: Range<u64>,
+    backfill: Task,
 }
 
 /// Something that is read from the archive's files.
@@ -75,6 +79,8 @@ impl Feed {
             floor: 0,
             refill: Task::default(),
             repair: Task::default(),
+            inherited: 0..archived,
+            backfill: Task::default(),
         }
     }
 
@@ -99,6 +105,10 @@ impl Feed {
         let is_sent = |group: &u64| (archive.floor()..archive.settled.min(self.window.sent)).contains(group);
         connection.damaged.retain(is_sent);
         let damaged = connection.damaged.first().copied();
+        let awaits_sync = connection.awaits_sync;
+        if connection.report.is_some_and(|report| !report.features.has_floors()) {
+            self.inherited = 0..0;
+        }
         if self.floor < archive.floor() {
             self.raise_floor(io.now.time, copies, archive.floor());
         }
@@ -111,7 +121,47 @@ impl Feed {
                 break;
             }
         }
+        if !awaits_sync && !self.hole(archive).is_empty() {
+            self.backfill(io, copies, archive, sealer)?;
+        }
         Ok(repaired)
+    }
+
+    /// What is still to be sent of the history that a restore has fetched back.
+    fn hole(&self, archive: &Archive) -> Range<u64> {
+        self.inherited.start.max(archive.floor())..self.inherited.end.min(archive.retention.hollow)
+    }
+
+    /// Whether all of that is durable at this mirror.
+    pub fn has_filled(&self, to: &Connection, archive: &Archive) -> bool {
+        let is_long = to.granted().is_some_and(|copy| copy.archived >= archive.retention.hollow);
+        to.conn() == self.conn && is_long && self.hole(archive).is_empty() && !to.awaits_sync
+    }
+
+    fn backfill(
+        &mut self,
+        io: &mut Io<'_>,
+        copies: &mut Copies,
+        archive: &Archive,
+        sealer: &Sealer,
+    ) -> Result<(), Failure> {
+        let (hole, mut bytes) = (self.hole(archive), Vec::new());
+        self.backfill.reader.take_if(|reader| reader.offset != hole.start);
+        self.backfill.reader.get_or_insert(Reader::at(hole.start));
+        let length = (hole.end - hole.start) as usize;
+        while bytes.len() < length.min(MAX_PIECES_PER_ROUND * PIECE_BYTES as usize)
+            && let Some((_, groups)) = self.backfill.read(io, copies, sealer, archive.retention.hollow)?
+        {
+            bytes.extend(groups);
+        }
+        bytes.truncate(length);
+        if let Some(connection) = copies.mirrors.connection(self.conn).filter(|_| !bytes.is_empty()) {
+            (self.inherited.start, connection.awaits_sync) = (hole.start + bytes.len() as u64, true);
+            let source = Source::Bytes(bytes.into());
+            connection.channel.queue(&Request::WriteArchive { offset: hole.start, source });
+            connection.channel.queue(&Request::SyncArchive);
+        }
+        Ok(())
     }
 
     /// A mirror of release 0873548 keeps all that it has.
@@ -228,6 +278,7 @@ impl Feed {
         let connection = copies.mirrors.writable().find(|to| to.conn() == self.conn)?;
         earliest([
             self.refill.deadline().filter(|_| self.wants_more(archive)),
+            self.backfill.deadline().filter(|_| !connection.awaits_sync && !self.hole(archive).is_empty()),
             self.repair.deadline().filter(|_| !connection.damaged.is_empty()),
         ])
     }

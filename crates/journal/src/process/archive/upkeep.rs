@@ -52,6 +52,12 @@ impl Upkeep {
         Ok(())
     }
 
+    /// Whether every mirror has the history that a restore has fetched back.
+    pub fn has_filled(&self, copies: &Copies, archive: &Archive) -> bool {
+        let is_filled = |to| self.feeds.iter().any(|feed| feed.has_filled(to, archive));
+        copies.mirrors.voters().all(|link| link.connection.as_ref().is_some_and(is_filled))
+    }
+
     pub fn deadline(&self, copies: &Copies, archive: &Archive) -> Option<Time> {
         earliest(self.feeds.iter().map(|feed| feed.deadline(copies, archive)).chain([self.scrub.deadline()]))
     }

@@ -45,6 +45,7 @@ use queue::Queue;
 use reach::Reach;
 use recent::Recent;
 use row::{Name, Row, Salt};
+pub(crate) use shelf::SHELF;
 use stored::Stored;
 pub use stored::is_index_damage;
 use upkeep::{Upkeep, Work, finish};
@@ -288,6 +289,10 @@ impl History for HistoryIndex {
             }
         }
         self.flush_if_due()
+    }
+
+    fn needs_store(&self) -> bool {
+        self.upkeep.stored().shelf.local_from() > 0
     }
 
     fn adopt(&mut self, retention: Retention) -> io::Result<bool> {

@@ -16,7 +16,7 @@ use super::row::{Salt, decode_checked, encode_checked};
 use super::stored::replace_file;
 use crate::backup::Library;
 
-const SHELF: &str = "shelf";
+pub const SHELF: &str = "shelf";
 
 pub struct Shelf {
     folder: PathBuf,
