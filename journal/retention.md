@@ -74,6 +74,6 @@ A model that wrote none of this found six bugs on real processes.
 | A remittance whose payee the sender had erased never got its later status | Fixed |
 | With the store down, `erase` succeeded, and a restore brought the names back | It now waits for a point |
 | Rows were dropped although the store had lost them | Each stretch is now read from the store first |
-| After the store is lost, no backup is whole again, since the archive is dropped whatever its age | Open. The rows on the disk could fill a new store |
+| After the store is lost, no backup is whole again, since the archive is dropped whatever its age | [Fixed](bugs/no-backup-after-a-lost-store.md): the rows on the disk fill it again |
 | After `restore --whole-history`, only the scrub refills the mirrors, and `backup off` does not wait for it | [Fixed](bugs/store-is-left-too-soon.md) |
 | `backup set` takes a copy of the store by its names alone | It now reads all of the copy |

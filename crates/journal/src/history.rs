@@ -58,6 +58,11 @@ pub trait History {
         None
     }
 
+    /// The same for a store that has lost something. All that the disk has is new.
+    fn redraft(&mut self, _mould: Volume, _least: u64) -> Option<Draft> {
+        None
+    }
+
     /// For its other readers.
     fn use_day_keys(&mut self, _keys: &DayKeys) {}
 

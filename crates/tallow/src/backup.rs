@@ -53,6 +53,9 @@ enum Action {
         /// The bucket's region [default: AWS_REGION, or else us-east-1]
         #[arg(long)]
         region: Option<String>,
+        /// Take a store that is no whole copy of the one with old history. It gets all that the disk still has
+        #[arg(long)]
+        old_store_is_lost: bool,
     },
     /// Store no more. What is in the store stays there
     Off,
@@ -90,15 +93,18 @@ impl Backup {
     pub fn run(self) -> anyhow::Result<()> {
         let (path, format) = (&self.file.config, &self.format);
         let process = process_in(path)?;
+        let is_lost = matches!(self.action, Action::Set { old_store_is_lost: true, .. });
         let config = match self.action {
             Action::Verify => return block_on(verify(path, &process, format)),
             Action::Retain { days, .. } => return retain(&process, days, format),
             Action::Off => None,
-            Action::Set { store, endpoint, region } => {
+            Action::Set { store, endpoint, region, .. } => {
                 Some(tried_out(&process, store.trim().into(), endpoint, region)?)
             }
         };
-        check_move(path, &process, config.as_ref())?;
+        if !is_lost {
+            check_move(path, &process, config.as_ref())?;
+        }
         let table = config.as_ref().map(toml::to_string).transpose()?;
         let table = table.map(|text| text.parse::<toml_edit::DocumentMut>()).transpose()?;
         edit_toml(path, |file| match table {
@@ -148,8 +154,8 @@ fn check_move(path: &Path, process: &ProcessConfig, to: Option<&BackupConfig>) -
         )?;
         let _reading = spinner("Reading the new store");
         reliance.check_copy(reader(process, to)?).await.context(
-            "the store has the only copy of old history. Run `tallow backup retain --off`, and copy all its objects. The \
-             new store is no whole copy",
+            "the store has the only copy of old history. Run `tallow backup retain --off`, and copy all its objects, or \
+             add --old-store-is-lost if it is gone for good. The new store is no whole copy",
         )
     })
 }
@@ -212,9 +218,16 @@ fn put_in_force(
         let journal = journal_of(path)?;
         let is_standby = journal.standby.is_some_and(|it| it.is_standby && it.has_primary);
         let backup = journal.backup.unwrap_or_default();
-        match (backup.stored_at, backup.failure) {
+        let is_whole = backup.edition.is_none() || backup.stock.is_some_and(|it| !it.lacks_edition);
+        match (backup.stored_at.filter(|_| is_whole), backup.failure) {
             (_, Some(cause)) => {
                 bail!("the config is changed, but the process cannot store its backup: {cause}")
+            }
+            (Some(_), _) if backup.stock.is_some_and(|it| it.lost_row_bytes > 0) => {
+                return Ok(
+                    "The backup holds all that the disk has, but lacks older history: see `tallow status`"
+                        .into(),
+                );
             }
             (Some(at), _) => {
                 return Ok(format!("The backup holds all that was confirmed before {}", timestamp(at)));
@@ -265,7 +278,8 @@ async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow
     }
     let backup = read?;
     check_books(path, &backup)?;
-    let (at, log_bytes, history_bytes) = (backup.at(), backup.log_bytes(), backup.history_bytes());
+    let (at, log_bytes, history_bytes) =
+        (backup.at(), backup.log_bytes(), backup.history_bytes() - backup.retention.archive_from);
     format.show(&json!({"at": at, "log_bytes": log_bytes, "history_bytes": history_bytes}), |_| {
         columns([
             row!["Backup", format!("from {}, {} s ago", timestamp(at), began.since(at).as_secs())],
@@ -339,6 +353,9 @@ fn span(LostWindow { from, until }: LostWindow) -> String {
 pub fn rows(journal: &JournalStatus) -> impl Iterator<Item = [String; 2]> + use<> {
     let backup = match &journal.backup {
         None => "none: see `tallow backup set`".into(),
+        Some(backup) if backup.stock.is_some_and(|it| it.lacks_edition) => {
+            "not whole: old history is being stored again".into()
+        }
         Some(backup) => match backup.stored_at {
             Some(at) => format!("up to {}, {} s ago", timestamp(at), backup.lag.as_secs()),
             None => "none stored since this start".into(),
@@ -353,5 +370,9 @@ pub fn rows(journal: &JournalStatus) -> impl Iterator<Item = [String; 2]> + use<
     let days = journal.backup.as_ref().and_then(|backup| backup.retained_days);
     let kept =
         days.map(|days| row!["History", format!("{days} days on the disk, and the rest in the store")]);
-    [row!["Backup", backup]].into_iter().chain(kept).chain(disk).chain(lost)
+    let stock = journal.backup.as_ref().and_then(|backup| backup.stock).filter(|it| it.archive_from > 0);
+    let archive = stock.map(|it| {
+        row!["Archive", format!("lost before byte {}, so the node needs its store for good", it.archive_from)]
+    });
+    [row!["Backup", backup]].into_iter().chain(kept).chain(archive).chain(disk).chain(lost)
 }

@@ -10,7 +10,8 @@ use std::{fmt, io};
 use serde::{Deserialize, Serialize};
 use tallow_wire::encode;
 
-use super::objects::Anchor;
+use super::objects::{Anchor, digest};
+use super::tidying::{ROUNDS_PER_LISTING, SEGMENTS_PER_ROUND};
 use super::volumes::{Edition, Part, Shelved, Volume};
 use super::{BackupError, Bucket, Keeper, News, Source};
 
@@ -25,6 +26,8 @@ pub struct Retention {
     pub shelved: Option<Shelved>,
     /// A restore has fetched back the archive before this, and some mirror may still lack it.
     pub(crate) hollow: u64,
+    /// The archive just before this was lost with the store, so only the rows have that history.
+    pub archive_from: u64,
 }
 
 impl Retention {
@@ -44,7 +47,7 @@ impl Retention {
 
     /// The data folder has all the archive again.
     pub(crate) fn unshelve(&mut self) {
-        (self.hollow, self.shelved) = (self.hollow.max(self.floor().offset), None);
+        *self = Self { days: self.days, hollow: self.hollow.max(self.floor().offset), ..Self::default() };
     }
 
     pub fn edition(&self) -> Option<Volume> {
@@ -72,8 +75,11 @@ impl fmt::Debug for Draft {
 #[derive(Default)]
 pub(super) struct Press {
     job: Option<Job>,
-    /// No other is begun until the journal has named the one that reaches here.
-    pub begun: u64,
+    /// No other is begun until the journal has named the one that follows this.
+    pub drafted_after: Option<Option<Volume>>,
+    /// The store lacks some of this edition.
+    pub lacking: Option<Volume>,
+    pub rounds_to_stock: usize,
     /// The edition after which the unused volumes were last deleted.
     swept: Option<Volume>,
 }
@@ -89,16 +95,20 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     /// `mould` is of this run.
     pub(super) fn begin_edition(&self, Draft { indexed, edition, new, read }: Draft, mould: Volume) {
         let (known, edition) = (self.known.borrow(), encode(&edition));
-        let volume = mould.sibling(!indexed, edition.len() as u64, false);
+        let volume = mould.sibling(digest(&edition)[0], edition.len() as u64, false);
         let (limit, size) =
             (indexed.saturating_sub(SEGMENTS_PER_EDITION * self.segment_bytes), self.segment_bytes);
         // No segment is ever joined across the end of a full one.
         let full = known.history.iter().filter(|it| it.start.offset / size < it.end.offset / size);
-        let floor = full.map(|it| it.end).rfind(|end| end.offset <= limit).unwrap_or(known.retention.floor());
+        let floor = full
+            .map(|it| it.end)
+            .rfind(|end| end.offset <= limit && known.retention.days.is_some())
+            .unwrap_or(known.retention.floor());
         let shelved = Shelved { edition: volume, indexed, previous: known.retention.edition(), floor };
         let parts = new.into_iter().chain([volume]).flat_map(Volume::parts).collect();
         let press = &mut *self.press.borrow_mut();
-        (press.job, press.begun) = (Some(Job { shelved, edition, parts, read }), indexed);
+        (press.job, press.drafted_after) =
+            (Some(Job { shelved, edition, parts, read }), Some(shelved.previous));
     }
 
     /// Stores the edition that is due, if one is. It may take long, and holds up no point.
@@ -111,7 +121,13 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     async fn store_edition(&self) -> Result<Option<Shelved>, BackupError> {
         let current = self.known.borrow().retention.shelved;
         if let Some(current) = current.filter(|it| Some(it.edition) != self.press.borrow().swept) {
-            self.sweep(current).await?;
+            match self.sweep(current).await {
+                // Nothing is deleted until an edition has taken its place.
+                Err(BackupError::Missing(_) | BackupError::Damaged(_)) => {
+                    self.press.borrow_mut().rounds_to_stock = 0
+                }
+                swept => swept?,
+            }
             self.press.borrow_mut().swept = Some(current.edition);
         }
         // A sweep that came after its first part would take that for unused.
@@ -121,6 +137,26 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         };
         let stored = self.store_parts(&mut job).await.map(|()| Some(job.shelved));
         stored.inspect_err(|_| self.press.borrow_mut().job = Some(job))
+    }
+
+    /// If that is due, and a point names the edition.
+    pub(super) async fn take_stock(&self) -> Result<(), BackupError> {
+        let Some(current) = self.known.borrow().retention.shelved else { return Ok(()) };
+        let left = self.press.borrow().rounds_to_stock;
+        if left > 0 || self.known.borrow().named != Some(current) {
+            self.press.borrow_mut().rounds_to_stock = left.saturating_sub(1);
+            return Ok(());
+        }
+        let segments = (current.indexed / self.segment_bytes) as usize;
+        self.press.borrow_mut().rounds_to_stock = ROUNDS_PER_LISTING + segments / SEGMENTS_PER_ROUND;
+        let stock = self.shelf.take_stock(current).await;
+        if !stock.as_ref().is_ok_and(|it| !it.lacks_edition) {
+            self.press.borrow_mut().rounds_to_stock = 0;
+        }
+        let stock = stock?;
+        self.press.borrow_mut().lacking = stock.lacks_edition.then_some(current.edition);
+        self.source.report(News::Counted(stock));
+        Ok(())
     }
 
     async fn store_parts(&self, job: &mut Job) -> Result<(), BackupError> {
@@ -140,9 +176,9 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     async fn sweep(&self, Shelved { edition, previous, .. }: Shelved) -> Result<(), BackupError> {
         let mut used = BTreeSet::new();
         for edition in previous.into_iter().chain([edition]) {
-            match self.shelf.volumes_of(edition).await {
+            match self.shelf.open(edition).await {
                 Err(BackupError::Missing(_) | BackupError::Damaged(_)) if Some(edition) == previous => {}
-                volumes => used.extend(volumes?),
+                read => used.extend(read?.volumes),
             }
         }
         let is_unused = |Part(it, _): &Part| it.stored_in <= edition.stored_in && !used.contains(it);

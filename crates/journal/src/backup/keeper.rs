@@ -12,7 +12,7 @@ use super::editions::{Press, Retention, SEGMENTS_PER_EDITION};
 use super::objects::{Anchor, Object, Point, Segment, Slice, digest};
 use super::shelf::Shelf;
 use super::tidying::Chores;
-use super::{BackupError, Bucket, News, Snapshot, Source, Stored, Volume};
+use super::{BackupError, Bucket, News, Shelved, Snapshot, Source, Stored, Volume};
 use crate::Sizes;
 use crate::batches::count_up_to;
 use crate::epoch::Epoch;
@@ -51,6 +51,8 @@ pub(super) struct Known {
     /// From the floor on. A keeper leaves the segments before that alone, since it could not store them again.
     pub history: Vec<Segment>,
     pub retention: Retention,
+    /// The edition of the last point that was stored.
+    pub named: Option<Shelved>,
     /// A slice of the chain is damaged.
     pub is_broken: bool,
     /// There may be too many to list in each round.
@@ -99,7 +101,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         let last = self.store_log(&snapshot, end, &mut catalog).await?;
         let mut known = self.known.borrow_mut();
         known.chain = catalog.chain(last).expect("it goes on from slices that were listed");
-        (known.catalog, known.history) = (catalog, history);
+        (known.catalog, known.history, known.named) = (catalog, history, snapshot.retention.shelved);
         known.is_broken &= !snapshot.tail.is_whole();
         drop(known);
         if let Some(draft) = snapshot.draft.take() {
@@ -109,19 +111,21 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     }
 
     fn survey(&self, catalog: &Catalog) -> Stored {
-        let known = &mut *self.known.borrow_mut();
+        let (known, press) = (&mut *self.known.borrow_mut(), &mut *self.press.borrow_mut());
         if let Some(missing) = known.chain.iter().find(|slice| !catalog.0.contains(slice))
             && !std::mem::replace(&mut known.is_broken, true)
         {
             self.report_lost(missing);
             // The whole store may have been emptied.
-            known.has_segments = false;
+            (known.has_segments, press.rounds_to_stock) = (false, 0);
         }
         let own = known.chain.last().filter(|_| !known.is_broken && known.chain.len() < LONGEST_CHAIN);
         Stored {
             latest: catalog.points().next().and_then(|(last, _)| last.reach()),
             own: own.and_then(Slice::reach).map(|reach| reach.mark),
-            wants_draft: (SEGMENTS_PER_EDITION * self.segment_bytes, self.press.borrow().begun),
+            edition_bytes: SEGMENTS_PER_EDITION * self.segment_bytes,
+            drafted_after: press.drafted_after,
+            lacking: press.lacking,
         }
     }
 

@@ -9,6 +9,7 @@ mod keeper;
 mod objects;
 mod reader;
 mod shelf;
+mod stock;
 mod tidying;
 mod volumes;
 
@@ -23,6 +24,7 @@ use crate::log::{Mark, Tail};
 pub use editions::{Draft, Retention};
 pub use keeper::Keeper;
 pub use reader::{ArchiveFile, Backup, Extent, Folder, Reader};
+pub use stock::Stock;
 pub use volumes::{BLOCK_BYTES, Edition, PART_BYTES, Shelved, Volume, Volumes};
 
 /// How often a point is stored.
@@ -68,8 +70,12 @@ pub struct Stored {
     pub(crate) latest: Option<Reach>,
     /// What this keeper can go on from.
     pub(crate) own: Option<Mark>,
-    /// It takes a draft of this much more, once the journal has named an edition that reaches so far.
-    pub(crate) wants_draft: (u64, u64),
+    /// It takes a draft of this much more.
+    pub(crate) edition_bytes: u64,
+    /// It has taken the draft that follows this edition, or the first.
+    pub(crate) drafted_after: Option<Option<Volume>>,
+    /// The store lacks some of this edition.
+    pub(crate) lacking: Option<Volume>,
 }
 
 /// How far a point in the store has the journal. All of it was committed.
@@ -101,6 +107,8 @@ pub enum News {
     Tidied(Result<(), BackupError>),
     /// With any edition that the store now has all of.
     Shelved(Result<Option<Shelved>, BackupError>),
+    /// What the store has of the old history that the last point names.
+    Counted(Stock),
     /// This object was missing or damaged, and is being stored again.
     Lost(String),
 }

@@ -92,8 +92,11 @@ impl<B: Bucket> Reader<B> {
     ) -> Result<Backup, BackupError> {
         loop {
             let backup = self.read_log().await?;
-            let is_short = extent == Extent::Recent && self.has_index(&backup).await?;
-            let start = if is_short { backup.retention.floor().offset } else { 0 };
+            let start = match extent {
+                Extent::Recent if self.has_index(&backup).await? => backup.retention.floor().offset,
+                Extent::Recent | Extent::History => 0,
+                Extent::HistoryAndIndex => backup.retention.archive_from,
+            };
             if self.read_history(start, backup.point.history, archive).await? {
                 if extent == Extent::HistoryAndIndex {
                     self.check_index().await?;
@@ -103,37 +106,38 @@ impl<B: Bucket> Reader<B> {
         }
     }
 
-    /// Whether every part of its edition is listed.
+    /// Whether every part of its edition is listed, but for rows that nothing could build again.
     pub async fn has_index(&mut self, backup: &Backup) -> Result<bool, BackupError> {
         let Some(edition) = backup.retention.edition() else { return Ok(true) };
-        let read = self.shelf.volumes_of(edition).await;
-        let Some(volumes) = self.unless_unsound(read)? else { return Ok(false) };
-        let mut listed: BTreeSet<Part> = self.shelf.list().await?;
-        listed.append(&mut self.shelf.list_from(Part::LASTING_FOLDER, 0).await?);
-        Ok(volumes.into_iter().flat_map(Volume::parts).all(|part| listed.contains(&part)))
+        let read = self.shelf.open(edition).await;
+        let Some(edition) = self.unless_unsound(read)? else { return Ok(false) };
+        let stock = self.shelf.stock_of(&edition).await?;
+        Ok(!stock.lacks_edition && (stock.lost_row_bytes == 0 || backup.retention.archive_from > 0))
     }
 
     /// What has gone is no damage if the latest edition does without it.
     async fn check_index(&mut self) -> Result<(), BackupError> {
         let mut unsound = Vec::new();
-        for part in self.latest_volumes().await?.into_iter().flat_map(Volume::parts) {
+        for part in self.latest_parts().await? {
             match self.shelf.read(part.0, part.range()).await {
                 Err(cause @ (BackupError::Damaged(_) | BackupError::Missing(_))) => {
-                    unsound.push((part.0, cause))
+                    unsound.push((part, cause))
                 }
                 read => drop(read?),
             }
         }
-        let needed = if unsound.is_empty() { Vec::new() } else { self.latest_volumes().await? };
-        unsound.retain(|(volume, _)| needed.contains(volume));
+        let needed = if unsound.is_empty() { Vec::new() } else { self.latest_parts().await? };
+        unsound.retain(|(part, _)| needed.contains(part));
         self.damage.extend(unsound.iter().map(|(_, cause)| cause.to_string()));
         Ok(())
     }
 
-    async fn latest_volumes(&mut self) -> Result<Vec<Volume>, BackupError> {
+    async fn latest_parts(&mut self) -> Result<Vec<Part>, BackupError> {
         let Some(edition) = self.read_log().await?.retention.edition() else { return Ok(Vec::new()) };
-        let read = self.shelf.volumes_of(edition).await;
-        Ok(self.unless_unsound(read)?.unwrap_or(vec![edition]))
+        let read = self.shelf.open(edition).await;
+        let Some(edition) = self.unless_unsound(read)? else { return Ok(edition.parts().collect()) };
+        let relics = edition.relic_parts().map(|(part, _)| part);
+        Ok(relics.chain(edition.volumes.iter().copied().flat_map(Volume::parts)).collect())
     }
 
     /// The same, with the files of a [`MemoryDisk`] that has it.

@@ -8,8 +8,8 @@ use super::{BackupError, Bucket, Keeper, News, Source};
 /// So many pieces of one segment are joined even before it is full.
 const MOST_PIECES: usize = 256;
 /// The segments are listed again after this many rounds, and one more for every [`SEGMENTS_PER_ROUND`] that there are.
-const ROUNDS_PER_LISTING: usize = 12;
-const SEGMENTS_PER_ROUND: usize = 10;
+pub(super) const ROUNDS_PER_LISTING: usize = 12;
+pub(super) const SEGMENTS_PER_ROUND: usize = 10;
 /// What each scrub may read in a round, on average. Stores charge for reads, and this is 1.4 GB a day.
 const SCRUBBED_BYTES: usize = 80 << 10;
 
@@ -41,8 +41,10 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     /// It does nothing until this keeper has stored a point.
     pub async fn tidy(&self) {
         if !self.known.borrow().chain.is_empty() {
+            let counted = self.take_stock().await;
             let (pruned, scrubbed) = (self.prune_log().await, self.scrub().await);
-            self.source.report(News::Tidied(pruned.and(scrubbed).and(self.join_history().await)));
+            self.source
+                .report(News::Tidied(counted.and(pruned).and(scrubbed).and(self.join_history().await)));
         }
     }
 

@@ -33,6 +33,9 @@ pub struct Volume {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Edition {
     pub volumes: Vec<Volume>,
+    /// The first volumes of rows, each with how much of it is used. They had left the disk when the store was found
+    /// to have lost something, so they could not be stored again, and may be missing.
+    pub relics: Vec<(Volume, u64)>,
     /// The index's own word on what they hold.
     #[serde(with = "serde_bytes")]
     pub contents: Vec<u8>,
@@ -62,6 +65,16 @@ impl Volume {
 
     pub(super) fn parts(self) -> impl Iterator<Item = Part> {
         (0..self.bytes.div_ceil(PART_BYTES)).map(move |number| Part(self, number))
+    }
+}
+
+impl Edition {
+    /// Each with how much of it is used.
+    pub(super) fn relic_parts(&self) -> impl Iterator<Item = (Part, u64)> {
+        self.relics.iter().flat_map(|&(volume, used)| {
+            let parts = volume.parts().take_while(move |part| part.range().start < used);
+            parts.map(move |part| (part, used.min(part.range().end) - part.range().start))
+        })
     }
 }
 
@@ -143,9 +156,11 @@ impl<B: Bucket> Shelf<B> {
     }
 
     /// With its own volume among the others.
-    pub(super) async fn volumes_of(&self, edition: Volume) -> Result<Vec<Volume>, BackupError> {
-        let read = decode::<Edition>(&self.read(edition, 0..edition.bytes).await?);
-        Ok([read.map_err(super::reader::unusable)?.volumes, vec![edition]].concat())
+    pub(super) async fn open(&self, volume: Volume) -> Result<Edition, BackupError> {
+        let bytes = self.read(volume, 0..volume.bytes).await?;
+        let mut edition: Edition = decode(&bytes).map_err(super::reader::unusable)?;
+        edition.volumes.push(volume);
+        Ok(edition)
     }
 
     /// It counts as stored only once it has been read back.

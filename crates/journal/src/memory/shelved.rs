@@ -111,7 +111,7 @@ impl History for ShelvedHistory {
         let indexed = Some(self.indexed()).filter(|it| *it >= least)?;
         let bytes = encode(&self.later);
         let new = vec![mould.sibling(indexed, bytes.len() as u64, true)];
-        let edition = Edition { volumes: [&self.followed.2[..], &new].concat(), contents: Vec::new() };
+        let edition = Edition { volumes: [&self.followed.2[..], &new].concat(), ..Edition::default() };
         let read = move |_, range: std::ops::Range<u64>| {
             Ok(bytes[range.start as usize..range.end as usize].to_vec())
         };

@@ -8,7 +8,7 @@ use tallow_wire::{Now, Time, WallTime};
 use super::roster::Roster;
 use super::startup::Stage;
 use super::{Live, Process};
-use crate::backup::{BackupError, MAX_LAG, News, Reach, Retention, Snapshot, Stored, Volume};
+use crate::backup::{BackupError, MAX_LAG, News, Reach, Retention, Snapshot, Stock, Stored, Volume};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Mark, Tail};
@@ -36,6 +36,7 @@ pub struct Watch {
     shelf_failure: Option<String>,
     objects_lost: u64,
     last_loss: Option<Time>,
+    stock: Option<Stock>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +56,8 @@ pub struct BackupStatus {
     pub needs_store: bool,
     /// See [`Retention::imprint`].
     pub edition: Option<(u64, u64)>,
+    /// What the store has of old history, once this run has looked.
+    pub stock: Option<Stock>,
 }
 
 /// What a restore may have lost: all that was confirmed between these times. Its layout is a stored format.
@@ -101,6 +104,7 @@ impl Watch {
             }
             News::Tidied(outcome) => note(&mut self.tidy_failure, outcome.err()),
             News::Shelved(outcome) => note(&mut self.shelf_failure, outcome.err()),
+            News::Counted(stock) => self.stock = Some(stock),
             News::Lost(object) => {
                 tracing::error!(object, "the store has lost or damaged part of the backup: storing it again");
                 (self.objects_lost, self.last_loss) = (self.objects_lost + 1, Some(now));
@@ -127,6 +131,7 @@ impl Watch {
             retained_days: retention.days,
             needs_store: retention.needs_store() || history.needs_store(),
             edition: retention.imprint(),
+            stock: self.stock,
         }
     }
 }
@@ -141,7 +146,16 @@ impl BackupStatus {
                 self.objects_lost
             )
         });
-        failure.into_iter().chain(lag).chain(damage)
+        let Stock { lacks_edition, lost_row_bytes, .. } = self.stock.unwrap_or_default();
+        let edition = lacks_edition.then(|| {
+            "the store lacks old history, so there is no whole backup until the disk's has been stored again".into()
+        });
+        let rows = (lost_row_bytes > 0).then(|| {
+            format!(
+                "{lost_row_bytes} bytes of old history are neither in the store nor on the disk: `tallow backup verify` names the objects to put back"
+            )
+        });
+        failure.into_iter().chain(lag).chain(damage).chain(edition).chain(rows)
     }
 }
 
@@ -202,15 +216,17 @@ impl<M: Machine> Process<M> {
         self.writer.offsite.as_mut()?.offered = Some(committed);
         let tail = log.tail(stored.own);
         let tail = Tail { batches: tail.batches.into_owned().into(), ..tail };
-        let (retention, (step, begun)) = (running.archive.retention, stored.wants_draft);
+        let (retention, last) = (running.archive.retention, running.archive.retention.edition());
         let (shelved, mould) = (
             retention.shelved.map_or(0, |it| it.indexed),
             Volume { stored_in: log.epoch, ..Volume::default() },
         );
-        let wants_draft = retention.days.is_some() && retention == roster.retention && shelved >= begun;
-        let draft = wants_draft
-            .then(|| self.writer.history.draft(retention.edition(), mould, shelved + step))
-            .flatten();
+        let draft = match retention.days {
+            _ if retention != roster.retention || stored.drafted_after == Some(last) => None,
+            _ if last.is_some() && stored.lacking == last => self.writer.history.redraft(mould, shelved),
+            Some(_) => self.writer.history.draft(last, mould, shelved + stored.edition_bytes),
+            None => None,
+        };
         let (restored_in, settled) = (roster.restored_in(), running.archive.settled);
         Some(Snapshot { tail, restored_in, settled, at: now, retention, draft })
     }
@@ -233,6 +249,10 @@ impl<M: Machine> Process<M> {
                 News::Shelved(Ok(Some(shelved))) => {
                     (copies.mirrors.roster.retention.shelved, running.swaps.is_unrecorded) =
                         (Some(shelved), true)
+                }
+                News::Counted(Stock { archive_from, .. }) => {
+                    let recorded = &mut copies.mirrors.roster.retention.archive_from;
+                    running.swaps.is_unrecorded |= std::mem::replace(recorded, archive_from) != archive_from;
                 }
                 News::Stored(Err(BackupError::OwnArchive(offset)))
                 | News::Tidied(Err(BackupError::OwnArchive(offset))) => running.repair_archive(now, offset),

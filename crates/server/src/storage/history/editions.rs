@@ -23,29 +23,34 @@ pub struct Contents {
     kept: Vec<Kept>,
 }
 
-pub type Opened = (Volume, Vec<Volume>, Contents);
+pub type Opened = (Volume, Edition, Contents);
 
-pub fn open(library: &Library, edition: Volume) -> io::Result<Opened> {
-    let Edition { volumes, contents } =
-        decode(&library.read(edition, 0..edition.bytes)?).map_err(io::Error::other)?;
-    Ok((edition, volumes, decode(&contents).map_err(io::Error::other)?))
+pub fn open(library: &Library, volume: Volume) -> io::Result<Opened> {
+    let edition: Edition = decode(&library.read(volume, 0..volume.bytes)?).map_err(io::Error::other)?;
+    let contents = decode(&edition.contents).map_err(io::Error::other)?;
+    Ok((volume, edition, contents))
 }
 
 impl Stored {
     /// It has no files yet, and reads the store until they have arrived.
-    pub fn replaced_by(&self, (edition, volumes, contents): Opened) -> io::Result<Self> {
+    pub fn replaced_by(&self, (volume, edition, contents): Opened) -> io::Result<Self> {
         let blank = self.cleared()?;
         blank.shelf.amend(|list| {
-            list.follow(edition, volumes, contents.salts);
+            list.follow(volume, edition, contents.salts);
             (list.kept, list.lacks_kept_files, list.local_from) = (contents.kept, true, list.rows_end());
         })?;
         blank.with_manifest(&contents.manifest)
     }
 
+    pub fn can_draft(&self, least: u64) -> bool {
+        !self.shelf.list().lacks_kept_files && self.has_its_runs() && self.empty_successor().indexed >= least
+    }
+
+    /// The rows from `start` on are new.
     /// Unless it `goes_on` from a committed edition, the files that its list names may be deleted.
-    pub fn draft(self: Arc<Self>, mould: Volume, goes_on: bool) -> Option<Draft> {
+    pub fn draft(self: Arc<Self>, mould: Volume, goes_on: bool, start: u64) -> Option<Draft> {
         let (list, reached) = (self.shelf.list(), self.empty_successor());
-        let (start, mut new) = (list.rows_end(), Vec::new());
+        let mut new = Vec::new();
         let runs = self.runs.iter().flat_map(|run| run.volumes());
         let files =
             runs.chain(list.kept.iter().map(|kept| (kept.name, kept.bytes))).filter(|(_, bytes)| *bytes > 0);
@@ -55,7 +60,9 @@ impl Stored {
                 .unwrap_or_else(|| *new.push_mut(mould.sibling(name, bytes, false)))
         }));
         new.push(mould.sibling(random(), reached.start.checked_sub(start)?, true));
-        volumes.extend(list.rows.iter().map(|(_, volume)| volume).chain(new.last()));
+        let mut relics = list.rows_before(start);
+        let sound = relics.split_off(if goes_on { list.relics } else { relics.len() });
+        volumes.extend(sound.iter().map(|(volume, _)| volume).chain(new.last()));
         let salts = [&list.salts[..], &[self.salt()]].concat();
         let contents = encode(&Contents { manifest: self.manifest_bytes(), salts, kept: list.kept.clone() });
 
@@ -77,7 +84,7 @@ impl Stored {
         };
         Some(Draft {
             indexed: reached.indexed,
-            edition: Edition { volumes, contents },
+            edition: Edition { volumes, relics, contents },
             new,
             read: Box::new(read),
         })

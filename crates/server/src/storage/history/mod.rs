@@ -322,10 +322,19 @@ impl History for HistoryIndex {
     fn draft(&mut self, last: Option<Volume>, mould: Volume, least: u64) -> Option<Draft> {
         let stored = self.upkeep.stored();
         let list = stored.shelf.list();
-        let is_ready =
-            (last.is_none() || list.edition == last) && !list.lacks_kept_files && stored.has_its_runs();
-        (is_ready && stored.empty_successor().indexed >= least)
-            .then(|| stored.draft(mould, last.is_some()))?
+        ((last.is_none() || list.edition == last) && stored.can_draft(least))
+            .then(|| stored.draft(mould, last.is_some(), list.rows_end()))?
+    }
+
+    fn redraft(&mut self, mould: Volume, least: u64) -> Option<Draft> {
+        let stored = self.upkeep.stored();
+        let list = stored.shelf.list();
+        // Rows arrive from the store in pieces that may begin inside one.
+        let start = match list.local_from {
+            start if start == list.dropped() => start,
+            start => self.reader.row_start_after(start).ok()?.unwrap_or(u64::MAX).min(list.rows_end()),
+        };
+        stored.can_draft(least).then(|| stored.draft(mould, false, start))?
     }
 
     fn use_day_keys(&mut self, keys: &DayKeys) {

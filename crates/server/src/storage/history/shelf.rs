@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use tallow_journal::backup::Volume;
+use tallow_journal::backup::{Edition, Volume};
 
 use super::kept::Kept;
 use super::lock;
@@ -32,6 +32,8 @@ pub struct List {
     pub files: Vec<Volume>,
     /// The file of rows from its start, each volume with where it ends.
     pub rows: Vec<(u64, Volume)>,
+    /// So many of those are [`Edition::relics`].
+    pub relics: usize,
     /// Of the indexes that stored those. A row passes with the checksum of any.
     pub salts: Vec<Salt>,
     /// What stays of each stretch of rows that has left the disk, from the start.
@@ -50,18 +52,29 @@ impl List {
         self.rows.last().map_or(0, |(end, _)| *end)
     }
 
+    /// The volumes that lead to `end`, each with how much of it does.
+    pub fn rows_before(&self, end: u64) -> Vec<(Volume, u64)> {
+        let mut start = 0;
+        let used = self
+            .rows
+            .iter()
+            .map(|&(next, volume)| (volume, next.min(end) - std::mem::replace(&mut start, next.min(end))));
+        used.filter(|(_, bytes)| *bytes > 0).collect()
+    }
+
     pub fn dropped(&self) -> u64 {
         self.kept.last().map_or(0, |kept| kept.end)
     }
 
     /// An edition that was never committed may have had more rows, which stay in the store.
-    pub fn follow(&mut self, edition: Volume, volumes: Vec<Volume>, salts: Vec<Salt>) {
+    pub fn follow(&mut self, edition: Volume, Edition { volumes, relics, .. }: Edition, salts: Vec<Salt>) {
         let (rows, mut files): (Vec<_>, Vec<_>) = volumes.into_iter().partition(|it| it.is_lasting);
         files.sort_unstable();
         (self.edition, self.files) = (Some(edition), files);
-        if rows.iter().map(|it| it.bytes).sum::<u64>() >= self.rows_end() {
-            self.rows.clear();
-            rows.into_iter().for_each(|volume| self.rows.push((self.rows_end() + volume.bytes, volume)));
+        let rows = relics.iter().copied().chain(rows.iter().map(|it| (*it, it.bytes)));
+        if rows.clone().map(|(_, bytes)| bytes).sum::<u64>() >= self.rows_end() {
+            (self.rows, self.relics) = (Vec::new(), relics.len());
+            rows.for_each(|(volume, bytes)| self.rows.push((self.rows_end() + bytes, volume)));
         }
         self.salts.extend(salts);
         self.salts.sort_unstable();
@@ -104,14 +117,16 @@ impl Shelf {
 
     pub fn read_rows(&self, mut bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
         let list = self.list();
-        for (end, volume) in &list.rows[list.rows.partition_point(|(end, _)| *end <= offset)..] {
+        let (earlier, later) = list.rows.split_at(list.rows.partition_point(|(end, _)| *end <= offset));
+        let mut start = offset - earlier.last().map_or(0, |(end, _)| *end);
+        for (end, volume) in later {
             if bytes.is_empty() {
                 break;
             }
-            let (start, length) = (offset - (end - volume.bytes), (end - offset).min(bytes.len() as u64));
+            let length = (end - offset).min(bytes.len() as u64);
             let (filled, rest) = bytes.split_at_mut(length as usize);
             filled.copy_from_slice(&self.library.read(*volume, start..start + length)?);
-            (bytes, offset) = (rest, *end);
+            (bytes, offset, start) = (rest, *end, 0);
         }
         Ok(())
     }

@@ -32,8 +32,8 @@ impl Upkeep {
             && stored.shelf.list().edition != Some(shelved.edition)
             && shelved.indexed <= stored.empty_successor().indexed
         {
-            let (edition, volumes, contents) = editions::open(&stored.shelf.library, shelved.edition)?;
-            stored.shelf.amend(|list| list.follow(edition, volumes, contents.salts))?;
+            let (volume, edition, contents) = editions::open(&stored.shelf.library, shelved.edition)?;
+            stored.shelf.amend(|list| list.follow(volume, edition, contents.salts))?;
         }
         let now = wall_time();
         // A wrong clock's date in the future must not keep all later rows here.

@@ -1,0 +1,56 @@
+"""With retention on, a store that is emptied or replaced gets all that the disk has, and the node says what is gone.
+
+With --dropped, the oldest rows have left the disk, and the store is replaced.
+"""
+
+import shutil
+import sys
+
+from frame import run
+from long_history import PAYMENTS, order, pay_all, share_on_disk
+from operators import Network, need, within
+from restores import restore_site
+
+COUNT = 18_000
+IS_DROPPED = "--dropped" in sys.argv
+
+
+def case(net: Network, _control: bool) -> tuple[bool, str]:
+    a, store = net.node("a", net.hub("york", "USD:2"), "1000 USD"), net.folder / "store"
+    to, data = a.open_account("shop", "USD"), a.folder / "data"
+    first = net.folder / "first" if IS_DROPPED else store
+    pay_all(a, to, range(COUNT))
+    a.must("backup", "set", first)
+    a.must("backup", "retain", "0" if IS_DROPPED else "30")
+    file = data / ("history/rows" if IS_DROPPED else f"archive-{a.key}")
+    need("old history to be dropped", lambda: share_on_disk(file) < 0.9, 120)
+    pay_all(a, to, range(COUNT, COUNT + 1_000))
+
+    if IS_DROPPED:
+        first.rename(net.folder / "gone")
+        a.must("backup", "set", store, "--old-store-is-lost")
+    else:
+        (store / a.key).rename(net.folder / "gone")
+
+    def is_mended() -> bool:
+        stock = a.get("/v1/status")["journal"]["backup"].get("stock")
+        return bool(stock and stock["archive_from"] and not stock["lacks_edition"])
+
+    if not within(120, is_mended):
+        return False, f"expected a whole backup; saw {a.run('backup', 'verify')}"
+    seen = {
+        "verify": (a.run("backup", "verify").code != 0) == IS_DROPPED,
+        "status": ("neither in the store" in a.run("status").out) == IS_DROPPED,
+    }
+    restore_site(a)
+    seen["recent"] = a.insist("POST", PAYMENTS, order(to, COUNT + 1))[0] == 200
+    seen["oldest"] = a.insist("POST", PAYMENTS, order(to, 1))[0] == (503 if IS_DROPPED else 200)
+    if IS_DROPPED:
+        shutil.copytree(net.folder / f"gone/{a.key}/v1/rows", store / f"{a.key}/v1/rows", dirs_exist_ok=True)
+        seen["put back"] = within(30, lambda: a.api("POST", PAYMENTS, order(to, 1))[0] == 200)
+    seen["paid once"] = a.balance("shop") == (COUNT + 1_000) // 100
+    seen["new"] = a.pay(to, "1", 30).complete
+    return all(seen.values()), f"expected all to hold; saw {seen}"
+
+
+run(case)
