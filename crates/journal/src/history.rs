@@ -34,7 +34,7 @@ pub trait History {
     fn find(&mut self, key: &EntryKey) -> io::Result<Option<Vec<u8>>>;
 
     /// See [`Journal::fetch`](crate::Journal::fetch).
-    fn fetch(&mut self, _key: &EntryKey) -> Whereabouts {
+    fn fetch(&mut self, _key: &EntryKey, _waits_for: Whereabouts) -> Whereabouts {
         Whereabouts::AtHand
     }
 

@@ -72,7 +72,9 @@ pub trait Journal {
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>>;
 
     /// Has another thread bring what [`Journal::find`] would wait for. Whatever a stranger can ask for comes here first.
-    fn fetch(&mut self, _key: &EntryKey) -> Whereabouts {
+    ///
+    /// Only the disk tells whether a row is in the store. So a caller that would go on at `OnDisk` `waits_for` it here.
+    fn fetch(&mut self, _key: &EntryKey, _waits_for: Whereabouts) -> Whereabouts {
         Whereabouts::AtHand
     }
 

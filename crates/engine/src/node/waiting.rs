@@ -57,7 +57,7 @@ impl Waiting {
             return false;
         };
         let row = Id::of_payment(&to, bundle.destination).bytes;
-        cx.journal.fetch(&row) == Whereabouts::OnDisk && {
+        cx.journal.fetch(&row, Whereabouts::AtHand) == Whereabouts::OnDisk && {
             self.frames.insert(conn, Frames { row, frames: VecDeque::new(), bytes: 0 });
             self.queue(conn, frame)
         }
@@ -76,9 +76,9 @@ impl Node {
         ticket: Ticket,
         request: Request,
     ) -> Option<Request> {
-        let mut needs = Needs::default();
+        let mut needs = Needs::without_waiting();
         self.list_needs(cx, &mut needs, &request);
-        let Some((place, row)) = needs.0 else { return Some(request) };
+        let Some((place, row)) = needs.furthest else { return Some(request) };
         let most = if needs.is_in_store() { MAX_REQUESTS } else { 2 * MAX_REQUESTS };
         if place == Whereabouts::OutOfReach || self.waiting.requests.len() >= most {
             self.gate.pass(Output::Reply(ticket, Err(Refusal::Unavailable)));
@@ -90,7 +90,7 @@ impl Node {
 
     pub(super) fn resume_waiting(&mut self, cx: &mut Context<'_>) {
         for (row, since, ticket, request) in std::mem::take(&mut self.waiting.requests) {
-            match cx.journal.fetch(&row) {
+            match cx.journal.fetch(&row, Whereabouts::AtHand) {
                 Whereabouts::AtHand => self.request(cx, ticket, request),
                 place if place == Whereabouts::OutOfReach || cx.now.time >= since + PATIENCE => {
                     self.gate.pass(Output::Reply(ticket, Err(Refusal::Unavailable)))
@@ -99,7 +99,8 @@ impl Node {
             }
         }
         let is_due = |_: &Conn, it: &mut Frames| {
-            it.bytes > MAX_FRAME_BYTES || cx.journal.fetch(&it.row) != Whereabouts::OnDisk
+            it.bytes > MAX_FRAME_BYTES
+                || cx.journal.fetch(&it.row, Whereabouts::AtHand) != Whereabouts::OnDisk
         };
         for (conn, Frames { frames, bytes, .. }) in Vec::from_iter(self.waiting.frames.extract_if(.., is_due))
         {

@@ -94,7 +94,7 @@ impl Payments {
         from: ExchangeKey,
         note: Note,
     ) -> Answer {
-        if self.needs_of(cx, &from, &note).0.is_some() {
+        if self.needs_of(cx, &from, &note).furthest.is_some() {
             return Answer::Unknown;
         }
         let decimals = host.funding.decimals_of(delivery.to.method).ok().flatten();
@@ -133,7 +133,7 @@ impl Payments {
     }
 
     fn needs_of(&self, cx: &mut Context<'_>, from: &ExchangeKey, note: &Note) -> Needs {
-        let mut needs = Needs::default();
+        let mut needs = Needs::without_waiting();
         match note {
             Note::Minimum(recall) => needs.payment(cx, self.seals.pad(recall.id, from, recall.ticket)),
             Note::Status { recall: Recall { id, .. }, .. } | Note::Reminder(Reminder { id, .. }) => {

@@ -12,15 +12,24 @@ use crate::history::{Activity, PaymentState, PayoutState};
 /// A refund or a return seldom has more.
 const MOST_TRIES: u32 = 64;
 
-/// The furthest of them, unless all are at hand.
 #[derive(Default)]
-pub(crate) struct Needs(pub Option<(Whereabouts, EntryKey)>);
+pub(crate) struct Needs {
+    /// None if all are at hand.
+    pub furthest: Option<(Whereabouts, EntryKey)>,
+    /// Other work waits for the disk, and is turned away rather than wait for the store.
+    never_waits: bool,
+}
 
 impl Needs {
+    pub fn without_waiting() -> Self {
+        Self { furthest: None, never_waits: true }
+    }
+
     /// Returns whether it is at hand.
     pub fn row(&mut self, cx: &mut Context<'_>, key: EntryKey) -> bool {
-        let place = Some(cx.journal.fetch(&key)).filter(|place| *place != Whereabouts::AtHand);
-        self.0 = self.0.max(place.map(|place| (place, key)));
+        let waits_for = if self.never_waits { Whereabouts::AtHand } else { Whereabouts::OnDisk };
+        let place = Some(cx.journal.fetch(&key, waits_for)).filter(|place| *place != Whereabouts::AtHand);
+        self.furthest = self.furthest.max(place.map(|place| (place, key)));
         place.is_none()
     }
 
@@ -75,9 +84,8 @@ impl Needs {
         needs
     }
 
-    /// For work that cannot be put aside. It waits for a disk, and is turned away rather than wait for the store.
     pub fn is_in_store(&self) -> bool {
-        self.0.is_some_and(|(place, _)| place >= Whereabouts::InStore)
+        self.furthest.is_some_and(|(place, _)| place >= Whereabouts::InStore)
     }
 }
 

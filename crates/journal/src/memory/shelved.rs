@@ -61,7 +61,7 @@ impl History for ShelvedHistory {
         self.all.find(key)
     }
 
-    fn fetch(&mut self, key: &EntryKey) -> Whereabouts {
+    fn fetch(&mut self, key: &EntryKey, waits_for: Whereabouts) -> Whereabouts {
         // As if a filter had let a new key past.
         let is_known = self.all.find(key).is_ok_and(|found| found.is_some());
         if !is_known && self.followed.0.is_some() && key[0] < 32 {
@@ -70,7 +70,11 @@ impl History for ShelvedHistory {
         let place = if is_known { Whereabouts::InStore } else { Whereabouts::OnDisk };
         let Some(from) = self.away.get_mut(key) else { return Whereabouts::AtHand };
         from.take_if(|from| self.round > *from + ROUNDS_AT_HAND);
-        if self.round < *from.get_or_insert(self.round + 2) { place } else { Whereabouts::AtHand }
+        if self.round < *from.get_or_insert(self.round + 2) && place > waits_for {
+            place
+        } else {
+            Whereabouts::AtHand
+        }
     }
 
     fn follow(&mut self, retention: Retention) -> io::Result<()> {

@@ -221,8 +221,12 @@ impl Journal for Writer {
         })
     }
 
-    fn fetch(&mut self, key: &EntryKey) -> Whereabouts {
-        if self.uncommitted.contains_key(key) { Whereabouts::AtHand } else { self.history.fetch(key) }
+    fn fetch(&mut self, key: &EntryKey, waits_for: Whereabouts) -> Whereabouts {
+        if self.uncommitted.contains_key(key) {
+            Whereabouts::AtHand
+        } else {
+            self.history.fetch(key, waits_for)
+        }
     }
 
     fn day_keys(&self) -> &DayKeys {

@@ -201,8 +201,12 @@ impl Journal for Tee<'_> {
         self.journal.find(key)
     }
 
-    fn fetch(&mut self, key: &EntryKey) -> tallow_journal::Whereabouts {
-        self.journal.fetch(key)
+    fn fetch(
+        &mut self,
+        key: &EntryKey,
+        waits_for: tallow_journal::Whereabouts,
+    ) -> tallow_journal::Whereabouts {
+        self.journal.fetch(key, waits_for)
     }
 
     fn day_keys(&self) -> &tallow_journal::DayKeys {

@@ -40,17 +40,18 @@ enum Fetch {
 }
 
 impl Fetches {
-    pub fn fetch(&mut self, history: &HistoryReader, key: &EntryKey) -> Whereabouts {
+    pub fn fetch(&mut self, history: &HistoryReader, key: &EntryKey, waits_for: Whereabouts) -> Whereabouts {
         if self.last.as_ref().is_some_and(|(last, _)| last == key) {
             return Whereabouts::AtHand;
         }
         match self.known.get(key).map(|fetch| lock(fetch)).as_deref() {
+            Some(Fetch::From(Whereabouts::OnDisk)) if waits_for == Whereabouts::OnDisk => {}
             Some(Fetch::From(place)) => return *place,
             Some(Fetch::Done(_)) => return Whereabouts::AtHand,
             Some(Fetch::Failed(at)) if at.elapsed() < FAILURE_SHOWS => return Whereabouts::OutOfReach,
             _ => {}
         }
-        let found = history.find_within(key, Reach(Whereabouts::AtHand));
+        let found = history.find_within(key, Reach(waits_for));
         let Some(place) = found.as_ref().err().and_then(needed) else {
             // The lookup meets any other error again, and stops the process.
             self.last = found.ok().map(|found| (*key, found.map(|entry| entry.value)));

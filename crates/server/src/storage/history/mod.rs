@@ -260,8 +260,8 @@ impl History for HistoryIndex {
         self.fetches.find(key).map_or_else(|| Ok(self.reader.find(key)?.map(|entry| entry.value)), Ok)
     }
 
-    fn fetch(&mut self, key: &EntryKey) -> Whereabouts {
-        self.fetches.fetch(&self.reader, key)
+    fn fetch(&mut self, key: &EntryKey, waits_for: Whereabouts) -> Whereabouts {
+        self.fetches.fetch(&self.reader, key, waits_for)
     }
 
     fn follow(&mut self, retention: Retention) -> io::Result<()> {
