@@ -305,7 +305,7 @@ fn a_store_that_is_gone_or_damaged_raises_alerts_and_stops_no_payment() {
     await_output(&world, "alice", "tallow backup verify", "add up");
     let metrics = metrics(&world);
     assert!(
-        metrics.contains(&format!("tallow_backup_objects_lost_total {}\n", damaged.len()))
+        metrics.contains(&format!("tallow_backup_objects_lost_total {}.0\n", damaged.len()))
             && metrics.contains("\ntallow_disk_days_left")
     );
 
