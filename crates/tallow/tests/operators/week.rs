@@ -124,10 +124,13 @@ fn a_script_that_acts_on_events_keeps_a_one_way_corridor_open_for_a_week() {
     assert!(sum(&trades, "bought") > Total::whole(2_099).into());
     assert!(sum(&world.json("maya", "tallow maker hedges"), "total") > Total::whole(400).into());
     let profit = world.json("maya", "tallow maker profit");
+    let number = |value: &Value| value.as_str().unwrap().parse::<f64>().unwrap();
+    let price = number(&profit["spread"]) / number(&shillings["spread"]);
     assert!(
-        amount(&profit["spread"]) > Total::whole(2).into() && amount(&profit["revaluation"]) < Signed::ZERO,
-        "{profit}"
+        (0.00775..0.00783).contains(&price),
+        "the spread is valued at the week's prices: {profit} {income}"
     );
+    assert!(amount(&profit["revaluation"]) < Signed::ZERO, "{profit}");
 
     // So that no capture follows the last closing.
     ["carol", "maya", "alice"].iter().for_each(|node| _ = world.stop_node(node, Signal::KILL));
