@@ -8,7 +8,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from nginx import certify
-from operators import HOST, Network
+from operators import HOST, Network, within
 from wire import Client, Prepare, fulfill, plain, run
 
 
@@ -34,9 +34,10 @@ def case(net: Network) -> tuple[bool, str, str]:
     far = Client(node, "far", interledger={"url": f"https://{HOST}:{server.server_port}/", "token": "outgoing"})
     sender = Client(node, "sender", balance="50")
     heard = [sender.send(plain(to.address, "1"))[:3] for to in (near, far)]
+    is_told = within(5, lambda: "ca-certificates" in node.log.read_text())
     node.environment["SSL_CERT_FILE"] = str(certificate)
     node.restart()
-    seen = (*heard, "ca-certificates" in node.log.read_text(), sender.send(plain(far.address, "1"))[:3])
+    seen = (*heard, is_told, sender.send(plain(far.address, "1"))[:3])
     return seen == ("Ful", "T01", True, "Ful"), "http to work, the cure, and then https to work", str(seen)
 
 
