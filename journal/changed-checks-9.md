@@ -1,6 +1,6 @@
 # Checks that were changed after 36b49651
 
-Read up to 679afd7f, with 9c2a9204, 36cdb849, 1eab5f95 and 38fbdaa6, by a second reader who wrote none of them. From diffs and sources only: nothing was built or run.
+Read up to 9d7cf304, with 9c2a9204, 36cdb849, 1eab5f95 and 38fbdaa6, by a second reader who wrote none of them. From diffs and sources only: nothing was built or run.
 "Could hide" means that the check would pass such a fault, not that the fault exists. A star marks a change that its commit's message does not point out.
 
 ## Eased
@@ -13,12 +13,15 @@ Read up to 679afd7f, with 9c2a9204, 36cdb849, 1eab5f95 and 38fbdaa6, by a second
 | c00e804d, e9ad071f* | The store in a world's backups | Two in three nodes with a backup now drop history. Their store is slow or fails 16 times less often for each request, though its objects are smaller. Until their first edition, three in four losses of their site are skipped. Could hide: faults of retention behind a store that lags. | Keep the old store for some of those worlds, and demand there only that nothing is lost. |
 | 520365a7 | The checker's twin of 0873548 | The fenced folder is always emptied, though that release only sometimes refuses it. Could hide: an upgrade that fails on such a folder. | Empty it only after that refusal. |
 | c66fb203* | `swap` in the tests of a maker's desk | It asked for `Complete`, and now for no `failure`. Could hide: a swap that stays pending. | Ask for both. |
+| a4e10cc3, 14dc5120 | `closings-crawl-after-outage` | Its set-up failed as the node's window changed. It got quiet cores, failed there too, and now has eight tries. Its limits stand. But a try is also repeated if "a new payment to c" fails, which comes after the outage and is no part of the set-up. Could hide: a route that stays dead after most such outages. | Repeat only when under 1,800 payments have left. Any failure after the restart is final. |
+| 9d7cf304 | `eight-short-nodes-starve-a-lane` | It failed, with Jain's index at 0.944 against 0.95, and is now listed as an open bug. Its limits stand, but the runner excuses every verdict of such a script. Could hide: a violation in its audit, or a lane that starves. | Fix the split. Until then excuse only the index, in a form of its own. |
+
+Since then a65b58fd has restored c66fb203's check, and 1af44814 that of 520365a7. 9745a999 bounds 8e1631d2's allowance by `copy_limits`, though not by what was taken twice. The rest are open.
 
 ## Doubtful
 
 | Commit | Check | Reason | Would settle it |
 |---|---|---|---|
-| 14dc5120 | `closings-crawl-after-outage` | It got quiet cores after its set-up failed, just as the node's window changed. Its limits stand, but it failed there too, so load was not the whole cause. | A pass with the same 1,800 payments. |
 | f7f99187 | `crashes-halve-a-lanes-room` | It got quiet cores after its verdict failed. Two runs under unlike load cannot be compared, but nothing now asks this of a busy machine. | Run both halves at once, under load. |
 | 583333ca | The witness's `cap_in` | Its guess among look-alikes was wrong. Now those that came on two lanes take nothing of either cap, and early or restarted ones may end at any time. A hostile peer chooses to send them. An open bug was closed by this alone. | A broken rule that ignores `cap_in` for repeats, and is caught. |
 | 111838ed | A world's doubt | Rightly the operator's, but the hop that replays may be anywhere in the world. | Only if it was on that payment's route. |
@@ -41,13 +44,13 @@ Read up to 679afd7f, with 9c2a9204, 36cdb849, 1eab5f95 and 38fbdaa6, by a second
 | Commits | Why |
 |---|---|
 | 9acc46bc, d5c747e9, d3fd4d88, 7536482b, e5545e61, 92e6d2e3, 782f01e2, fac16ed7, 01598032 | Stricter, or more faults. |
-| bd0a1cbc, d1d91a3b, 0f662823, b38b8835, 90aacce4, 85ba4829, 0e627e52 | The product's rule changed, and the new outcome is pinned. |
-| 5d92f10f, 3dae4adc, 23225287, 184dd59a, e5e91db2 | The check or its wait was wrong, and it is still exact. |
-| 1eab5f95, 38fbdaa6, 4642138e, 86e0f74c, 3e73a12f, 5eedcf9f, 78985cc5, 9478196c, 32c23ac0, 1c5f84db, fa90780b, 8d4832f6, 6fb6547e, fca0f0de | The same demand through a changed interface, format or guide. |
+| bd0a1cbc, d1d91a3b, 0f662823, b38b8835, 90aacce4, 85ba4829, 0e627e52, 46e8a313 | The product's rule changed, and the new outcome is pinned. |
+| 5d92f10f, 3dae4adc, 23225287, 184dd59a, e5e91db2, 73b22a3c, c04015b4* | The check or its wait was wrong, and it is still exact. |
+| 1eab5f95, 38fbdaa6, 4642138e, 86e0f74c, 3e73a12f, 5eedcf9f, 78985cc5, 9478196c, 32c23ac0, 1c5f84db, fa90780b, 8d4832f6, 6fb6547e, fca0f0de, fd18ca56, 81939ab1, ba0248eb | The same demand through a changed interface, format or guide. |
 | 36cdb849, f572a360, 8d9bc10d | What they excuse applies only to remittances, which have checks of their own. |
 | 5695afe3* | A refusal costs the simulator 6 µs and not 160, against [4.5 measured](node-window.md). The window's new tests ask that it opens again. |
 | 549e71de | A run with such a missing record fails anyway. |
-| b1105778, 91a92dbf, 8e1c17d3 | Only the schedule or the set-up changed. |
+| b1105778, 91a92dbf, 8e1c17d3, 80442b33 | Only the schedule or the set-up changed. |
 | 32dc5084, 12651858 | Timings with no limit. Both programs get the same work. |
 
 The other commits only add tests, follow a renaming, or change no check.
