@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 
-from operators import Node, SetupError, need, network, within
+from operators import Node, need, network, within
 
 
 def batch(c: Node, prefix: str, count: int) -> bytes:
@@ -33,7 +33,8 @@ def case() -> None:
         a.request("POST", "/v1/accounts/main/batches?wait_s=8", wages)
         before = pending(a)
         if before < 1800 and "--control" not in sys.argv:
-            raise SetupError(f"only {before} payments had left before a noticed the silence")
+            print(f"set-up failed: only {before} payments had left before a noticed the silence")
+            return
         c.restart()
         back = time.monotonic()
         need("a new payment to c", lambda: a.pay(c.address, "1").complete)
@@ -49,8 +50,5 @@ def case() -> None:
 
 # The batch races a's doubts about the route. Only the set-up is tried again, and the first that succeeds is judged.
 for _ in range(8):
-    try:
-        case()
-    except SetupError as error:
-        print(f"set-up failed: {error}")
+    case()
 sys.exit(2)
