@@ -61,3 +61,17 @@ One run each of 50f261e1, on a fourth set. Its hosts took up to half of some mac
 
 An idle machine sent 5,000 packets a second to the others and 8,000 to itself, where both together had been 55,000, and its processes took 0.7 cores. Needless takeovers fell to 10.
 Most bad payments were two fixed refusals, for an overloaded machine and a journal that is behind. Both starts ended with 20 to 35 s in which the machines were nearly idle.
+
+### With the node's window, and a quicker start
+
+One run each, on a fifth set, whose hosts also took up to half of some machines' time. Every audit was clean. Only the two runs of the peak compare with each other.
+
+| Scenario | Build | Ready, s | Delivered | Bad in a million | p50, p99 | Mesh, µs a payment |
+|---|---|---|---|---|---|---|
+| `ten-thousand.toml`, 25 s | 46e8a313 | 43 | 100% | 0 | 114 ms, 737 ms | 6,146 |
+| `bad-hour.toml`, 40 s at a fifth of its rate | 46e8a313 | 69 | 99.85% | 11,901 | 438 ms, 8.0 s | 27,012 |
+| `remittances-peak.toml`, 20 s | 46e8a313 | 11 | 99.95% | 503 | 79 ms, 299 ms | 1,321 |
+| The same | 0873548 | 8 | 100% | | 76 ms, 274 ms | 1,173 |
+
+All still miss. **At the peak nothing has been gained,** and a payment takes 13% more CPU. Its refusals were all in the first three seconds, at the two busiest senders.
+The bad hour's audit saw 96% of the witnesses. Most of its bad payments were in the first 12 s, and lacked credit or a live price. 232 primaries handed over for want of CPU, and 71 takeovers were needless. It lost no machine in those 40 s.
