@@ -54,3 +54,10 @@ Since then a65b58fd has restored c66fb203's check, and 1af44814 that of 520365a7
 | 32dc5084, 12651858 | Timings with no limit. Both programs get the same work. |
 
 The other commits only add tests, follow a renaming, or change no check.
+
+## Up to 06fa9428
+
+Another reader confirmed 5446c787 and 7b580a40. Two are eased:
+
+- eeb58d68 makes two indices of fairness an expected failure, which hides any further fall. While the first misses, the second is not run.
+- 4f6b92e0 drops the floor on a week's spread. The first trade has one again, and the low figure is [an open bug](bugs/treasury-may-overshoot.md).
