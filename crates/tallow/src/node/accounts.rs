@@ -24,6 +24,9 @@ use crate::output::{columns, or_dash, printable, row, spinner_with_key};
 use crate::sum::{Currency, SumWords};
 
 const PAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node is `busy` for a moment after each movement at its hub, until it has read of it.
+const BUSY_PATIENCE: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
 pub enum AccountAction {
@@ -261,11 +264,17 @@ impl Payout {
 /// Repeats the request until the hub has answered.
 pub async fn pay_out(node: &Node, path: &str, key: &str, new: &impl Serialize) -> anyhow::Result<()> {
     let waiting = spinner_with_key("Paying out", key);
-    let give_up = Instant::now() + PAYOUT_TIMEOUT;
-    let mut view: PayoutView =
-        node.client.post(path, new).await.map_err(|error| explain_with_key(error, key))?;
-    while view.payout.state == PayoutState::Pending && Instant::now() < give_up {
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    let began = Instant::now();
+    let mut view: PayoutView = loop {
+        match node.client.post(path, new).await {
+            Err(ClientError::Refused(it)) if it.code == Cause::Busy && began.elapsed() < BUSY_PATIENCE => {
+                tokio::time::sleep(PAUSE).await
+            }
+            answer => break answer.map_err(|error| explain_with_key(error, key))?,
+        }
+    };
+    while view.payout.state == PayoutState::Pending && began.elapsed() < PAYOUT_TIMEOUT {
+        tokio::time::sleep(PAUSE).await;
         // The node has taken it on, so no later refusal means that no money moved.
         view = node.client.post(path, new).await.map_err(|error| Exit::unknown(explain(error), key))?;
     }
