@@ -37,6 +37,8 @@ build_broken_rules() { tests/broken-rules/run.py --build; }
 build_old_releases() {
   local release
   mkdir -p "$releases"
+  # The first release optimizes at link time, which takes four minutes of one core.
+  export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16
   for release in 6e2f396 4724764 0873548; do
     [ ! -x "$releases/$release" ] || continue
     git archive --prefix=target/$release/ $release | tar -x
@@ -99,11 +101,12 @@ lint() {
   cargo fmt --all --check
   cargo fmt --manifest-path fuzz/Cargo.toml --check
   tests/layers/check.py
+  tests/docs/links.py
   shellcheck .ci/*
   on '*.sh' shellcheck
   on '*.py' ruff format --check
   on '*.py' ruff check
-  for program in tests/broken-rules tests/bugs/run.py tests/checker tests/fixtures tests/layers tests/models; do
+  for program in tests/broken-rules tests/bugs/run.py tests/checker tests/docs tests/fixtures tests/layers tests/models; do
     mypy --cache-dir target/mypy $program
   done
   tests/models/capital.py

@@ -25,6 +25,7 @@ train() {
 build "-C profile-generate=$counts -C llvm-args=-runtime-counter-relocation"
 train
 train --set 'traffic.packets_per_payment=[1, 1]' --rate 1000
+train --set traffic.remittances=true --rate 8000
 
 # Without --sparse, functions that never ran are marked cold, and LLVM 22 fails on one of them.
 "$profdata" merge --sparse --output "$counts/tallow.profdata" "$counts"/*.profraw

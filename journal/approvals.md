@@ -43,8 +43,24 @@ lowered meanwhile, a review that has grown and a peer with another key, with no 
 | Adding a row to a payroll after its approver has seen the total | A file's id names its last row |
 | A restore brings back a request that was rejected | A start that accepts a loss cancels all that wait |
 
-Prices stay outside. They come many times a second, and pinning the config's `[feed]` in the policy would stop a maker whose standby has the file at another path,
-while the file itself could still be edited. The limits that bound a false price take two.
+A payment counts against the allowance even if it fails. A repeat under its key does not, and nor does what was approved. ILP packets with an operator's token are refused. A file of settings waits whole if one entry takes two.
+
+Prices come many times a second, so none can wait. Pinning the config's `[feed]` in the policy would stop a maker whose standby has the file at another path,
+while the file itself could still be edited. So [only a move of over 10% in a day takes two](bugs/lone-feed-gives-makers-money-away.md).
+
+## What a second tester tried
+
+All on real processes. Only the feed and the hedges gave way.
+
+| Try | Outcome |
+|---|---|
+| An account's token on every route that changes something | Only a customer's routes answer |
+| The key of a failed payment or a reversed credit from before the policy; a small amount with a large quote or `deliver` | Nothing moves |
+| A forced settings file; a `[policy]` in it; limits or another admin token in the config, with a reload and a restart | It waits, is refused, or is not in force |
+| A config that begins empty books under the same key, at a node and at a hub | The node halts, and the hub moves no money |
+| Another store for the backup in the config, or none | It moves, sealed, or stops and is reported. No money or limit depends on it |
+
+Two things stay with one person. A token from before the policy spends its account, since a node cannot tell who else has seen it. And whoever edits the config can point the node's own payment pointer at another account.
 
 ## What a payroll costs
 

@@ -118,11 +118,35 @@ A store that fails, or takes 2 s, is not waited for until it has stored a point 
 | **The receiver seals its total into each reply, and the sender shows it while a return is late** | One HMAC for each piece but the last, and nothing for a payment in one bundle |
 | Send the money back on that proof alone | An early piece's seal stays good after the payment is complete, so a sender could be paid back for what the operator has credited. It becomes a review |
 
+## While the store is down
+
+The answer above left a loss: unless the operator charged a repeat by hand, `--finish` sent it. The payment's own advice even said to pay under a new key.
+
+| For an outside payment that the backup lacks | Why not, or why |
+|---|---|
+| Wait for the store | A store that is down would stop payments |
+| Record its key at a hub meanwhile | It alone would catch a repeat after `--finish`. But the hub may be down, of 0873548 or lost too, so the last rule would still be needed, beside a new request and a quota at hubs |
+| Record only that the store is down | The same, and it would save only a command |
+| Refuse `--finish` until each is decided | New ones keep coming, so a busy node might never finish |
+| Put all of each in doubt, as for those that the backup has pending | The least code, but a new payment would end as `abandoned` |
+| **Record each as undecided, until it is charged or sent** | It outlasts `--finish` and restarts. A decision names payments from a list, so none that came later goes unseen |
+
+That rule would not do for a hub. A restored node orders its withdrawal again after its own `--finish`, which may be long after the hub's.
+But there the one who waits is the store's own operator, who can mend it or name another. So members withdraw as ever, and the operator's list and statements are refused while the backup may lack one that it owes.
+Its other answers no longer wait for the backup at all.
+
 ## Limits
 
-- What left Tallow while the store was down, or with no backup, leaves no trace but a lane's loss. Only the operator's own records can keep it from going again.
+- An outside payment that was made while the store was down, or with no backup, leaves no trace but a lane's loss. If it is first repeated after `--finish`, it is paid as a new one.
+- A restored hub lists a withdrawal as pending if it was confirmed in the lost window. It has the same number and key.
 - A lost receipt is known only to its payer and to whoever had the event.
 - A repeat of an atomic payment that came back within the window waits for that return again. This was not run.
-- A repeat after `--finish` is taken for a new payment. It cannot arrive twice, but it can fail without asking the receiver.
+- Any other repeat after `--finish` is taken for a new payment. It cannot arrive twice, but it can fail without asking the receiver.
 - A kill in the middle of a write to a folder leaves a file whose name ends in `#1`. Nothing reads or deletes it.
 - S3 takes only a fixed access key. Roles would have the node ask a metadata service, which is a second way to be configured wrongly.
+
+## Two details of the format
+
+A segment's name has the 8 bytes before its start and before its end. They are the end of a seal, so they link it to the segment before, and tell apart the histories that a restore leaves.
+
+If the store has lost a part of an edition, a new one is made from the disk alone. It names the rows that had left the disk as *relics*, which a restore can do without.

@@ -33,7 +33,6 @@ Commit 66569e07 has this lab and the logic of 0873548. Its product differs only 
 | 3 | 1,417,097 | 0 | 0 | 369 | 754 | 4.7 | 23.3 | Clean |
 
 We had expected thousands. At this size the release already meets the target, so this form can catch a regression but cannot show a gain. Ten minutes hold one lost machine and a sixth of the restarts.
-The whole hour, 375 nodes and the full size have not been run.
 
 ## Steadiness
 
@@ -59,3 +58,46 @@ The faults were compressed: a machine is lost at 10 s, corridors shift at 5 s, a
 
 The drills' audits were clean. Seed 13 was starved, with 11 needless takeovers and 377,000 USD of drift. On seed 11 most met a lane's cap, and four runs of 12 s had from 184 to 3,289 bad payments.
 Among 375 nodes the p99 stayed over 7 s after the loss, and the commonest cause was a stalled journal.
+That was [a mirror's restart just after the loss](voters.md#a-restart-just-after-a-machine-is-lost). At the hour's own rates, seeds 21 to 23 of 375 simulated nodes had no bad payment of 491,000, around one shift and one loss. The worst second's p99 was 2.8 to 4.0 s.
+
+## The whole hour
+
+One run of 7ee4699c, as a `release` build: 100 nodes, seed 41, on 10 cores of a machine whose other 22 cores, memory and disk were kept full by builds and tests.
+Of 8,492,858 payments, 4,084 were bad: **481 in a million, which misses.** The audit was clean, with no drift, and 26 s of value was locked.
+
+| Second | Bad | Began with |
+|---|---|---|
+| 1,181 to 1,188 | 139 | The restart of one node, whose standby served at once |
+| 1,924 to 1,963 | 1,421 | No planned fault. Primaries handed over for want of CPU, so probably the shared machine |
+| 2,341 to 2,353 | 2,493 | The restart of another node, and 6 s later the return of a lost machine |
+| 3,308 and 3,541 | 31 | Not traced |
+
+None of the six lost machines and six shifts cost a payment. The last tenth's p99 was 860 ms against the second's 672, and a node's own memory 17.0 MiB against 14.8. Both miss the limit of 10%. What grew was not traced.
+
+## After a takeover
+
+A takeover of 1.5 s made payments take 5. The slow ones had all turned away from the best route just as it came back, and gone in pieces over thin lanes.
+
+- The successor says that a bundle "did not arrive". The sender took that for a hop that is down, though it comes only on a new connection. It now goes the same way again, once.
+- A second copy kept off the suspected relay until the first expired, even after that relay had answered.
+
+This is seed 11 of 100 simulated nodes, one run each. Differences under 0.4 s are noise. [The trials](bad-hour-trials.patch) are a patch to 7ee4699c, chosen by numbers in `K`.
+
+| Change | `K` | Bad | Worst second's p99, s |
+|---|---|---|---|
+| None | | 6 | 4.5 |
+| **[No grace for the lost mirror](voters.md#the-grace-of-a-takeover)** | | 0 | 4.4 |
+| **And the same way again** | 1,8,9 | 0 | 2.8 |
+| Those, and tolls for full lanes add up | 2 | 2 | 3.1 |
+| Those, and a corridor keeps its window after a brief silence | 4 | 2 | 2.8 |
+| Those, and a full lane clears the paths to avoid | 3,10 | 0 | 3.1 |
+| **Those, and a relay that has answered is used** | 16 | 0 | 2.8 |
+
+The last shows no gain here. It was the cause of each payment of over 4 s that was read in the other trials.
+
+## A busy sender after its takeover: not traced
+
+Among 10,000 nodes, the busiest sender's payments were 5 to 20 s late for 27 s after its takeover, and nothing had refused them. Eight of its peers were lost with it, so all began with no routes and no prices, and its new machine was 85% busy.
+
+The guess was the node's window, in which a payment keeps its place while it waits for a price. With 120 simulated nodes, half of them makers, on two full cores, giving that place up (`K=17`) changed the bad payments of four seeds from 319, 5, 9 and 6 to 158, 5, 12 and 8.
+A longer first burst (19) gave 196 on the first, and both with the same for probes (18) gave 495, nearly all for want of a live price. So none was kept. A standby that keeps the table of routes warm has not been tried.

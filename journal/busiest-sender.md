@@ -121,3 +121,14 @@ The machine had a load of over 100. One after another, the same builds overlappe
 
 **Remittances of 21 packets** to 200 receivers took the logic about 100 µs each in a drill, so about 9,000 a second fill it. Searches were 9% of that, and the kernel 16%.
 Each delivery earns more searching, so a [ceiling](busiest-sender-search-ceiling.patch) of 2,000 such deliveries a second was tried. It lost: among 800 simulated nodes the p99 rose from 369 ms to 836, and 99.0% completed, for 99.8%.
+
+## A third try
+
+**The sender is still slower than 0873548's,** by about a quarter in its logic. The profile is as flat as before. Since that release a payment also journals its flight, hears a notice before its Fulfill, times its route and logs its attempt.
+
+| Side by side, with a load of 90 | The logic's µs a payment, in intervals of 5 s |
+|---|---|
+| Names are split and hashed without calls, an opinion is one list, and keys are stored in one copy | 30.5, 30.4, 31.1 to 28.9, 29.3, 30.4. In a second pair, 30.4, 31.0, 35.0 to 31.0, 30.7, 34.8 |
+| 0873548, against that build with its later changes | 24.4, 25.4, 24.9 and 30.7, 32.0, 30.8 |
+
+So the gain is 0 to 5%. It was kept because the time in second opinions fell from 23, 24 and 18 µs of a simulated remittance to 12, 15 and 13.

@@ -68,6 +68,18 @@ against 78. Letting lanes run down to a quarter before the early top-up saved no
 until the nodes were 15 s old, and 215 ms after. The capital had been spread evenly at the start, and could not be had back. Dropping the rule
 would make drift after a crash. Not handing out what cannot be asked back costs nothing, and cut releases in the simulator from 1,622 to 172.
 
+**The rule outlived that reason.** Since [flights](flights.md), a start rebuilds what is in flight with the credit that it holds, so an early release makes no drift.
+[A patch](capital-release-at-once.patch) deletes the rule, and 43 lines. Its audits were clean, but it failed the test of fair splits. This is that test's scenario on seeds 1 to 20:
+
+| A shortage of 12 s | Jain's index, mean | Least | Seeds under 0.95 | Delivered |
+|---|---|---|---|---|
+| From second 2, with the rule | 0.995 | 0.937 | 1 | 96.1% |
+| From second 2, without it | 0.983 | 0.866 | 3 | 95.7% |
+| From second 17, with it | 0.979 | 0.938 | 2, and one at 0.950 | 98.0% |
+
+So the rule stays, and a payout that needs a peer's credit still waits up to 15 s after that peer's restart. The last row shows that the test, which ends within those 15 s, flatters the split.
+The rule can go once a split is as fair with releases as without.
+
 **A wrong default.** With limits set without foresight, `thin-capital-small.toml` on seed 501 fell to 92% after 5 s and never recovered. It was
 not capital. The default for dust was a thousandth of any asset, which for a dear one is tens of dollars, so a busy receiver spent its allowance
 for dust and refused for good. The lab had set `dust` itself until then. The default now also yields to the lane's own hold limit.

@@ -16,7 +16,7 @@ Read up to 9d7cf304, with 9c2a9204, 36cdb849, 1eab5f95 and 38fbdaa6, by a second
 | a4e10cc3, 14dc5120 | `closings-crawl-after-outage` | Its set-up failed as the node's window changed. It got quiet cores, failed there too, and now has eight tries. Its limits stand. But a try is also repeated if "a new payment to c" fails, which comes after the outage and is no part of the set-up. Could hide: a route that stays dead after most such outages. | Repeat only when under 1,800 payments have left. Any failure after the restart is final. |
 | 9d7cf304 | `eight-short-nodes-starve-a-lane` | It failed, with Jain's index at 0.944 against 0.95, and is now listed as an open bug. Its limits stand, but the runner excuses every verdict of such a script. Could hide: a violation in its audit, or a lane that starves. | Fix the split. Until then excuse only the index, in a form of its own. |
 
-Since then a65b58fd has restored c66fb203's check, and 1af44814 that of 520365a7. 9745a999 bounds 8e1631d2's allowance by `copy_limits`, though not by what was taken twice. The rest are open.
+Since then a65b58fd has restored c66fb203's check, and 1af44814 that of 520365a7. [Five more](#five-that-were-restored-later) followed, and [the world's four](#the-worlds-four). The rest are open.
 
 ## Doubtful
 
@@ -38,6 +38,25 @@ Since then a65b58fd has restored c66fb203's check, and 1af44814 that of 520365a7
 | 904a968d | In part. The credit ends with each round, but 300 edges a request are still free and not measured |
 | afea7cc8 | In part. 54 lines still use `layer`, some for layers that only edit frames: `deny` and `strip` in `payments.rs`, and `refuse` in `stripes.rs` |
 | 36b49651 | In part. Fewer tries count, but each still allows the whole amount |
+
+## Five that were restored later
+
+| Commit | Now | Found |
+|---|---|---|
+| 8e1631d2 | `flow` allows the least of the copied payments to hostile receivers, the limit, and what the node shows as taken twice. That last is the node's total, and is not added up again from its payments | Nothing |
+| b07f5765 | A notice is excused only if the node says that this very flight was overtaken when it came | Nothing |
+| 36b49651 | An invoice is also held to what the receiver's witness saw come for it and not be rejected, each packet once | Its first form forgot that a receiver may convert, and accused two worlds. What it converts is allowed the market's play of 15% |
+| `closings-crawl-after-outage` | A new payment that fails after the restart is the verdict | |
+| 583333ca | The broken rule `admit-repeats-over-the-cap` is caught | It was missed at first, because rule 6 refuses the same bundles, so the fault now drops both. Look-alikes that come early or on two lanes still take nothing of `cap_in` in the witness |
+
+## The world's four
+
+| Commit | Restored by | Now |
+|---|---|---|
+| 5b592b50 | 8e699f27 | Only links with an overdue flight are reset. A payment to an honest node that is pending past its timeout fails the world first |
+| c00e804d | a5a2d7a4 | A third of the worlds that drop history have the old store until their faults end, and lose their site without waiting for an edition. That found [a false alarm](bugs/dropped-history-shown-as-damage.md) |
+| 111838ed | 064266d6 | The hop that replays must be on the payment's route |
+| 217878e8 | 46e3a096 | In part. Makers keep the reserve where payments must pass, since they pay the scripts' swaps with their own money |
 
 ## Confirmed
 

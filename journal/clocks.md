@@ -15,3 +15,7 @@ A clock that is wrong, steps or stands still may cost time, and must not pay any
   would pay, after a day's outage, what its payer had long given up.
 - The same holds for a packet that a client had at a restart. With the clock ahead it ends early with R00, and is listed until it is reimbursed.
 - The expiries of invoices, quotes and tokens are wall times that were told to others, and follow the clock. So does the week after an upgrade in which unrecorded packets are reimbursed.
+
+## Closing empty payments by date
+
+Once its allowance for dust is spent, a receiver closes an empty payment only 30 s after the payment's date. It then closes that date and all earlier ones in one record, so a flood cannot prevent a closing or fill the disk. A wrong clock can give a new payment a closed date, so the receiver names a later one, at the cost of a round trip. While the closed date is ahead of the receiver's clock, it advances at half speed at most, so that the clock catches up.

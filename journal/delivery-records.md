@@ -26,7 +26,7 @@ offers it in every case until the last node takes or refuses it.
 
 ## In the simulator
 
-Seeds 1 to 30,000 of [the edge's runs](../docs/internals/simulator.md#the-random-world) were clean at the first try. So five rules were taken out in turn, and 3,000 seeds run without each.
+Seeds 1 to 30,000 of [the edge's runs](../docs/internals/testing.md#the-random-world) were clean at the first try. So five rules were taken out in turn, and 3,000 seeds run without each.
 
 | Without | Seeds that failed |
 |---|---|

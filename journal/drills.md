@@ -47,3 +47,8 @@ once a second, and never sends more than 3 s past its last save. After a restart
 Several of the first few dozen start-ups hung, with one process spinning. The poller's token for the listener decoded to the key of the
 first connection's slot, so an accept during that connection's dial left a deadline that nothing could remove. The simulator has no
 sockets, and could not have seen it.
+
+## The traffic is the same on any number of machines
+
+Each sender is a Poisson process with its own seeded draws. Senders' shares and `swap_share` are exact. Receivers and corridors are fitted to what those leave, so the busiest corridors come out flatter than their Zipf law.
+`cargo run --release -p tallow-lab --example plan -- SCENARIO` shows what a scenario comes to.

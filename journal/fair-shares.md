@@ -146,3 +146,29 @@ A lender that is never repaid in full scores zero, which keeps the small network
 | Income goes to dry lanes first | 12 | 7.5 s |
 | Money waits only for what is uncaptured | 5 | 4.6 s |
 | **Both of the last two** | 0 | 3.9 s, on six seeds that were run afterwards |
+
+## One miss was the meter's, and loans remain
+
+The small network at nine tenths of its money gave 0.919 on seed 1, with no loan at all. A light lane was topped up while nobody else asked. The meter saw that up to 50 ms after
+the hub's answer, when a burst had given a heavy lane a demand, and so gave that lane most of the share. It now counts a grant when the node orders it. Waits are sampled as before.
+
+| With that meter, and the same engine | Seeds | Mean | Worst | With the old meter |
+|---|---|---|---|---|
+| Small, nine tenths | 1 | | 1.000 | 0.919 |
+| | 301 to 316 | 1.000 | 0.997 | |
+| Small, a third | 301 to 312 | 0.996 | 0.978 | |
+| `short-account.toml`, eight nodes short | 301, 302 | 0.981 | 0.977 | |
+| Middle with default sizing, eight nodes short | 1, 2 | 0.757 | 0.655 | The same |
+
+The last row is real. Its accounts have about ten lanes and next to no income, so nearly every grant is a loan, and loans go by need: to a customer's bundle, or to keep a lane alive.
+A busy lane got up to 7.6 times its share. A lender that comes into use and is not repaid in full scores zero. These rules were tried on it, and are in [a patch](fair-shares-loan-rules.patch):
+
+| Rule | Seed 1 | Seed 2 |
+|---|---|---|
+| None | 0.860 | 0.655 |
+| A: loans go first to the lane that is furthest behind, and not to the oldest | 0.666 | 0.792 |
+| B: a lane that is ahead never borrows to stay alive | 0.887 | 0.741 |
+| D and E: a debt outlasts a moment of plenty, and income repays lenders first | 0.871 | 0.569 |
+| All, and C: while others ask, no loan passes the lane's deficit | 0.946 | 0.600 |
+
+None was kept: two seeds cannot tell their gains from the dice, and none reaches 0.95. Not tried: asking idle lanes for enough to match each loan with a grant to every lane that asks.

@@ -11,6 +11,8 @@ One machine of 32 cores cannot hold 10,000 busy nodes: 3,500 collapsed on 14 cor
 5. What is bad in the bad hour at full size while there is CPU to spare, at a fifth of its rate? And what do its 20,000 processes cost when idle?
 6. Once heartbeats go through the gateways, is the network between machines still full, and what limits both scenarios of 10,000 nodes next? One machine has no such network.
 7. What do the last nodes of a start wait for, and does the node's new window end the refusals on machines that lose time to their hosts? Does it bound the busiest sender's wait at the peak?
+8. Once the start's first seconds are over, what is bad at full size, through a shift and the loss of a machine with 300 primaries? The smaller forms lose at most 24 at once.
+9. Does a hub of 10,000 members now take over without a storm of calls, and do the quicker swaps of mirrors help or harm? No smaller network has such a hub.
 
 ## Runs
 
@@ -75,3 +77,33 @@ One run each, on a fifth set, whose hosts also took up to half of some machines'
 
 All still miss. **At the peak nothing has been gained,** and a payment takes 13% more CPU. Its refusals were all in the first three seconds, at the two busiest senders.
 The bad hour's audit saw 96% of the witnesses. Most of its bad payments were in the first 12 s, and lacked credit or a live price. 232 primaries handed over for want of CPU, and 71 takeovers were needless. It lost no machine in those 40 s.
+
+### Through a shift and a lost machine
+
+One run of 7ee4699c for 335 s at a fifth of the rate, on a sixth set, with 30% of the CPU idle. It delivered 99.82%, and had 15,290 bad payments in a million. The audit was clean, of 85% of the witnesses.
+
+| Seconds | Bad payments | What was wrong |
+|---|---|---|
+| 0 to 20 | 2,402 | The dollar's hub and its machine's mirror restarted |
+| 20 to 295 | About 1,500, or 1,450 in a million | Restarts and the limp. The shift at 150 s does not show |
+| 295 to 335 | 15,402 | The lost machine had the busiest sender. Its standby served after 1.8 s, but its payments were late for 27 s |
+
+The logs showed what no smaller run could. **A standby kept only 4,096 watchers, and the dollar's hub has 10,000 members.** They evicted each other for the whole run, in 5,000 failed calls a second.
+That used up the standby's handshakes, so at a takeover most members had no watch, and none could get in quickly.
+
+| Option | |
+|---|---|
+| Only keep more watchers | A takeover still needs 10,000 handshakes, of which 4,000 may come at once and then 1,000 a second |
+| Allow more handshakes | That limit is what keeps strangers from stalling a hub |
+| **Keep more watchers, and make the watch the connection** | No handshake, and two round trips fewer at any takeover |
+
+### With watches that become connections
+
+One run each of 686d031f, on a seventh set. The bad hour had the same seed, length and rate as above. The machines differ, and senders and spares changed too, so the gain is not that change's alone.
+
+| Scenario | Ready, s | Delivered | Bad in a million | p50, p99 | Mesh, µs a payment | Audit |
+|---|---|---|---|---|---|---|
+| `bad-hour.toml` | 74 | 99.96% | 3,384 | 393 ms, 4.4 s | 24,576 | Clean, of 84% of the witnesses |
+| `ten-thousand.toml`, 20 s | 35 | 99.98% | 164 | 95 ms, 778 ms | 6,042 | Clean |
+
+Both still miss. The three periods above had 1,041, 1,254 and 1,989 bad payments, most for want of credit or of a live price. Drift fell from 49,786 USD to 2,129. There were 4,808 swaps of a mirror, against 5,424, and 195 needless takeovers, against 142.

@@ -326,3 +326,12 @@ releases once on closing, once after each start, and when asked.
 
 If a transfer or a hold could open an account, anyone with one unit could make the hub remember a million keys. The
 price is that a payout to a new key is returned until the operator has opened it.
+
+## Smaller rules, and their reasons
+
+- A withdrawal is checked against the node's own money when it is made, and again when it leaves. That figure leaves out deposits that the node has not read, the most that each peer has taken beyond its due, overdue and lost flights, what a peer was twice asked to release, what swaps in flight will pay out, and parts of the hub's unit. All of it is journalled, so a restart or a hub's outage changes no answer.
+- Captures and releases come first in a batch, since they bring money in.
+- A capital goes first to what the node's own customers were just refused. Then each lane gets a floor, from a quarter of the capital split evenly. Then comes what each lane carries, and the rest goes by weight, to ride out bursts and a hub's outage. What a dead peer keeps counts against the capital, but cannot take the other lanes' floors.
+- In a short account, payouts together weigh as much as all the lanes. Money is set aside only for payouts that the node can pay, so that one large payout blocks nothing. While deposits keep coming, half of them is saved for the oldest that it cannot pay.
+- What a lane borrows counts as income of which it took all. Idle lanes lend first, and keep one large packet's credit each, but together at most about half of the money.
+- After a restore, a node reads to the end of each statement before it books a line. That shows which deposits the lost books had sent back.

@@ -41,3 +41,5 @@ The trail costs about 30 bytes a line, 46 for a payout, in one row for each 1,02
 - If every node that could prove a loss is down, the hub confirms orders on the old data. If the latest data comes back, they are a loss to accept like any other.
 - A mark names only its last doubtful start. If money moved on a snapshot through two such starts, its marks may stop the latest data too, until `accept_loss`.
   The hub's count of shared lines is then too high, so the node takes it as a bound, and bisects by the times in its trail. It cannot for lines that an earlier release read.
+- A node that has ever retired the hub does not search its history for the lost payouts of the first two releases. They must be made good by hand.
+- Until a listed sum is made good, the books count a surplus as equity, though the node neither withdraws nor sells it. A sum that is made good twice is listed again, the other way round.

@@ -42,3 +42,17 @@ With one in flight it answers in 0.24 ms, where Tallow waits 4.7 ms for its disk
 The table flatters that, since it quotes one address: the first quote for an address still takes a round trip.
 
 Pages of history, long searches and BTP are slower in every run, and were not profiled. A payment's row now has its route, which may explain the first two.
+
+## Those three, profiled
+
+A page's JSON takes twice as long to write, since each payment shows its route. The console needs that. Nearly half of a search is reading rows. BTP has no gap in CPU.
+These are three alternating runs with a load of 90, in µs of CPU for each.
+
+| | A page of 100 | An entry searched, 40,000 back | A BTP packet, 2,048 in flight |
+|---|---|---|---|
+| 0873548 | 815, 750, 797 | 2.41, 2.05, 2.16 | 20.8, 22.3, 22.0 |
+| Before | 891, 903, 883 | 2.85, 2.65, 2.81 | 21.9, 21.8, 22.9 |
+| Fewer copies of each text, foldhash, and cheaper names | 915, 897, 887 | 2.78, 2.55, 2.50 | 22.4, 23.0, 22.2 |
+| Those, one-byte fields read without a call, and [boxed packets](interfaces-boxed-packets.patch) | 878, 845, 874 | 2.43, 2.34, 2.23 | 21.7, 23.9, 22.4 |
+
+Searches were 30% dearer than that release's, and are 8% dearer. Pages are still 10% dearer. The boxes gained nothing, and were taken out.

@@ -88,3 +88,10 @@ About one random seed in a thousand (901, 1393, 1993, 5637, 6497) said that a se
 | Trust them when there are one or two | Chosen. Those five seeds are clean, and all 32 broken rules are caught. Such draws no longer meet the refusal, which the engine's tests cover |
 
 `scenarios/training.toml` has two makers, so the counts for a guided build may shift. That was not measured.
+
+## What the lab excuses, and why
+
+- A sender that cannot tell a lie from the market has no floor under its payments. That is one that trusts or follows a liar, or any sender if half of all makers lie or follow a liar. Once a maker that it trusts has forged prices, its floor is halved for each conversion that a route may have.
+- A maker's conversions for its own customers cross no wire, so they are not seen. They run the same code as those that are.
+- A loss that no hostile neighbour's unended bundles explain counts against each of them. With no hostile neighbour it shows only as drift.
+- After a simulation every sender must be able to pay again, unless a lane is dead of drift, a node has performed `never-fund`, or `funding` is under 1. A payment from or to a hostile node need not end. Nor need one pass again if every route needs a hold that a hostile node has emptied or blocked.

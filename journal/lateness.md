@@ -12,7 +12,7 @@ A payment then needed four rounds of a relay, one for each frame and one for eac
 
 ## The design
 
-[Routes](../docs/internals/routes.md#lateness) has the rule. It replaces the blame for slow deliveries.
+[Routes](../docs/internals/sending.md#lateness) has the rule. It replaces the blame for slow deliveries.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|

@@ -43,8 +43,15 @@ Spacing is now 400 ms over the root from 77% of the cores, and goes by the fifth
 **The wider rounds on a full machine were taken out again:** 900 ms from 90%, which is [this patch](light-nodes-wider-rounds.patch). The figures below were measured with them.
 Where other work fills the machine, a pause gathers nothing, and each hop only waits. Ten streams with one packet in flight each carried 118 and 124 packets a second, against 301 and 393 before, and a script that took 26 s no longer ended in 90.
 
-**Empty batches** cannot be rarer, since a hub must hear of new history within half a second. So [a patch](light-nodes-empty-batches.patch) makes them cheap. It is not applied yet, though the totals on this page include it.
-Their answers were also how a node noticed a hub that was cut off silently. The patch now pings a hub that has been quiet, which was not timed. Before that, the simulated surge at a relay also failed with it, and was not traced.
+**Empty batches** cannot be rarer, since a hub must hear of new history within half a second. So [a patch](light-nodes-empty-batches.patch) makes them cheap. It is not applied, though the totals on this page include it.
+Their answers were also how a node noticed a hub that was cut off silently. Before the patch pinged a hub that has been quiet, the simulated surge at a relay also failed with it, and was not traced.
+**With that ping, most of the gain is gone,** and the tail is longer. These are three alternating runs on 32 quiet cores, of db190089 without and with the patch.
+
+| | Without | With |
+|---|---|---|
+| 375 nodes at 200,000: µs a payment | 1,736, 1,738, 1,762 | 1,716, 1,736, 1,755 |
+| Their p99.9, ms | 34, 34, 36 | 46, 54, 45 |
+| 500 nodes at 20,000: µs a payment | 5,918, 5,889, 5,545 | 5,560, 5,525, 5,595 |
 
 **Shared memory** carries the connection's TLS bytes. Without TLS it would save perhaps 4% more, but the memory's other end would need a proof of its own. A plain Unix socket
 was estimated at half the gain. The bell is an event counter to which zero is added: adding one could be made to block by a hostile gateway.

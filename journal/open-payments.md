@@ -67,3 +67,8 @@ account in USD with packets of at most 2. The shop was two nodes and a conversio
 | The same | 3 USD | 3 USD | 2 |
 
 Each of Tallow's payments raised Rafiki's `incoming_payment.completed` with that amount, and a repeat under its key gave the same payment. No process was killed in this trial.
+
+## Reasons behind the limits
+
+- Revocations need not outlive a restart. A token is of no use without its key, and whoever has that can get another.
+- Fees would round a rest of under 0.001 to nothing. So a sender that would leave one is told to aim a little higher.

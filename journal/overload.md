@@ -90,3 +90,23 @@ The reference is about the highest rate tried that a cold mesh carried. A warm o
 
 **Still missed:** 90% at 300 nodes in two runs of five at twice the load, and at 150 and 300 nodes in two runs of three at four times. What is taken on in a surge's first
 second or two waits up to 14 s, and few new payments are taken while it drains.
+
+## A surge at a sole relay
+
+Five times the load on a star of nine nodes settled late on 4 seeds of 28. There were three causes.
+
+- A window of four had all its answers at once, every 0.6 s. Its line took each gap for an outage, which refuses nothing, so payments waited there for 5 s.
+- The first two seconds took on so much that their retries outlasted the surge.
+- The relay refused its own payments for a second after its last late commit, though it had made many on time since.
+
+Each row adds to the last. `K` is for [the trials](bad-hour-trials.patch).
+
+| Change | `K` | Seeds that fail | The late surge's p99, s: median, worst | The onset's |
+|---|---|---|---|---|
+| None | | 4 of 28 | 1.4, 4.3 | 6.6 |
+| Timely commits end the relay's refusals, and a busy corridor sheds whole payments too | 5,6 | 3 of 28 | 1.4, 4.3 | 6.7 |
+| It sheds after 0.5 s, not 1 | 7 | 1 of 28 | 1.0, 3.3 | 6.5 |
+| Its line has a round trip more before it counts as stopped | 11 | 0 of 16 | 1.0, 1.8 | 6.8 |
+| One busy answer narrows it, if a queue stands | 12 | 0 of 16 | 1.0, 1.0 | 4.8 |
+
+The share delivered went from 48 to 50%. None of 40 fresh seeds failed, and the worst had 1.6 s.

@@ -60,6 +60,39 @@ Only a check that travels with its payment would come near 70%, and the customer
 
 Plain payments at 160,000 packets a second cost 633, 648 and 647 µs before any of this work, and 689, 637 and 616 µs after it, in alternating runs.
 
+### The floor
+
+Counted from the code, for one that goes as a single bundle.
+
+| | Plain | Remittance, before | Now |
+|---|---|---|---|
+| Crossings of the mesh, there and back | 1 | 3 | Up to 3 |
+| Lines through the API | 1 | 4, and a place in a list | The same |
+| Commits that something waits for, at the two ends | 3 | 7 | The same |
+| Rows of history | 2 | 7 | The same |
+| Searches for a route, most answered from memory | 1 | 8 | 5 |
+| Prices of a whole route | 1 | About 45 | About 7 |
+| Signatures made and checked | 0 | 1 for each status | 1 for each note |
+
+By the slopes of the tables above, one more plain payment cost the mesh about 130 µs, and one more remittance about 510. Where CPU is the limit, 70% allows 186. One signature and its check would use up those extra 56.
+With none, and with a note at half a payment's cost, three crossings still come to 260 µs. **So this design cannot reach 70% on a full machine, and half is its ceiling.**
+
+| Change | Before | After |
+|---|---|---|
+| An exact amount is estimated once, and found from a guess in place of a bisection: µs in `plan_toward` | 63, 61, 58 | 32, 32, 34 |
+| One signature for a note's statuses: µs in signatures, of which 14 are not for statuses | 150, 161, 146 | 139, 145, 129 |
+| The same in drills, whose backends poll four times a second: the share of all CPU in Ed25519 | 10.4, 9.9, 11.5% | 5.7, 6.4, 5.3% |
+| Both, and [cheaper names](busiest-sender.md#a-third-try): µs in the nodes' logic | 1,099, 1,086, 962 | 999, 1,026, 882 |
+| That for plain payments, whose run has the same fingerprint | 444, 384, 356 | 430, 406, 369 |
+
+These are `perf` samples of `one-eighth.toml` cut to 60 nodes, on a machine with a load of 100. The simulations ran side by side at 60,000 packets a second. The drills alternated at 80,000, and all were overloaded:
+78, 81 and 94% completed before, and 84, 87 and 95% after. The highest passing rate was not measured again.
+
+A shared signature was expected to save 60% everywhere. It saves only where a receiver decides several of one sender's remittances within 20 ms, which the simulator's backends seldom do.
+Batch verification was not tried, since a liar can make a signature that passes it and fails an outsider's check. The guided build now trains on remittances too, which was not timed.
+
+Notes have no window. In an overload, checks and statuses are repeated while payments are refused, and a check that runs out of time says `unknown`.
+
 ## What failed
 
 - To save a record, a status that changed within a second kept its journalled date, but not its date in memory. The world's replay check stopped 48 of 140 seeds.

@@ -2,7 +2,7 @@
 
 Balances changed at 15 places in 10 files, and each had to remember the ceiling, screening, the history's row and the maker's position. Equity was whatever
 was left, so the balance sheet could not fail to add up. The hub asserted conservation, and the node did not. Of 100 sampled bug pages, 13 came from one fact
-about money or a payment that was kept in several places (model-labelled). [The manual](../docs/internals/postings.md) has the result.
+about money or a payment that was kept in several places (model-labelled). [The manual](../docs/internals/funding.md#postings) has the result.
 
 ## What the stored equity is held against
 
@@ -33,9 +33,8 @@ every start. So the check comes before each commit. It costs a few lookups for e
 
 ## Faults
 
-`tests/broken-rules/postings.py` gives each posting an amount that is a billionth too large, and then the wrong side. All 62 faults in the 31 postings that a world reaches fail an assertion,
-each within the first three seeds that reach it. One other needs a hub that lies, and taking it out fails the test above.
-Two later ones, in `funding/own_doubts.rs`, need books of an earlier release, and were not spoilt.
+`tests/broken-rules/postings.py` gives each posting an amount that is a billionth too large, and then the wrong side. All 84 faults in the 42 postings fail an assertion.
+For 38 that is in a world, within the first three seeds that reach them. One other needs a hub that lies, and two need books of an earlier release, so tests of the engine catch those. A script catches an operator's claim.
 
 A credit, a fee or a reversal that is left out altogether, row and all, unbalances nothing. Only the world's model of balances can see that.
 

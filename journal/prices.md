@@ -132,3 +132,12 @@ packets and a median under 100 ms.
 
 In the two runs that missed, nearly all the lost packets were refused as busy. The repeats ran a later commit
 (b4b2a82) as well as under less load.
+
+## Smaller rules, and their reasons
+
+- A payment waits for a trusted maker that is silent, and does not fall back on the vote. A peer could be withholding that maker's answer, or hiding the way to it.
+- A slippage counts from no more than the confirming makers' best mid price. Otherwise an offer that is never honoured would put every other route under the minimum.
+- A route with several conversions shares one band among them, so that a lie cannot be spread over several hops.
+- Every rounding favours the maker, so splitting a swap never gains.
+- A payment in pieces moves the lean itself, so it is quoted at the price of its last piece.
+- A deposit works a position off only after it has made up for the operator's credits in that asset, and for a hub's losses. Until then the money is customers'.

@@ -44,7 +44,16 @@ Neither score is blind. The list was known while the first world was written. `k
 exact payments at their own quote were added after the first score, for the kinds of request that it showed to be missing. Each checks a stated promise on drawn
 inputs, but a fresh draw of twenty would probably score nearer the first figure. Most old bugs need a rare input more than they need two faults at once.
 
-[`random-world-fixes-out.patch`](random-world-fixes-out.patch) applies to the commit that added it. Build it, and run `TALLOW_TAKE_OUT=NAME tallow sim --seeds 1000`.
+**Measured again near 3ba983cf, the world catches 15.**
+
+| Place | 1 | 3 | 8 | 12 | 13 | 15 | 16 | 19 | 21 | 23 | 24 | 25 | 26 | 27 | 29 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Seed | 1 | 421 | 882 | 6 | 6 | 133 | 9 | 9 | 154 | 21 | 2 | 3 | 8 | 45 | 1 |
+
+Place 1 is caught since balance sheets are read all through a run: at rest, every debt to a peer is paid. Place 8 needed no change, only more seeds: about 190 that put back both a node and a hub.
+For 3, only calm worlds were searched. Storms now also part a journal's machines from each other, but 198 worlds with standbys and three mirrors still missed place 10. Places 14, 18, 28 and 30 were not run.
+
+[`random-world-fixes-out.patch`](random-world-fixes-out.patch) applies to the commit that last changed it. Build it, and run `TALLOW_TAKE_OUT=NAME tallow sim --seeds 1000`.
 
 ## The design
 
@@ -113,9 +122,38 @@ At 5d92f10f, 20 of the seeds from 100,001 failed. A seed in brackets shows the s
 A seed's profile is flat: `memmove` has 6%, and nothing else over 2%. So no cheaper seed was built.
 
 After those fixes, 1 of seeds 200,001 to 201,540 failed. In 201229 a firm quote failed with T99 in a calm world, and nothing was sent. The one route whose price others confirmed had refused once with T04,
-and was not tried again in 30 s. Why not has not been traced.
+and was not tried again in 30 s. A payment offered again only the cheapest route that it had failed on, which c24fb08e changed. The seed has moved, so that is by reading, and has no test.
 
 Of about 2,250 from 300,001, eight failed. In four, `dealing` hedged while `settings` had stopped the maker, and it now waits. In 300801 a lane was closed with one flight overdue and one still open. The open one seemed to explain most of what the peer had captured, so the node bore a loss that was its customer's,
 within the bound. A closed lane is now judged once its open flights have ended. A write-off is still judged at once.
-In 301574 a node and one of its mirrors were each killed for under 0.1 s, close together. The node's start then waited 5 s for a mirror, so its peer's flights expired, within the bound. Why it waited so long has not been traced.
-In 301742 and 301770 a payer of dollars could not pay an invoice's last 3 or 34 billionths of a shilling: R01, with nothing sent. Neither has been traced.
+In 301574 a node and one of its mirrors were each killed for under 0.1 s, close together. The node's start then waited 5 s for a mirror, so its peer's flights expired, within the bound. [A start now asks again sooner](voters.md#a-mirror-that-dies-in-the-middle-of-a-start).
+In 301742 and 301770 a payer of dollars could not pay an invoice's last 3 or 34 billionths of a shilling: R01, with nothing sent. [Both are fixed](bugs/crumbs-and-raised-fees.md).
+
+## 10,900 more seeds
+
+Each build was a branch, with some of the fixes below. All but the last had the switches that take fixes out, turned off. The 20,000 clean seeds have still not been run.
+
+| Build | From seed | Ran | Failed |
+|---|---|---|---|
+| 7ee4699c | 500,001 | 238 | 1 |
+| With the strict checks, partitions and the fix of the spin | 513,001 | 599 | 0 |
+| Near 3de5aa47, with new scripts for old history | 520,001 | 796 | 8 |
+| Near 3ba983cf | 530,001 | 927 | 15 |
+| With the first forms of the last three fixes | 540,001 | 2,880 | 9 |
+| Near 57ea7bd0 | 550,001 | 5,453 | [6, which are open](bugs/untraced-worlds.md) |
+
+About 220 more ran while the check of balance sheets was being written, and 16 failed on its first forms, which forgot a closed lane's remainder.
+
+| Seeds | Cause | Whose |
+|---|---|---|
+| 500013 | [An idle process ran rounds without a pause](bugs/idle-process-spins.md) | The product's |
+| 530076 | [A hub that had restarted counted as down](bugs/restarted-hub-counts-as-down.md) | The product's |
+| 530387, 530870, 530881, 542565; 540928, 541850 | [A return read a row in the store](bugs/return-ends-on-stored-row.md), and the first form of that fix | The product's |
+| 540783, 541250, 541612 | [Dropped history was shown as damage](bugs/dropped-history-shown-as-damage.md) | The product's |
+| 400159 | "Accepted 1 bad snapshots". Frames may wait behind a bundle whose receipt is looked for, and the witness judged the last price frame as the accepted one. A flood of forgeries came in that world. The seed's build is gone, but a rig shows the same false alarm | The lab's |
+| 520016, 520178 | Without the reserve, a maker had no money for the scripts' swaps | The lab's |
+| 520070, 520518, 520689 | A script emptied the only copy of a node with no mirrors | The lab's |
+| 520328 and eleven alike | A hub lists no withdrawal that its backup lacks, and the store had ended with its script | The lab's |
+| 520491, 540531, 542695 | A closed lane's loss was right, but the hub shows only a sum in whole units, so its share among flights is a guess | The lab's |
+| 530609 | A hop paid a fulfilled packet again with its own money | The lab's |
+| 540969 | A keeper was started while its process was paused | The lab's |

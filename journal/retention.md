@@ -18,6 +18,7 @@ Only the last of these was built.
 Files are dropped by punching holes, so no offset changes and a mirror records nothing new. An ext4 file ends at 16 TB, which is about 80 billion payments.
 
 The plan kept 30 days of archive at the mirrors too. That buys nothing: an empty disk needs the store's index either way. So only rows have an age.
+That was wrong while no row is old yet: `retain 3650` made the store indispensable on the first day. Now no edition is made until the first row may leave. Until then, an empty disk starts as slowly as without retention.
 The plan also turned retention on by default. It makes the store the only copy, which must be the operator's choice.
 
 Wrong first thoughts:
@@ -46,7 +47,7 @@ The price is that the key lingers in old copies of the log for some hours, and t
 
 ## Figures
 
-[`retention.py`](retention.py), with a `release` build and a folder as the store: one sender, one receiver, and no days kept. It is one run, on a machine whose load was about 120, so its rates of 12,600 to 27,200 a second mean little.
+An earlier form of [`size.py`](../tests/history/size.py), with a `release` build and a folder as the store: one sender, one receiver, and no days kept. It is one run, on a machine whose load was about 120, so its rates of 12,600 to 27,200 a second mean little.
 
 | Payments | The sender's disk, MB | Each mirror's | The store | On an empty disk: a new payment; a list |
 |---|---|---|---|---|
@@ -77,3 +78,38 @@ A model that wrote none of this found six bugs on real processes.
 | After the store is lost, no backup is whole again, since the archive is dropped whatever its age | [Fixed](bugs/no-backup-after-a-lost-store.md): the rows on the disk fill it again |
 | After `restore --whole-history`, only the scrub refills the mirrors, and `backup off` does not wait for it | [Fixed](bugs/store-is-left-too-soon.md) |
 | `backup set` takes a copy of the store by its names alone | It now reads all of the copy |
+
+All four of the last fixes have since held on real processes, by their scripts. Reading the code then found more:
+[an approval](bugs/approving-something-old-stops-the-node.md) and [a hub's loss](bugs/mending-a-hubs-loss-stops-the-node.md) stopped the node while its store was down,
+a waiting approval kept names through an erasure, and `retain` began with mirrors of 0873548. The last two are now refused.
+A simulated node now halts if it reads a row of the store that it has not sent for. The random world also erases, loses a store and refills mirrors, but rarely: 5, 4 and 1 times in 140 worlds.
+
+Left: on an empty disk, the rows that are to stay there take some seconds to arrive. If the store fails just then, a read of one still stops the node.
+
+## The long checks
+
+These are [`tests/history`](../tests/history), each run once with a `release` build and a folder as the store. The machine had a load of 90 to 160 on 22 cores, and one disk for everything. So only the ratios mean much.
+
+`run size 3 30` keeps no days, and puts the old sender's data folder out of the page cache ten times a second. At each size it alternates with a new sender, five times for 400,000 payments.
+
+| | From 3 million | From 30 million |
+|---|---|---|
+| Its share of a new sender's rate: the median, and the range | 94%; 88 to 113 | 101%; 91 to 105 |
+| The same for a batch's p99 | 101%; 91 to 133 | 95%; 93 to 109 |
+| CPU for a payment, in µs: the old and the new | 40.3 and 37.1 | 40.4 and 38.0 |
+| Peak memory so far | 154 MiB | 236 MiB |
+| Its disk, a mirror's and the store, after those trials | 328, 116 and 2,109 MB | 1,216, 101 and 13,462 MB |
+| On an empty disk: it pays, answers its oldest keys, and lists | 0.9, 1.1 and 1.7 s | 0.8, 1.0 and 3.8 s |
+| With its site destroyed: what it lost, and when it paid again | 3.8 s; 12.8 s | 0.9 s; 7.1 s |
+
+Every key arrived once and was charged once. The last row's times are from before [the start stopped pausing](bugs/start-crawls-on-a-busy-machine.md).
+No commit was held back by the index's backlog. But 154 of 366,664 took over 100 ms, 114 of them within four minutes, and a merge's share of the disk was not ruled out as their cause. None did in the trials at 30 million.
+An earlier run, stopped at 10 million to add the restore, had 99%, 68% and 103% of the rate at 3 million, and peaked at 259 MiB.
+
+No cap on memory was set. Emptying the cache stood in for one, and the peak shows the room: at about 3 bytes a payment, 512 MiB last for roughly 100 million.
+By these figures a billion payments need 35 GB at each instance, 420 GB of store, and 2 GB of memory, or twice that during the largest merge.
+
+`run hour 60` made 3.6 million payments. By a line through samples 5 s apart, the sender's disk grew by 35.2 bytes for each, and the receiver's by 35.9. All four mirrors stayed between 39 and 84 MB, with slopes of 0.0 and 0.6 bytes.
+
+`run kills` killed a node before and after ten kinds of step, and at ten moments of an erasure. The backup verified each time, and after a restore all 118,500 keys had paid once. Its first try waited in vain for a file of kept rows, since it had made no row that stays.
+The freeing of a file's blocks and the deletion of old points have no kill of their own.

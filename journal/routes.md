@@ -86,3 +86,12 @@ table; 30,000 tables do not fit on one machine. Finding a path hardly changes. M
 for routes alone against 3.8 MiB, past the 20 MiB that a node may take at about 14,000 nodes. Next is the
 table's own bound, at about 33,000, and the 220 ms for which building the graph stops forwarding. Beyond that a
 node would have to keep only the makers and its own neighbourhood, and get the last hops from the receiver.
+
+## Smaller rules, and their reasons
+
+- Makers whose prices are close to the best count as equal. Otherwise all senders would pile onto one.
+- A payment's first three refusals for a full lane further on do not count as paths tried, since a far detour is mostly thinner still.
+- Once the near paths are used up, the search avoids the lanes that failed, whatever that costs, since the minimum guards the money. A payment to an outside receiver does so from its first final Reject, because it gives up at the fifth.
+- "No route" is final only while every announced lane leads to a node that has been heard from. A lane that only one end announces keeps it temporary too, since that is how a freeze looks. "Too large" and "under the minimum" are final only if no route that is down would do, and the search was not cut short.
+- A final Reject of a client's packet counts against a path for all accounts only if a relay made it and the packet is not at fault. Any other counts for that account alone: after 32 with no delivery, it prefers other paths for 30 s.
+- A node that answers probes and stalls only money is not caught by probing. So no probe lifts the penalty for lateness.

@@ -80,4 +80,6 @@ This is 100 grown nodes at round trips of 100 to 250 ms, simulated, on the worst
 
 Routes were 9% of the CPU that was left. The guess that nodes announce twice, and so cause signature checks, was wrong by reading.
 
-A raised fee that has yet to spread costs a payment with a slippage nothing while it stays within that. By reading, an exact amount is refused on that route, and fails if it has no other for 30 s.
+A raised fee that has yet to spread costs a payment with a slippage nothing while it stays within that. An exact amount was refused on that route, and failed if it had no other.
+That showed on a rig of 56 nodes with one node's summaries held back. The sender now traces the path, and its relays hand back their signed announcements.
+Two other ways lost on paper. A fee in the Reject is hearsay, which any hop before could raise, and the largest announcement does not fit in a Reject.

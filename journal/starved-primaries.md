@@ -46,4 +46,4 @@ With 100 ms on the mirrors of nine nodes, three seeds of six had 80 to 110 bad p
 With 200 ms on every disk of 60 nodes, seeds 51 to 53 have 5, 22 and 10 bad payments of 4,200, and a p50 of 1.0 s. Nearly all are refused in the first second.
 As drills of 40 nodes on a crowded machine, seeds 71 to 73 had 10, 483 and 503. [The node's window](node-window.md#two-more-that-lost) takes slow disks for a queue when the machine is full.
 
-The wait of 0.3 s now applies only while the sender's own commits are slow too. A surge at a sole relay still settles late on one seed of seven.
+The wait of 0.3 s now applies only while the sender's own commits are slow too. A surge at a sole relay still settled late on one seed of seven, [for other reasons](overload.md#a-surge-at-a-sole-relay).

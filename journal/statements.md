@@ -68,6 +68,8 @@ The large counts include a first key agreement and route search for most payment
 | What a loss is | What a peer has captured beyond its due | Also payments that are written off | A written-off payment costs the node only when the peer claims it, so it would count twice |
 | How an exact amount goes in pieces | One after another, each at most half of what is needed | Stripes | The last piece must know what has arrived, and is never a crumb |
 
+No review sees a swap, so its price must be no gift. A screened account's swap goes only at a trusted or confirmed price. Within `quote_band_ppm` it can still gain that much unreviewed.
+
 ## What went wrong first
 
 - A relay can cut the receiver's total from a Fulfill. The next piece of an exact amount would then have been too large, at the payer's cost.

@@ -48,6 +48,34 @@ So that nobody ends up with fewer copies, a mirror takes the folder's place on i
 
 A stopped node no longer takes a new mirror from its config in the place of a lost one. That was an operator's word in disguise, and a way for an old file to change the voters. It is now `tallow vouch` and `tallow mirrors add`.
 
+## A restart just after a machine is lost
+
+In a simulated bad hour of 375 nodes with restarts twelve times as often, a mirror restarted 3 s after a machine was lost. 27 journals had a voter on each, and asked for `tallow vouch`.
+
+The wait is needed. The silent mirror and the restarted one may have served a standby, and the restarted one may have been put back. That is one bad voter and a cut, and the primary sees the same in both histories.
+The model loses a payment without `Witness` or `PollBeforeRefill`. The wait ends by itself when the machine is back, even with an empty disk.
+
+But the journals were open to it for longer than needed. A spare came in 8 s after the loss: 3 s until the mirror counted as behind, and 5 s more. By reading it was 15 s for one that was idle, or whose connection had filled.
+
+| Option | Why, or why not |
+|---|---|
+| **Replace a mirror that has owed an answer for 2 s** | Chosen. It changes no rule of the model. A crash closes the connection, so a mirror that is restarted keeps its 5 s |
+| Drop the silent voter at once, and go on with two | Both then hold everything, so either may restart. But if it was only cut off and another is destroyed, a restore is needed where a takeover would do |
+| Believe a mirror that comes back with all that this run gave it | It can still have forgotten a later run |
+| Have the spares promise too | Starts would depend on them, and a takeover would still lack the last commit |
+| Four mirrors | They never wait. It stays the operator's choice, at a third sync for each commit |
+
+With the other changes [after a takeover](bad-hour.md#after-a-takeover), that run went from 1,931 bad payments to none, and no journal waited.
+What is left is a restart from about 1.5 s before a loss until 2 s after it, plus the time to fill the spare.
+
+## A mirror that dies in the middle of a start
+
+A mirror that lost power between a request and its answer held a start up for 5 s. Only a write shows that such a connection is gone, and a start sent nothing until its patience ended. A start or a poll now asks again after 0.2 s, and then ever more rarely.
+
+## The grace of a takeover
+
+A start waits 0.5 s for the last mirror. On three machines that one is always lost with the primary, so every such takeover took 1.52 s. Witnesses now do without a mirror that was silent all through the rehearsal.
+
 ## Lost time
 
 The first plan had the mirror drop its own witness flag when a write's time was 2 s ahead of its count. That misses writes which waited in a connection while the machine was put back: their times are old too.
@@ -98,8 +126,15 @@ The trial's p99 in ms, over three runs of 10 s at 2,000 payments a second, on fo
 | `handover` with one packet at a frozen peer | 4,314 to 4,772 | 494 to 635 |
 
 As built, with a handover that drains for 0.3 s, that last p99 was 523, 505 and 377 ms, against 4,256, 18,005 and 4,478 for 0873548 on the same crowded machine. No payment was lost or doubled.
+At b268a691 it was 488, 389 and 511 ms, where a calm run had 55. On cores so crowded that a calm run had 853, it was 1,222, 858 and 870.
 A relay that handed over in the same way paused for 0.47 to 0.59 s, and no lane drifted, in 7 runs of `handover-waits-for-frozen-peer`.
 
 ## A wrong guess in the build
 
 A mirror that was claimed again on the same connection was never sent a first heartbeat while commits kept coming, so it would have given a frozen primary 30 s. No test of the journal saw that. The random world did, in 2 seeds of 140, as a standby that called that mirror behind.
+
+## Edges of the rule
+
+- With standbys, a log of 0873548 is adopted only when every mirror has promised, since that release refilled mirrors on weaker proof.
+- Before it claims an epoch, a start knows only the history that its folder has. So an old folder's config that opens an account which was closed since may be refused only after an earlier copy has been fenced. The start then logs the refusal, and goes on.
+- A standby that follows a long log replays each new checkpoint whole. A takeover in those seconds waits for that.

@@ -1,7 +1,7 @@
-# Short accounts miss the promised fairness on some seeds
+# Short accounts with next to no income miss the promised fairness
 
 **Open.**
 
-- **Shows as:** Jain's index of 0.944 in `scale/eight-short-nodes-starve-a-lane` at 46e8a313, against 0.95. Its audit is clean, and its other limits are met. A few commits earlier the same seed gave 0.980. At 9d7cf304 one node that is a little short gives 0.919.
-- **Cause:** Those runs were not traced. Where one was, a light lane had borrowed a large packet in an account with no income, and its lenders were never repaid. [Fair shares](../fair-shares.md#one-lane-could-sink-the-index) has what was tried.
-- **Test:** `scale/loans-skew-short-accounts`, which is expected to fail. It has taken the index over from that script and from one test of `simulator/shortage.rs`. It may pass after any change to the engine, which would not show a fix.
+- **Shows as:** On 60 nodes, Jain's index is 0.63 to 0.86 with eight short, and as low as 0.61 with one, against 0.95. On 300 nodes with eight short it was 0.98 to 0.99 on three seeds, and 0.944 at 46e8a313.
+- **Cause:** With no income, credit moves between lanes by need, and the index holds it to their weights. [Fair shares](../fair-shares.md#one-miss-was-the-meters-and-loans-remain) has the traces and what was tried.
+- **Test:** `scale/loans-skew-short-accounts`, which is expected to fail.

@@ -6,6 +6,6 @@
 - **Fix:** A trial marks as judged only what the hub shows, or what it has blamed on a doubt.
 - **Rejected:** To keep `Capturing` behind the waiting Fulfills: the hub's report of the capture overtakes them too.
 - **Was left:** Such a false loss can still be blamed on an honest peer that has doubts on that lane just then. That was read in the code, and not run.
-- **Ended by:** [Flights](../flights.md). A peer is blamed only for its own flights that were fulfilled late, and no capture plays a part. `peers/late-crumbs-put-off-honest-trial --in-time` holds an honest peer to no blame under such captures, but could not provoke any on the third release.
+- **Ended by:** [Flights](../flights.md). A peer is blamed only for its own flights that were fulfilled late, and no capture plays a part. `peers/late-crumbs-put-off-honest-trial --in-time` holds an honest peer to no blame under such captures, but could not provoke any on the third release. `blame::a_capture_that_overtakes_its_fulfills_gets_no_peer_blamed_whose_flights_outlasted_a_crash` makes the false loss certain.
 - **Test:** `peers/overtaking-capture-buys-acquittal`.
 - **Cost:** A loss of the relay's own that traffic still hides at a trial can be blamed on the doubts of the next.

@@ -7,4 +7,4 @@
 - **Test:** `makers/restarted-maker-without-price-loses-swaps`, and `swaps::a_maker_that_cannot_convert_a_repeat_owes_what_it_first_gave_and_no_more`.
 - **Cost:** For 15 s after a start, a dishonest next hop and sender together can have one cap converted at a rate of the last 30 s, though the maker is paused or at a limit.
 - **Was left:** No swap waits for the rate's record, so a crash within the commit of a lane's very first swap leaves no rate to ask at.
-- **Ended by:** [Flights](../flights.md). No rate is kept, and no swap leaves before its own record is durable. The fault `leave-before-durable` in `tests/broken-rules` shows that the audit would see one that did. A try to provoke the old loss, with paused mirrors and a lost disk, lost nothing on the third release either.
+- **Ended by:** [Flights](../flights.md). No rate is kept, and no swap leaves before its own record is durable. The fault `leave-before-durable` in `tests/broken-rules` shows that the audit would see one that did. `swaps::a_crash_within_the_commit_of_a_lanes_first_swap_loses_nothing_though_no_price_returns` cuts the power at 30 moments around that commit. A try to provoke the old loss, with paused mirrors and a lost disk, lost nothing on the third release either.

@@ -20,6 +20,7 @@ FAULTS = {
     "send-without-credit": Fault("rule 2"),
     "send-over-the-cap": Fault("P5"),
     "admit-over-the-cap": Fault("P5"),
+    "admit-repeats-over-the-cap": Fault("P5", sim_on_seeds("repeats.toml", 4, "P5")),
     "trust-the-peer-on-credit": Fault("rule 3"),
     "late-notice-undoes-a-release": Fault("rule 3", RELEASES),
     "revive-packets-unchecked": Fault("P5", sim_on_seeds("full-lanes.toml", 4, "P5")),
@@ -76,6 +77,8 @@ thread_local! {
     pub(crate) static ENDED: std::cell::RefCell<
         std::collections::HashMap<(tallow_wire::NodeId, frame::BundleId), (books::LaneId, tallow_money::Amount)>,
     > = Default::default();
+    pub(crate) static SEEN: std::cell::RefCell<std::collections::HashSet<(tallow_wire::NodeId, [u8; 32])>> =
+        Default::default();
 }
 
 static POSTING: std::sync::LazyLock<Option<String>> =
@@ -136,7 +139,7 @@ PATCHES = [
         "assert!(true || *earned + *released <= hold_in.funded",
     ),
     (
-        "books.rs",
+        "books/lane.rs",
         "self.counters.owed + self.hold_limit() + self.counters.hold_out.released",
         """{ let (mut base, hold_limit) = (self.counters.owed, self.hold_limit());
         if crate::broken("fund-over-the-limit") { base += Total(hold_limit.0 / 10); }
@@ -144,7 +147,7 @@ PATCHES = [
         base + hold_limit + self.counters.hold_out.released }""",
     ),
     (
-        "books.rs",
+        "books/lane.rs",
         "self.flying_out.fits(load, limits.cap, limits.count.saturating_sub(self.overdue.count))?;",
         """if !crate::broken("send-over-the-cap") { $0 }
         if crate::broken("send-without-credit") { return Ok(()); }""",
@@ -155,10 +158,22 @@ PATCHES = [
         """if !crate::broken("send-over-the-cap") && !self.shares.allows(""",
     ),
     (
-        "books.rs",
+        "books/lane.rs",
         "self.flying_in.fits(load, self.cap_in(), limits.count)?;",
         """if !crate::broken("admit-over-the-cap") { $0 }
         if crate::broken("trust-the-peer-on-credit") { return Ok(()); }""",
+    ),
+    (
+        "switch/admit.rs",
+        "// Only what the peer has prepaid says anything of its needs.",
+        """if crate::broken("admit-repeats-over-the-cap")
+            && !crate::SEEN.with_borrow_mut(|seen| seen.insert((parts.id, bundle.parts[0].condition)))
+            && admitted == Err(Full::Value)
+            && value.total() <= parts.books[lane].unused()
+        {
+            return Ok(());
+        }
+        $0""",
     ),
     (
         "switch/mod.rs",
@@ -207,7 +222,7 @@ PATCHES = [
         "switch/staking.rs",
         "if self.taken.total() <= room",
         """$0 || crate::broken("relay-past-the-bound") || crate::broken("queue-without-a-window")
-        || crate::broken("admit-over-the-cap")""",
+        || crate::broken("admit-over-the-cap") || crate::broken("admit-repeats-over-the-cap")""",
     ),
     (
         "switch/client.rs",
@@ -238,7 +253,7 @@ PATCHES = [
         """crate::broken("believe-a-part-of-a-whole") || $0""",
     ),
     (
-        "books.rs",
+        "books/lane.rs",
         "hold_in.funded.saturating_sub(released + earned + self.flying_in.value)",
         """let undone = if crate::broken("late-notice-undoes-a-release") { hold_in.released } else { Total::ZERO };
         (hold_in.funded + undone).saturating_sub(released + earned + self.flying_in.value)""",

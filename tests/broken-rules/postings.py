@@ -9,23 +9,26 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from run import ENGINE, build
-from runs import COPY, TALLOW
+from run import ENGINE, ENGINE_TESTS, build
+from runs import COPY, ROOT, TALLOW
 
 SEEDS, TRIES = 420, 3
 # The legs of a bundle enter the sums directly.
 POSTING = re.compile(r"\.(?:try_)?post\(|self\.enter\((?!from, to, method)")
 ASSERTION = re.compile(r"differs from its row|the books do not balance|has under way")
+# No world has a hub that lies, or books that an earlier release wrote. These tests of the engine have, and the same assertions.
 BEYOND_THE_WORLD = {
-    # It takes a hub that lies, which `funding/tests/lying_hub.rs` has.
-    "funding/outbox.rs came_back 1",
-    # These take books that an earlier release wrote.
-    "funding/own_doubts.rs hold 1",
-    "funding/own_doubts.rs end_own_doubt 1",
+    "funding/outbox.rs came_back 1": "no_forged_line_unbalances_the_books",
+    "funding/own_doubts.rs hold 1": "capital_that_may_repeat_an_earlier_releases_lost_deposit",
+    "funding/own_doubts.rs end_own_doubt 1": "capital_that_may_repeat_an_earlier_releases_lost_deposit",
 }
+# Nor does a world's operator claim what lost books had earned. This script's does, on real processes.
+IN_SCRIPTS = {"node/operator.rs claim 1": "journal/restore-strands-what-peers-paid.py"}
 
 
 def postings() -> dict[str, str]:
@@ -43,16 +46,27 @@ def postings() -> dict[str, str]:
     return found
 
 
-def simulate(chosen: str, *arguments: str) -> str:
+def spoilt(chosen: str, *command: str) -> str:
     environment = {**os.environ, "TALLOW_BREAK_POSTING": chosen}
-    done = subprocess.run([TALLOW, "sim", *arguments], env=environment, capture_output=True, text=True, check=False)
+    done = subprocess.run(command, cwd=COPY, env=environment, capture_output=True, text=True, check=False)
     return done.stdout + done.stderr
+
+
+def logs_of_script(chosen: str, script: str) -> str:
+    with tempfile.TemporaryDirectory() as folder:
+        # A script gives its processes an environment of their own.
+        program, bugs = Path(folder, "tallow"), ROOT / "tests/bugs"
+        program.write_text(f'#!/bin/sh\nTALLOW_BREAK_POSTING="{chosen}" exec "{TALLOW}" "$@"\n')
+        program.chmod(0o700)
+        own = {"TALLOW_BIN": str(program), "TMPDIR": folder, "KEEP_FOLDERS": "1", "PYTHONPATH": str(bugs / "support")}
+        subprocess.run([sys.executable, "-B", bugs / script], env=os.environ | own, capture_output=True, check=False)
+        return "".join(log.read_text() for log in Path(folder).rglob("*log") if log.is_file())
 
 
 def main() -> int:
     build()
-    listed, seeds = simulate("list", "--seeds", str(SEEDS)), defaultdict(list)
-    if false_alarm := ASSERTION.search(listed):
+    listed, seeds = spoilt("list", TALLOW, "sim", "--seeds", str(SEEDS)), defaultdict(list)
+    if false_alarm := ASSERTION.search(listed + spoilt("", *ENGINE_TESTS, "--", *BEYOND_THE_WORLD.values())):
         sys.exit(f"with nothing broken, a world says: {false_alarm[0]}")
     for place, seed in re.findall(r"^posting (\S+) seed (\d+)", listed, re.MULTILINE):
         seeds[place].append(seed)
@@ -60,12 +74,14 @@ def main() -> int:
 
     def verdict(trial: tuple[str, str]) -> str:
         name, fault = trial
-        for seed in sorted(seeds[places[name]], key=int)[:TRIES]:
-            if found := ASSERTION.search(simulate(f"{fault} {places[name]}", "--seed", seed)):
-                return f"caught the {fault} of {name}: seed {seed}, {found[0]}"
-        if seeds[places[name]]:
-            return f"MISSED the {fault} of {name}"
-        return f"{'left out' if name in BEYOND_THE_WORLD else 'MISSED'}: no world reaches {name}"
+        if script := IN_SCRIPTS.get(name):
+            found = ASSERTION.search(logs_of_script(f"{fault} {places[name]}", script))
+            return f"caught the {fault} of {name}: {script}, {found[0]}" if found else f"MISSED the {fault} of {name}"
+        runs = [(TALLOW, "sim", "--seed", seed) for seed in sorted(seeds[places[name]], key=int)[:TRIES]]
+        for command in [(*ENGINE_TESTS, BEYOND_THE_WORLD[name])] if name in BEYOND_THE_WORLD else runs:
+            if found := ASSERTION.search(spoilt(f"{fault} {places[name]}", *command)):
+                return f"caught the {fault} of {name}: {command[-1]}, {found[0]}"
+        return f"MISSED the {fault} of {name}{'' if runs else ', which no world reaches'}"
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         verdicts = list(pool.map(verdict, [(name, fault) for name in places for fault in ("amount", "side")]))

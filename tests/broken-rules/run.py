@@ -17,6 +17,7 @@ from runs import COPY, ROOT, Run, drill, drill_less_one_record
 # The engine's files are named from its src folder, and all others from the root.
 ENGINE = "crates/engine/src/"
 EDITS = [(file if file.startswith("crates/") else ENGINE + file, old, new) for file, old, new in PATCHES]
+ENGINE_TESTS = ["cargo", "test", "--quiet", "-p", "tallow-engine", "--lib", "--target-dir", "target"]
 PATCHED = {name for name, _, _ in EDITS} | set(PRELUDES)
 
 
@@ -50,6 +51,7 @@ def build() -> None:
             copy.write_bytes(content)
     command = ["cargo", "build", "--quiet", "--release", "-p", "tallow", "--target-dir", "target"]
     subprocess.run(command, cwd=COPY, check=True)
+    subprocess.run([*ENGINE_TESTS, "--no-run"], cwd=COPY, check=True)
 
 
 def findings(fault: str, run: Run) -> list[str]:

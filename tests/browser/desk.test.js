@@ -1,4 +1,4 @@
-// A maker's desk and the treasury in the console.
+// A maker's desk, the treasury and the figures for whoever is on call, in the console.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -88,4 +88,13 @@ test("a treasurer sets a band, is told what to deposit, and sees what was turned
   await senders.setViewportSize(PHONE.viewport);
   await screenshot(senders, "turned-away");
   await assertFits(senders, "the treasury");
+});
+
+test("whoever is on call sees bad payments, and how long the disk lasts", async (t) => {
+  const page = await open(t, browser, `${west.url}/console/#token=${west.token}`);
+  await shown(page, ".tile", /Disk free\d+\.\d GB(enough for .+ days|not filling)/);
+  const before = (await west.call("GET", "/v1/status")).traffic.payments_bad;
+  await amina.call("POST", "/payments", { key: "greedy", to: bruno.address, amount: "1", minimum: "9999" });
+  await shown(page, ".tile", `Bad payments${before + 1}failed`);
+  await assertFits(page, "the overview");
 });

@@ -36,6 +36,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--quiet", action="store_true", help="with quiet spells, long outages, hung disks and late clients"
     )
+    run.add_argument("--pieces", action="store_true", help="send hostile nodes remittances in pieces")
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--nodes", type=int, default=8, help="honest nodes, 6 or more")
     run.add_argument("--seconds", type=float, default=60, help="of traffic and faults")
@@ -92,7 +93,7 @@ def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     if options.upgrade_from and not record.earlier_of("upgrade"):
         programs.old = options.upgrade_from.resolve()
     machine = Machine(Plan(**network), options.index, programs, root, record)
-    asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap, options.quiet)).run())
+    asyncio.run(Run(machine, Load(options.seconds, options.rate, options.gap, options.quiet, options.pieces)).run())
     if options.index == 0 and form == PLAIN:
         shutil.rmtree(root / "trials", ignore_errors=True)
         plan = Plan(options.seed, TRIAL_NODES, _loopback(TRIAL_NODES), TRIALS)

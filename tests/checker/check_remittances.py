@@ -13,7 +13,7 @@ from record import Event
 
 COVER = Decimal("0.03")
 # A payment's state only moves on to a later stage.
-STAGES = {"pending": 0, "returning": 1, "returned": 2, "failed": 2, "complete": 2}
+STAGES = {"pending": 0, "abandoned": 1, "returning": 2, "returned": 3, "failed": 3, "complete": 3}
 STATUSES = {PAID_OUT: "paid_out", RETURNED: "returned"}
 
 
@@ -26,6 +26,13 @@ def remittances(evidence: Evidence) -> dict[str, Event]:
 def _to_honest_nodes(evidence: Evidence) -> Iterator[tuple[str, Event]]:
     addresses = {node.address(account) for node in evidence.plan.honest for account in (FIRM, BUREAU)}
     return ((name, it) for name, it in remittances(evidence).items() if it["order"]["to"] in addresses)
+
+
+def _is_kept(evidence: Evidence, payment: Event) -> bool:
+    """Only a hostile receiver may keep pieces."""
+    order = payment["order"]
+    is_hostile = any(node.key.node_id in order["to"] for node in evidence.plan.hostile)
+    return payment["state"] == "returning" and order["mode"] != "whole" and is_hostile
 
 
 def _restored(payment: Event) -> Decimal:
@@ -61,6 +68,7 @@ def a_remittance_arrives_whole_or_not_at_all(evidence: Evidence) -> Iterator[str
         sound = {
             "complete": sent == amount and delivered >= Decimal(it["minimum"] or 0),
             "returned": 0 == delivered < sent <= amount,
+            "returning": 0 == delivered < sent <= amount and _is_kept(evidence, it),
             "failed": 0 == delivered == sent,
         }
         if not sound.get(it["state"]):
@@ -128,6 +136,7 @@ def a_covered_customer_has_every_cent_back(evidence: Evidence) -> Iterator[str]:
         sent = Decimal(it["sent"]) if "return" in it else ZERO
         # The way back may take one cover, and a firm quote may have spent two on the way out.
         least = sent * (1 - 3 * COVER) if name in waived else sent
+        least = ZERO if _is_kept(evidence, it) else least
         if not least <= _restored(it) == total(lines[name]) <= sent:
             yield f"{name} got {lines[name]} back, and is {it}"
 
@@ -138,6 +147,7 @@ def an_operator_loses_at_most_its_covers(evidence: Evidence) -> Iterator[str]:
         payments = [it for it in evidence.history(name, "sent", FIRM) if Decimal(it["sent"])]
         covers = sum(Decimal(it["order"]["amount"]) * COVER * (1 + ("quote" in it["order"])) for it in payments)
         left_open = [it for it in payments if it["state"] == "complete" and status_of(it) not in DECIDED]
+        left_open += [it for it in payments if _is_kept(evidence, it)]
         reserved = total(left_open, "sent") * COVER
         is_counted = -total(books["income"], "underwriting") - reserved <= total(books["budgets"], "lost") <= covers
         if not is_counted or abs(total(books["budgets"], "reserved") - reserved) > len(left_open) * BILLIONTH:

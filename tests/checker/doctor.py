@@ -19,11 +19,12 @@ import check_remittances
 import check_statements
 import check_streams
 import check_trials
+from caps import HELD_S
 from evidence import AFTERMATH_S, Case, Evidence
 from firms import status_of
 from hostile import SPEND_TWICE
 from ilp import FULFILLED
-from orders import BILLIONTH
+from orders import BILLIONTH, NO_ACCOUNT
 from plan import (
     ACCOUNT,
     ANSWERER,
@@ -782,7 +783,110 @@ OF_REMITTANCES: list[Callable[[Evidence], Check]] = [
     a_return_that_was_a_billionth_short,
     a_cover_that_was_never_freed,
 ]
+
+
+def a_hold_a_billionth_over_its_limit(evidence: Evidence) -> Check:
+    lane = next(lane for lane in check_lanes.lanes(evidence) if lane.peer.hostile)
+    hold, (limit, _) = _hold(evidence, lane), lane.node.limits(lane.peer, lane.method)
+    hold["funded"] = str(Decimal(hold["released"]) + Decimal(lane.samples[-1]["owed"]) + limit + BILLIONTH)
+    return check_lanes.a_peer_can_never_take_more_than_the_hold
+
+
+def _last_lane(evidence: Evidence) -> Event:
+    lane: Event = evidence.books[evidence.plan.honest[0].name]["lanes"][0]
+    return lane
+
+
+def a_billionth_carried_without_credit(evidence: Evidence) -> Check:
+    lane = _last_lane(evidence)
+    lane["earned"] = str(Decimal(lane["hold_in"]["funded"]) - Decimal(lane["released"]) + BILLIONTH)
+    return check_lanes.a_peer_never_runs_up_a_debt
+
+
+def a_cent_that_was_never_captured(evidence: Evidence) -> Check:
+    lane = _last_lane(evidence)
+    lane["earned"] = str(Decimal(lane["earned"]) + CENT)
+    return check_money.what_is_earned_is_settled
+
+
+def a_return_to_the_last_snapshot(evidence: Evidence) -> Check:
+    snapshots = next(event["snapshots"] for event in evidence.of("prices") if event["snapshots"])
+    snapshots.append(snapshots[0] | {"sequence": snapshots[0]["sequence"] - 1})
+    return check_prices.snapshots_only_move_forward
+
+
+def a_packet_that_was_queued_at_a_cap(evidence: Evidence) -> Check:
+    evidence.of("overfill")[0]["answers"].append(["T04", HELD_S])
+    return check_lanes.traffic_over_a_cap_is_refused_at_once
+
+
+def a_payout_that_was_paid_to_no_account(evidence: Evidence) -> Check:
+    case = next(it for it in evidence.cases_of("payout") if it.last_state == "paid" and "memo" not in it.body)
+    case.order["body"]["to"] = NO_ACCOUNT.public
+    return check_orders.payouts_are_paid_or_returned
+
+
+def a_payment_that_stayed_pending(evidence: Evidence) -> Check:
+    for event in _swap(evidence).answers:
+        event["answer"] = {"state": "pending"}
+    return check_orders.every_order_ends
+
+
+def a_refused_payment_that_was_made(evidence: Evidence) -> Check:
+    for event in _swap(evidence).answers:
+        event["answer"] = {"error": {"code": "insufficient_balance"}}
+    return check_orders.a_refusal_changes_nothing
+
+
+def a_receiver_that_was_unknown_at_once(evidence: Evidence) -> Check:
+    case, result = next(
+        (case, result)
+        for case, result in evidence.payments()
+        if case.order["payee"] != LEAVER and case.receipts and case.accepted
+    )
+    result |= {"failure": {"code": "F02"}, "at": case.accepted[-1]["t"] * 1000}
+    return check_orders.faults_never_make_a_receiver_unknown
+
+
+def a_payment_that_failed_after_the_faults(evidence: Evidence) -> Check:
+    next(result for case, result in evidence.payments() if case.order.get("probe"))["state"] = "failed"
+    return check_orders.the_network_recovers
+
+
+def a_token_that_opened_anothers_route(evidence: Evidence) -> Check:
+    evidence.of("trespass")[0]["let_in"] = True
+    return check_orders.keys_and_tokens_open_only_their_own
+
+
+def an_incoming_payment_that_mislaid_a_billionth(evidence: Evidence) -> Check:
+    invoices = (invoice for node in evidence.books for invoice in evidence.history(node, "invoice", STORE))
+    invoice = next(invoice for invoice in invoices if Decimal(invoice["received"]))
+    invoice["received"] = str(Decimal(invoice["received"]) - BILLIONTH)
+    return check_interledger.an_incoming_payment_has_what_its_payers_were_told
+
+
+def a_cent_that_a_hub_made(evidence: Evidence) -> Check:
+    node = evidence.plan.honest[0]
+    rows = evidence.ledgers[hub_of(node.home)]["balances"]
+    row = next(row for name, row in rows if name == [node.key.public, asset_of(node.home)])
+    row["available"] = str(Decimal(row["available"]) + CENT)
+    return check_money.hubs_conserve_money
+
+
 DOCTORS: list[Callable[[Evidence], Check]] = [
+    a_hold_a_billionth_over_its_limit,
+    a_billionth_carried_without_credit,
+    a_cent_that_was_never_captured,
+    a_return_to_the_last_snapshot,
+    a_packet_that_was_queued_at_a_cap,
+    a_payout_that_was_paid_to_no_account,
+    a_payment_that_stayed_pending,
+    a_refused_payment_that_was_made,
+    a_receiver_that_was_unknown_at_once,
+    a_payment_that_failed_after_the_faults,
+    a_token_that_opened_anothers_route,
+    an_incoming_payment_that_mislaid_a_billionth,
+    a_cent_that_a_hub_made,
     a_payment_that_never_arrived,
     a_payment_that_its_node_forgot,
     a_payment_that_arrived_twice,

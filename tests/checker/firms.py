@@ -9,7 +9,7 @@ from decimal import Decimal
 from machine import Machine
 from observer import history
 from orders import order_id
-from plan import BUDGET, BUREAU, FIRM, Node, worth
+from plan import BUDGET, BUREAU, FIRM, HOSTILE_CAP, Node, worth
 from record import Event
 from web import RETRY_S, call, get, insist, path_of
 
@@ -38,8 +38,8 @@ async def _in_batch(node: Node, account: str, kind: str, line: Event) -> Event:
 class Firms:
     """The previous release has none of this, so an upgrade has no firms."""
 
-    def __init__(self, machine: Machine) -> None:
-        self._machine, self._rng = machine, machine.draws("firms")
+    def __init__(self, machine: Machine, trusts_pieces: bool) -> None:
+        self._machine, self._rng, self._trusts_pieces = machine, machine.draws("firms"), trusts_pieces
         self._nodes = [] if machine.plan.is_upgraded else machine.honest
         self._keys = (f"remit-{machine.life}-{number}" for number in itertools.count())
 
@@ -67,7 +67,9 @@ class Firms:
         dollars = rng.uniform(*rng.choice([(2, 50), (2, 50), (600, 1_500)]))
         body = self._order(node, receiver, rng.choice([BUREAU, BUREAU, BUREAU, FIRM]), dollars)
         body["timeout_s"] = rng.choice([1, 3, 8])
-        if receiver.hostile:
+        if receiver.hostile and self._trusts_pieces:
+            body = self._order(node, receiver, BUREAU, rng.uniform(2, 6) * HOSTILE_CAP) | {"timeout_s": 3}
+        elif receiver.hostile:
             # Pieces that it sent back late would move the books while they are read.
             body["mode"] = "whole"
         elif rng.random() < 0.6:

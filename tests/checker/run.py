@@ -45,6 +45,7 @@ class Load:
     rate: float
     fault_gap_s: float
     quiet: bool
+    pieces: bool
 
 
 class Run:
@@ -53,7 +54,7 @@ class Run:
         self._market = Market(machine)
         self._orders = Orders(machine)
         self._customers = Customers(machine, self._orders)
-        self._firms = Firms(machine)
+        self._firms = Firms(machine, trusts_pieces=load.pieces)
         self._steps = Steps(machine)
         self._connectors = Connectors(machine, dawdles=load.quiet)
         self._webhooks = Webhooks(machine)

@@ -12,7 +12,10 @@ pub(crate) const PAST_COVER: &str =
     "the price or the relays' fees have moved past what the firm quote covers";
 pub(crate) const TAKES_NO_PAYEE: &str = "the receiver's release takes no details of a payee";
 pub(crate) const OVERTAKEN: &str = "the route was late, so another was tried";
+pub(crate) const NOT_ARRIVED: &str = "the bundle did not arrive";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
+pub(crate) const UNDECIDED: &str =
+    "the node has been restored, and may have paid this before: see `tallow restore --undecided`";
 /// A hub's name goes between these.
 const HUB_DOWN: [&str; 2] = ["the lane has too little credit while the hub ", " is down"];
 
@@ -107,6 +110,7 @@ impl Failure {
             "F06" | "F07" => "Ask the receiver for its present address.",
             "F08" => "Pay under a new key in the mode auto, or atomic for all or nothing, or pay less.",
             "R01" => "Pay a larger amount, under a new key.",
+            "T04" if says(UNDECIDED) => "Wait for the node's operator, and do not pay under a new key.",
             "T04" if says(HUB_DOWN[0]) => "Pay under a new key once the hub is back, or pay less.",
             "T04" if self.is_receiver_full() => {
                 "Ask the receiver to make room in its account, and then pay under a new key."

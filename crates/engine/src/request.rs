@@ -166,6 +166,15 @@ pub enum Request {
     ResetPolicy,
     /// Raises the event that names such an order.
     NoteKeyUse(&'static str),
+    /// A page of the outside payments that may repeat what a restore has lost. Answers [`Reply::Pending`].
+    Undecided {
+        after: Option<PendingCursor>,
+    },
+    /// Charges one of those if it `was_paid`, and otherwise sends it. Answers [`Reply::Payment`].
+    Decide {
+        id: business::Id,
+        was_paid: bool,
+    },
 
     Change(Change),
     /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.
@@ -203,6 +212,13 @@ pub enum Request {
         peer: Name,
         method: Method,
         amount: Total,
+    },
+    /// After a restore: raises what the lane has earned to the total that the peer counts as owed.
+    Claim {
+        key: String,
+        peer: Name,
+        method: Method,
+        owed: Total,
     },
     Feed(Reading),
     Adjust(Adjustment),

@@ -26,6 +26,9 @@ pub struct Status {
     /// Nodes in the route table, this one included.
     pub known_nodes: usize,
     pub pending_payments: usize,
+    /// Those of them that may repeat what a restore has lost, and wait for the operator.
+    #[serde(default)]
+    pub undecided_payments: usize,
     pub pending_payouts: usize,
     /// Packets that an ILP client may have taken without being paid.
     #[serde(default)]
@@ -289,7 +292,7 @@ impl LaneView {
 pub(crate) fn describe_loss(method: Method, missing: i128) -> String {
     let (amount, less) = (Total(missing.unsigned_abs()), if missing > 0 { "less" } else { "more" });
     format!(
-        "by the lines that its hub lost, the node has {amount} {method} {less} there than its books, until they are \
-         made again or the hub's operator makes that good, under a key that begins with `make-good:`"
+        "the hub has lost records, so the node has {amount} {method} {less} there than its books say. Have the lost \
+         deposits and payouts repeated, or ask the hub's operator to correct it under a key that begins with `make-good:`"
     )
 }

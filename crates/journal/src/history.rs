@@ -2,6 +2,8 @@
 
 use std::io;
 
+use tallow_wire::WallTime;
+
 use crate::backup::{Draft, Retention, Volume};
 use crate::{DayKeys, Entry, EntryKey, Whereabouts};
 
@@ -53,6 +55,11 @@ pub trait History {
         Err(io::Error::other("its older part is in the backup's store, and the config names none"))
     }
 
+    /// The date of its first row.
+    fn began_at(&mut self) -> Option<WallTime> {
+        None
+    }
+
     /// The edition after `last`, once it follows that, and reaches to byte `least`. New volumes are siblings of `mould`.
     fn draft(&mut self, _last: Option<Volume>, _mould: Volume, _least: u64) -> Option<Draft> {
         None
@@ -71,4 +78,9 @@ pub trait History {
 
     /// See [`Journal::values_after`](crate::Journal::values_after). At the end it gives the same place back.
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)>;
+
+    /// See [`Journal::fetch_values`](crate::Journal::fetch_values).
+    fn fetch_values(&mut self, _place: u64) -> bool {
+        true
+    }
 }

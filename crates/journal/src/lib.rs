@@ -30,8 +30,8 @@ pub use failure::{is_damage, is_fenced, is_outgrown};
 pub use gate::Gate;
 pub use history::History;
 pub use machine::{
-    Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position, Urgency,
-    Whereabouts,
+    BackedUp, Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position,
+    Urgency, Whereabouts,
 };
 pub use mirror::{GatewaySettings, Mirror, MirrorLoad};
 pub use process::{

@@ -53,6 +53,16 @@ pub enum Whereabouts {
     OutOfReach,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BackedUp {
+    /// Or there is no backup.
+    #[default]
+    Yes,
+    /// Ask again after [`POLL`](crate::backup::POLL).
+    Soon,
+    StoreIsDown,
+}
+
 pub trait Journal {
     /// Returns the position that [`Journal::committed`] reaches once the record is durable.
     fn append(&mut self, urgency: Urgency, record: &[u8]) -> Position;
@@ -87,6 +97,11 @@ pub trait Journal {
     /// The next few values of the committed history, oldest first, and the place after them. `None` at its end. The first
     /// place is zero. A value that was replaced may be among them.
     fn values_after(&mut self, place: u64) -> Option<(Vec<Vec<u8>>, u64)>;
+
+    /// As [`Journal::fetch`], for those values. Returns whether reading them would do without the store.
+    fn fetch_values(&mut self, _place: u64) -> bool {
+        true
+    }
 
     /// It grows with each entry of history, and is zero only while no run has made one.
     fn history_height(&self) -> u64;
@@ -123,11 +138,10 @@ pub trait Journal {
         false
     }
 
-    /// Nobody outside Tallow would know a repeat of what a restore has lost, so money leaves only once the backup has
-    /// its order. This hurries the backup, and is true once that has `position`, or if there is none or its store is down.
-    /// Ask again every [`POLL`](crate::backup::POLL).
-    fn is_backed_up(&mut self, _position: Position) -> bool {
-        true
+    /// Nobody outside Tallow would know a repeat of what a restore has lost, so money that leaves waits for the backup to
+    /// have its order. This hurries the backup.
+    fn backed_up(&mut self, _position: Position) -> BackedUp {
+        BackedUp::Yes
     }
 
     /// Records, urgently, that these books are known to lack what was once confirmed. From then on they replace no

@@ -40,8 +40,6 @@ pub struct Treasury {
 struct Account {
     node: usize,
     method: usize,
-    /// What it has beyond the scenario's money.
-    reserve: Total,
     /// What it is kept at, counting what is locked in the holds that it pays into.
     worth: Total,
     /// The same after the traffic, when even a node that is short must be able to pay its customer out.
@@ -51,14 +49,22 @@ struct Account {
 impl Account {
     fn new(plan: &Plan, node: usize, method: usize) -> Self {
         let float = if method == plan.nodes[node].home { plan.float(node) } else { Total::ZERO };
-        let opening = plan.opening_balance(node, method) + war_chest(plan, node, method);
+        let opening = opening_money(plan, node, method);
         let enough = opening.max(plan.capital(node, method)) + float;
         // A node that is meant to be short does not get to fund holds from its customer's float.
         let worth = if plan.scenario.network.funding < 1.0 { opening } else { enough };
         // The customer is left with more than its float once payouts stop, and a maker may not sell that money.
         let closing_worth = if plan.nodes[node].is_maker() { enough + float } else { enough };
-        Self { node, method, reserve: Total::ZERO, worth, closing_worth }
+        Self { node, method, worth, closing_worth }
     }
+}
+
+/// A maker that must have room for a world's scripts also has the money to pay them out.
+fn opening_money(plan: &Plan, node: usize, method: usize) -> Total {
+    let scripts_usd = if plan.nodes[node].is_maker() { plan.scripts_usd } else { 0.0 };
+    plan.opening_balance(node, method)
+        + war_chest(plan, node, method)
+        + plan.methods[method].worth(scripts_usd)
 }
 
 impl Treasury {
@@ -83,15 +89,6 @@ impl Treasury {
         }
     }
 
-    /// Gives every node this much more in each of its methods. It comes before the opening.
-    pub fn add_reserve(&mut self, plan: &Plan, usd: f64) {
-        for account in self.accounts.values_mut() {
-            account.reserve = plan.methods[account.method].worth(usd);
-            account.worth += account.reserve;
-            account.closing_worth += account.reserve;
-        }
-    }
-
     /// The node has been paid this for a customer that is not the scenario's, so it is no surplus.
     pub fn leave(&mut self, plan: &Plan, node: usize, amount: Total) {
         let id = (plan.nodes[node].key, plan.home(node).name.asset());
@@ -103,8 +100,8 @@ impl Treasury {
     /// Opens every account and wallet, and gives nodes and customers their money.
     pub fn opening(&self, plan: &Plan) -> Vec<Order> {
         let mut orders = Vec::new();
-        for (&(account, asset), &Account { node, method, reserve, .. }) in &self.accounts {
-            let amount = plan.opening_balance(node, method) + war_chest(plan, node, method) + reserve;
+        for (&(account, asset), &Account { node, method, .. }) in &self.accounts {
+            let amount = opening_money(plan, node, method);
             orders.push(order("opening", (node, method), Movement::Deposit { account, asset, amount }));
         }
         for &node in self.credited.keys() {

@@ -186,7 +186,7 @@ impl Hub {
             Ok(reply @ (Reply::Status(_) | Reply::Done | Reply::UnknownToken)) => {
                 cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
             }
-            Ok(reply) if caller == self.settings.operator => {
+            Ok(reply) if caller == self.settings.operator && self.owes_withdrawals() => {
                 if let Some((_, _, reply)) = self.exits.hold(cx, (conn, id, reply)) {
                     self.sessions.answer(cx, conn, &self.ledger, id, reply);
                 }

@@ -165,9 +165,6 @@ impl Hub {
     pub(crate) fn post(&mut self, cx: &mut Context<'_>, line: Line) -> Result<(), Refusal> {
         let Posting { from, to, asset, .. } = line.posting;
         self.write(cx, Change::Post(line.posting))?;
-        if to.is_none() {
-            self.exits.last = cx.journal.flush();
-        }
         for party in [from, to].into_iter().flatten() {
             let number = self.ledger.account(party).expect("it was just posted to").lines;
             rows::keep_line(cx, party, Line { number, ..line }, self.sessions.marks.height().0);

@@ -470,11 +470,20 @@ pub enum Refusal {
     #[error("the hub cannot read this request: it may be older than its client")]
     Unsupported,
     /// For reasons that are newer than the request.
-    #[error("the hub refused it as `{reason}`")]
+    #[error("the hub refused it as `{reason}`{}", if reason.as_str() == NOT_BACKED_UP { MEND_STORE } else { "" })]
     Other { reason: Name, temporary: bool },
 }
 
+const NOT_BACKED_UP: &str = "not_backed_up";
+const MEND_STORE: &str = ". The backup may lack a withdrawal, which would come again after a restore. Bring its store \
+                          back, or name another with `tallow backup set`";
+
 impl Refusal {
+    /// For an answer that would show the operator a withdrawal, while the backup's store is down.
+    pub fn not_backed_up() -> Self {
+        Self::Other { reason: NOT_BACKED_UP.parse().expect("it is a name"), temporary: true }
+    }
+
     /// For a withdrawal at a hub whose operator has yet to finish a restore.
     pub fn restoring() -> Self {
         Self::Other { reason: "restoring".parse().expect("it is a name"), temporary: true }

@@ -73,21 +73,19 @@ impl Method {
         Self::from_bytes(bytes)
     }
 
+    #[inline]
     pub fn asset(&self) -> Name {
-        self.half(|(asset, _)| asset)
+        Name(self.split().0)
     }
 
+    #[inline]
     pub fn hub(&self) -> Name {
-        self.half(|(_, hub)| hub)
+        Name(self.split().1)
     }
 
-    fn half<'a>(&'a self, pick: impl FnOnce((&'a [u8], &'a [u8])) -> &'a [u8]) -> Name {
-        Name(
-            halves(self.0.as_bytes())
-                .map(pick)
-                .and_then(Text::new)
-                .expect("checked when the method was made"),
-        )
+    #[inline]
+    fn split(&self) -> (Text, Text) {
+        self.0.split(b'@').expect("checked when the method was made")
     }
 }
 

@@ -26,6 +26,7 @@ impl Text {
         Some(Self(bytes))
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         let (front, back) = self.halves();
         let zero_bits = if back == 0 { u128::BITS + front.trailing_zeros() } else { back.trailing_zeros() };
@@ -34,6 +35,15 @@ impl Text {
 
     pub fn as_str(&self) -> &str {
         str::from_utf8(self.as_bytes()).expect("it is ASCII")
+    }
+
+    /// What comes before the first `mark`, and what after it.
+    #[inline]
+    pub fn split(&self, mark: u8) -> Option<(Self, Self)> {
+        let at = self.0.iter().position(|byte| *byte == mark)?;
+        let before = std::array::from_fn(|place| if (place as u8) < at as u8 { self.0[place] } else { 0 });
+        let padded = [self.0, [0; MAX_LENGTH]];
+        Some((Self(before), Self(*padded.as_flattened()[at + 1..].first_chunk()?)))
     }
 
     #[inline]
@@ -58,9 +68,14 @@ impl PartialOrd for Text {
 }
 
 impl Hash for Text {
+    #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        state.write(self.as_bytes());
-        state.write_u8(0);
+        // Most texts end within the first half.
+        let (front, back) = self.halves();
+        state.write_u128(front);
+        if front as u8 != 0 {
+            state.write_u128(back);
+        }
     }
 }
 
@@ -80,6 +95,8 @@ mod tests {
             let (one, other) = (stem.clone() + &one, stem + &other);
             let text = |string: &str| Text::new(string.as_bytes()).unwrap();
             prop_assert_eq!(text(&one).as_str().to_owned(), one.clone());
+            let halves = one.split_once('@').map(|(before, after)| (text(before), text(after)));
+            prop_assert!(text(&one).split(b'@') == halves);
             prop_assert_eq!(text(&one).cmp(&text(&other)), one.cmp(&other));
         }
     }

@@ -13,6 +13,7 @@ use crate::resolver::Resolver;
 
 /// A connection that ends sooner than this does not end the outage, so one that is turned away backs off too.
 const STEADY: Duration = Duration::from_secs(2);
+const KEPT_FAULTS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -27,7 +28,8 @@ struct Target {
     state: State,
     /// When the outage began.
     gone_since: Time,
-    fault: Option<String>,
+    /// The kinds that the outage has had, with the latest first. Each is logged once.
+    faults: Vec<String>,
 }
 
 pub struct Dialler {
@@ -49,7 +51,7 @@ impl Dialler {
         }
         let idle = if is_up { State::Up(now) } else { State::Waiting(now) };
         let state = self.attempt(endpoint.key).map_or(idle, State::Dialling);
-        let target = Target { address: endpoint.address.clone(), state, gone_since: now, fault: None };
+        let target = Target { address: endpoint.address.clone(), state, gone_since: now, faults: Vec::new() };
         self.targets.insert(endpoint.key, target);
         self.schedule.insert((now, endpoint.key));
     }
@@ -75,7 +77,7 @@ impl Dialler {
     }
 
     pub fn fault(&self, key: PublicKey) -> Option<&str> {
-        self.targets.get(&key)?.fault.as_deref()
+        self.targets.get(&key)?.faults.first().map(String::as_str)
     }
 
     /// The next endpoint to dial. The caller reports back with `dialling` or `lost`.
@@ -114,12 +116,16 @@ impl Dialler {
     pub fn lost(&mut self, now: Time, key: PublicKey, fault: &Fault) {
         let Some(target) = self.targets.get_mut(&key) else { return };
         if matches!(target.state, State::Up(since) if now.since(since) >= STEADY) {
-            (target.gone_since, target.fault) = (now, None);
+            (target.gone_since, target.faults) = (now, Vec::new());
         }
-        let text = Some(fault.to_string());
-        if target.fault != text && !matches!(fault, Fault::Superseded) {
-            tracing::info!(?key, address = ?target.address, %fault, "no connection: dialling again");
-            target.fault = text;
+        if !matches!(fault, Fault::Superseded) {
+            let text = fault.to_string();
+            if !target.faults.contains(&text) {
+                tracing::info!(?key, address = ?target.address, %fault, "no connection: dialling again");
+            }
+            target.faults.retain(|other| *other != text);
+            target.faults.insert(0, text);
+            target.faults.truncate(KEPT_FAULTS);
         }
         let at = now + redial_pause(now.since(target.gone_since)).mul_f64(0.5 + fastrand::f64() / 2.0);
         target.state = State::Waiting(at);

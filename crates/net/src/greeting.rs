@@ -13,7 +13,7 @@ use crate::shortcut::Invitation;
 
 /// The extension that holds the sender's [`Instance`], if its key has several.
 pub const INSTANCE: u32 = 1;
-/// The extension that makes a connection a watch. It has no bytes.
+/// The extension that makes a connection a watch, until the watcher greets without it. It has no bytes.
 const WATCH: u32 = 2;
 /// The extension that holds a listener's [`Invitation`].
 const INVITATION: u32 = 3;
@@ -53,9 +53,9 @@ impl Greeting {
         tallow_wire::take(&mut self.capabilities.extensions.get(&INVITATION)?.as_slice()).ok()
     }
 
-    /// The first frame of a watch, which gives up no other connection.
-    pub fn to_watch(&self) -> Vec<u8> {
-        let capabilities = Capabilities { features: 0, extensions: [(WATCH, Vec::new())].into() };
+    /// A frame of a watch, either way. It gives up no other connection.
+    pub fn to_watch(&self, mut capabilities: Capabilities) -> Vec<u8> {
+        capabilities.extensions.insert(WATCH, Vec::new());
         tallow_wire::encode(&Self { capabilities, ..*self })
     }
 

@@ -11,7 +11,7 @@ use crate::files::FileLimit;
 /// Of each kind: handshakes, and connections that are up.
 const MAX_STRANGERS: usize = 1024;
 /// A hub's standby is watched by every member, and cannot tell those from strangers.
-const MAX_WATCHERS: usize = 4096;
+const MAX_WATCHERS: usize = 14_336;
 /// What one turn reads from a stranger.
 pub const TURN_BYTES: usize = 512;
 /// The first turn needs no waiting, and is longer, so that a caller can say who it is amid a flood.
@@ -43,7 +43,7 @@ impl Strangers {
             handshakes: EvictionQueue::default(),
             restricted: EvictionQueue::default(),
             watchers: EvictionQueue::default(),
-            max_watchers: files.share(4, MAX_WATCHERS),
+            max_watchers: files.share(2, MAX_WATCHERS),
             waiting: VecDeque::new(),
             turns: Budget::new(TURNS_PER_SECOND, TURNS_AT_ONCE),
             next_deal: Time(0),

@@ -363,6 +363,46 @@ fn a_caller_that_knew_one_address_moves_to_the_standby_that_takes_over() {
     assert_eq!((caller.ups, first.ups), (2, 1), "the old primary took the link back");
 }
 
+/// Passes one connection on, and refuses all later ones.
+fn relay_once(to: &str) -> SocketAddr {
+    let (listener, far) = (TcpListener::bind("127.0.0.1:0").unwrap(), TcpStream::connect(to).unwrap());
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (near, _) = listener.accept().unwrap();
+        drop(listener);
+        std::thread::scope(|threads| {
+            threads.spawn(|| std::io::copy(&mut &near, &mut &far));
+            std::io::copy(&mut &far, &mut &near)
+        })
+    });
+    address
+}
+
+#[test]
+fn a_takeover_needs_no_new_handshake_even_if_the_standby_greets_again_meanwhile() {
+    let (mut caller, mut first, mut second) = (End::new(1), End::new(2), End::new(2));
+    let announce = |end: &mut End, number, epoch| {
+        end.sockets.announce(&Instance { number, epoch, addresses: String::new() });
+        end.sockets.flush();
+    };
+    announce(&mut first, 1, Some(10));
+    announce(&mut second, 2, None);
+    let address = format!("{},{}", first.endpoint.address, relay_once(&second.endpoint.address));
+    caller.sockets.keep(&Endpoint { address, ..first.endpoint.clone() });
+    run_until(&mut caller, &mut first, both_up);
+
+    announce(&mut second, 2, Some(11));
+    run_until(&mut caller, &mut second, |caller, _| caller.conn.is_none());
+    announce(&mut second, 2, Some(12));
+    run_until(&mut caller, &mut second, both_up);
+    caller.send(b"there");
+    second.send(b"back");
+    run_until(&mut caller, &mut second, |caller, second| {
+        !caller.frames.is_empty() && !second.frames.is_empty()
+    });
+    assert!(caller.frames == [b"back"] && second.frames == [b"there"]);
+}
+
 #[test]
 fn a_silent_first_address_does_not_hold_up_the_second() {
     let (mut caller, (first, mut second, announce)) = (End::new(1), instances());

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallow_journal::Context;
 use tallow_money::Name;
+use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use crate::state::{Record, key_of};
@@ -222,6 +223,19 @@ impl<K: Keeper> Oversight<K> {
         Ok(ended)
     }
 
+    /// The host's request that waits under this id.
+    pub fn request(&self, id: Name) -> Option<&[u8]> {
+        if let Deed::Hosts(request) = &self.waiting.get(id)?.deed { Some(request) } else { None }
+    }
+
+    /// The host's requests that have waited since before this time.
+    pub fn requests_before(&self, before: WallTime) -> impl Iterator<Item = (Name, &[u8])> {
+        self.waiting
+            .iter()
+            .filter(move |it| it.at < before)
+            .filter_map(|it| Some((it.id, self.request(it.id)?)))
+    }
+
     /// The next row of an approved file, which the host carries out when it has room. It then calls [`Oversight::end_row`].
     pub fn next_row(&self) -> Option<(Name, &[u8])> {
         let Waiting { id, deed: Deed::Hosts(request), .. } = self.waiting.first_cleared()? else {
@@ -291,8 +305,10 @@ impl<K: Keeper> Oversight<K> {
             }
             None => Box::new(self.waiting.listed(after)),
         };
-        let waiting = Vec::from_iter(rest.by_ref().take(PAGE));
+        let mut waiting = Vec::from_iter(rest.by_ref().take(PAGE));
         let next = rest.next().and(waiting.last()).map(|last| last.id);
+        // Ids of one second are in no order.
+        waiting.sort_by_key(|approval| approval.at);
         let (approvers, recent) = (self.approvers(), self.recent.clone().into());
         Ok(Overview { policy, left, approvers, waiting, next, recent })
     }

@@ -18,7 +18,8 @@ use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tallow_engine::business::Role;
+use tallow_engine::PendingCursor;
+use tallow_engine::business::{Id, Role};
 use tallow_wire::{PublicKey, SecretKey, Signature, hmac};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
@@ -59,6 +60,10 @@ pub enum Order {
     Backup(Option<BackupConfig>),
     /// Answers the [`tallow_journal::LostWindow`], if there was a restore to finish.
     FinishRestore,
+    /// Answers a page of [those payments](tallow_engine::Request::Undecided), and the cursor of the next.
+    Undecided(Option<PendingCursor>),
+    /// Answers how many of them were still undecided.
+    Decide { ids: Vec<Id>, was_paid: bool },
     /// Answers the time before which all personal details are erased, if any are.
     Erase(tallow_wire::WallTime),
     /// For how many days history stays on the disks. With none, for good.
@@ -75,10 +80,12 @@ impl Order {
             Self::Retain(_) => Some("backup retain"),
             Self::Erase(_) => Some("erase"),
             Self::FinishRestore => Some("restore --finish"),
+            Self::Decide { was_paid: true, .. } => Some("restore --charge"),
+            Self::Decide { was_paid: false, .. } => Some("restore --send"),
             Self::Journal | Self::Mirrors(None) | Self::MirrorLists | Self::Reload | Self::ConfigProblems => {
                 None
             }
-            Self::ResetTokens(_) | Self::ResetPolicy | Self::SetOperator { .. } => None,
+            Self::ResetTokens(_) | Self::ResetPolicy | Self::SetOperator { .. } | Self::Undecided(_) => None,
         }
     }
 }
@@ -110,7 +117,8 @@ pub fn send<T: DeserializeOwned>(process: &ProcessConfig, order: &Order) -> anyh
 pub fn send_to<T: DeserializeOwned>(key_file: &Path, data: &Path, order: &Order) -> anyhow::Result<T> {
     let key = read_key(key_file)?;
     let stream = address(&key, data).and_then(|address| UnixStream::connect_addr(&address));
-    let stream = stream.with_context(|| format!("no process of this machine runs on {}", data.display()))?;
+    let stream = stream
+        .with_context(|| format!("no process of this machine and release runs on {}", data.display()))?;
     exchange(&stream, &key, order)
 }
 

@@ -58,6 +58,7 @@ declare namespace Api {
     payment_failures: Record<string, number>;
     payments_complete: number;
     payments_incomplete: number;
+    payments_bad: number;
   }
 
   type HubAccount = {
@@ -82,7 +83,9 @@ declare namespace Api {
     warm_standbys: number;
     can_take_over: boolean;
   };
+  type Disk = { free_bytes: number; bytes_per_day: number };
   type Journal = {
+    disk: Disk | null;
     mirrors: { connected: boolean; caught_up: boolean }[];
     stalled: boolean;
     standby?: Standby | null;

@@ -60,7 +60,7 @@ export function showWithoutStatus(journal) {
 function tiles(status, peers) {
   const { payments_complete: complete, payments_incomplete: incomplete } = status.traffic;
   const losing = peers?.flatMap((peer) => peer.lanes).filter((lane) => Number(lane.loss) > 0).length;
-  const [rate, { standby }] = [sentPerSecond(), status.journal];
+  const [rate, { disk, standby }] = [sentPerSecond(), status.journal];
   return [
     tile(
       "Packets sent",
@@ -72,6 +72,7 @@ function tiles(status, peers) {
       figure(complete),
       `${figure(incomplete)} incomplete, ${figure(status.pending_payments)} pending`,
     ),
+    tile("Bad payments", figure(status.traffic.payments_bad), "failed, or over 5 s"),
     tile(
       "Peers up",
       `${status.peers_up} of ${status.peers}`,
@@ -85,6 +86,7 @@ function tiles(status, peers) {
       losing ? "bad" : "plain",
     ),
     lagTile(status),
+    disk && diskTile(disk),
     standby && standbyTile(standby),
   ];
 }
@@ -96,6 +98,12 @@ function lagTile({ commit_lag_us: lag, journal: { mirrors, stalled } }) {
   // With nothing to commit the lag is zero, even if nothing could be.
   if (stalled) return tile("Commit lag", "stopped", note, "bad");
   return tile("Commit lag", duration(lag / 1000), note, good < mirrors.length ? "warn" : "plain");
+}
+
+/** @param {Api.Disk} disk */
+function diskTile({ free_bytes: free, bytes_per_day: daily }) {
+  const note = daily ? `enough for ${figure(Math.floor(free / daily))} days` : "not filling";
+  return tile("Disk free", `${(free / 1e9).toFixed(1)} GB`, note);
 }
 
 /** @param {Api.Journal} journal */

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
 use tallow_engine::Node;
 use tallow_journal::backup::{self, Extent, Reader};
@@ -22,6 +22,7 @@ use crate::exit::Exit;
 use crate::node::block_on;
 use crate::output::{Format, columns, remark, row, spinner, timestamp};
 use crate::setup::{ConfigFile, describes_hub};
+use crate::undecided;
 use crate::voters::{await_commit, process_in, send};
 
 /// A long history takes longer than this to store for the first time.
@@ -73,16 +74,26 @@ enum Action {
 }
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("step").args(["without_backup", "whole_history", "finish", "undecided", "charge", "send"]))]
 pub struct Restore {
     /// Go on from the furthest copy that is left in the data folder or at a mirror
     #[arg(long)]
     without_backup: bool,
     /// Fetch the history that has moved to the store too, and build its index again
-    #[arg(long, conflicts_with_all = ["without_backup", "finish"])]
+    #[arg(long)]
     whole_history: bool,
     /// Say to the running process that the lost requests have been dealt with
-    #[arg(long, conflicts_with = "without_backup")]
+    #[arg(long)]
     finish: bool,
+    /// List the payments to receivers outside Tallow that may repeat lost ones. Each waits for --charge or --send
+    #[arg(long)]
+    undecided: bool,
+    /// Charge for these without sending them, since they were paid. FILE has lines of that list, or is -
+    #[arg(long, value_name = "FILE")]
+    charge: Option<PathBuf>,
+    /// Send these, since they were not paid
+    #[arg(long, value_name = "FILE")]
+    send: Option<PathBuf>,
     #[command(flatten)]
     file: ConfigFile,
     #[command(flatten)]
@@ -294,7 +305,13 @@ impl Restore {
         let path = &self.file.config;
         let process = process_in(path)?;
         if self.finish {
-            return finish(&process, &self.format);
+            return finish(&process, &self.format).map(|()| undecided::remind(&process));
+        }
+        if self.undecided {
+            return undecided::list(&process, &self.format);
+        }
+        if let Some(file) = self.charge.as_ref().or(self.send.as_ref()) {
+            return undecided::decide(&process, file, self.charge.is_some(), &self.format);
         }
         let config = process.backup.as_ref().filter(|_| !self.without_backup);
         if config.is_none() && !self.without_backup {

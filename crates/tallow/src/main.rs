@@ -20,6 +20,7 @@ mod setup;
 mod sim;
 mod standby;
 mod sum;
+mod undecided;
 mod verify;
 mod voters;
 

@@ -4,6 +4,7 @@ import json
 import shutil
 from datetime import UTC, datetime, timedelta
 
+from approvers import require_approval, waiting
 from frame import run
 from operators import Clock, Network, Node
 
@@ -12,7 +13,7 @@ PAYMENTS = "/v1/accounts/main/payments"
 
 def names_shown(node: Node) -> set[str]:
     paths = [f"/v1/accounts/{account}/{view}" for account in ("main", "shop") for view in ("history", "statement")]
-    shown = json.dumps([node.get(path) for path in [*paths, f"{PAYMENTS}/0", "/v1/actions"]])
+    shown = json.dumps([node.get(path) for path in [*paths, f"{PAYMENTS}/0", "/v1/actions", "/v1/approvals"]])
     return {name for name in ("Amina", "Bruno", "Chen", "Dora") if name in shown}
 
 
@@ -38,6 +39,15 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a.start()
     seen["at the mirrors"] = names_shown(a) == {"Chen", "Dora"}
     seen["key stays used"] = a.insist("POST", PAYMENTS, old)[1].get("state") == "complete" and a.balance("shop") == 20
+
+    require_approval(a)
+    a.insist("POST", PAYMENTS, old | {"key": "waits"})
+    clock.set_ahead(4 * 86_400)
+    erase = ("erase", "--before", f"{datetime.now(UTC) + timedelta(days=3):%F}", "--yes")
+    seen["not past an approval"] = waiting(a) in a.run(*erase).err
+    a.must("reject", waiting(a))
+    a.must(*erase)
+    seen["all erased"] = not names_shown(a)
     return all(seen.values()), f"expected all to hold; saw {seen}"
 
 

@@ -8,7 +8,7 @@ import sys
 
 from frame import run
 from long_history import PAYMENTS, order, pay_all, share_on_disk
-from operators import Network, need, within
+from operators import Clock, Network, need, within
 from restores import restore_site
 
 COUNT = 18_000
@@ -19,6 +19,9 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a, store = net.node("a", net.hub("york", "USD:2"), "1000 USD"), net.folder / "store"
     to, data = a.open_account("shop", "USD"), a.folder / "data"
     first = net.folder / "first" if IS_DROPPED else store
+    # Its first few rows are old, or no disk would drop anything.
+    Clock(a).set_ahead(31 * 86_400)
+    a.restart()
     pay_all(a, to, range(COUNT))
     a.must("backup", "set", first)
     a.must("backup", "retain", "0" if IS_DROPPED else "30")

@@ -1,6 +1,6 @@
 """The days that retention keeps need no store, also after a start on an empty disk. They leave once they are old.
 
-A review that is still held, and the node's own notes, stay for good. Needs `cc`.
+No disk drops anything before some row is old. A review that is still held, and the node's own notes, stay for good. Needs `cc`.
 """
 
 import shutil
@@ -9,7 +9,7 @@ from frame import run
 from long_history import PAYMENTS, pay_all, share_on_disk
 from operators import Clock, Network, need, within
 
-COUNT = 18_000
+COUNT, DAY_S = 18_000, 86_400
 
 
 def case(net: Network, _control: bool) -> tuple[bool, str]:
@@ -18,11 +18,15 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     screened = a.open_account("held", "USD")
     a.must("account", "screen", "held")
     held = a.insist("POST", PAYMENTS, {"key": "held", "to": screened, "amount": "1"})[1]["id"]
+    clock.set_ahead(20 * DAY_S)
+    a.restart()
     pay_all(a, to, range(COUNT))
     a.must("backup", "set", store)
     a.must("backup", "retain", "30")
+    seen = {"nothing is old": not within(20, lambda: a.get("/v1/status")["journal"]["backup"]["needs_store"])}
+    clock.set_ahead(31 * DAY_S)
     need("the archive to be dropped", lambda: share_on_disk(data / f"archive-{a.key}") < 0.9, 120)
-    seen = {"stays": share_on_disk(data / "history/rows") >= 1}
+    seen["stays"] = share_on_disk(data / "history/rows") >= 1
 
     a.stop()
     shutil.rmtree(data)
@@ -33,7 +37,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     need("a recent key without the store", lambda: a.get(f"{PAYMENTS}/key-1."))
 
     a.stop()
-    clock.set_ahead(31 * 86_400)
+    clock.set_ahead(62 * DAY_S)
     a.start()
     seen["last copy stays"] = not within(3, lambda: share_on_disk(data / "history/rows") < 1)
     away.rename(store)

@@ -37,7 +37,9 @@ def case() -> None:
             return
         c.restart()
         back = time.monotonic()
-        need("a new payment to c", lambda: a.pay(c.address, "1").complete)
+        if not within(20, lambda: a.pay(c.address, "1").complete):
+            print("expected: a new payment completes once c answers; seen: none in 20 s")
+            sys.exit(1)
         within(25, lambda: not pending(a))
         left, waited, rent = pending(a), time.monotonic() - back, a.get("/v1/accounts/other/payments/rent")
         print(

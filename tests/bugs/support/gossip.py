@@ -1,4 +1,4 @@
-"""What a mock neighbour announces (docs/internals/routes.md), and the prices that it signs (snapshots.md)."""
+"""What a mock neighbour announces, and the prices that it signs (docs/internals/sending.md)."""
 
 import hashlib
 import hmac

@@ -29,3 +29,13 @@ def pay_all(node: Node, to: str, numbers: range) -> None:
 
 def share_on_disk(file: Path) -> float:
     return file.stat().st_blocks * 512 / file.stat().st_size
+
+
+def move_to_store(node: Node) -> Path:
+    """Pays an account `shop` until all earlier history has left the disk. Gives the store."""
+    store = node.net.folder / "store"
+    pay_all(node, node.open_account("shop", "USD"), range(18_000))
+    node.must("backup", "set", store)
+    need("retention to begin", lambda: node.run("backup", "retain", "0").code == 0)
+    need("old rows to be dropped", lambda: share_on_disk(node.folder / "data/history/rows") < 0.9, 120)
+    return store

@@ -164,10 +164,12 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
     on_each(nodes.clone(), async |node| is_at_rest(mesh, node).await).await;
     let (statements, silent) = on_each(nodes, async |node| {
         is_paid_out(mesh, node).await?;
-        Ok((books(mesh, node).await?, mesh.balance(node).await?))
+        let status: Status = mesh.ask(node, |api| api.get("/v1/status")).await?;
+        Ok((books(mesh, node).await?, mesh.balance(node).await?, status.copy_limits))
     })
     .await;
-    for (node, (books, balance)) in statements {
+    for (node, (books, balance, copy_limits)) in statements {
+        evidence.add_copies(&mesh.plan, node, &copy_limits);
         evidence.add_books(&mesh.plan, node, &books);
         // What a hostile peer never answers for stays reserved, and is still the customer's.
         let brief = Brief::new(&mesh.plan, node);

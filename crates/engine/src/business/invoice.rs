@@ -96,16 +96,14 @@ impl Opener {
 }
 
 impl Invoice {
-    /// It gets its id when it is sealed.
-    pub fn of_stranger(
+    pub(crate) fn new(
+        id: Id,
         address: Address,
         amount: Option<Total>,
         (at, expires_at): (WallTime, WallTime),
-        opener: Opener,
     ) -> Self {
-        let (id, state) = (Id { bytes: [0; 16] }, InvoiceState::Open);
-        let (key, reference, received, withheld, payment) = Default::default();
-        let opened_by = Some(Box::new(opener));
+        let (key, reference, received, withheld, payment, opened_by, completed) = Default::default();
+        let state = InvoiceState::Open;
         Self {
             id,
             key,
@@ -119,8 +117,19 @@ impl Invoice {
             state,
             payment,
             opened_by,
-            completed: false,
+            completed,
         }
+    }
+
+    /// It gets its id when it is sealed.
+    pub fn of_stranger(
+        address: Address,
+        amount: Option<Total>,
+        span: (WallTime, WallTime),
+        opener: Opener,
+    ) -> Self {
+        let id = Id { bytes: [0; 16] };
+        Self { opened_by: Some(Box::new(opener)), ..Self::new(id, address, amount, span) }
     }
 
     pub fn was_opened_by(&self, client: Id) -> bool {

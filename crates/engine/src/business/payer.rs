@@ -7,7 +7,7 @@ const MAX_FIELD: usize = 256;
 
 /// The payer's own word. Each field has up to 256 bytes, and no node on the way can read any.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, expecting = "an object with the payer's name and details")]
 pub struct Payer {
     pub name: String,
     /// A postal address.

@@ -12,10 +12,12 @@ use crate::gate::{Gate, Held};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// An idle connection is tested this often, since a hub that lost power closes nothing.
 const PING_EVERY: Duration = Duration::from_secs(30);
-/// How long a connection must have been quiet before a starved lane or a probe makes it suspect.
+/// How long a connection must have been quiet before an open request, a starved lane or a probe makes it suspect.
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 /// A hub that has owed an answer and said nothing for this long is shown as hung.
 const HUNG: Duration = Duration::from_secs(2);
+/// Of a ping whose answer nobody awaits. Only a write shows that a hub has restarted since it took a request.
+pub const NUDGE_ID: u64 = 0;
 
 /// Other accounts decide how much there is to read, so orders never wait behind that.
 #[derive(Clone, Copy)]
@@ -37,13 +39,22 @@ pub struct HubConnection {
     is_closing: bool,
     last_id: u64,
     heard_at: Time,
+    wrote_at: Time,
     ping_at: Time,
 }
 
 impl HubConnection {
     pub fn new(now: Time, conn: Conn) -> Self {
         let ping_at = now + PING_EVERY;
-        Self { conn, outstanding: [None, None], is_closing: false, last_id: 0, heard_at: now, ping_at }
+        Self {
+            conn,
+            outstanding: [None, None],
+            is_closing: false,
+            last_id: 0,
+            heard_at: now,
+            wrote_at: now,
+            ping_at,
+        }
     }
 
     pub fn is_idle(&self, channel: Channel) -> bool {
@@ -76,7 +87,7 @@ impl HubConnection {
     pub fn send(&mut self, cx: &mut Context<'_>, id: u64) {
         if let Some(asked) = self.outstanding.iter_mut().flatten().find(|asked| asked.frame.id == id) {
             cx.net.send(self.conn, &asked.frame.to_bytes());
-            asked.give_up_at = Some(cx.now.time + PATIENCE);
+            (asked.give_up_at, self.wrote_at) = (Some(cx.now.time + PATIENCE), cx.now.time);
         }
     }
 
@@ -117,11 +128,18 @@ impl HubConnection {
         }
         if self.give_up_at().is_some_and(|at| at <= now) {
             self.close(cx);
+        } else if self.nudge_at().is_some_and(|at| at <= now) {
+            cx.net.send(self.conn, &ToHub { id: NUDGE_ID, request: Request::Ping }.to_bytes());
+            self.wrote_at = now;
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.give_up_at(), self.is_idle(Channel::Orders).then_some(self.ping_at)])
+        earliest([self.give_up_at(), self.nudge_at(), self.is_idle(Channel::Orders).then_some(self.ping_at)])
+    }
+
+    fn nudge_at(&self) -> Option<Time> {
+        self.give_up_at().map(|_| self.heard_at.max(self.wrote_at) + SUSPECT_AFTER)
     }
 
     fn give_up_at(&self) -> Option<Time> {

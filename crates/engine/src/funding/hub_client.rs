@@ -13,7 +13,7 @@ use tallow_ledger::{
 use tallow_money::{Method, Name, SCALE, Total};
 use tallow_wire::{Conn, PublicKey, Time, earliest};
 
-use super::connection::{Channel, HubConnection};
+use super::connection::{Channel, HubConnection, NUDGE_ID};
 use super::crumbs::Crumbs;
 use super::deposits::Deposits;
 use super::hub_account::{CAPTURE_AFTER, HubAccount};
@@ -43,7 +43,8 @@ const UNPARK_EVERY: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub struct Identity {
     pub key: PublicKey,
-    /// Until then peers may send again packets that were admitted before a restart, so nothing is released.
+    /// Until then nothing is released. The bound does not need that, but a short peer that has just started too splits its
+    /// money less evenly if credit comes back at once. See `journal/capital.md`.
     pub settled_in_at: Time,
 }
 
@@ -229,8 +230,12 @@ impl HubClient {
 
     pub fn on_frame(&mut self, cx: &mut Context<'_>, own: PublicKey, bytes: &[u8], parts: &mut Parts<'_>) {
         let Some(connection) = &mut self.connection else { return };
+        let frame = FromHub::from_bytes(bytes);
+        if let Ok(FromHub::Answer { id: NUDGE_ID, .. }) = frame {
+            return;
+        }
         connection.heard(cx.now.time);
-        let understood = match FromHub::from_bytes(bytes) {
+        let understood = match frame {
             Ok(FromHub::Update(update)) => return self.on_update(cx, own, update, parts),
             Ok(FromHub::Answer { id, reply }) => (connection.answered(cx.now.time, id))
                 .ok_or_else(|| "it answered a request that was not made".into())
@@ -324,7 +329,7 @@ impl HubClient {
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }
             (Request::Statement { after, .. }, Reply::Statement(lines))
-                if !Needs::of_lines(cx, &lines).is_in_store() =>
+                if !Needs::of_lines(cx, own, &lines).is_in_store() =>
             {
                 self.on_statement(cx, own, (after, &lines), parts)?
             }
@@ -548,7 +553,7 @@ impl HubClient {
         earliest([
             self.next_request_at(),
             self.next_reading_at(),
-            self.deposits.searches_history().then_some(Time(0)),
+            self.deposits.searches_history().then_some(self.deposits.next_request),
             self.next_unpark_at(),
             self.next_foretelling_at(),
             self.connection.as_ref().and_then(HubConnection::deadline),

@@ -49,6 +49,10 @@ impl Funding {
         account.own_money(books, accounts, absent).saturating_sub(account.outbox.withdrawing())
     }
 
+    pub fn withdrawing(&self, method: Method) -> Total {
+        self.account(method).map_or(Total::ZERO, |account| account.outbox.withdrawing())
+    }
+
     pub fn balance_sheet(&self, books: &Books, method: Method, owed_to_customers: Total) -> BalanceSheet {
         let client = self.hubs.get(&method.hub());
         let (available, owed_in_payouts) = self.available_and_owed(method);

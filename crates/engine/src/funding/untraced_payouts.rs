@@ -37,6 +37,11 @@ impl PayoutSearch {
         self.listed.extend(lines.iter().filter(|line| line.posting.from == Some(own)).map(|line| line.key));
     }
 
+    /// Sends for the next stretch of the history, if that has moved to the store.
+    pub fn is_at_hand(&self, cx: &mut Context<'_>) -> bool {
+        cx.journal.fetch_values(self.place)
+    }
+
     /// Once the lines are read: those in the next stretch of the history, or `None` at its end.
     pub fn find_more(&mut self, cx: &mut Context<'_>, hub: Name) -> Option<Vec<Payout>> {
         let (values, next) = cx.journal.values_after(self.place)?;

@@ -11,7 +11,7 @@ use super::screening::check_amount;
 use crate::accounts::{Cause, Free};
 use crate::address::Address;
 use crate::band::Watched;
-use crate::business::{Action, BalanceSheet, IncomeStatement, Invoice, InvoiceState, Request, Review};
+use crate::business::{Action, BalanceSheet, IncomeStatement, Invoice, Request, Review};
 use crate::history::{Activity, Credit, Payout, PayoutState, Receipt, own_account};
 use crate::request::{Refusal, Reply, Ticket, check_key};
 use crate::store::{Periods, Side, entry_key};
@@ -113,24 +113,9 @@ impl Node {
                     self.accounts.free_rows.admit(cx.now.time, account, Free::Invoice)?;
                 }
                 let address = Address { node: self.id, method, account };
-                let (expires_at, state) = (at + Duration::from_secs(expires_in_s.into()), InvoiceState::Open);
-                let (amount, received, payment, opened_by) = (Some(amount), Total::ZERO, None, None);
-                let invoice = Invoice {
-                    id,
-                    key,
-                    address,
-                    amount,
-                    received,
-                    withheld: Total::ZERO,
-                    reference,
-                    at,
-                    expires_at,
-                    state,
-                    payment,
-                    opened_by,
-                    completed: false,
-                };
-                let invoice = invoice.open(cx)?;
+                let span = (at, at + Duration::from_secs(expires_in_s.into()));
+                let invoice =
+                    Invoice { key, reference, ..Invoice::new(id, address, Some(amount), span) }.open(cx)?;
                 if is_new {
                     self.accounts.free_rows.add(cx.now.time, account, Free::Invoice);
                 }

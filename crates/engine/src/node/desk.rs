@@ -61,7 +61,8 @@ impl Node {
                 Err(Refusal::KeyReused(new.key))
             };
         }
-        let hedge = Box::new(self.prices.hedge(cx.now.wall, new).map_err(Refusal::Invalid)?);
+        let ahead = self.treasury.warnings.moved_ahead_of(new.asset, &new.key);
+        let hedge = Box::new(self.prices.hedge(cx.now.wall, new, ahead).map_err(Refusal::Invalid)?);
         Activity::Hedge(hedge.clone()).archive(cx, entry);
         self.treasury.warnings.note_move(
             cx,

@@ -3,6 +3,7 @@
 use tallow_wire::WallTime;
 
 use super::Node;
+use crate::request::Request;
 
 impl Node {
     /// What is still open keeps its details in the log, and needs them.
@@ -16,6 +17,12 @@ impl Node {
                 "review {} of account {} is older than that, and still open: settle it first",
                 it.id, it.account
             ));
+        }
+        let names_someone = |stored| matches!(Request::from_stored(stored), Request::Pay { order, .. } if order.payer.is_some() || order.payee.is_some());
+        if let Some((id, _)) =
+            self.oversight.requests_before(before).find(|(_, stored)| names_someone(*stored))
+        {
+            return Err(format!("approval {id} is older than that, and still waits: decide it first"));
         }
         let mut orders =
             self.payments.checkpoint().filter(|it| it.payment.at < before).map(|it| &it.payment.order);

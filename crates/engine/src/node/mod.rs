@@ -390,6 +390,10 @@ impl Node {
             }
             Request::Abandon { account, key, doubt } => self
                 .with_payments(|payments, host| payments.abandon(cx, host, ticket, (account, &key), doubt)),
+            Request::Undecided { after } => Ok(Some(self.payments.list_undecided(after))),
+            Request::Decide { id, was_paid } => {
+                self.with_payments(|payments, host| payments.decide(cx, host, ticket, id, was_paid))
+            }
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)
             }
@@ -427,6 +431,7 @@ impl Node {
             Request::WriteOff { key, peer, method, amount } => {
                 self.write_off(cx, key, peer, method, amount).map(done)
             }
+            Request::Claim { key, peer, method, owed } => self.claim(cx, key, peer, method, owed).map(done),
             Request::Feed(reading) => self.prices.feed(cx.now, reading).map(done).map_err(Refusal::Invalid),
             Request::Adjust(adjustment) => {
                 self.prices.adjust(adjustment);

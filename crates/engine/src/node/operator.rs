@@ -280,10 +280,7 @@ impl Node {
         if let Some((key, first)) = key.zip(memo.as_ref().and_then(|memo| memo.find(cx))) {
             return if terms == first { Ok(()) } else { Err(Refusal::KeyReused(key)) };
         }
-        let removed = |unknown| Memo::new(Past::PeerKey(name).key()).find(cx).ok_or(unknown);
-        let lane = self.books.find(self.peer(name).map(|peer| peer.key).or_else(removed)?, method);
-        let lane =
-            lane.ok_or_else(|| Refusal::NotFound(format!("there is no lane {method} with peer {name}")))?;
+        let lane = self.known_lane(cx, name, method)?;
         let loss = self.books.cost(lane);
         if amount > loss {
             return Err(Refusal::Invalid(format!("the known loss on this lane is only {loss}")));
@@ -296,6 +293,41 @@ impl Node {
         self.accounts.post(cx, Side::Equity, Side::Lanes, (method, lost), Cause::WriteOff);
         memo.inspect(|memo| memo.write(cx, &terms));
         Ok(())
+    }
+
+    /// Lost books may have earned more than they had captured, and then only the peer knows how much.
+    pub(super) fn claim(
+        &mut self,
+        cx: &mut Context<'_>,
+        key: String,
+        name: Name,
+        method: Method,
+        owed: Total,
+    ) -> Result<(), Refusal> {
+        check_key(&key)?;
+        let (terms, memo) = ((name, (method, owed)), Memo::new(entry_key("claim", own_account(), &key)));
+        if let Some(first) = memo.find(cx) {
+            return if terms == first { Ok(()) } else { Err(Refusal::KeyReused(key)) };
+        }
+        let lane = self.known_lane(cx, name, method)?;
+        let missing = owed.saturating_sub(self.books[lane].counters().earned);
+        let unused = self.books[lane].unused();
+        if missing > unused {
+            return Err(Refusal::Invalid(format!(
+                "that is {missing} more than the lane has earned, and the peer's hold has only {unused} left"
+            )));
+        }
+        self.books.claim(cx, lane, missing);
+        self.accounts.post(cx, Side::Lanes, Side::Equity, (method, missing), Cause::LostRecords);
+        memo.write(cx, &terms);
+        Ok(())
+    }
+
+    /// Even one that is closed, or whose peer is removed.
+    fn known_lane(&self, cx: &mut Context<'_>, name: Name, method: Method) -> Result<LaneId, Refusal> {
+        let removed = |unknown| Memo::new(Past::PeerKey(name).key()).find(cx).ok_or(unknown);
+        let lane = self.books.find(self.peer(name).map(|peer| peer.key).or_else(removed)?, method);
+        lane.ok_or_else(|| Refusal::NotFound(format!("there is no lane {method} with peer {name}")))
     }
 
     pub(super) fn account(&self, name: Name) -> Result<&Account, Refusal> {

@@ -101,6 +101,10 @@ impl Node {
         for _ in 0..ROWS_PER_TURN {
             let Some((id, stored)) = self.oversight.next_row() else { return };
             let request = Request::from_stored(stored);
+            if self.awaits_store(cx, &request) {
+                self.rows_resume_at = cx.now.time + LONG_PAUSE;
+                return;
+            }
             let is_crowded = matches!(&request, Request::Pay { order, .. } | Request::PayOutside { order, .. }
                 if self.payments.pending_of(order.account) >= ROWS_IN_FLIGHT);
             let outcome = self.carry_out(cx, id, request);

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::gate::Gate;
 use tallow_journal::{Context, Urgency};
-use tallow_money::{Method, Total};
+use tallow_money::{Method, Signed, Total};
 use tallow_wire::{NodeId, encode};
 
 use crate::accounts::Accounts;
@@ -33,6 +33,7 @@ struct PricesPort<'a, 'b> {
     accounts: &'a Accounts,
     gate: &'a mut Gate,
     settings: &'a Settings,
+    has_policy: bool,
     events: Vec<PriceEvent>,
 }
 
@@ -127,17 +128,25 @@ impl Node {
                 );
             }
             let (totals, amount) = (self.funding.outside_totals(method), change.unsigned_abs());
-            match payout.filter(|_| change > 0).and_then(|key| Rebalanced::take(cx, key, method, amount)) {
-                Some(done) => self.prices.undo_own_money(method, done),
-                None => {
-                    let done = self.prices.note_own_money(OwnMoney { method, change, at, totals });
-                    payout.filter(|_| change < 0).inspect(|key| done.keep(cx, *key, method, amount));
-                }
-            }
+            let worked_off =
+                match payout.filter(|_| change > 0).and_then(|key| Rebalanced::take(cx, key, method, amount))
+                {
+                    Some(done) => {
+                        self.prices.undo_own_money(method, done);
+                        -done.worked_off
+                    }
+                    None => {
+                        let done = self.prices.note_own_money(OwnMoney { method, change, at, totals });
+                        payout.filter(|_| change < 0).inspect(|key| done.keep(cx, *key, method, amount));
+                        done.worked_off
+                    }
+                };
+            self.treasury.warnings.note_worked_off(cx, method.asset(), Signed(worked_off));
         }
         let Self { prices, links, routes, funding, books, accounts, gate, settings, .. } = self;
+        let (has_policy, events) = (self.oversight.policy().is_some(), Vec::new());
         let mut port =
-            PricesPort { cx, links, routes, funding, books, accounts, gate, settings, events: Vec::new() };
+            PricesPort { cx, links, routes, funding, books, accounts, gate, settings, has_policy, events };
         prices.poll(port.cx.now, &mut port);
         for event in port.events {
             match event {
@@ -190,6 +199,10 @@ impl Port for PricesPort<'_, '_> {
 
     fn nearest_makers(&mut self, count: usize, route: &[NodeId]) -> Vec<Vec<NodeId>> {
         self.routes.nearest_makers(self.cx.now, count, route, &self.settings.trusted_makers)
+    }
+
+    fn has_policy(&self) -> bool {
+        self.has_policy
     }
 
     fn own_funds(&self, method: Method) -> Total {

@@ -178,6 +178,11 @@ impl Node {
                 "a restore may have lost a decision on it: its sender's node has yet to say",
             ));
         }
+        if cx.journal.is_restoring() {
+            return Err(Refusal::Busy(
+                "the node has been restored: this waits for `tallow restore --finish`",
+            ));
+        }
         if self.payments.may_have_old_books(cx) {
             return Err(Refusal::Busy("the node's books may be old, and later ones may have decided on it"));
         }

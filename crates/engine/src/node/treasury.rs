@@ -59,6 +59,7 @@ impl Node {
             method,
             funds,
             own,
+            withdrawing: self.funding.withdrawing(method),
             flow,
             band: self.settings.bands.get(&method).copied(),
             decimals,

@@ -10,9 +10,11 @@ use tallow_wire::Time;
 use super::Node;
 use crate::address::Address;
 use crate::books::{BindingLimit, LaneId, LimitName};
+use crate::frame::BundleId;
 use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
+use crate::switch::CopyLimit;
 use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
 
 const ACCOUNTS_PAGE: usize = 1_000;
@@ -31,17 +33,27 @@ impl Node {
         self.payments.overload_refusals()
     }
 
+    /// Whether this flight is open, and its payment has stopped waiting for it so as to send a second copy.
+    pub fn is_overtaken(&self, id: BundleId) -> bool {
+        self.switch.is_overtaken(id)
+    }
+
+    /// Those of which any is used.
+    pub fn copy_limits(&self) -> Vec<CopyLimit> {
+        self.switch.claims.copies.view(&self.settings)
+    }
+
     /// Whether payments wait for the node's window.
     pub fn has_backlog(&self) -> bool {
         self.payments.has_backlog()
     }
 
-    /// It may show what is not yet durable.
     /// The hubs of which one must answer before customers are served, since the books may have gone back.
     pub fn awaited_hubs(&self) -> Vec<Name> {
         self.funding.awaited_hubs()
     }
 
+    /// It may show what is not yet durable.
     pub fn status(&self, cx: &Context<'_>) -> Status {
         let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());
         let peers_whose = |holds: &dyn Fn(&Link) -> bool| {
@@ -59,6 +71,7 @@ impl Node {
             lanes_funded: open().filter(|(_, lane)| lane.sendable() > Total::ZERO).count(),
             known_nodes: self.routes.known_nodes(),
             pending_payments: self.payments.pending(),
+            undecided_payments: self.payments.count_undecided(),
             pending_payouts: self.funding.pending_payouts(),
             unpaid_packets: self.switch.handed.unpaid.count,
             bundles_in_flight: self.switch.in_flight(),
@@ -92,7 +105,7 @@ impl Node {
             maker_stops: self.prices.stops(),
             moves_due: self.treasury.moves_due(),
             binding_limits: self.binding_limits(cx.now.time),
-            copy_limits: self.switch.claims.copies.view(&self.settings),
+            copy_limits: self.copy_limits(),
         }
     }
 

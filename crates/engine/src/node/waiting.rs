@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Machine, Whereabouts};
-use tallow_money::Name;
 use tallow_wire::{Conn, NetEvent, Time};
 
 use super::{Engine, Node};
@@ -15,7 +14,7 @@ use crate::business::{Id, Incoming, Remit, Request as Business};
 use crate::frame::Bundle;
 use crate::history::{Payout, own_account};
 use crate::request::{Output, Refusal, Request, Ticket};
-use crate::store::Needs;
+use crate::store::{Needs, Unpaid};
 
 /// For the store. As many again may wait for the disk.
 const MAX_REQUESTS: usize = 8_192;
@@ -114,6 +113,13 @@ impl Node {
         self.waiting.look_at = (!is_idle).then(|| cx.now.time + POLL);
     }
 
+    /// For a request that has no caller to wait, and is tried again later.
+    pub(super) fn awaits_store(&self, cx: &mut Context<'_>, request: &Request) -> bool {
+        let mut needs = Needs::default();
+        self.list_needs(cx, &mut needs, request);
+        needs.is_in_store()
+    }
+
     fn list_needs(&self, cx: &mut Context<'_>, needs: &mut Needs, request: &Request) {
         match request {
             Request::PayPrepared { order, .. } => _ = needs.row(cx, order.entry_key()),
@@ -132,7 +138,15 @@ impl Node {
             Request::Remit(account, Remit::Take { id, .. } | Remit::PaidOut { id, .. }) => {
                 needs.review(cx, *account, *id)
             }
-            Request::Remit(account, Remit::Return { id, .. }) => list_return(cx, needs, *account, *id),
+            Request::Remit(account, Remit::Return { id, .. }) => needs.return_of(cx, *account, *id),
+            Request::Oversight(tallow_oversight::Request::Approve(id))
+                if let Some(stored) = self.oversight.request(*id) =>
+            {
+                self.list_needs(cx, needs, &Request::from_stored(stored))
+            }
+            Request::SettlePacket { id, .. } if let Some(row) = Unpaid::find(cx, *id) => {
+                needs.keyed(cx, &["credit", "reversal"], row.account, &format!("packet-{id}"))
+            }
             Request::Defaulted(request) | Request::By(_, request) => self.list_needs(cx, needs, request),
             _ => {}
         }
@@ -146,7 +160,7 @@ impl Node {
             Business::Review { account, id } | Business::Release { account, id, .. } => {
                 needs.review(cx, *account, *id)
             }
-            Business::Return { account, id, .. } => list_return(cx, needs, *account, *id),
+            Business::Return { account, id, .. } => needs.return_of(cx, *account, *id),
             Business::Receipt { id, .. } => _ = needs.row(cx, id.bytes),
             Business::Refund { account, id, .. } => {
                 needs.receipt(cx, *id);
@@ -167,9 +181,4 @@ impl Node {
             _ => {}
         }
     }
-}
-
-fn list_return(cx: &mut Context<'_>, needs: &mut Needs, account: Name, id: Id) {
-    needs.review(cx, account, id);
-    needs.tries(cx, own_account(), &format!("return:{account}:{id}"));
 }

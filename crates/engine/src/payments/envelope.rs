@@ -1,4 +1,7 @@
 //! What a sender and a receiver say to each other inside STREAM, where no hop can read or change it.
+//!
+//! Each of Tallow's frames holds one postcard value. A bundle whose `value` is zero closes its payment. A
+//! probe is one part of no value, with sequence 0 and none of these frames.
 
 use data_encoding::BASE64URL_NOPAD;
 use serde::de::DeserializeOwned;

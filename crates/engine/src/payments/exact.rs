@@ -10,6 +10,8 @@ use crate::order::DEFAULT_SLIPPAGE;
 use crate::prices;
 
 const SAMPLE_STEP: u128 = 64;
+/// A firm quote's cover of under one such part hardly changes the rate, so its sample serves for the payment too.
+const NEAR: u128 = 16;
 
 /// One bundle is to deliver `wanted`, for no more than `most`.
 #[derive(Clone, Copy)]
@@ -18,12 +20,22 @@ pub(super) struct Exact {
     pub most: Total,
 }
 
-/// The least amount that is enough, given that `most` is, and that no more can be too little.
-pub(super) fn least_enough(most: Amount, mut is_enough: impl FnMut(Amount) -> bool) -> Amount {
-    let (mut short, mut enough) = (0, most.0);
+/// The least amount that is enough, given that `most` is, and that no more can be too little. It walks from `guess` in
+/// strides that double from `stride`, and bisects once it has gone too far.
+pub(super) fn least_enough(
+    most: Amount,
+    (guess, stride): (Amount, Amount),
+    mut is_enough: impl FnMut(Amount) -> bool,
+) -> Amount {
+    let (mut short, mut enough, mut next, mut stride) = (0, most.0, guess.0, stride.0.max(1));
     while enough - short > 1 {
-        let middle = short.midpoint(enough);
-        *(if is_enough(Amount(middle)) { &mut enough } else { &mut short }) = middle;
+        let tried = if short < next && next < enough { next } else { short.midpoint(enough) };
+        if is_enough(Amount(tried)) {
+            (enough, next) = (tried, tried.saturating_sub(stride));
+        } else {
+            (short, next) = (tried, tried.saturating_add(stride));
+        }
+        stride = stride.saturating_mul(2);
     }
     Amount(enough)
 }
@@ -39,11 +51,11 @@ impl Host<'_> {
         (window, is_striped): (Total, bool),
     ) -> Result<Plan, Stuck> {
         let whole = Shipment { divisible: false, unbegun: None, ..*shipment };
-        if !shipment.divisible {
-            return self.plan_exact(cx, &whole, wanted);
-        }
         let needed = self.estimate(cx, shipment, wanted)?;
-        let at_once = match (needed <= window).then(|| self.plan_exact(cx, &whole, wanted)) {
+        if !shipment.divisible {
+            return self.plan_exact(cx, &whole, needed, wanted);
+        }
+        let at_once = match (needed <= window).then(|| self.plan_exact(cx, &whole, needed, wanted)) {
             Some(Ok(plan)) if DEFAULT_SLIPPAGE.take_from(plan.value).total() <= needed => return Ok(plan),
             Some(Err(unpriced @ Stuck::Unpriced(..))) => return Err(unpriced),
             other => other,
@@ -71,10 +83,10 @@ impl Host<'_> {
         wanted: Total,
     ) -> Result<Total, Stuck> {
         let any = Shipment { value: Total::MAX, ..*shipment };
-        match self.plan_exact(cx, &Shipment { divisible: false, ..any }, wanted) {
+        let value = self.estimate(cx, &any, wanted)?;
+        match self.plan_exact(cx, &Shipment { divisible: false, ..any }, value, wanted) {
             Err(Stuck::ForNow(_) | Stuck::ForGood(_)) if shipment.divisible => {
                 // Each piece is rounded down, so pieces take a hair more than one bundle would.
-                let value = self.estimate(cx, &any, wanted)?;
                 let piece =
                     self.plan_sample(cx, &Shipment { value, minimum: Some((Total::ZERO, value)), ..any })?;
                 let rounding = piece.needed_for(piece.allowance(value, SMALLEST_CUT));
@@ -96,7 +108,12 @@ impl Host<'_> {
         let sample = self.plan_sample(cx, &Shipment { minimum: any_rate, ..*shipment })?;
         let value = sample.needed_for(wanted).min(most);
         // The most may reach deeper into a ladder than the payment does, or need a wider and dearer route.
-        let smaller = (value < sample.value.total())
+        let slack = if shipment.is_underwritten && sample.value.total() == most {
+            Total(value.0 / NEAR)
+        } else {
+            Total::ZERO
+        };
+        let smaller = (value + slack < sample.value.total())
             .then(|| self.plan_sample(cx, &Shipment { value, minimum: any_rate, ..*shipment }).ok());
         Ok(smaller.flatten().map_or(value, |sample| sample.needed_for(wanted).min(most)))
     }
@@ -106,9 +123,10 @@ impl Host<'_> {
         &mut self,
         cx: &Context<'_>,
         shipment: &Shipment<'_>,
+        estimate: Total,
         wanted: Total,
     ) -> Result<Plan, Stuck> {
-        let (value, most) = (self.estimate(cx, shipment, wanted)?, shipment.value);
+        let (value, most) = (estimate, shipment.value);
         let (exact, minimum) = (Some(Exact { wanted, most }), Some((Total::ZERO, most)));
         self.plan(cx, &Shipment { value, exact, minimum, ..*shipment })
     }
@@ -135,5 +153,27 @@ impl Host<'_> {
 impl Plan {
     fn needed_for(&self, wanted: Total) -> Total {
         self.value.total().scale(wanted, self.delivered.total(), Round::Up).unwrap_or(Total::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_guess_finds_the_least_and_a_good_one_does_so_at_once() {
+        for least in [1, 2, 1_000_000, u64::MAX - 1, u64::MAX] {
+            for (guess, most_tries) in [(least, 2), (least - 1, 130), (0, 130), (7, 130), (u64::MAX, 130)] {
+                let mut tries = 0;
+                let found = least_enough(Amount::MAX, (Amount(guess), Amount(1)), |amount| {
+                    tries += 1;
+                    amount.0 >= least
+                });
+                assert!(
+                    found.0 == least && (tries <= most_tries || guess == u64::MAX),
+                    "{least}, {guess}: {tries}"
+                );
+            }
+        }
     }
 }

@@ -202,7 +202,7 @@ impl Payments {
                 decimals.into_iter().for_each(|it| self.remittances.note_decimals(&inquiry.ends.1, it));
                 self.end_inquiry(cx, host, ticket, within_limits(check));
             }
-            (Some(Answer::Status(status)), Some(key)) => {
+            (Some(Answer::Status(status)), Some(key)) if !is_in_store(cx, inquiry.account, key) => {
                 let key = entry_key(KIND, inquiry.account, key);
                 if let Some(Activity::Sent(payment)) = Activity::find(cx, &key) {
                     self.record_status(cx, host, (key, payment), *status);
@@ -224,6 +224,9 @@ impl Payments {
             by_account.insert(account, count - 1);
         }
         match (key, quote) {
+            (Some(key), _) if is_in_store(cx, account, &key) => {
+                host.parts.gate.pass(Output::Reply(ticket, Err(Refusal::Unavailable)))
+            }
             (Some(key), _) => {
                 let reply = self.find(cx, account, &key);
                 host.parts.gate.reply(cx, ticket, reply);
@@ -237,6 +240,13 @@ impl Payments {
             }
         }
     }
+}
+
+/// The payment's rows may have left the disk while its receiver was being asked. They are then sent for.
+fn is_in_store(cx: &mut Context<'_>, account: Name, key: &str) -> bool {
+    let mut needs = crate::store::Needs::default();
+    needs.payment(cx, entry_key(KIND, account, key));
+    needs.is_in_store()
 }
 
 impl Check {

@@ -46,7 +46,9 @@ impl Lag {
         // Until a commit has been on time, each is a test, and takes no more payments. After that only one that is
         // clearly slower is a sign, since some disks always take most of the limit.
         let tolerated = if self.timely_at > self.last { self.timely + MAX_LAG / 4 } else { Duration::ZERO };
-        self.has_lasted() && (now < self.tested_at() || (now < self.ends_at() && lag > tolerated))
+        // A relay goes on committing, and so need not wait for a test.
+        let awaits_test = now < self.tested_at() && self.timely_at < self.last + LASTING;
+        self.has_lasted() && (awaits_test || (now < self.ends_at() && lag > tolerated))
     }
 
     fn has_lasted(&self) -> bool {

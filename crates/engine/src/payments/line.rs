@@ -38,7 +38,8 @@ pub(super) struct Line {
     is_by_age: bool,
     served: Total,
     joined: u64,
-    moved_at: Time,
+    /// Unless it moves again.
+    stops_at: Time,
     moving_since: Time,
     /// When to look at the front again, if nothing else happens.
     pub wake_at: Option<Time>,
@@ -60,7 +61,7 @@ impl Line {
             is_by_age,
             served,
             joined: 0,
-            moved_at: now,
+            stops_at: now + MAX_DELAY,
             moving_since: now,
             wake_at: None,
         }
@@ -122,11 +123,17 @@ impl Line {
         if self.is_stopped(now) {
             self.moving_since = now;
         }
-        (self.moved_at, self.wake_at) = (now, None);
+        (self.stops_at, self.wake_at) = (self.stops_at.max(now + MAX_DELAY), None);
+    }
+
+    /// A window's answers may all come together, so its line has not stopped if it moves once in each `round_trip`.
+    pub fn allow_for(&mut self, now: Time, round_trip: Duration) {
+        self.note_movement(now);
+        self.stops_at = now + round_trip + MAX_DELAY;
     }
 
     pub fn is_stopped(&self, now: Time) -> bool {
-        now >= self.moved_at + MAX_DELAY
+        now >= self.stops_at
     }
 
     /// Time for which the line stood still does not count.

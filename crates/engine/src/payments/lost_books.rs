@@ -1,16 +1,14 @@
 //! Payments that the books which a restore has lost may have gone on with.
 
 use tallow_ilp::Code;
-use tallow_journal::Context;
+use tallow_journal::{BackedUp, Context};
 
 use super::Payments;
 use super::host::Host;
 use super::sending::Sending;
 use crate::business::QuoteId;
 use crate::frame::Rejection;
-use crate::history::Failure;
 use crate::order::Order;
-use crate::store::Stage;
 
 impl Payments {
     /// Whether the order may repeat a lost one, whose quote was lost too or has expired since. A new quote would promise
@@ -26,8 +24,7 @@ impl Payments {
         cx.journal.is_restoring() && order.quote.as_deref().is_some_and(is_gone)
     }
 
-    /// For a new payment. The backup has those that left Tallow, unless its store was down. So such a one is new, unless
-    /// the operator says otherwise while it waits.
+    /// For a new payment.
     pub(super) fn allow_for_repeat(
         &mut self,
         cx: &mut Context<'_>,
@@ -37,10 +34,7 @@ impl Payments {
         if sending.progress.outside.is_none() {
             self.allow_for_lost_books(cx, host, sending);
         } else if cx.journal.is_restoring() {
-            let cause =
-                "the node has been restored: payments outside Tallow wait for `tallow restore --finish`";
-            let code = Code::T04_INSUFFICIENT_LIQUIDITY.to_string();
-            sending.progress.payment.failure = Some(Failure { code, message: cause.into() });
+            self.await_decision(cx, sending);
         }
     }
 
@@ -52,6 +46,10 @@ impl Payments {
         host: &mut Host<'_>,
         sending: &mut Sending,
     ) {
+        if sending.is_undecided() {
+            self.undecided.insert(sending.cursor());
+            return;
+        }
         let progress = &mut sending.progress;
         if !cx.journal.is_restoring() || progress.sends_no_more() {
             return;
@@ -70,23 +68,13 @@ impl Payments {
 }
 
 impl Sending {
-    /// See [`Journal::is_backed_up`](tallow_journal::Journal::is_backed_up).
+    /// See [`Journal::backed_up`](tallow_journal::Journal::backed_up). A store that is down stops no payment.
     pub(super) fn awaits_backup(&mut self, cx: &mut Context<'_>) -> bool {
         if self.progress.outside.is_none() || !cx.journal.has_backup() {
             return false;
         }
         let position = self.ordered_at.unwrap_or_else(|| self.record(cx));
-        !cx.journal.is_backed_up(*self.ordered_at.insert(position))
-    }
-
-    /// The operator charges it. If it waits for the end of a restore, that says that the lost books paid it.
-    pub(super) fn count_as_repeat(&mut self, cx: &Context<'_>) {
-        let progress = &self.progress;
-        if cx.journal.is_restoring() && progress.outside.is_some() && progress.payment.attempts == 0 {
-            self.progress.reached = progress.principal();
-            self.progress.outside.iter_mut().for_each(|outside| outside.stage = Stage::Forgotten);
-            self.progress.payment.failure = None;
-        }
+        cx.journal.backed_up(*self.ordered_at.insert(position)) == BackedUp::Soon
     }
 
     pub(super) fn ask_only(&mut self, cx: &Context<'_>) {

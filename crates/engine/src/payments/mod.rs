@@ -57,11 +57,12 @@ mod statuses;
 mod table;
 mod totals;
 mod turned_away;
+mod undecided;
 mod unsettled;
 mod untold;
 mod volley;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::{HashMap, HashMapExt};
 
@@ -92,6 +93,7 @@ use tallow_journal::pacing::Shortage;
 use tallow_money::Name;
 use tallow_wire::{Budget, NodeId, SecretKey, Time, Timings, earliest};
 
+use crate::business::Verified;
 use crate::demand::Demand;
 use crate::lazy_set::LazySet;
 use crate::request::{PendingCursor, Ticket};
@@ -114,6 +116,7 @@ pub(crate) struct Payments {
     pub dust: Dust,
     pub checks: Checks,
     pub untold: Untold,
+    verified: Verified,
     inquiries: Inquiries,
     pub seals: Seals,
     pub remittances: Remittances,
@@ -122,6 +125,8 @@ pub(crate) struct Payments {
     sending: HashMap<EntryKey, Box<Sending>>,
     /// The same payments, in the order in which they are listed.
     listed: LazySet<PendingCursor>,
+    /// Those that wait for the operator's word after a restore.
+    undecided: BTreeSet<PendingCursor>,
     retries: LazyTimers<EntryKey>,
     /// Callers who would rather hear "pending" than wait longer.
     waits: LazyTimers<(EntryKey, Ticket)>,
@@ -170,12 +175,14 @@ impl Payments {
             dust: Dust::new(),
             checks: Checks::default(),
             untold: Untold::new(key),
+            verified: Verified::default(),
             inquiries: Inquiries::default(),
             seals: Seals::new(key),
             remittances: Remittances::default(),
             is_held: false,
             sending: HashMap::new(),
             listed: LazySet::default(),
+            undecided: BTreeSet::new(),
             fees: LowestFees::default(),
             retries: LazyTimers::default(),
             waits: LazyTimers::default(),

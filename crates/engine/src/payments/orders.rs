@@ -222,9 +222,7 @@ impl Payments {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
         let mut sending = self.sending.remove(&entry).expect("just found");
-        if doubt == Doubt::Charge {
-            sending.count_as_repeat(cx);
-        }
+        self.doubt_if_undecided(&mut sending);
         if !sending.is_closing(cx.now.time) {
             sending.progress.payment.failure.get_or_insert_with(|| Failure {
                 code: Code::F00_BAD_REQUEST.to_string(),

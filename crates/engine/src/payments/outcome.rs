@@ -12,7 +12,8 @@ use super::admission::RETRY_COST;
 use super::envelope::Verdict;
 use super::plan::{Flight, Plan};
 use super::progress::{Attempt, Progress};
-use super::sending::{PROMPT_RETRIES, Sending};
+use super::sending::{Closure, PROMPT_RETRIES, Sending};
+use crate::failure::NOT_ARRIVED;
 use crate::frame::Rejection;
 use crate::order::Order;
 use crate::payments::Payments;
@@ -83,15 +84,25 @@ impl Payments {
         let reply = reply.filter(|(tally, _)| sending.progress.could_have_taken(tally.taken));
         if let Some((tally, _)) = &reply {
             sending.progress.believe(tally);
-            sending.closed |= tally.closed;
+            if tally.closed {
+                sending.closure = Closure::Closed;
+            }
         }
         self.charge_told(cx, host, sending);
 
         let moved = sending.progress.payment.sent > sent;
         let path = || plan.as_ref().map(|plan| plan.path.clone());
+        // A hop says so only on a new connection, so its route is back. A liar gains one more try.
+        let is_back = reply.is_none()
+            && setbacks == 0
+            && outcome.rejection().is_some_and(|it| it.reject.message == NOT_ARRIVED);
         let taught = match (&outcome, reply.map(|(tally, _)| tally.verdict)) {
             (Outcome::Rejected(rejection), None) => {
                 sending.refused(now, &attempt, path(), rejection);
+                if is_back {
+                    sending.avoid.clear();
+                    sending.proven = path();
+                }
                 self.refetch_price(cx, host, plan.as_ref(), rejection);
                 lesson(rejection)
             }
@@ -104,6 +115,7 @@ impl Payments {
                         .on_behalf_of(sending.progress.exit().0),
                 );
                 sending.retry_cost = RETRY_COST;
+                plan.iter().for_each(|plan| host.parts.routes.refetch_fees(cx.now, &plan.path, usize::MAX));
                 routes::Outcome::Short
             }
             // The route is sound, and the receiver's other accounts may have room.
@@ -134,16 +146,15 @@ impl Payments {
             }
         };
         // The closings of a backlog drain at the rate at which they are answered, as its deliveries would.
-        if sending.closed && !moved {
+        if sending.is_closed() && !moved {
             self.note_delivery(sending);
         }
         // A refusal waits for no commit on its way back, so beside it every delivery would look late.
         if let (Some(plan), Outcome::Fulfilled(_)) = (&plan, &outcome) {
-            let corridor = self.corridors.entry(sending.progress.corridor()).or_default();
-            corridor.timed(now, &plan.path, now.since(since));
+            self.note_round_trip(now, sending.progress.corridor(), &plan.path, now.since(since));
         }
-        self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none()));
-        if let Some(plan) = &plan {
+        self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none() && !is_back));
+        if let Some(plan) = plan.as_ref().filter(|_| !is_back) {
             host.parts.routes.report_bundle(cx.now, &plan.path, taught);
         }
         // A volley is one try, however many stripes it has.
@@ -206,7 +217,7 @@ impl Payments {
         is_due
     }
 
-    /// A maker that refuses on price may have a newer snapshot than the one that was quoted from.
+    /// A maker that refuses on price may have a newer snapshot than the one that was quoted from, and a relay a new fee.
     pub(super) fn refetch_price(
         &mut self,
         cx: &Context<'_>,
@@ -214,7 +225,10 @@ impl Payments {
         plan: Option<&Plan>,
         rejection: &Rejection,
     ) {
-        let Some(steps) = plan.map(|plan| &plan.path.steps) else { return };
+        let Some(path @ Path { steps }) = plan.map(|plan| &plan.path) else { return };
+        if rejection.reject.code == Code::F04_INSUFFICIENT_DESTINATION_AMOUNT {
+            host.parts.routes.refetch_fees(cx.now, path, rejection.distance.into());
+        }
         if let routes::Outcome::Refused { by: by @ 1.., kind: Refusal::Price } = lesson(rejection)
             && steps.get(by).is_some_and(|next| next.method != steps[by - 1].method)
         {

@@ -420,7 +420,10 @@ impl Surveyor<'_, '_> {
         // Only the amount that is found needs its price confirmed.
         let shipment = &Shipment { is_underwritten: false, ..*shipment };
         let (Exact { wanted, most }, largest) = (exact, exact.most.saturating_amount());
-        if let Ok((_, delivered, _)) = self.price(path, shipment, largest)
+        let mut sample =
+            |value| self.price(path, shipment, value).ok().map(|(_, delivered, _)| (value, delivered));
+        let at_most = sample(largest);
+        if let Some((_, delivered)) = at_most
             && delivered.total() < wanted
         {
             let message =
@@ -428,10 +431,18 @@ impl Surveyor<'_, '_> {
             let short = Stuck::ForGood(Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, message));
             return Err(if largest.total() < most { too_large() } else { short });
         }
-        Ok(least_enough(largest, |value| match self.price(path, shipment, value) {
-            Ok((_, delivered, _)) => delivered.total() >= wanted,
-            // Whatever else stops this amount stops all larger ones.
-            Err(unfit) => !matches!(unfit, Unfit::Nothing(_)),
+        let cost_of = |wanted, (value, delivered): (Amount, Amount)| {
+            Some(value.total().scale(wanted, delivered.total(), Round::Up)?.saturating_amount())
+        };
+        // A ladder's rate changes slowly, so each guess is far nearer than the one before.
+        let near = at_most.and_then(|far| sample(cost_of(wanted, far)?));
+        let guess = near.and_then(|near| cost_of(wanted, near).zip(cost_of(Total(1), near)));
+        Ok(least_enough(largest, guess.unwrap_or((largest, largest)), |value| {
+            match self.price(path, shipment, value) {
+                Ok((_, delivered, _)) => delivered.total() >= wanted,
+                // Whatever else stops this amount stops all larger ones.
+                Err(unfit) => !matches!(unfit, Unfit::Nothing(_)),
+            }
         }))
     }
 

@@ -38,6 +38,10 @@ impl Queueing {
         // Another route may just be longer.
         let is_late = took > fastest.took + MAX_LAG && stops(path).eq(stops(&fastest.path));
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        self.stands(now)
+    }
+
+    pub fn stands(&self, now: Time) -> bool {
         self.late_since.is_some_and(|since| now >= since + LASTING)
     }
 }

@@ -188,12 +188,11 @@ impl Host<'_> {
         if order.account.as_str() != OWN_ACCOUNT || *sent < order.amount {
             return;
         }
-        let mut parts = order.key.split(':').skip(1);
-        let named = parts
-            .next()
-            .and_then(|account| account.parse().ok())
-            .zip(parts.next().and_then(|id| id.parse().ok()));
-        let Some(review) = named.and_then(|(account, id)| Review::find(cx, account, id).ok()) else { return };
+        let Some(review) =
+            returned_review(order).and_then(|(account, id)| Review::find(cx, account, id).ok())
+        else {
+            return;
+        };
         if sent_before(cx, order).is_none_or(|before| before + *sent < review.amount) {
             return;
         }
@@ -206,5 +205,26 @@ impl Host<'_> {
         if account == own_account() {
             self.end_reviews(cx, id);
         }
+    }
+}
+
+/// The account and the id of the review that one of the node's own payments sends back.
+fn returned_review(order: &Order) -> Option<(Name, Id)> {
+    let mut parts = order.key.split(':').skip(1);
+    Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?))
+}
+
+impl super::progress::Progress {
+    /// Whether it sends back money whose rows have moved to the store meanwhile. Its end would read them.
+    pub(super) fn awaits_rows(&self, cx: &mut Context<'_>) -> bool {
+        let (order, mut needs) = (&self.payment.order, crate::store::Needs::default());
+        if let Some(recall) = &self.recall {
+            needs.review(cx, own_account(), recall.id);
+        } else if order.account.as_str() == OWN_ACCOUNT
+            && let Some((account, id)) = returned_review(order)
+        {
+            needs.return_of(cx, account, id);
+        }
+        needs.is_in_store()
     }
 }

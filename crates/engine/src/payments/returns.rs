@@ -111,7 +111,12 @@ impl Payments {
         let order =
             |number| Order::new(own_account(), format!("back:{id}:{number}"), method, origin.address(), left);
         // A return that has been a review counts from one again.
-        let order = (tries + 1..).map(order).find(|order| cx.journal.find(&order.entry_key()).is_none());
+        let mut needs = Needs::default();
+        let mut is_used = |key| needs.row(cx, key) && cx.journal.find(&key).is_some();
+        let order = (tries + 1..).map(order).find(|order| !is_used(order.entry_key()));
+        if needs.is_in_store() {
+            return self.remittances.returns.pause(cx.now.time, id.bytes);
+        }
         let order = Order { minimum, mode: Mode::Auto, ..order.expect("keys do not run out") };
         let (key, recall) = (order.entry_key(), Some(Box::new(Recall { id, ticket: origin.ticket })));
         let mut sending =

@@ -72,8 +72,7 @@ pub(super) struct Sending {
     pub fetches: u32,
     /// From then on, the payment only tries to close.
     pub give_up_at: Time,
-    /// The receiver will take nothing more.
-    pub closed: bool,
+    pub closure: Closure,
     /// The receiver has asked for a later date.
     pub redated: bool,
     /// Tries in a row that moved nothing.
@@ -85,9 +84,6 @@ pub(super) struct Sending {
     pub retry_cost: u32,
     pub met_busy: bool,
     pub retry_paid: u32,
-    /// Its next try goes although the receiver seems silent.
-    pub is_probing: bool,
-    pub has_begun_closing: bool,
     /// In its corridor's window.
     pub has_place: bool,
     /// Since when it has had one in the node's.
@@ -151,6 +147,28 @@ pub(super) enum Phase {
     Probing(EntryKey),
 }
 
+/// How far a payment has got in having its receiver close it. Any [`Phase`] can go with each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Closure {
+    Unasked,
+    Asking,
+    /// Its next try goes although the receiver seems silent.
+    AskingAsProbe,
+    /// The receiver will take nothing more.
+    Closed,
+}
+
+impl Closure {
+    /// Says whether it was at `from`.
+    pub fn step(&mut self, from: Self, to: Self) -> bool {
+        let was_there = *self == from;
+        if was_there {
+            *self = to;
+        }
+        was_there
+    }
+}
+
 impl Sending {
     pub fn new(progress: Progress) -> Self {
         Self {
@@ -178,7 +196,7 @@ impl Sending {
             began_at: None,
             fetches: 0,
             give_up_at: Time(0),
-            closed: false,
+            closure: Closure::Unasked,
             redated: false,
             setbacks: 0,
             final_rejects: 0,
@@ -186,8 +204,6 @@ impl Sending {
             retry_cost: 0,
             met_busy: false,
             retry_paid: 0,
-            is_probing: false,
-            has_begun_closing: false,
             place: None,
             load: Load::default(),
             was_crowded_out: false,
@@ -392,6 +408,10 @@ impl Sending {
         self.give_up_at = self.give_up_at.min(now);
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.closure == Closure::Closed
+    }
+
     pub fn is_closing(&self, now: Time) -> bool {
         now >= self.give_up_at || self.progress.sends_no_more()
     }
@@ -416,9 +436,12 @@ impl Sending {
         let needs_closing = (payment.attempts > 0 || *reached > Total::ZERO) && outside.is_none() && !is_void;
         let is_short =
             self.progress.is_disputed || (outside.is_some() && Some(payment.delivered) < payment.minimum);
-        if self.progress.remaining() == Total::ZERO && (*told == payment.sent || self.closed) && !is_short {
+        if self.progress.remaining() == Total::ZERO
+            && (*told == payment.sent || self.is_closed())
+            && !is_short
+        {
             Some(PaymentState::Complete)
-        } else if self.closed || (!needs_closing && self.is_closing(now)) {
+        } else if self.is_closed() || (!needs_closing && self.is_closing(now)) {
             Some(self.short_state())
         } else {
             None

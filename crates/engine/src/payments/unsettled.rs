@@ -72,6 +72,10 @@ impl Payments {
                 Some(sending) => {
                     fulfill.into_iter().for_each(|fulfill| sending.read_late_reply(&fulfill));
                     sending.hold(host);
+                    // The relay that seemed to sit on a piece has answered, and its route is the best again.
+                    if sending.unsettled.total() == Total::ZERO && sending.stalled_at.take().is_some() {
+                        sending.avoid.clear();
+                    }
                     self.wake(cx.now.time, key);
                 }
                 None => {

@@ -92,7 +92,7 @@ impl Payments {
         sending: &mut Sending,
     ) -> bool {
         let (now, flying) = (cx.now.time, sending.flights().len());
-        let is_stopped = sending.closed
+        let is_stopped = sending.is_closed()
             || sending.is_closing(now)
             || host.parts.is_draining
             || host.parts.obstacle_to_paying(sending.progress.payment.order.account).is_some();
@@ -187,7 +187,7 @@ impl Payments {
         }
         let planned = host.plan(cx, &shipment);
         if sending.progress.outside.is_some() {
-            let Some(plan) = host.plan_crumb(cx, sending, &shipment, &planned) else {
+            let Some(plan) = host.plan_crumb(cx, sending, &shipment, &planned).transpose()? else {
                 return Ok(host.in_whole_units(cx, &sending.progress, &shipment, planned?));
             };
             sending.carry_crumb(&plan);

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::Prices;
 use super::price::Price;
-use super::risk::{Risk, value_of};
+use super::risk::{Positions, Risk, value_of};
 use super::settings::MakerSettings;
 
 /// A price that is further from the maker's own is likelier a slip, such as a rate the wrong way up.
@@ -62,6 +62,22 @@ pub struct Hedge {
     pub unit: Name,
 }
 
+impl NewHedge {
+    fn total(&self) -> Option<Total> {
+        self.amount.scale(Total(self.price.steps()), Total(Price::STEPS), Round::Down)
+    }
+
+    /// The side that the maker gets.
+    pub(crate) fn bought(&self, unit: Name) -> (Name, Total) {
+        match self.side {
+            HedgeSide::Buy => (self.asset, self.amount),
+            HedgeSide::Sell => {
+                (self.against.unwrap_or(unit), self.total().unwrap_or(Total::MAX).min(Total::MAX))
+            }
+        }
+    }
+}
+
 impl Hedge {
     /// Whose history lists them. It is not a name that an account can have.
     pub const OWNER: &str = "#hedges";
@@ -74,17 +90,35 @@ impl Hedge {
 }
 
 impl Prices {
-    /// The next [`Prices::poll`] journals it.
-    pub fn hedge(&mut self, at: WallTime, new: NewHedge) -> Result<Hedge, String> {
+    /// The next [`Prices::poll`] journals it. `ahead` is its money that has moved the asset's position already.
+    pub fn hedge(&mut self, at: WallTime, new: NewHedge, ahead: Signed) -> Result<Hedge, String> {
         let settings = self.maker.settings.as_ref().ok_or("this node is not a maker")?;
-        let hedge = self.maker.risk.hedge(settings, at, new)?;
+        let hedge = self.maker.risk.hedge(settings, at, new, ahead)?;
         self.maker.reprice_at_once();
         Ok(hedge)
     }
 }
 
+impl Positions {
+    /// The part of a hedge's side in the unit that counts. The unit's position only mirrors the others, so a side
+    /// that would open more of one than they explain is money that has moved at the hub already.
+    fn still_to_move(&self, unit: Name, change: i128) -> i128 {
+        let others = self.assets.iter().filter(|(asset, _)| **asset != unit);
+        let mirror = -others.filter_map(|(_, held)| Some(value_of(held.quantity, held.mark?))).sum::<i128>();
+        let before = self.assets.get(&unit).map_or(0, |held| held.quantity);
+        (before + change).clamp(before.min(mirror).min(0), before.max(mirror).max(0)) - before
+    }
+}
+
 impl Risk {
-    fn hedge(&mut self, settings: &MakerSettings, at: WallTime, new: NewHedge) -> Result<Hedge, String> {
+    fn hedge(
+        &mut self,
+        settings: &MakerSettings,
+        at: WallTime,
+        new: NewHedge,
+        ahead: Signed,
+    ) -> Result<Hedge, String> {
+        let total = new.total();
         let NewHedge { key, side, amount, asset, price, against, settled, force } = new;
         let against = against.unwrap_or(settings.unit);
         if asset == against {
@@ -92,7 +126,6 @@ impl Risk {
         }
         let [mark, against_mark] =
             [self.mark_for_hedge(settings, asset)?, self.mark_for_hedge(settings, against)?];
-        let total = amount.scale(Total(price.steps()), Total(Price::STEPS), Round::Down);
         let total = total
             .filter(|total| *total > Total::ZERO && amount.max(*total) <= MAX_AMOUNT)
             .ok_or_else(|| format!("each side of a hedge must be above zero, and at most {MAX_AMOUNT}"))?;
@@ -104,7 +137,8 @@ impl Risk {
                 "one {asset} is worth about {mid} {against}, not {price}: correct the price, or force the hedge"
             ));
         }
-        let position = self.position(asset);
+        let gain = value_of(change, mark) + value_of(against_change, against_mark);
+        let (position, change) = (self.position(asset), change - ahead.0.clamp(change.min(0), change.max(0)));
         let is_passed =
             |limit: &&Total| (position + change).unsigned_abs() > limit.0.max(position.unsigned_abs());
         if let Some(limit) =
@@ -117,9 +151,12 @@ impl Risk {
             ));
         }
 
-        let gain = value_of(change, mark) + value_of(against_change, against_mark);
         let positions = &mut self.positions;
-        for (asset, change) in [(asset, change), (against, against_change)].into_iter().filter(|_| !settled) {
+        let unit = positions.unit.unwrap_or(settings.unit);
+        let mut legs = [(asset, change), (against, against_change)];
+        legs.sort_by_key(|(asset, _)| *asset == unit);
+        for (asset, change) in legs.into_iter().filter(|_| !settled) {
+            let change = if asset == unit { positions.still_to_move(unit, change) } else { change };
             // A unit that is not traded has no position.
             if let Some(held) = positions.assets.get_mut(&asset) {
                 held.shift(change);
@@ -131,7 +168,6 @@ impl Risk {
         positions.assets.entry(valued).or_default().value -= gain;
         positions.made().into_iter().for_each(|made| made.hedging += Signed(gain));
         self.unsaved = true;
-        let unit = positions.unit.unwrap_or(settings.unit);
         Ok(Hedge { key, at, side, amount, asset, price, against, total, settled, gain: Signed(gain), unit })
     }
 

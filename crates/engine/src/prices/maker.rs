@@ -8,6 +8,7 @@ use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Now, SecretKey, Time};
 
 use super::Prices;
+use super::anchors::Anchors;
 use super::board::{Board, Ladder, Leaning, Limit, MAX_PRICES, Refusal, Shape, Sides};
 use super::cache::Cache;
 use super::port::{Halt, Port, PriceEvent, Record};
@@ -27,6 +28,7 @@ pub(super) struct Maker {
     pub risk: Risk,
     pub sequence: Sequence,
     source: Source,
+    pub anchors: Anchors,
     /// The last snapshot signed, until it expires.
     pub current: Option<Held>,
     /// The depth taken from each of its ladders.
@@ -50,6 +52,7 @@ impl Maker {
             risk: Risk::default(),
             sequence: Sequence::default(),
             source: Source::default(),
+            anchors: Anchors::default(),
             current: None,
             used: Vec::new(),
             is_outdated: false,
@@ -75,6 +78,9 @@ impl Maker {
 
     pub fn adjust(&mut self, adjustment: Adjustment) {
         self.risk.adjust(adjustment);
+        if adjustment == Adjustment::Resume {
+            self.anchors.accept_strays();
+        }
         self.reprice_at_once();
     }
 
@@ -140,11 +146,18 @@ impl Maker {
         if std::mem::take(&mut self.risk.is_cover_unsaved) {
             port.append(Urgency::Soon, Record::Cover(self.risk.cover.clone()));
         }
+        if std::mem::take(&mut self.anchors.is_unsaved) {
+            port.append(Urgency::Soon, Record::Anchors(self.anchors.set.clone()));
+        }
         repriced
     }
 
     pub fn halts(&self) -> impl Iterator<Item = (Name, Halt)> {
-        self.halted.iter().map(|asset| (*asset, self.source.halt_of(*asset)))
+        self.halted.iter().map(|asset| (*asset, self.halt_of(*asset)))
+    }
+
+    fn halt_of(&self, asset: Name) -> Halt {
+        if self.anchors.is_stray(asset) { Halt::UnapprovedMove } else { self.source.halt_of(asset) }
     }
 
     fn reprice(&mut self, now: Now, cache: &Cache, port: &mut impl Port) -> bool {
@@ -153,10 +166,15 @@ impl Maker {
         let Some(mut mids) = self.source.read(now, settings, cache) else { return false };
         self.risk.count_in(settings.unit, Some(&mids.prices));
         self.source.sift(now.time, settings, &self.risk, &mut mids);
+        if port.has_policy() {
+            self.anchors.sift(now.wall, settings, &self.risk, &mut mids.prices);
+        } else {
+            self.anchors.lift();
+        }
         let traded = settings.methods.iter().map(Method::asset);
         let halted: BTreeSet<_> = traded.filter(|asset| !mids.prices.contains_key(asset)).collect();
         for &asset in halted.difference(&self.halted) {
-            port.event(PriceEvent::Halted { asset, reason: self.source.halt_of(asset) });
+            port.event(PriceEvent::Halted { asset, reason: self.halt_of(asset) });
         }
         self.halted = halted;
 

@@ -6,6 +6,7 @@
 //!
 //! Only [`Prices::poll`] touches the [`Port`], so call it at the end of every round.
 
+mod anchors;
 mod asks;
 mod board;
 mod cache;
@@ -36,6 +37,7 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, earliest};
 
+pub use anchors::Anchor;
 pub use board::{Board, Ladder, Leaning, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
 pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
 pub(crate) use desk::{Desk, Made, Position, Valuation};
@@ -122,7 +124,7 @@ impl Prices {
         match *record {
             Record::Reserved(sequence) => self.maker.sequence.on_durable(sequence),
             Record::Seen { maker, sequence } => self.exchange.cache.unsynced.on_durable(maker, sequence),
-            Record::Positions(_) | Record::Cover(_) => {}
+            Record::Positions(_) | Record::Cover(_) | Record::Anchors(_) => {}
         }
     }
 
@@ -367,6 +369,7 @@ impl Prices {
             Record::Seen { maker, sequence } => self.exchange.cache.replay(maker, sequence),
             Record::Positions(positions) => self.maker.risk.positions = positions,
             Record::Cover(cover) => self.maker.risk.cover = cover,
+            Record::Anchors(anchors) => self.maker.anchors.set = anchors,
         }
     }
 
@@ -377,12 +380,19 @@ impl Prices {
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
         let positions = Record::Positions(self.maker.risk.positions.clone());
         let cover = Some(self.maker.risk.cover.clone()).filter(|it| !it.is_empty()).map(Record::Cover);
-        self.exchange.cache.records().chain(self.maker.sequence.record()).chain([positions]).chain(cover)
+        let anchors = Some(self.maker.anchors.set.clone()).filter(|it| !it.is_empty()).map(Record::Anchors);
+        let risk = [positions].into_iter().chain(cover).chain(anchors);
+        self.exchange.cache.records().chain(self.maker.sequence.record()).chain(risk)
     }
 
     /// The number of the maker's latest snapshot to come into use. One that waits for its commit has not.
     pub fn sequence_in_use(&self, maker: NodeId) -> Option<u64> {
         Some(self.exchange.cache.makers.get(&maker)?.held.as_ref()?.snapshot.head.sequence)
+    }
+
+    /// The snapshots that are accepted and wait for their commit, oldest first. None has left by the end of its round.
+    pub fn unsynced(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.exchange.cache.unsynced.iter().map(|held| &held.bytes[..])
     }
 
     pub fn counters(&self) -> &Counters {

@@ -61,9 +61,8 @@ pub struct Quoted<'a> {
 struct Opinion {
     /// From a peer to the maker. Never empty.
     via: Vec<NodeId>,
-    mids: BTreeMap<Name, Price>,
-    /// What that maker itself charges to take each asset, and to give it.
-    spreads: BTreeMap<Name, [Ppm; 2]>,
+    /// In order, each with its mid price, and what that maker itself charges to take it and to give it.
+    assets: Vec<(Name, Price, [Ppm; 2])>,
     shape: Shape,
     /// Its snapshot's expiry, by both clocks.
     until: Time,
@@ -124,15 +123,10 @@ impl Opinion {
     fn new(via: Vec<NodeId>, held: &Held) -> Self {
         let board = &held.snapshot.board;
         let (until, expires) = (held.until, held.snapshot.head.expires);
-        Self {
-            via,
-            mids: board.mids().collect(),
-            spreads: board.mids().map(|(asset, _)| (asset, board.spreads_of(asset))).collect(),
-            shape: board.shape,
-            until,
-            expires,
-            last: Cell::default(),
-        }
+        let mut assets =
+            Vec::from_iter(board.mids().map(|(asset, mid)| (asset, mid, board.spreads_of(asset))));
+        assets.sort_by_key(|(asset, ..)| *asset);
+        Self { via, assets, shape: board.shape, until, expires, last: Cell::default() }
     }
 
     /// The monotonic clock stands still while a machine is suspended.
@@ -148,9 +142,13 @@ impl Opinion {
         !self.via.iter().any(|node| quoted.via.contains(node))
     }
 
+    fn on(&self, asset: Name) -> Option<&(Name, Price, [Ppm; 2])> {
+        self.assets.iter().find(|(it, ..)| *it == asset)
+    }
+
     fn convert(&self, Worth { fair, offered, cost }: Worth, from: Name, to: Name) -> Option<Worth> {
-        let spreads = [self.spreads.get(&from)?[0], self.spreads.get(&to)?[1]];
-        let (from, to) = (self.mids.get(&from)?, self.mids.get(&to)?);
+        let ((_, from, [to_take, _]), (_, to, [_, to_give])) = (self.on(from)?, self.on(to)?);
+        let spreads = [*to_take, *to_give];
         let fair = (fair.checked_mul(from.steps())? / to.steps()).min(Total::MAX.0);
         let offered =
             self.shape.pass_on(spreads, [Amount::ZERO; 2], offered.checked_mul(from.steps())?) / to.steps();
@@ -198,7 +196,7 @@ impl Worth {
             return direct;
         }
         let across = |one: &Opinion, other: &Opinion| {
-            let shared = *one.mids.keys().find(|asset| other.mids.contains_key(asset))?;
+            let shared = one.assets.iter().find_map(|(asset, ..)| other.on(*asset))?.0;
             let halfway = one.convert(Self::of(quoted), quoted.from.asset(), shared)?;
             let whole = other.convert(Self { cost: 0, ..halfway }, shared, quoted.to.asset())?;
             Some(Self { cost: halfway.cost + whole.cost, ..whole })

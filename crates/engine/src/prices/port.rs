@@ -7,6 +7,7 @@ use tallow_journal::Urgency;
 use tallow_money::{Method, Name, Total};
 use tallow_wire::NodeId;
 
+use super::anchors::Anchor;
 use super::risk::{Cover, Positions};
 
 pub trait Port {
@@ -24,6 +25,10 @@ pub trait Port {
     fn nearest_makers(&mut self, count: usize, route: &[NodeId]) -> Vec<Vec<NodeId>>;
     /// The node's own money in a method: all that it could pay out, less what it owes its customers.
     fn own_funds(&self, method: Method) -> Total;
+    /// Whether grave changes take two people.
+    fn has_policy(&self) -> bool {
+        false
+    }
     fn event(&mut self, event: PriceEvent);
 }
 
@@ -39,6 +44,8 @@ pub enum Record {
     Positions(Positions),
     /// Replaces all earlier ones.
     Cover(BTreeMap<Name, (Cover, Cover)>),
+    /// Replaces all earlier ones.
+    Anchors(BTreeMap<Name, Anchor>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,4 +70,6 @@ pub enum Halt {
     NoPrice,
     /// The price has moved beyond the band, and has not yet held still.
     UnconfirmedMove,
+    /// Under a policy, the price has moved by over 10% in a day, and the maker has not been resumed since.
+    UnapprovedMove,
 }

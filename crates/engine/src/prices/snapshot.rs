@@ -1,4 +1,8 @@
 //! A signed, sequenced, expiring board, and the messages that carry it between peers.
+//!
+//! A snapshot is the head, the board and extension bytes in postcard, and then an Ed25519 signature. The
+//! extension lists each ladder's two spreads, position limit and lean, and a reader ignores what follows
+//! them. The board has only the widest spread, so a reader without the list is quoted less than it gets.
 
 use std::time::Duration;
 

@@ -18,6 +18,7 @@ impl Maker {
             let cause = match reason {
                 Halt::NoPrice => "it has no usable price for it",
                 Halt::UnconfirmedMove => "its price has jumped, and has yet to hold still",
+                Halt::UnapprovedMove => "its price has moved far, so two people must agree to `maker resume`",
             };
             format!("this maker does not trade {asset}: {cause}")
         }));

@@ -49,6 +49,10 @@ impl Unsynced {
         self.0.iter_mut().map(|waiting| &mut waiting.held).rfind(|held| held.bytes == bytes)
     }
 
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Held> {
+        self.0.iter().map(|waiting| &waiting.held)
+    }
+
     pub fn push(&mut self, now: Time, maker: NodeId, held: Held) {
         self.0.push_back(Waiting { maker, held, since: now, stage: Stage::Unwritten, asks: Vec::new() });
     }

@@ -12,6 +12,7 @@ use tallow_wire::{NodeId, Time, earliest};
 
 use super::announcement::Fingerprint;
 use super::graph::Graph;
+use super::message::Message;
 use super::planner::Choices;
 
 /// A lookup is complete with so many answers.
@@ -46,6 +47,8 @@ pub(super) struct Lookup {
     /// Who waits for the answer, if not this node.
     pub asker: Option<Asker>,
     pub found: Vec<Fingerprint>,
+    /// Of a trace: the nodes that are asked, each by the one before it.
+    pub way: Option<Vec<NodeId>>,
     began: Time,
     /// How often the question was asked before.
     repeats: usize,
@@ -78,6 +81,23 @@ impl Lookups {
             && self.begin(now, question, None, ended.map_or(0, |(_, repeats)| repeats))
     }
 
+    /// Asks the nodes of `way` for their own announcements. For this node itself, not if it has just done so.
+    pub fn trace(&mut self, now: Time, home: NodeId, way: Vec<NodeId>, asker: Option<Asker>) {
+        let [from, to] = [way.first(), way.last()].map(|end| *end.unwrap_or(&home));
+        let (question, last) = (Question { from, to, methods: None }, self.started);
+        match asker {
+            Some(_) => self.begin(now, question, asker, 0),
+            None => self.want(now, question, true),
+        };
+        if let Some(begun) = self.open.get_mut(&self.started).filter(|_| self.started != last) {
+            begun.way = Some(way);
+        }
+    }
+
+    pub fn is_trace(&self, tag: u32) -> bool {
+        self.open.get(&tag).is_some_and(|it| it.way.is_some())
+    }
+
     /// Returns false if too many are open.
     pub fn begin(&mut self, now: Time, question: Question, asker: Option<Asker>, repeats: usize) -> bool {
         let peer = |asker: Option<Asker>| asker.map(|(peer, _)| peer);
@@ -85,8 +105,15 @@ impl Lookups {
         let has_room = open < if asker.is_some() { MAX_PASSED_ON } else { MAX_OWN };
         if has_room {
             self.started = self.started.wrapping_add(1);
-            let lookup =
-                Lookup { question, asker, found: Vec::new(), began: now, repeats, asked: Vec::new() };
+            let lookup = Lookup {
+                question,
+                asker,
+                found: Vec::new(),
+                way: None,
+                began: now,
+                repeats,
+                asked: Vec::new(),
+            };
             self.open.insert(self.started, lookup);
         }
         has_room
@@ -113,11 +140,17 @@ impl Lookups {
         &mut self,
         now: Time,
         (guides, nearer): (&[NodeId], usize),
-        mut ask: impl FnMut(NodeId, u32, Question),
+        mut ask: impl FnMut(NodeId, Message<'_>),
     ) -> Vec<Lookup> {
         let ended = self.open.extract_if(.., |tag, lookup| {
+            let tag = *tag;
+            if let Some(way) = lookup.way.clone() {
+                let (next, beyond) = way.split_at(way.len().min(1));
+                return lookup
+                    .advance(now, next, |peer, _| ask(peer, Message::Trace { tag, beyond: beyond.into() }));
+            }
             let guides = if lookup.asker.is_some() { &guides[..nearer] } else { guides };
-            lookup.advance(now, guides, |peer, question| ask(peer, *tag, question))
+            lookup.advance(now, guides, |peer, question| ask(peer, Message::Ask { tag, question }))
         });
         let ended = Vec::from_iter(ended.map(|(_, lookup)| lookup));
         for lookup in ended.iter().filter(|lookup| lookup.asker.is_none()) {

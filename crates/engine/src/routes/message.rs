@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
-use tallow_wire::{Malformed, encode_into, take};
+use tallow_wire::{Malformed, NodeId, encode_into, take};
 
 use super::announcement::{Fingerprint, MAX_ANNOUNCEMENT_BYTES};
 use super::guidance::Guidance;
@@ -68,10 +68,15 @@ pub(super) enum Message<'a> {
         announcements: Vec<&'a Bytes>,
         is_last: bool,
     },
+    /// Asks for the announcements of the receiver and of the nodes `beyond` it, which it passes on to the first of.
+    Trace {
+        tag: u32,
+        beyond: Vec<NodeId>,
+    },
 }
 
 impl<'a> Message<'a> {
-    const KINDS: u32 = 9;
+    const KINDS: u32 = 10;
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![VERSION];

@@ -329,6 +329,12 @@ impl Routes {
         self.finder.is_blamed(now.time, node)
     }
 
+    /// Less came through the first `count` nodes of the path than they have announced, so they are asked for their fees.
+    pub fn refetch_fees(&mut self, now: Now, path: &Path, count: usize) {
+        let relays = path.steps.iter().take(count.min(path.steps.len().saturating_sub(1)));
+        self.gossip.trace(now.time, &self.table, relays.map(|step| step.node).collect());
+    }
+
     /// Report every try, deliveries too: they are what clears a node that only passed a failure on.
     pub fn report(&mut self, now: Now, path: &Path, outcome: Outcome) {
         self.finder.report(now.time, path, outcome, true);

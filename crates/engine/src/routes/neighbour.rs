@@ -25,6 +25,8 @@ const MESSAGE_BYTES: usize = 1_000;
 const REQUEST_BYTES: usize = 16 << 10;
 /// A peer's own announcements, which come unasked. Any that are dropped come with a later pull.
 const PUSHES: Budget = Budget::new(4, 8);
+/// A peer's traces. Each draws on what the next peer serves this node.
+const TRACES: Budget = Budget::new(2, 16);
 
 pub(super) struct Neighbour {
     /// The budgets outlive a connection, or reconnecting would refill them.
@@ -32,6 +34,7 @@ pub(super) struct Neighbour {
     served: Budget,
     fresh_starts: Budget,
     pushes: Budget,
+    traces: Budget,
     /// Pulls are numbered, and the peer whose last one is oldest is next.
     pub last_pull: u32,
     /// Whether our table has at some time held all of this peer's.
@@ -69,6 +72,7 @@ impl Neighbour {
             served: BYTES,
             fresh_starts: FRESH_STARTS,
             pushes: PUSHES,
+            traces: TRACES,
             last_pull: 0,
             caught_up: false,
             connection: None,
@@ -109,7 +113,7 @@ impl Neighbour {
                 return Ok(own.node == peer && table.admit(own) == Admission::New);
             }
             Message::Guidance(guidance) => connection.guidance = Some(guidance),
-            Message::Own(_) | Message::Ask { .. } | Message::Answer { .. } => {}
+            Message::Own(_) | Message::Ask { .. } | Message::Answer { .. } | Message::Trace { .. } => {}
         }
         Ok(false)
     }
@@ -182,6 +186,10 @@ impl Neighbour {
         }
         connection.has_listed |= matches!(request, Request::List { .. });
         if self.affords_request(now) { self.send_affordable(now, &request.answer(table), send) } else { 0 }
+    }
+
+    pub fn affords_trace(&mut self, now: Time) -> bool {
+        self.traces.take(now, 1)
     }
 
     pub fn affords_request(&mut self, now: Time) -> bool {

@@ -36,6 +36,10 @@ pub(super) fn is_version_1(bytes: &[u8]) -> bool {
     bytes.first().is_some_and(|first| *first <= MARK)
 }
 
+pub(super) fn predates_version_3(bytes: &[u8]) -> bool {
+    bytes.first().is_some_and(|first| *first < MARK + 3)
+}
+
 pub(super) fn read_whole<'a, T: Stored<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     let mut from = match bytes {
         [mark, rest @ ..] if *mark > MARK => Reader { version: mark - MARK, rest },
@@ -126,7 +130,51 @@ macro_rules! scalars {
     )*};
 }
 
-scalars!(bool, u8, u16, u32, u64, u128, i128, usize, String, [u8; 16], [u8; 32]);
+scalars!(i128);
+
+/// Most of a row's fields are a single byte under `$end`, which is read without a call.
+macro_rules! mostly_short {
+    ($($type:ty: $end:literal => $value:expr),* $(,)?) => {$(
+        impl Stored<'_> for $type {
+            #[inline]
+            fn write(&self, out: &mut Vec<u8>) {
+                tallow_wire::encode_into(self, out);
+            }
+
+            #[inline]
+            fn read(from: &mut Reader<'_>) -> Result<Self, Malformed> {
+                let [byte @ ..$end, ref rest @ ..] = *from.rest else { return tallow_wire::take(&mut from.rest) };
+                from.rest = rest;
+                Ok($value(byte))
+            }
+        }
+    )*};
+}
+
+mostly_short!(
+    bool: 2 => |byte| byte == 1,
+    u8: 128 => Self::from,
+    u16: 128 => Self::from,
+    u32: 128 => Self::from,
+    u64: 128 => Self::from,
+    u128: 128 => Self::from,
+    usize: 128 => Self::from,
+    String: 1 => |_| Self::new(),
+);
+
+/// The same bytes as postcard's, which takes them one at a time.
+impl<const N: usize> Stored<'_> for [u8; N] {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self);
+    }
+
+    fn read(from: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (bytes, rest) =
+            from.rest.split_first_chunk().ok_or_else(|| Malformed("it ends too soon".into()))?;
+        from.rest = rest;
+        Ok(*bytes)
+    }
+}
 
 impl<'a> Stored<'a> for &'a [u8] {
     fn write(&self, out: &mut Vec<u8>) {
@@ -145,6 +193,7 @@ impl<'a, T: Stored<'a>> Stored<'a> for Option<T> {
         self.iter().for_each(|value| value.write(out));
     }
 
+    #[inline]
     fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
         bool::read(from)?.then(|| T::read(from)).transpose()
     }

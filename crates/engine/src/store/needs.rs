@@ -3,11 +3,13 @@
 use tallow_journal::{Context, Entry, EntryKey, Whereabouts};
 use tallow_ledger::{Line, Trace};
 use tallow_money::{Name, Total};
+use tallow_wire::PublicKey;
 
+use super::codec::predates_version_3;
 use super::entry_key;
 use super::invoices::key_of;
 use crate::business::{Id, RemittanceState, Review, ReviewState};
-use crate::history::{Activity, PaymentState, PayoutState};
+use crate::history::{Activity, PaymentState, Payout, PayoutState};
 
 /// A refund or a return seldom has more.
 const MOST_TRIES: u32 = 64;
@@ -66,6 +68,12 @@ impl Needs {
         self.receipt(cx, id);
     }
 
+    /// A review, and the payments that have tried to send it back.
+    pub fn return_of(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
+        self.review(cx, account, id);
+        self.tries(cx, crate::history::own_account(), &format!("return:{account}:{id}"));
+    }
+
     /// The payments that have tried to send one amount back.
     pub fn tries(&mut self, cx: &mut Context<'_>, account: Name, series: &str) {
         (1..=MOST_TRIES).all(|number| {
@@ -73,10 +81,13 @@ impl Needs {
         });
     }
 
-    /// The payouts that a hub's statement shows coming back.
-    pub fn of_lines(cx: &mut Context<'_>, lines: &[Line]) -> Self {
+    /// The payouts that a hub's statement shows leaving, or coming back.
+    pub fn of_lines(cx: &mut Context<'_>, own: PublicKey, lines: &[Line]) -> Self {
         let mut needs = Self::default();
         for line in lines {
+            if line.posting.to != Some(own) {
+                needs.row(cx, line.key);
+            }
             if let Some(Trace::Returns(key)) = line.trace {
                 needs.row(cx, key);
             }
@@ -97,6 +108,11 @@ pub fn stays_on_disk(entry: &Entry) -> bool {
                 || payment.status.is_some_and(|status| status.state == RemittanceState::Returning)
         }
         Ok(Activity::Received(receipt)) => receipt.short && receipt.apart > Total::ZERO,
+        // A hub may lose the line of any of these, however old. The node then sends the transfer again, or must know the
+        // deposit when it is repeated. Its trail does that for plain deposits since version 3.
+        Ok(Activity::Payout(Payout { to: Some(_), .. })) => true,
+        Ok(Activity::Review(review)) if review.deposit.is_some() => true,
+        Ok(Activity::Credit(_)) => predates_version_3(&entry.value),
         Ok(Activity::Review(review)) => matches!(review.state, ReviewState::Held | ReviewState::Returning),
         Ok(Activity::Payout(payout)) => payout.state == PayoutState::Pending,
         // These are few, and so are the node's own notes.

@@ -64,4 +64,6 @@ pub(crate) enum Stage {
     Closed,
     /// A restore has lost the books that went on with it. They may have paid all the rest, and its carrier.
     Forgotten,
+    /// It was asked for during a restore, and only the operator knows whether the lost books paid it.
+    Undecided,
 }

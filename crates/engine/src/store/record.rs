@@ -97,6 +97,8 @@ pub(crate) enum Record<'a> {
     Prices(prices::Record),
     /// The treasury's. `None` ends it.
     Warning(Watched, Option<Move>),
+    /// The key of the last hedge that it asked for in an asset, and what money has taken off the position since.
+    Advised(Name, String, Signed),
     Funding(FundingRecord),
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),

@@ -9,6 +9,7 @@ use tallow_wire::{Conn, Malformed, Time, encode};
 use super::flights::State;
 use super::marks::unmarked;
 use super::{Flight, LONGEST_EXPIRY, Parts, Switch, previous};
+use crate::failure::NOT_ARRIVED;
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
 use crate::link::LinkId;
@@ -171,7 +172,7 @@ impl Switch {
         let is_known = kept.is_some();
         let frame = kept.unwrap_or_else(|| {
             let rejection = match memory {
-                Memory::Whole => Rejection::new(Code::T01_PEER_UNREACHABLE, "the bundle did not arrive"),
+                Memory::Whole => Rejection::new(Code::T01_PEER_UNREACHABLE, NOT_ARRIVED),
                 _ => Rejection::new(Code::R00_TRANSFER_TIMED_OUT, "the node's books may lack the bundle"),
             };
             Rc::from(encode(&Frame::Reject(id, self.signed(parts, rejection))))

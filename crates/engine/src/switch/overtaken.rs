@@ -27,6 +27,10 @@ impl Flight {
 }
 
 impl Switch {
+    pub(crate) fn is_overtaken(&self, id: BundleId) -> bool {
+        self.flights.get(id).is_some_and(|it| it.overtaken.is_some())
+    }
+
     pub(crate) fn may_overtake(&self, id: BundleId) -> bool {
         self.flights.get(id).is_some_and(|it| {
             matches!(it.state, State::Flying) && it.has_money() && !it.is_packet && it.next_lane().is_some()

@@ -42,6 +42,8 @@ pub(crate) struct Stock {
     pub funds: Option<Total>,
     /// The part of them that the operator may withdraw.
     pub own: Total,
+    /// What the operator has ordered out, and has yet to leave.
+    pub withdrawing: Total,
     /// A running total of what business has added to them.
     pub flow: Signed,
     pub band: Option<Band>,
@@ -101,7 +103,7 @@ impl Treasury {
                 Need { change: movable(Signed::ZERO - position, decimals), is_due: book.needs_hedge(asset) };
             let due = self.warnings.judge(cx, Watched::Position(asset), need);
             if let Some(Move { key, action, amount }) = self.warnings.untold(Watched::Position(asset)) {
-                // Ahead of the others, since a deposit that came before its hedge would cover the position twice.
+                // Ahead of the others, since a deposit may need what it buys.
                 events.insert(0, Event::HedgeDue { key, action, amount, asset, position, runway_s });
             }
             self.positions.push(PositionOutlook { asset, position, limit, per_day, runway_s, due });
@@ -175,6 +177,9 @@ impl Book {
     fn need_of_unit(&self, stock: &Stock, stocks: &[Stock]) -> Option<Need> {
         let position = self.unit_position().filter(|it| self.counterpart(it).is_none())?;
         let places = stocks.iter().filter(|it| it.is_traded && Some(it.method.asset()) == self.unit);
+        let leaving = Signed::from(places.clone().map(|it| it.withdrawing).sum::<Total>());
+        let quantity = position.quantity - leaving.min(position.quantity.max(Signed::ZERO));
+        let position = Position { quantity, ..*position };
         let place = places.max_by_key(|it| Signed::from(it.own).0 * position.quantity.0.signum())?;
         let need = Need { change: Signed::ZERO - position.quantity, is_due: position.is_near_limit() };
         (place.method == stock.method && (need.is_due || stock.band.is_none())).then_some(need)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallow_journal::{Context, Urgency};
-use tallow_money::{Signed, Total};
+use tallow_money::{Name, Signed, Total};
 
 use crate::band::{Move, MoveAction, Watched};
 use crate::store::Record;
@@ -11,6 +11,8 @@ use crate::store::Record;
 #[derive(Debug, Default)]
 pub(crate) struct Warnings {
     standing: BTreeMap<Watched, Move>,
+    /// The key of the last hedge that was asked for in each asset, and what money has taken off the position since.
+    advised: BTreeMap<Name, (String, Signed)>,
     /// How many this run has given.
     count: u64,
     /// Those whose event this run has raised.
@@ -52,6 +54,9 @@ impl Warnings {
             // With the time, it is new even to books that were restored, and differs from other nodes' at one hub.
             self.count += 1;
             let key = format!("{}-{subject}-{}-{}", action.verb(), cx.now.wall.0, self.count);
+            if let Watched::Position(asset) = watched {
+                self.set_advised(cx, asset, key.clone(), Signed::ZERO);
+            }
             self.set(cx, watched, Some(Move { key, action, amount }));
         }
         self.standing.get(&watched).map(|it| Move { amount, ..it.clone() })
@@ -66,6 +71,17 @@ impl Warnings {
         if moved.0 * 10 >= warning.amount.0 * 9 {
             self.set(cx, watched, None);
         }
+    }
+
+    pub fn note_worked_off(&mut self, cx: &mut Context<'_>, asset: Name, change: Signed) {
+        if let Some((key, moved)) = self.advised.get(&asset).filter(|_| change != Signed::ZERO).cloned() {
+            self.set_advised(cx, asset, key, moved + change);
+        }
+    }
+
+    /// The money that has overtaken the hedge with this key.
+    pub fn moved_ahead_of(&self, asset: Name, key: &str) -> Signed {
+        self.advised.get(&asset).filter(|it| it.0 == key).map_or(Signed::ZERO, |it| it.1)
     }
 
     pub fn note_new_settings(&mut self) {
@@ -91,8 +107,22 @@ impl Warnings {
         };
     }
 
+    pub fn replay_advised(&mut self, asset: Name, key: String, moved: Signed) {
+        self.advised.insert(asset, (key, moved));
+    }
+
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
-        self.standing.iter().map(|(watched, warning)| Record::Warning(*watched, Some(warning.clone())))
+        let advised =
+            self.advised.iter().map(|(asset, (key, moved))| Record::Advised(*asset, key.clone(), *moved));
+        self.standing
+            .iter()
+            .map(|(watched, warning)| Record::Warning(*watched, Some(warning.clone())))
+            .chain(advised)
+    }
+
+    fn set_advised(&mut self, cx: &mut Context<'_>, asset: Name, key: String, moved: Signed) {
+        Record::Advised(asset, key.clone(), moved).append(cx, Urgency::Now);
+        self.replay_advised(asset, key, moved);
     }
 
     fn set(&mut self, cx: &mut Context<'_>, watched: Watched, warning: Option<Move>) {

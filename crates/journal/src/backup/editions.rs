@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use tallow_wire::encode;
+use tallow_wire::{WallTime, encode};
 
 use super::objects::{Anchor, digest};
 use super::tidying::{ROUNDS_PER_LISTING, SEGMENTS_PER_ROUND};
@@ -17,6 +18,7 @@ use super::{BackupError, Bucket, Keeper, News, Source};
 
 /// An edition follows this many segments. The copies keep as many before its end, for a standby that lags.
 pub(super) const SEGMENTS_PER_EDITION: u64 = 4;
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// What the journal says of its old history. Its layout is a stored format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,11 @@ pub struct Retention {
 impl Retention {
     pub(crate) fn floor(&self) -> Anchor {
         self.shelved.map(|it| it.floor).unwrap_or_default()
+    }
+
+    /// Whether a row of this date may leave the disk. A wrong clock's date in the future must not keep all later rows there.
+    pub fn is_old(&self, now: WallTime, at: WallTime) -> bool {
+        self.days.is_some_and(|days| at >= now + DAY || now >= at + DAY * days)
     }
 
     /// Whether the store may have the only copy of some history, or the only one beside the data folder's.

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use tallow_wire::{Conn, Endpoint, Instance, NetEvent, Network, Now, PublicKey, Time, WallTime};
 
-use crate::{Context, DayKeys, Entry, EntryKey, Journal, Machine, Position, Urgency};
+use crate::{BackedUp, Context, DayKeys, Entry, EntryKey, Journal, Machine, Position, Urgency};
 
 /// A journal that commits only when it is told to.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +16,7 @@ pub struct MemoryJournal {
     pub round_trip: Duration,
     pub has_accepted_loss: bool,
     pub is_restoring: bool,
+    pub backed_up: BackedUp,
     pub has_restarted_copies: bool,
     pub is_on_one_machine: bool,
     day_keys: DayKeys,
@@ -82,6 +83,10 @@ impl Journal for MemoryJournal {
 
     fn is_restoring(&self) -> bool {
         self.is_restoring
+    }
+
+    fn backed_up(&mut self, _: Position) -> BackedUp {
+        self.backed_up
     }
 
     fn is_witnessed(&self) -> bool {

@@ -3,7 +3,7 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use tallow_wire::{SecretKey, decode, encode};
+use tallow_wire::{SecretKey, WallTime, decode, encode};
 
 use super::{MemoryHistory, Objects};
 use crate::backup::{Draft, Edition, Retention, Volume, Volumes};
@@ -19,8 +19,8 @@ pub struct ShelvedHistory {
     stays: fn(&Entry) -> bool,
     /// The edition that it follows, how far that reaches, and its rows.
     followed: (Option<Volume>, u64, Vec<Volume>),
-    /// The groups since then, each with its end.
-    later: Vec<(Vec<Entry>, u64)>,
+    /// Each with its end.
+    groups: Vec<(Vec<Entry>, u64)>,
     /// The round from which each entry that has left is at hand, if it has been asked for.
     away: HashMap<EntryKey, Option<u64>>,
     round: u64,
@@ -28,8 +28,19 @@ pub struct ShelvedHistory {
 
 impl ShelvedHistory {
     pub fn new(key: &SecretKey, objects: Objects, stays: fn(&Entry) -> bool) -> Self {
-        let (all, followed, later, away, round) = Default::default();
-        Self { all, store: Volumes::new(key, objects), stays, followed, later, away, round }
+        let (all, followed, groups, away, round) = Default::default();
+        Self { all, store: Volumes::new(key, objects), stays, followed, groups, away, round }
+    }
+
+    fn draft_from(&self, from: u64, earlier: &[Volume], mould: Volume, least: u64) -> Option<Draft> {
+        let indexed = Some(self.indexed()).filter(|it| *it >= least)?;
+        let bytes = encode(&self.groups[self.groups.partition_point(|(_, end)| *end <= from)..]);
+        let new = vec![mould.sibling(indexed, bytes.len() as u64, true)];
+        let edition = Edition { volumes: [earlier, &new].concat(), ..Edition::default() };
+        let read = move |_, range: std::ops::Range<u64>| {
+            Ok(bytes[range.start as usize..range.end as usize].to_vec())
+        };
+        Some(Draft { indexed, edition, new, read: Box::new(read) })
     }
 
     fn read<T: serde::de::DeserializeOwned>(&self, volume: Volume) -> io::Result<T> {
@@ -48,12 +59,12 @@ impl History for ShelvedHistory {
 
     fn add(&mut self, entries: Vec<Entry>, end: u64) -> io::Result<()> {
         entries.iter().for_each(|entry| _ = self.away.remove(&entry.key));
-        self.later.push((entries.clone(), end));
+        self.groups.push((entries.clone(), end));
         self.all.add(entries, end)
     }
 
     fn clear(&mut self) -> io::Result<()> {
-        (self.followed, self.later, self.away) = Default::default();
+        (self.followed, self.groups, self.away) = Default::default();
         self.all.clear()
     }
 
@@ -85,9 +96,8 @@ impl History for ShelvedHistory {
         // A standby's log may be so old that its edition has gone.
         let Ok(Edition { volumes, .. }) = self.read(shelved.edition) else { return Ok(()) };
         self.followed.0 = Some(shelved.edition);
-        if shelved.indexed > self.followed.1 {
-            (self.followed.1, self.followed.2) = (shelved.indexed, volumes);
-            for (entries, end) in &self.later {
+        if shelved.indexed >= self.followed.1 {
+            for (entries, end) in self.groups.iter().filter(|(_, end)| *end > self.followed.1) {
                 for entry in entries {
                     match *end <= shelved.indexed && !(self.stays)(entry) {
                         true => self.away.insert(entry.key, None),
@@ -95,7 +105,7 @@ impl History for ShelvedHistory {
                     };
                 }
             }
-            self.later.retain(|(_, end)| *end > shelved.indexed);
+            (self.followed.1, self.followed.2) = (shelved.indexed, volumes);
         }
         Ok(())
     }
@@ -111,15 +121,17 @@ impl History for ShelvedHistory {
         self.follow(retention).map(|()| true)
     }
 
-    fn draft(&mut self, _: Option<Volume>, mould: Volume, least: u64) -> Option<Draft> {
-        let indexed = Some(self.indexed()).filter(|it| *it >= least)?;
-        let bytes = encode(&self.later);
-        let new = vec![mould.sibling(indexed, bytes.len() as u64, true)];
-        let edition = Edition { volumes: [&self.followed.2[..], &new].concat(), ..Edition::default() };
-        let read = move |_, range: std::ops::Range<u64>| {
-            Ok(bytes[range.start as usize..range.end as usize].to_vec())
-        };
-        Some(Draft { indexed, edition, new, read: Box::new(read) })
+    fn began_at(&mut self) -> Option<WallTime> {
+        self.groups.iter().flat_map(|(entries, _)| entries).next().map(|entry| entry.at)
+    }
+
+    fn draft(&mut self, last: Option<Volume>, mould: Volume, least: u64) -> Option<Draft> {
+        let (edition, from, volumes) = &self.followed;
+        (last.is_none() || last == *edition).then(|| self.draft_from(*from, volumes, mould, least))?
+    }
+
+    fn redraft(&mut self, mould: Volume, least: u64) -> Option<Draft> {
+        self.draft_from(0, &[], mould, least)
     }
 
     fn has_owner(&mut self, owner: &str) -> io::Result<bool> {

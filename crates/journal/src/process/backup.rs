@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Now, Time, WallTime};
 
+use super::mirrors::Link;
 use super::roster::Roster;
 use super::startup::Stage;
 use super::{Live, Process};
@@ -224,6 +225,12 @@ impl<M: Machine> Process<M> {
         let draft = match retention.days {
             _ if retention != roster.retention || stored.drafted_after == Some(last) => None,
             _ if last.is_some() && stored.lacking == last => self.writer.history.redraft(mould, shelved),
+            // An edition makes the store indispensable, so none is made before it would let a row go.
+            _ if last.is_none()
+                && !self.writer.history.began_at().is_some_and(|at| retention.is_old(now.wall, at)) =>
+            {
+                None
+            }
             Some(_) => self.writer.history.draft(last, mould, shelved + stored.edition_bytes),
             None => None,
         };
@@ -255,7 +262,13 @@ impl<M: Machine> Process<M> {
                     running.swaps.is_unrecorded |= std::mem::replace(recorded, archive_from) != archive_from;
                 }
                 News::Stored(Err(BackupError::OwnArchive(offset)))
-                | News::Tidied(Err(BackupError::OwnArchive(offset))) => running.repair_archive(now, offset),
+                | News::Tidied(Err(BackupError::OwnArchive(offset))) => {
+                    // An edition has let that part go since the keeper began its round.
+                    if offset < running.archive.floor() {
+                        return;
+                    }
+                    running.repair_archive(now, offset)
+                }
                 _ => {}
             }
         }
@@ -281,6 +294,23 @@ impl<M: Machine> Process<M> {
     pub fn retain(&mut self, days: Option<u32>) -> Result<(), String> {
         if days.is_some() && self.live.as_ref().is_some_and(|live| live.copies.backup.is_none()) {
             return Err("old history can move only to a backup's store: run `tallow backup set` first".into());
+        }
+        // One of release 0873548 could never be refilled.
+        let is_unfit = |link: &&Link| {
+            !link
+                .connection
+                .as_ref()
+                .and_then(|it| it.report)
+                .is_some_and(|report| report.features.has_floors())
+        };
+        let begins = days.is_some() && self.retention().days.is_none();
+        let live = self.live.as_ref().filter(|live| begins && matches!(live.stage, Stage::Ready(_)));
+        if let Some(Link { endpoint, .. }) = live.and_then(|live| live.copies.mirrors.voters().find(is_unfit))
+        {
+            return Err(format!(
+                "mirror {} is down, or of an earlier release: start it on this one first",
+                endpoint.key
+            ));
         }
         self.amend_roster(|roster| roster.retention.days = days)
     }

@@ -69,7 +69,7 @@ impl Mirrors {
         move |link| link.report().filter(|report| report.token >= token && Some(report.claimed) <= epoch)
     }
 
-    fn polls(&self) -> impl Iterator<Item = u64> {
+    pub fn polls(&self) -> impl Iterator<Item = u64> {
         self.links.iter().flat_map(|link| &link.connection).filter_map(|to| match to.standing {
             Standing::Doubted(token) => Some(token),
             _ => None,

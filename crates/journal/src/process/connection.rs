@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tallow_wire::{Conn, Malformed, Network, PublicKey, Time};
+use tallow_wire::{Conn, Malformed, Network, PublicKey, Time, earliest};
 
 use super::detour::{self, Detour};
 use super::forks::Vetting;
@@ -58,7 +58,7 @@ pub struct Connection {
     pub vetting: Vetting,
     pub heard_at: Time,
     pub quiet_since: Time,
-    pub prodded: bool,
+    pub prodded_at: Option<Time>,
     /// When something last went out. None until a claim's first heartbeat, which tells the mirror to expect more.
     pub beat_at: Option<Time>,
 }
@@ -101,7 +101,7 @@ impl Connection {
             vetting: Vetting::Due,
             heard_at: now,
             quiet_since: now,
-            prodded: false,
+            prodded_at: None,
             beat_at: None,
         };
         connection.ask(token);
@@ -175,6 +175,15 @@ impl Connection {
     pub fn readable(&self) -> Option<Summary> {
         let is_readable = matches!(self.standing, Standing::Granted | Standing::Following);
         self.report.filter(|_| is_readable).map(|report| report.durable)
+    }
+
+    /// Since when it has owed a promise, a write or a report, and shown no sign of life.
+    pub fn unanswered_since(&self) -> Option<Time> {
+        let asked_at = match self.granted() {
+            Some(_) => earliest([self.pace.waiting_since, self.prodded_at])?,
+            None => self.quiet_since,
+        };
+        Some(asked_at.max(self.quiet_since))
     }
 
     pub fn takes_writes(&self) -> bool {
@@ -300,7 +309,7 @@ impl Connection {
     }
 
     pub fn on_frame(&mut self, now: Time, epoch: Option<Epoch>, frame: &[u8]) -> Result<(), Malformed> {
-        (self.heard_at, self.quiet_since, self.prodded) = (now, now, false);
+        (self.heard_at, self.quiet_since, self.prodded_at) = (now, now, None);
         match self.channel.receive(frame, |length| length <= MAX_REPLY_BYTES)? {
             None | Some(Reply::Unknown) => {}
             Some(Reply::Bare(report)) => drop(report.features.check()?),

@@ -119,6 +119,10 @@ impl Copies {
         let tip = |mark: Option<Mark>| mark.map_or(0, |mark| mark.tip);
         let quickest = self.mirrors.in_use().map(|to| to.pace.usual).min().unwrap_or_default();
         self.own_pace.observe(now, tip(self.own().durable.log), self.store.is_writing(), quickest);
+        // A note's block takes along the batches that were waiting for their turn.
+        if self.own().summary() == self.own().durable {
+            self.own_pace.caught_up();
+        }
         for connection in self.mirrors.connections() {
             if let Some(durable) = connection.granted() {
                 connection.pace.observe(now, tip(durable.log), durable.log != connection.log_sent, quickest);

@@ -11,6 +11,7 @@ use tallow_wire::{Network, Time, earliest};
 use super::connection::Connection;
 use super::folder::LEAST_WITHOUT_FOLDER;
 use super::mirrors::{Link, Listing, Mirrors, Seat};
+use crate::clock::LOST_TIME;
 use crate::store::Summary;
 
 /// A mirror that has been down, or behind and getting no further, for this long is replaced, if there is a spare.
@@ -71,7 +72,7 @@ impl Swaps {
         let awaits_new = mirrors.wanted_mirrors().any(|link| !link.seat.votes());
         let links = &mut mirrors.links;
         let seated = || links.iter().enumerate().filter(|(_, link)| link.seat == Seat::Member);
-        let lost = seated().filter(|(_, link)| link.is_lost(now)).min_by_key(|(_, link)| link.failing_since);
+        let lost = seated().filter(|(_, link)| link.is_lost(now)).min_by_key(|(_, link)| link.lost_at);
         let dropped = seated().find(|(_, link)| {
             link.listing.is_none() || members > wanted && link.listing != Some(Listing::Mirror)
         });
@@ -130,11 +131,20 @@ impl Link {
         let gets_on = |to: &Connection| to.backlog.is_short(now) || has_grown || is_filling(to);
         let works = self.connection.as_ref().is_some_and(|to| to.takes_writes() && gets_on(to));
         self.has_refused &= !works;
-        self.failing_since = (!works && self.seat != Seat::Spare).then(|| self.failing_since.unwrap_or(now));
+        let silent_at = self.silent_at().filter(|at| now >= *at);
+        let fails = silent_at.is_some() || !works && self.seat != Seat::Spare;
+        self.lost_at = earliest([self.lost_at, silent_at, Some(now + LOST)]).filter(|_| fails);
+    }
+
+    /// A member that crashes closes its connection, and is soon back. One that says nothing has probably gone with its
+    /// machine, and until it is replaced another's restart would stop three voters for as long as it is away.
+    fn silent_at(&self) -> Option<Time> {
+        let to = self.connection.as_ref().filter(|_| self.seat == Seat::Member)?;
+        Some(to.unanswered_since()? + LOST_TIME + to.pace.distance())
     }
 
     fn is_lost(&self, now: Time) -> bool {
-        self.failing_since.is_some_and(|since| now >= since + LOST)
+        self.lost_at.is_some_and(|at| now >= at)
     }
 
     fn is_worth_filling(&self, now: Time) -> bool {
@@ -179,7 +189,7 @@ impl Mirrors {
         let has = |seat| self.links.iter().any(|link| link.seat == seat && link.report().is_some());
         let awaits_spare = has(Seat::Spare) && !has(Seat::Filling);
         let may_go = |link: &&Link| link.seat == Seat::Filling || awaits_spare;
-        let since = earliest(self.links.iter().filter(may_go).map(|link| link.failing_since))?;
-        (!self.is_swapping()).then_some(since + LOST)
+        let times = self.links.iter().filter(may_go).flat_map(|link| [link.lost_at, link.silent_at()]);
+        earliest(times).filter(|_| !self.is_swapping())
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest, encode, hmac};
+use tallow_wire::{Conn, Endpoint, NetEvent, Network, PublicKey, Time, earliest, encode, hmac, redial_pause};
 
 use super::connection::{Connection, Standing};
 use super::detour::Detour;
@@ -49,6 +49,8 @@ pub struct Mirrors {
     pub gives_way: bool,
     gateway: Option<GatewayLink>,
     pub token: u64,
+    /// Since when a start or a poll has waited, and when it asks again.
+    wait: Option<(Time, Time)>,
     /// Until their `Down`, those that this end has closed too.
     conns: Vec<Conn>,
 }
@@ -97,8 +99,8 @@ pub struct Link {
     pub has_just_joined: bool,
     /// It has made no progress since it refused a write, on any connection.
     pub has_refused: bool,
-    /// Like the next, it outlasts a connection.
-    pub failing_since: Option<Time>,
+    /// When it is given up, unless it recovers. Like the next, it outlasts a connection.
+    pub lost_at: Option<Time>,
     /// The length of its archive, at the last look.
     pub archived: u64,
     /// The end of the furthest log that it has reported, on any connection.
@@ -114,7 +116,7 @@ impl Link {
             listing: None,
             has_just_joined: false,
             has_refused: false,
-            failing_since: None,
+            lost_at: None,
             archived: 0,
             furthest: None,
         }
@@ -285,21 +287,31 @@ impl Mirrors {
     }
 
     /// Sends what is queued, and deals with silence.
-    pub fn end_round(&mut self, now: Time, net: &mut dyn Network) {
+    pub fn end_round(&mut self, now: Time, net: &mut dyn Network, is_starting: bool) {
+        self.repeat_question(now, is_starting || self.polls().next().is_some());
         for link in &mut self.links {
             let Some(connection) = &mut link.connection else { continue };
-            if now >= connection.quiet_since + PATIENCE {
-                if connection.prodded {
+            if now >= patience_ends(connection) {
+                if connection.prodded_at.replace(now).is_some() {
                     tracing::warn!(mirror = %link.endpoint.key, "a mirror is silent");
                     link.close(net);
                     continue;
                 }
                 connection.ask(self.token);
-                (connection.quiet_since, connection.prodded) = (now, true);
             }
         }
         self.send(now, net);
         self.beat(now, net);
+    }
+
+    /// A mirror may lose power between a request and its answer. Only a write shows that its connection is gone.
+    fn repeat_question(&mut self, now: Time, waits: bool) {
+        self.wait = waits.then(|| self.wait.unwrap_or((now, now + HEARTBEAT)));
+        if let Some((since, _)) = self.wait.filter(|(_, asks_at)| now >= *asks_at) {
+            self.wait = Some((since, now + HEARTBEAT.max(redial_pause(now.since(since)))));
+            let token = self.token;
+            self.connections().for_each(|to| to.ask(token));
+        }
     }
 
     /// Sends a heartbeat to each mirror that has had nothing else lately. Some go early, so that one round does for all.
@@ -333,9 +345,14 @@ impl Mirrors {
         let connections = self.links.iter().filter_map(|link| link.connection.as_ref());
         earliest(connections.flat_map(|connection| {
             let heartbeat = heartbeat_due(connection).filter(|_| self.sends_heartbeats());
-            [Some(connection.quiet_since + PATIENCE), connection.channel.deadline(), heartbeat]
+            let question = self.wait.map(|(_, asks_at)| asks_at);
+            [Some(patience_ends(connection)), connection.channel.deadline(), heartbeat, question]
         }))
     }
+}
+
+fn patience_ends(connection: &Connection) -> Time {
+    connection.quiet_since.max(connection.prodded_at.unwrap_or_default()) + PATIENCE
 }
 
 fn heartbeat_due(connection: &Connection) -> Option<Time> {

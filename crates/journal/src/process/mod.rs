@@ -268,7 +268,8 @@ impl<M: Machine> Process<M> {
             running.after_machine(io, &mut copies, &mut self.writer, &self.machine)?;
         }
         self.lack_log.note(io.now.time, stage.lack(&copies.mirrors));
-        copies.mirrors.end_round(io.now.time, io.net);
+        let is_starting = !matches!(stage, Stage::StandingBy(..) | Stage::Ready(_));
+        copies.mirrors.end_round(io.now.time, io.net, is_starting);
         Ok(Live { copies, stage })
     }
 

@@ -1,10 +1,10 @@
-//! How much of this run the backup has, for those who must [wait for it](crate::Journal::is_backed_up).
+//! How much of this run the backup has, for those who must [wait for it](crate::Journal::backed_up).
 
 use std::time::Duration;
 
 use tallow_wire::Time;
 
-use crate::Position;
+use crate::{BackedUp, Position};
 
 /// A store that takes longer than this for a point is not waited for, until it has stored one again.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -22,15 +22,15 @@ pub struct Offsite {
 }
 
 impl Offsite {
-    pub fn has(&mut self, now: Time, position: Position) -> bool {
+    pub fn has(&mut self, now: Time, position: Position) -> BackedUp {
         if Some(position) <= self.stored {
-            return true;
+            return BackedUp::Yes;
         }
         // The oldest wish stands until it is met, so that later ones cannot put its point off.
         self.wanted = self.wanted.filter(|it| Some(*it) > self.offered).or(Some(position));
         self.is_down |= now >= *self.waiting_since.get_or_insert(now) + PATIENCE;
         self.was_passed_over |= self.is_down;
-        self.is_down
+        if self.is_down { BackedUp::StoreIsDown } else { BackedUp::Soon }
     }
 
     pub fn wants_point(&self, committed: Position) -> bool {

@@ -44,7 +44,7 @@ pub enum Health {
 #[derive(Default)]
 pub struct Pace {
     /// Since when the copy has had a write in flight and made no progress.
-    waiting_since: Option<Time>,
+    pub waiting_since: Option<Time>,
     durable_tip: u64,
     /// How long it takes to make progress, beyond its distance.
     pub usual: Duration,

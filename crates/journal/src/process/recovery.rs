@@ -141,7 +141,10 @@ impl Hearing {
             }
             return false;
         }
-        if mirrors.voters().all(|link| link.granted().is_some()) || attempt.grace_is_over {
+        // One that was silent all through the rehearsal was probably lost with the primary. Witnesses can do without it.
+        let token = attempt.rehearsal.filter(|_| mirrors.have_witnesses(promised)).map(|it| it.token);
+        let is_awaited = |link: &Link| link.granted().is_none() && link.report().map(|it| it.token) >= token;
+        if !mirrors.voters().any(is_awaited) || attempt.grace_is_over {
             return self.recheck(mirrors);
         }
         attempt.grace_ends.get_or_insert(now + GRACE);

@@ -9,7 +9,7 @@ use tallow_wire::{Time, Timings};
 use super::batch::Records;
 use super::offsite::Offsite;
 use crate::failure::Failure;
-use crate::{DayKeys, Entry, EntryKey, History, Journal, Position, Urgency, Whereabouts};
+use crate::{BackedUp, DayKeys, Entry, EntryKey, History, Journal, Position, Urgency, Whereabouts};
 
 /// How long an [`Urgency::Soon`] record waits for a commit to ride with.
 const SOON: Duration = Duration::from_secs(1);
@@ -247,6 +247,10 @@ impl Journal for Writer {
             .filter(|(_, next)| *next > place)
     }
 
+    fn fetch_values(&mut self, place: u64) -> bool {
+        self.history.fetch_values(place)
+    }
+
     fn flush(&mut self) -> Position {
         if !self.is_all_sealed() {
             self.gathering.urgent_since.get_or_insert(self.now);
@@ -284,8 +288,8 @@ impl Journal for Writer {
         self.offsite.is_some()
     }
 
-    fn is_backed_up(&mut self, position: Position) -> bool {
-        self.offsite.as_mut().is_none_or(|offsite| offsite.has(self.now, position))
+    fn backed_up(&mut self, position: Position) -> BackedUp {
+        self.offsite.as_mut().map_or(BackedUp::Yes, |offsite| offsite.has(self.now, position))
     }
 
     fn mark_as_old(&mut self) {

@@ -2,6 +2,10 @@
 //!
 //! A start looks for a header at every sector, and finds the remains of half-overwritten blocks there too. So each
 //! sector after a block's first begins with zeros, and no byte that a client chose lies where a header could.
+//!
+//! The payload has an entry for each journal that changed: its key, the epoch promised, the archive's
+//! length, the number of the last batch dropped, and its new batches. A turn's lowest bit names its file,
+//! and the floor is the oldest turn that is still needed.
 
 use std::io;
 

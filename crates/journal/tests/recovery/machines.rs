@@ -1,4 +1,4 @@
-//! Whole machines that go back in time, and a data folder that gives its vote to a mirror.
+//! Whole machines that are lost or go back in time, and a data folder that gives its vote to a mirror.
 //!
 //! Machine `n` has mirror `n`, and host `n` if there is one.
 
@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tallow_journal::Eager;
+use tallow_wire::Time;
 
 use crate::random::{Files, seeds};
 use crate::spares::members;
-use crate::standbys::{heal, pair, restart_fenced, strike, time_until_ready};
+use crate::standbys::{heal, pair, pair_with_spares, restart_fenced, strike, time_until_ready};
 use crate::world::World;
-use crate::{SECOND, busy, commits, expect_halt};
+use crate::{FOR_EVER, SECOND, busy, commits, expect_halt, restart_mirror, wipe_mirror};
 
 fn run_a_while(world: &mut World) {
     let longest = [30, 300, 2_000, 6_000][world.random.random_range(0..4)];
@@ -82,6 +83,50 @@ fn put_machines_back(seed: u64) {
         }
         strike_a_few_times(&mut world);
         heal(&mut world);
+    }
+}
+
+/// It falls silent. Returns the host that is to serve.
+fn lose(world: &mut World, machine: usize) -> usize {
+    world.mirrors[machine].paused_until = FOR_EVER;
+    world.hosts.get_mut(machine).into_iter().for_each(|host| host.paused_until = FOR_EVER);
+    usize::from(machine == 0)
+}
+
+#[test]
+fn a_takeover_does_not_wait_for_the_mirror_that_was_lost_with_the_primary() {
+    let mut world = pair(1, 3);
+    let standby = lose(&mut world, 0);
+    let took = time_until_ready(&mut world, standby);
+    assert!(took < Duration::from_millis(1_300), "{took:?}");
+}
+
+#[test]
+fn soon_after_a_machine_is_lost_a_spare_is_in_and_another_mirror_may_restart() {
+    for machine in [0, 2] {
+        let mut world = pair_with_spares(1, 3, 1);
+        lose(&mut world, machine);
+        world.run(Duration::from_millis(2_500));
+        restart_mirror(&mut world, 1);
+        assert!(commits(&mut world), "machine {machine}");
+    }
+}
+
+/// The silent mirror and the restarted one may have served another run, which the restarted one has forgotten.
+#[test]
+fn if_one_restarts_sooner_three_mirrors_wait_until_the_machine_is_back_even_empty_and_four_go_on() {
+    for (mirrors, machine) in [(3, 0), (3, 2), (4, 0), (4, 2)] {
+        let mut world = pair_with_spares(1, mirrors, 1);
+        let host = lose(&mut world, machine);
+        restart_mirror(&mut world, 1);
+        world.run(SECOND);
+        assert_eq!(
+            (commits(&mut world), world.waits_for(host, "tallow vouch")),
+            (mirrors == 4, mirrors == 3)
+        );
+        wipe_mirror(&mut world, machine);
+        world.mirrors[machine].paused_until = Time(0);
+        assert!(commits(&mut world), "{mirrors} mirrors, machine {machine}");
     }
 }
 

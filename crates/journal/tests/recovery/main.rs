@@ -456,3 +456,20 @@ fn a_journal_that_commits_in_every_round_still_gives_its_mirrors_the_archive() {
     let sizes: Vec<_> = (0..80).map(|_| archived()).collect();
     assert!(sizes.is_sorted_by(|earlier, later| earlier < later), "{sizes:?}");
 }
+
+#[test]
+fn a_process_sleeps_once_its_load_has_ended() {
+    let mut world = busy(2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(3 * SECOND);
+    for _ in 0..3 {
+        // The folder writes the second batch before it commits, and so owes a note. The third comes meanwhile.
+        world.hosts[0].disk_stuck_until = world.now.time + 3 * SECOND / 2;
+        for pause in [SECOND, SECOND / 4, 3 * SECOND] {
+            world.hosts[0].with(world.now, |process, io| process.call(io, |chain, cx| chain.pad(cx, 1)));
+            world.run(pause);
+        }
+        let due = world.hosts[0].service.as_ref().unwrap().deadline();
+        assert!(due.is_none_or(|due| due >= world.now.time), "{due:?} is before {:?}", world.now.time);
+    }
+}

@@ -1,4 +1,4 @@
-//! Measures routes alone, on a scenario's network: no money, sockets or disks. See `docs/internals/routes.md`.
+//! Measures routes alone, on a scenario's network: no money, sockets or disks. See `docs/internals/sending.md#routes`.
 
 mod amounts;
 mod faults;

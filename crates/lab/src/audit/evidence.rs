@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::books::Counters;
-use tallow_engine::{Minimum, Mode, PaymentState, PeerView};
+use tallow_engine::{CopyLimit, Minimum, Mode, PaymentState, PeerView};
 use tallow_ledger::Hold;
 use tallow_money::{Method, Round, Total};
 use tallow_wire::{PublicKey, WallTime};
@@ -76,10 +76,12 @@ pub struct Customer {
     pub received: Total,
     /// The most that payments with no final answer can have taken from it.
     pub doubtful_sent: Total,
-    /// Its payments to hostile receivers that got a second copy, which its node may have paid for.
-    pub copied: Total,
     /// What such payments to it were worth at the opening prices.
     pub doubtful_usd: f64,
+    /// Its payments to hostile receivers that got a second copy, which its node may have paid for.
+    pub copied: Total,
+    /// What its node said at the end that it had paid for second copies.
+    pub taken_twice: Option<Total>,
     /// What honest customers paid to it beyond the floor of what it said had arrived.
     pub overpaid_usd: f64,
     /// What its node said at the end, once no payout was pending.
@@ -229,6 +231,12 @@ impl Evidence {
         self.add_counters(plan, node, lanes.map(|(peer, lane)| (peer, lane.method, lane.counters)));
     }
 
+    /// What is still at risk once all has landed was paid for a payment that has not ended.
+    pub fn add_copies(&mut self, plan: &Plan, node: usize, limits: &[CopyLimit]) {
+        let own = limits.iter().filter(|it| it.asset == plan.home(node).name.asset());
+        self.customer(node).taken_twice = Some(own.map(|it| it.lost + it.at_risk).sum());
+    }
+
     pub fn add_counters(
         &mut self,
         plan: &Plan,
@@ -270,6 +278,7 @@ impl Evidence {
             ours.received += theirs.received;
             ours.doubtful_sent += theirs.doubtful_sent;
             ours.copied += theirs.copied;
+            ours.taken_twice = ours.taken_twice.or(theirs.taken_twice);
             ours.doubtful_usd += theirs.doubtful_usd;
             ours.overpaid_usd += theirs.overpaid_usd;
             ours.balance = ours.balance.or(theirs.balance);

@@ -52,10 +52,10 @@ fn flows(plan: &Plan, evidence: &Evidence, node: usize) -> Option<BTreeMap<usize
     evidence.senders_heard.get(&node)?;
     let customer = evidence.customers.get(&node).copied().unwrap_or_default();
     let (paid, got) = evidence.others.get(&node).copied().unwrap_or_default();
-    let own = Flow {
-        taken: customer.sent + customer.doubtful_sent + customer.copied.min(copy_limit(plan, node)) + paid,
-        given: customer.received + got,
-    };
+    let twice =
+        customer.copied.min(customer.taken_twice.unwrap_or(customer.copied)).min(copy_limit(plan, node));
+    let own =
+        Flow { taken: customer.sent + customer.doubtful_sent + twice + paid, given: customer.received + got };
     let mut flows = BTreeMap::from([(plan.nodes[node].home, own)]);
     for &place in &plan.nodes[node].lanes {
         let lane = &plan.lanes[place];

@@ -14,7 +14,7 @@ use crate::kind::Kind;
 use crate::layer::{Layer, Verdict, Wire};
 use crate::scenario::Act;
 
-/// These are as `docs/internals/protocol.md` gives them.
+/// These are as the engine's `payments/envelope.rs` gives them.
 const PAYMENT_MARK: &str = "~1";
 const TALLOW_FRAME: u8 = 0x70;
 const PARTICULARS_FRAME: u8 = 0x72;

@@ -13,7 +13,7 @@ use super::deny::{contents, keys_for, sender_of};
 use crate::kind::Kind;
 use crate::layer::{Layer, Verdict, Wire};
 
-/// These are as `docs/internals/protocol.md` gives them.
+/// These are as the engine's `payments/envelope.rs` and `notes.rs` give them.
 const NOTE_FRAME: u8 = 0x76;
 const STATUSES: u8 = 4;
 

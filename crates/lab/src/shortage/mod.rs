@@ -237,11 +237,18 @@ impl Layer for Shortage {
     }
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
-        if std::mem::replace(&mut self.has_looked, true) {
+        let is_due = !std::mem::replace(&mut self.has_looked, true);
+        if self.funding.is_some() {
+            if is_due {
+                self.meter.look_at_waits(now.time, node.node());
+            }
+            if is_due || self.meter.has_news(node.node()) {
+                self.meter.look_at_grants(now.time, node.node());
+            }
             return;
         }
-        if self.funding.is_some() {
-            return self.meter.look(now.time, node.node());
+        if !is_due {
+            return;
         }
         let mut sent = BTreeMap::<_, Total>::new();
         for (_, lane) in node.node().books().iter() {

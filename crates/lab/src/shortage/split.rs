@@ -5,7 +5,8 @@
 //! With a capital, the limit is the lane's part of that, which is worked out here and not asked of the node.
 //!
 //! Its fair share is what it would have had if each grant in its method had been split, as it was made, by
-//! weighted max-min among the lanes whose demand was then above their share.
+//! weighted max-min among the lanes whose demand was then above their share. A grant is made when the node orders it:
+//! by the time the hub has answered, a burst may have given another lane a demand.
 //!
 //! A lane is starved while its credit, less its reserve, is under the largest packet that the scenario offers.
 
@@ -86,6 +87,8 @@ pub struct Meter {
     packets: BTreeMap<Method, Packets>,
     capital: BTreeMap<Method, Total>,
     lanes: BTreeMap<Method, BTreeMap<LaneId, Samples>>,
+    /// Of all lanes, at the last look.
+    ordered: Total,
     /// Earlier shortages.
     finished: Split,
 }
@@ -93,6 +96,7 @@ pub struct Meter {
 #[derive(Default)]
 struct Samples {
     funded: Total,
+    ordered: Total,
     owed: Total,
     credit: Total,
     granted: Total,
@@ -124,24 +128,35 @@ impl Wait {
 
 impl Meter {
     pub fn new(packets: BTreeMap<Method, Packets>, capital: BTreeMap<Method, Total>) -> Self {
-        Self { packets, capital, lanes: BTreeMap::new(), finished: Split::default() }
+        Self { packets, capital, lanes: BTreeMap::new(), ordered: Total::ZERO, finished: Split::default() }
     }
 
-    pub fn look(&mut self, now: Time, node: &Node) {
+    /// Whether the node has ordered a top-up since the last look.
+    pub fn has_news(&self, node: &Node) -> bool {
+        self.ordered != node.books().iter().map(|(_, lane)| ordered(lane)).sum()
+    }
+
+    pub fn look_at_waits(&mut self, now: Time, node: &Node) {
+        for (id, lane) in node.books().iter() {
+            let packets = self.packets[&lane.method];
+            self.samples(id, lane).look_at_waits(now, lane, packets);
+        }
+    }
+
+    pub fn look_at_grants(&mut self, now: Time, node: &Node) {
+        self.ordered = Total::ZERO;
         let parts =
             BTreeMap::from_iter(self.capital.iter().flat_map(|(method, sum)| parts_of(*sum, *method, node)));
         for (id, lane) in node.books().iter() {
-            let seen =
-                self.lanes.entry(lane.method).or_default().entry(id).or_insert_with(|| Samples::new(lane));
-            seen.look(
-                now,
-                lane,
-                self.packets[&lane.method],
-                node.funding_weight(id) as f64,
-                parts.get(&id).copied(),
-            );
+            self.ordered += ordered(lane);
+            let weight = node.funding_weight(id) as f64;
+            self.samples(id, lane).look_at_grants(now, lane, weight, parts.get(&id).copied());
         }
         self.lanes.values_mut().for_each(share_new_grants);
+    }
+
+    fn samples(&mut self, id: LaneId, lane: &Lane) -> &mut Samples {
+        self.lanes.entry(lane.method).or_default().entry(id).or_insert_with(|| Samples::new(lane))
     }
 
     pub fn so_far(&self) -> Split {
@@ -165,17 +180,25 @@ impl Meter {
 impl Samples {
     fn new(lane: &Lane) -> Self {
         let (hold, owed) = (lane.counters().hold_out, lane.counters().owed);
-        Self { funded: hold.funded, released: hold.released, owed, ..Self::default() }
+        Self { funded: hold.funded, ordered: ordered(lane), released: hold.released, owed, ..Self::default() }
     }
 
-    fn look(&mut self, now: Time, lane: &Lane, packets: Packets, weight: f64, part: Option<Total>) {
+    fn look_at_waits(&mut self, now: Time, lane: &Lane, packets: Packets) {
         let Some(limits) = lane.open_limits() else { return };
-        let (hold, owed, credit) = (lane.counters().hold_out, lane.counters().owed, lane.exposure());
+        let (hold, credit) = (lane.counters().hold_out, lane.exposure());
         let grant = hold.funded - self.funded;
         let [peak, open] = [self.credit + grant, credit].map(|credit| credit.saturating_sub(lane.reserved));
         for (wait, packet) in [(&mut self.starved, packets.largest), (&mut self.dry, packets.mean)] {
             wait.look(now, packet.min(limits.largest_packet.total()), peak, open);
         }
+        (self.funded, self.credit) = (hold.funded, credit);
+    }
+
+    fn look_at_grants(&mut self, now: Time, lane: &Lane, weight: f64, part: Option<Total>) {
+        let Some(limits) = lane.open_limits() else { return };
+        let (hold, owed) = (lane.counters().hold_out, lane.counters().owed);
+        let grant = ordered(lane).saturating_sub(self.ordered);
+        let credit = lane.exposure() + (ordered(lane) - hold.funded);
         self.lent += hold.released - self.released;
         let repaid = grant.min(self.lent);
         self.lent -= repaid;
@@ -187,12 +210,16 @@ impl Samples {
         let room = limit.saturating_sub(credit + self.lent);
         self.unmet = if in_use && room.0 >= limit.0 / 4 { room } else { Total::ZERO };
         self.weight = weight;
-        (self.funded, self.released, self.owed, self.credit) = (hold.funded, hold.released, owed, credit);
+        (self.ordered, self.released, self.owed) = (self.ordered + grant, hold.released, owed);
     }
 
     fn demand(&self) -> f64 {
         (self.granted + self.unmet).to_f64()
     }
+}
+
+fn ordered(lane: &Lane) -> Total {
+    lane.counters().ordered.max(lane.counters().hold_out.funded)
 }
 
 /// Each open lane's part of a capital: a quarter is split evenly, and the rest by weight, up to the hold limits.

@@ -17,7 +17,7 @@ use super::hardware::Hardware;
 use super::run::{Options, Outcome, run};
 use crate::plan::Plan;
 
-/// The longest outlasts a node's first 15 s, in which it releases nothing and waits for re-sent bundles.
+/// The longest outlasts a node's first 15 s, in which it releases nothing.
 const SECONDS: [f64; 8] = [1.0, 1.0, 2.0, 2.0, 2.0, 4.0, 4.0, 24.0];
 #[rustfmt::skip]
 const KINDS: [&str; 23] = [

@@ -8,7 +8,8 @@ use std::time::Duration;
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
 use tallow_journal::pacing::Shortage;
 use tallow_journal::{
-    Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position, Urgency,
+    BackedUp, Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position,
+    Urgency, Whereabouts,
 };
 use tallow_wire::{Malformed, NetEvent, Time};
 
@@ -48,7 +49,8 @@ impl Shadowed {
     }
 
     fn call(&mut self, cx: &mut Context<'_>, call: impl FnOnce(&mut Node, &mut Context<'_>)) {
-        let mut tee = Tee { journal: cx.journal, replayed: &mut self.replayed, first: None };
+        let mut tee =
+            Tee { journal: cx.journal, replayed: &mut self.replayed, first: None, broken: &mut self.broken };
         call(&mut self.node, &mut Context { now: cx.now, net: cx.net, journal: &mut tee });
         self.has_appended |= tee.first.is_some();
         self.first = self.first.or(tee.first);
@@ -171,6 +173,7 @@ struct Tee<'a> {
     journal: &'a mut dyn Journal,
     replayed: &'a mut Node,
     first: Option<Position>,
+    broken: &'a mut Option<String>,
 }
 
 impl Tee<'_> {
@@ -198,14 +201,15 @@ impl Journal for Tee<'_> {
     }
 
     fn find(&mut self, key: &EntryKey) -> Option<Vec<u8>> {
-        self.journal.find(key)
+        let found = self.journal.find(key);
+        // The store could be down now, and that would stop the node.
+        if found.is_some() && self.journal.fetch(key, Whereabouts::OnDisk) >= Whereabouts::InStore {
+            *self.broken = Some(format!("{BROKEN}: it read a row of the store that it had not sent for"));
+        }
+        found
     }
 
-    fn fetch(
-        &mut self,
-        key: &EntryKey,
-        waits_for: tallow_journal::Whereabouts,
-    ) -> tallow_journal::Whereabouts {
+    fn fetch(&mut self, key: &EntryKey, waits_for: Whereabouts) -> Whereabouts {
         self.journal.fetch(key, waits_for)
     }
 
@@ -223,6 +227,10 @@ impl Journal for Tee<'_> {
 
     fn history_height(&self) -> u64 {
         self.journal.history_height()
+    }
+
+    fn fetch_values(&mut self, place: u64) -> bool {
+        self.journal.fetch_values(place)
     }
 
     fn flush(&mut self) -> Position {
@@ -257,8 +265,8 @@ impl Journal for Tee<'_> {
         self.journal.has_backup()
     }
 
-    fn is_backed_up(&mut self, position: Position) -> bool {
-        self.journal.is_backed_up(position)
+    fn backed_up(&mut self, position: Position) -> BackedUp {
+        self.journal.backed_up(position)
     }
 
     fn mark_as_old(&mut self) {

@@ -179,6 +179,11 @@ impl Bundles {
         }
     }
 
+    /// The node had sent a second copy.
+    pub fn drop_notice(&mut self, key: Key) {
+        self.flights.drop_notice(key);
+    }
+
     pub fn hear_reject(&mut self, key: Key) {
         let (flights, books) = &mut self.split();
         flights.reject(key, books);
@@ -406,6 +411,22 @@ mod tests {
             relay.receive(1, 1, CAP);
             (2..4).for_each(|id| relay.forward(1, id, second, 1));
             assert_eq!(relay.tally(0).over_cap, over_cap);
+        }
+    }
+
+    #[test]
+    fn a_senders_notice_counts_however_late_its_fulfill_unless_a_copy_had_left() {
+        for (is_copied, acknowledged) in [(false, 100), (true, 0)] {
+            let mut sender = Relay::new(["USD@hub"; 2]);
+            let (until, bundle) = (at(6).time, sender.bundle(100, vec![]));
+            sender.0.send(at(1).time, key(1, 1), 1, &bundle, Expiry { earliest: until, latest: until });
+            sender.0.hear_fulfill(at(2), key(1, 1), &PROOFS, true);
+            if is_copied {
+                sender.0.drop_notice(key(1, 1));
+            }
+            sender.0.hear_fulfill(at(9), key(1, 1), &PROOFS, false);
+            sender.0.forget(key(1, 1));
+            assert_eq!(sender.tally(1).acknowledged, Total(acknowledged));
         }
     }
 

@@ -87,6 +87,8 @@ pub struct Flights {
     asked: FxHashSet<Key>,
     /// Those from before the node's start whose sources have not said since that they still wait.
     revived: FxHashSet<Key>,
+    /// Those whose notices came after a second copy had left, until their answers.
+    overtaken: FxHashSet<Key>,
     /// The node has fired every timer up to here.
     last_round: Now,
 }
@@ -270,7 +272,6 @@ impl Flights {
         books: &mut Books<'_>,
     ) -> Option<Flight> {
         let flight = books.record.flight(&key).filter(|flight| flight.stage != Stage::Rejected)?;
-        let was_noticed = flight.is_noticed;
         let flight = Flight { is_noticed: is_notice && (flight.is_noticed || !flight.is_heard), ..flight };
         if flight.stage == Stage::Due {
             books.put(key, is_notice.then_some(flight));
@@ -289,13 +290,7 @@ impl Flights {
                 now + GRACE < flight.expiry.earliest && !flight.is_early && !self.revived.contains(&key)
             }
             // A sender that has sent a second copy drops the notice, and goes by the Fulfill alone.
-            _ if flight.source.is_none()
-                && !is_notice
-                && was_noticed
-                && now + GRACE >= flight.expiry.earliest =>
-            {
-                false
-            }
+            _ if !is_notice && self.overtaken.remove(&key) && now + GRACE >= flight.expiry.earliest => false,
             stage => stage == Stage::Fulfilled { surely_counts: true },
         };
         let is_heard = flight.is_heard || is_timely;
@@ -313,11 +308,16 @@ impl Flights {
         flight.source
     }
 
+    pub fn drop_notice(&mut self, key: Key) {
+        self.overtaken.insert(key);
+    }
+
     pub fn is_revived(&self, key: &Key) -> bool {
         self.revived.contains(key)
     }
 
     pub fn reject(&mut self, key: Key, books: &mut Books<'_>) {
+        self.overtaken.remove(&key);
         // The next hop takes its notice back.
         if let Some(flight) = books.record.flight(&key).filter(|it| it.is_noticed && it.is_heard) {
             let tally = books.record.tally_mut(flight.lane);
@@ -337,10 +337,15 @@ impl Flights {
     /// The flight's end is on the node's disk. A Fulfill that was too close to call may yet be passed on.
     pub fn forget(&mut self, key: Key, books: &mut Books<'_>) {
         let Some(flight) = books.record.flight(&key) else { return };
-        let flight = Flight { is_forgotten: true, ..flight };
+        let (is_first, flight) = (!flight.is_forgotten, Flight { is_forgotten: true, ..flight });
         match flight.stage {
             Stage::Fulfilled { surely_counts: true } => books.acknowledge(key),
-            Stage::Fulfilled { surely_counts: false } => books.put(key, Some(flight)),
+            Stage::Fulfilled { surely_counts: false } => {
+                // A late Fulfill may come while the Forget of a judged flight waits for its commit.
+                let tally = books.record.tally_mut(flight.lane);
+                tally.judged += u32::from(tally.was_cleared && !flight.is_heard && is_first);
+                books.put(key, Some(flight))
+            }
             Stage::Rejected | Stage::Unsure | Stage::Unrecorded | Stage::Due => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
                 let tally = books.record.tally_mut(flight.lane);

@@ -6,18 +6,21 @@
 mod arrivals;
 mod bundles;
 mod clock;
+mod deliveries;
 mod flights;
 mod lag;
 mod lane;
 mod prices;
 mod record;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use bundles::Bundles;
 use clock::PeerClock;
+use deliveries::Deliveries;
 use lane::Lane;
 use prices::PriceWatch;
 use record::Key;
@@ -38,6 +41,8 @@ use crate::scenario::Act;
 pub struct Witness {
     /// They are taken into the record whenever that is written.
     pub notes: Notes,
+    /// They are not in the record's file.
+    pub deliveries: RefCell<Deliveries>,
     /// The method of the node's customer.
     home: Option<Method>,
     /// The audit holds a hostile node to nothing that it sends, and it sends floods.
@@ -46,6 +51,8 @@ pub struct Witness {
     parties: BTreeMap<PublicKey, Party>,
     conns: BTreeMap<Conn, Party>,
     bundles: Bundles,
+    /// The flight whose notice the node is taking in.
+    noticed: Option<Key>,
     unopened: Option<Unopened>,
 }
 
@@ -91,12 +98,14 @@ impl Witness {
         }
         Self {
             notes: Notes::default(),
+            deliveries: RefCell::default(),
             home: settings.accounts.get(&customer()).map(|account| account.method),
             ignores_sent: !brief.acts.is_empty(),
             peers,
             parties,
             conns: BTreeMap::new(),
             bundles: Bundles::new(lanes, PriceWatch::new(settings.maker.as_ref()), settings.fee_ppm),
+            noticed: None,
             unopened: None,
         }
     }
@@ -116,6 +125,7 @@ impl Witness {
     /// Carries on from the witness of the node's last life, with only what its file would hold.
     pub fn succeed(&mut self, earlier: &mut Self) {
         std::mem::swap(&mut self.bundles.record, &mut earlier.bundles.record);
+        self.deliveries.swap(&earlier.deliveries);
         [self, earlier].into_iter().for_each(|witness| witness.bundles.restart());
     }
 
@@ -159,8 +169,9 @@ impl Witness {
         self.bundles.in_flight()
     }
 
-    fn remember_used_snapshots(&mut self, node: &dyn Engine) {
+    fn watch_snapshots(&mut self, now: Now, node: &dyn Engine) {
         let Bundles { prices, record, .. } = &mut self.bundles;
+        prices.judge(now, node.node().prices(), record);
         prices.remember_used(|maker| node.node().prices().sequence_in_use(maker), record);
     }
 
@@ -223,6 +234,7 @@ impl Witness {
                 bundles.hear_open(now.time, peer, &[(id, Wait::Until(deadline))]);
             }
             Frame::Prepare(bundle) => {
+                self.deliveries.get_mut().receive(key(bundle.id), &bundle);
                 let lane = lanes.get(&bundle.method);
                 lane.into_iter().for_each(|&lane| bundles.receive(now.time, key(bundle.id), lane, &bundle));
             }
@@ -237,10 +249,13 @@ impl Witness {
                 forgotten.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest));
             }
             Frame::Fulfill(id, _, proofs) => bundles.hear_fulfill(now, key(id), &proofs, false),
-            Frame::Notice(id, proofs) => bundles.hear_fulfill(now, key(id), &proofs, true),
+            Frame::Notice(id, proofs) => {
+                self.noticed = Some(key(id));
+                bundles.hear_fulfill(now, key(id), &proofs, true);
+            }
             Frame::Reject(id, _) => bundles.hear_reject(key(id)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
-            Frame::Prices(message) => bundles.prices.offer(message, !*honest),
+            Frame::Prices(_) => bundles.prices.is_suspect |= !*honest,
             _ => {}
         }
     }
@@ -270,8 +285,14 @@ impl Witness {
                 marks.iter().for_each(|it| bundles.mark(key(it.id)));
                 forgotten.into_iter().for_each(|id| bundles.forget(key(id)));
             }
-            Frame::Fulfill(id, counted, proofs) => bundles.fulfil(now, key(id), counted, &proofs),
-            Frame::Reject(id, _) => bundles.reject(now, key(id)),
+            Frame::Fulfill(id, counted, proofs) => {
+                self.deliveries.get_mut().fulfil(key(id));
+                bundles.fulfil(now, key(id), counted, &proofs);
+            }
+            Frame::Reject(id, _) => {
+                self.deliveries.get_mut().reject(key(id));
+                bundles.reject(now, key(id));
+            }
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.forget(key(id))),
             _ => {}
         }
@@ -347,8 +368,10 @@ impl Layer for Witness {
     }
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
-        self.bundles.prices.judge(now, node.node().prices().counters().accepted, &mut self.bundles.record);
-        self.remember_used_snapshots(node);
+        if let Some(key) = self.noticed.take().filter(|key| node.node().is_overtaken(key.id)) {
+            self.bundles.drop_notice(key);
+        }
+        self.watch_snapshots(now, node);
     }
 
     fn request(&mut self, wire: &mut Wire<'_>, request: &mut Request) {
@@ -368,7 +391,7 @@ impl Layer for Witness {
     }
 
     fn round_ended(&mut self, now: Now, node: &dyn Engine) {
-        self.remember_used_snapshots(node);
+        self.watch_snapshots(now, node);
         self.bundles.wake(now);
         self.bundles.end_round(now);
         self.write_record();

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallow_engine::prices::{CLOCK_TOLERANCE, MakerSettings, Message, Reading, Sealed};
-use tallow_wire::{NodeId, Now, Time, WallTime, decode};
+use tallow_engine::prices::{CLOCK_TOLERANCE, MakerSettings, Prices, Reading, Sealed};
+use tallow_wire::{NodeId, Now, Time, WallTime};
 
 use super::record::Record;
 
@@ -16,9 +16,8 @@ pub struct PriceWatch {
     /// For each source of the node's prices, when the newest reading that it has had from there grows too old.
     /// Its own feed has no id.
     sources: BTreeMap<Option<NodeId>, Time>,
-    /// The price message that the node is being given, and whether its bringer may have forged it.
-    offered: Vec<u8>,
-    is_suspect: bool,
+    /// A forgery shows at the first honest node that takes it, so only one beside a hostile node checks signatures.
+    pub is_suspect: bool,
     accepted: u64,
     /// Each maker's highest number, while its snapshot is accepted but not in use. A crash may forget these.
     unused: BTreeMap<NodeId, u64>,
@@ -32,38 +31,27 @@ impl PriceWatch {
             sources.insert(None, Time(0));
         }
         let validity = Duration::from_millis(maker.map_or(0, |maker| maker.valid_ms.into()));
-        Self {
-            validity,
-            sources,
-            offered: Vec::new(),
-            is_suspect: false,
-            accepted: 0,
-            unused: BTreeMap::new(),
-        }
+        Self { validity, sources, is_suspect: false, accepted: 0, unused: BTreeMap::new() }
     }
 
     pub fn feed(&mut self, now: Now, reading: &Reading) {
         self.note_reading(now, None, reading.read_at);
     }
 
-    pub fn offer(&mut self, message: &[u8], is_suspect: bool) {
-        message.clone_into(&mut self.offered);
-        self.is_suspect = is_suspect;
+    /// Judges what the node has accepted since the last call. That need not be in the last frame: frames may wait.
+    pub fn judge(&mut self, now: Now, prices: &Prices, record: &mut Record) {
+        let accepted = prices.counters().accepted;
+        for back in (0..accepted - std::mem::replace(&mut self.accepted, accepted)).rev() {
+            self.judge_one(now, prices.unsynced().nth_back(back as usize).unwrap_or_default(), record);
+        }
     }
 
-    /// `accepted` is the node's count of snapshots. If it has risen, the node owns up to the one last offered.
-    pub fn judge(&mut self, now: Now, accepted: u64, record: &mut Record) {
-        if std::mem::replace(&mut self.accepted, accepted) == accepted {
-            return;
-        }
-        let offered = std::mem::take(&mut self.offered);
-        let parcel = decode::<Message<'_>>(&offered).ok().and_then(|message| message.parcel());
-        let good = parcel.and_then(|parcel| Sealed::split(parcel.bytes)).filter(|sealed| {
+    fn judge_one(&mut self, now: Now, snapshot: &[u8], record: &mut Record) {
+        let good = Sealed::split(snapshot).filter(|sealed| {
             let head = sealed.head;
             let maker = head.maker.node_id();
             now.wall < head.expires
                 && head.issued <= now.wall + CLOCK_TOLERANCE
-                // A forgery shows at the first honest node that takes it, so no other checks it again.
                 && (!self.is_suspect || sealed.is_genuine())
                 && Some(head.sequence) > record.sequence(maker).max(self.unused.get(&maker).copied())
         });
@@ -100,9 +88,9 @@ impl PriceWatch {
 
 #[cfg(test)]
 mod tests {
-    use tallow_engine::prices::{Board, Head, Parcel, Shape, Snapshot};
+    use tallow_engine::prices::{Board, Head, Shape, Snapshot};
     use tallow_money::{Amount, Ppm, Total};
-    use tallow_wire::{SecretKey, encode};
+    use tallow_wire::SecretKey;
 
     use super::*;
 
@@ -126,9 +114,8 @@ mod tests {
             head: Head { maker: key(maker).public(), sequence, issued, read_at: issued, expires },
             board: Board { unit: "USD".parse().unwrap(), shape, ladders: Vec::new(), others: Vec::new() },
         };
-        watch
-            .offer(&encode(&Message::Push(Parcel { left_ms: 0, bytes: &snapshot.seal(&key(signer)) })), true);
-        watch.judge(at(10_000), watch.accepted + 1, record);
+        watch.is_suspect = true;
+        watch.judge_one(at(10_000), &snapshot.seal(&key(signer)), record);
     }
 
     #[test]

@@ -247,6 +247,16 @@ fn fifty_lanes_worth_arrives_at_one_stroke() {
 }
 
 #[test]
+fn fifty_lanes_worth_comes_back_whole_wherever_the_maker_stops() {
+    for (seed, sent) in (0..).zip([1, 19_801, 35_000, 46_000]) {
+        let mut corridor = Corridor::new(seed, 5_000);
+        corridor.stop_at(&Order { timeout_s: 20, ..atomic("big", 50_000) }, sent);
+        corridor.resume();
+        corridor.assert_all_is_back("big");
+    }
+}
+
+#[test]
 fn the_customer_has_every_cent_back_wherever_the_maker_stops_and_whoever_crashes() {
     for (seed, sent) in (0..24).zip([1, 2_000, 6_000].into_iter().cycle()) {
         let mut corridor = Corridor::new(seed, 1_000);

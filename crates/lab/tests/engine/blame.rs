@@ -639,3 +639,72 @@ fn a_relays_question_lasts_as_long_as_the_packet_that_it_asks_about() {
         assert!((0..last).all(|payer| drift(&mut rig, payer, payer + 1) == Total::ZERO));
     }
 }
+
+/// Its Fulfills wait for the line, so that its captures overtake them.
+#[derive(Default)]
+struct SlowFulfills(Vec<(Time, Conn, Vec<u8>)>);
+
+impl Layer for SlowFulfills {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        let is_to_relay = wire.conns().get(&conn) == Some(&Rig::endpoint(RELAY).key);
+        if is_to_relay && matches!(decode(bytes), Ok(Frame::Fulfill(..))) {
+            self.0.push((wire.now.time + SECOND * 5, conn, bytes.to_vec()));
+            return Verdict::Drop;
+        }
+        Verdict::Pass
+    }
+
+    fn tick(&mut self, wire: &mut Wire<'_>) {
+        let now = wire.now.time;
+        self.0.extract_if(.., |(due, ..)| *due <= now).for_each(|(_, conn, it)| wire.net.send(conn, &it));
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.0.first().map(|(due, ..)| *due)
+    }
+}
+
+#[test]
+fn a_capture_that_overtakes_its_fulfills_gets_no_peer_blamed_whose_flights_outlasted_a_crash() {
+    let mut rig = Rig::line(3).layer(2, SlowFulfills::default).start(33);
+    for _ in 0..3 {
+        fill(&mut rig, units(50), 4).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 3);
+        restart_relay(&mut rig);
+        let mut seemed_lost = Total::ZERO;
+        for _ in 0..300 {
+            let counters = rig.lane(1, 2).counters;
+            seemed_lost = seemed_lost.max(counters.hold_out.captured.saturating_sub(counters.owed));
+            assert!(rig.lane(1, 0).charges.iter().all(|it| it.blamed == Total::ZERO));
+            rig.run(MOMENT);
+        }
+        assert!(seemed_lost > Total::whole(199), "{seemed_lost}");
+        assert_eq!([charged(&mut rig), rig.lane(1, 2).loss, drift(&mut rig, 1, 2)], [Total::ZERO; 3]);
+    }
+}
+
+#[test]
+fn new_traffic_that_takes_a_lanes_count_or_credit_after_a_crash_costs_an_older_flight_nothing() {
+    for size in [Amount::ZERO, units(10)] {
+        let mut layout = Layout::new(&[(0, 1), (1, 2), (3, 1), (4, 1), (5, 1), (6, 1)]);
+        *limits(&mut layout, 1, 2) =
+            Limits { count: 16, hold: Total::whole(150), ..Limits::for_hold(Rig::HOLD) };
+        let mut rig = layout.start(34);
+        let ticket = send(&mut rig, 0, 2, units(100));
+        let (id, _) = delivery(&mut rig);
+        pause(&mut rig, 0);
+        rig.kill(Process::Hub(0), Disk::Kept);
+        rig.kill(RELAY, Disk::UnsyncedLost);
+        fulfill(&mut rig, 2, id, PREIMAGE);
+        rig.heal(RELAY);
+        rig.run(SECOND * 2);
+        let flood = Vec::from_iter((3..7).cycle().take(80).map(|from| send(&mut rig, from, 2, size)));
+        rig.run(MOMENT);
+        let refused = flood.iter().filter(|it| rig.reply(**it).is_some()).count();
+        assert!((60..78).contains(&refused), "the flood must fill the lane: {refused}");
+        rig.heal(Process::Node(0));
+        assert!(answer(&mut rig, ticket).is_ok());
+        rig.run(SECOND * 40);
+        assert_eq!([charged(&mut rig), drift(&mut rig, 0, 1), drift(&mut rig, 1, 2)], [Total::ZERO; 3]);
+    }
+}

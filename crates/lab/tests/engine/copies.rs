@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tallow_engine::frame::Frame;
-use tallow_engine::{Change, Minimum, Mode, Order, PaymentState, Request};
+use tallow_engine::{BalanceView, Change, Minimum, Mode, Order, PaymentState, Request};
 use tallow_lab::hostile::{Denier, Part};
 use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Ppm, Total};
+use tallow_wire::Time;
 
-use crate::overdue::{mute, reserved, restart, with_only};
+use crate::overdue::{balance, mute, reserved, restart, with_only};
 use crate::support::*;
 
 /// Node 1 is node 0's cheaper way to node 3.
@@ -109,21 +114,18 @@ fn copies_that_are_under_way_together_stay_within_the_limit() {
     }
 }
 
+fn taking_both(layout: Layout, node: usize) -> Layout {
+    let (key, settings) = (Rig::secret_key(Process::Node(node)), layout.settings[node].clone());
+    layout.layer(node, move || {
+        let (brief, notes) = Default::default();
+        Denier::new(&Part { key: &key, settings: &settings, brief: &brief, cue: Arc::new(|_| true), notes })
+    })
+}
+
 #[test]
 fn a_receiver_that_fulfils_both_costs_the_customer_nothing_and_gets_no_copy_again() {
     for amount in [100, 41].map(Total::whole) {
-        let layout = Rig::diamond();
-        let (key, settings) = (Rig::secret_key(Process::Node(3)), layout.settings[3].clone());
-        let mut rig = start(layout.layer(3, move || {
-            let (brief, notes) = Default::default();
-            Denier::new(&Part {
-                key: &key,
-                settings: &settings,
-                brief: &brief,
-                cue: Arc::new(|_| true),
-                notes,
-            })
-        }));
+        let mut rig = start(taking_both(Rig::diamond(), 3));
         let mut twice = Total::ZERO;
         for is_copied in [true, false] {
             let order = Order { amount, minimum: Minimum::Exact(Total::whole(40)), ..whole(&mut rig) };
@@ -164,4 +166,86 @@ fn a_copy_that_finds_no_room_waits_for_it_and_keeps_off_the_relay_that_stalled()
     rig.run(SECOND);
     assert!(tickets.iter().all(|it| rig.reply(*it).is_some()));
     assert_eq!(reserved(&mut rig), [4, 4, 0]);
+}
+
+/// The customer runs the cheaper relay too, and draws copies by falling silent there.
+fn taken_by_league(seed: u64, limit: u64) -> Total {
+    const RECEIVERS: std::ops::Range<usize> = 3..9;
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let links = Vec::from_iter(RECEIVERS.chain([0]).flat_map(|end| [(end, 1), (end, 2)]));
+    let mut rig = start(RECEIVERS.fold(Layout::new(&links), taking_both));
+    set_limit(&mut rig, limit);
+    if seed % 2 == 1 {
+        rig.kill(Process::Hub(0), Disk::Kept);
+    }
+    for turn in 0..12 {
+        for _ in 0..dice.random_range(1..5) {
+            let (to, sum) =
+                (RECEIVERS.start + (turn + dice.random_range(0..2)) % 6, dice.random_range(5..45));
+            let order = rig.order(to, units(sum + 1));
+            let minimum = Minimum::Exact(units(sum).total());
+            rig.begin(0, Order { mode: Mode::Whole, minimum, ..order });
+        }
+        rig.run(SECOND / 2_000 * dice.random_range(0..12));
+        mute(&mut rig, 1);
+        for _ in 0..3 {
+            rig.run(SECOND / 100 * *[1, 16, 20, 100].choose(&mut dice).unwrap());
+            let node = *[0, 0, 2].choose(&mut dice).unwrap();
+            match dice.random_range(0..6) {
+                0 => restart(&mut rig, node),
+                1 => pause(&mut rig, node),
+                2 => rig.heal(Process::Node(1)),
+                _ => {}
+            }
+        }
+        rig.heal(Process::Node(1));
+        rig.run(SECOND * dice.random_range(0..9));
+        [0, 2].into_iter().for_each(|node| rig.heal(Process::Node(node)));
+        rig.run(SECOND * 40);
+        // So it forgets which relay was slow.
+        restart(&mut rig, 0);
+    }
+    let paid_out = rig.lane(1, 0).counters.earned + rig.lane(2, 0).counters.earned;
+    let BalanceView { balance, reserved, .. } = balance(&mut rig);
+    let taken = (paid_out + balance - reserved).saturating_sub(Rig::FUNDS);
+    assert_eq!(taken, status(&mut rig, 0).copy_limits.iter().map(|it| it.lost).sum(), "seed {seed}");
+    assert_eq!(rig.halts, []);
+    taken
+}
+
+#[test]
+fn a_customer_with_many_receivers_takes_at_most_the_limit_through_crashes_pauses_and_a_hubs_outage() {
+    for seed in 0..12 {
+        let taken = taken_by_league(seed, 100);
+        assert!(taken <= Total::whole(100), "seed {seed}: {taken}");
+    }
+    assert!(
+        (0..12).any(|seed| taken_by_league(seed, 10_000) > Total::whole(150)),
+        "it must be the limit that stops it"
+    );
+}
+
+#[test]
+fn a_copy_keeps_off_that_relay_only_until_it_has_answered() {
+    let spoils = || {
+        Tamper(|frame| {
+            if let Frame::Prepare(bundle) = frame
+                && bundle.value() != Ok(Amount::ZERO)
+            {
+                bundle.deadline = Time(0);
+            }
+            true
+        })
+    };
+    let mut rig = start(Rig::diamond().layer(2, spoils));
+    pause(&mut rig, 1);
+    let order = whole(&mut rig);
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND);
+    assert_eq!(status(&mut rig, 0).copy_limits[0].at_risk, Total::whole(100));
+    rig.kill(Process::Node(1), Disk::Kept);
+    rig.heal(Process::Node(1));
+    rig.run(SECOND * 2);
+    assert!(rig.reply(ticket).is_some() && rig.payment(ticket).state == PaymentState::Complete);
+    assert_at_rest(&mut rig);
 }

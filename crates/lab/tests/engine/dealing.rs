@@ -48,7 +48,7 @@ fn cents(amount: Signed) -> f64 {
 }
 
 /// In euros and in dollars.
-fn positions(rig: &mut Rig) -> [f64; 2] {
+pub fn positions(rig: &mut Rig) -> [f64; 2] {
     let Ok(Reply::Prices(view)) = rig.ask(MAKER, Request::Prices) else { panic!("no prices") };
     let held = view.risk.unwrap().positions;
     [0, 1].map(|index| cents(Signed::from(held[index].long) - held[index].short))

@@ -2,7 +2,7 @@
 
 use tallow_engine::books::Full;
 use tallow_engine::frame::Frame;
-use tallow_engine::{Mode, Order, PaymentState, Reply};
+use tallow_engine::{Mode, Order, PaymentState, Reply, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
@@ -68,5 +68,22 @@ fn a_relay_that_says_falsely_that_the_hub_is_down_stops_no_payment() {
         let began = rig.mesh.now();
         assert!([10, 900, 10, 900].into_iter().all(|it| arrives(&mut rig, 3, it)));
         assert!(rig.mesh.now() < began + 2 * SECOND);
+    }
+}
+
+#[test]
+fn a_hub_that_lost_power_with_a_request_unanswered_is_soon_found_again() {
+    // Half of such deaths close no connection.
+    for seed in 0..8 {
+        let mut rig = Rig::line(2).start(seed);
+        pause_process(&mut rig, HUB);
+        rig.pay(0, 1, units(1));
+        rig.ask(0, Request::Probe).unwrap();
+        rig.run(SECOND / 10);
+        rig.kill(HUB, Disk::UnsyncedLost);
+        rig.heal(HUB);
+        rig.run(5 * SECOND / 2);
+        let status = status(&mut rig, 0);
+        assert!(status.hung_hubs.is_empty() && status.down_hubs.is_empty(), "seed {seed}: {status:?}");
     }
 }

@@ -1,13 +1,19 @@
 //! Exact amounts that go in pieces, and quotes for them.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::business;
 use tallow_engine::frame::Frame;
-use tallow_engine::{Address, Limits, Minimum, Mode, Order, PaymentState, Reply, Request};
+use tallow_engine::{Address, Change, Limits, Minimum, Mode, Order, PaymentState, Reply, Request};
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::customer;
-use tallow_lab::sim::Rig;
+use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Ppm, Total};
+use tallow_wire::{Conn, decode};
 
 use crate::selling::{ask, assert_failed, charge, crash, held, total};
 use crate::support::*;
@@ -186,4 +192,31 @@ fn exact_amounts_wait_for_a_full_route_if_the_other_is_too_dear() {
     for ticket in Vec::from_iter((0..12).map(begin)) {
         assert_eq!(rig.payment(ticket).failure, None);
     }
+}
+
+/// Keeps a node's peers from pulling its table while the flag is set, as the wait for a large network's next batch does.
+struct NoSummaries(Arc<AtomicBool>);
+
+impl Layer for NoSummaries {
+    fn outbound(&mut self, _: &mut Wire<'_>, _: Conn, bytes: &[u8]) -> Verdict {
+        let is_summary = matches!(decode(bytes), Ok(Frame::Gossip([_, 0, ..])));
+        if is_summary && self.0.load(Relaxed) { Verdict::Drop } else { Verdict::Pass }
+    }
+}
+
+#[test]
+fn an_exact_amount_passes_a_raised_fee_that_has_yet_to_spread() {
+    let links = Vec::from_iter((1..56).map(|node| (if node < 8 { node - 1 } else { node / 2 }, node)));
+    let is_late = Arc::new(AtomicBool::new(false));
+    let flag = is_late.clone();
+    let mut rig = Layout::new(&links).layer(2, move || NoSummaries(flag.clone())).start(1);
+    rig.run(SECOND * 5);
+    is_late.store(true, Relaxed);
+    rig.ask(3, Request::Change(Change::Fee(Ppm(20_000)))).unwrap();
+    rig.run(SECOND);
+
+    let order = Order { minimum: Minimum::Exact(total("10")), timeout_s: 2, ..rig.order(5, units(11)) };
+    let payment = pay(&mut rig, 0, order);
+    assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, total("10")), "{payment:?}");
+    assert!(payment.attempts > 1 && payment.sent < total("10.21"), "{payment:?}");
 }

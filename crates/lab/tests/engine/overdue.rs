@@ -13,7 +13,7 @@ use tallow_money::{Amount, Ppm, Total};
 use crate::packets::{PREIMAGE, answer, delivery, fulfill, send};
 use crate::support::*;
 
-fn balance(rig: &mut Rig) -> BalanceView {
+pub fn balance(rig: &mut Rig) -> BalanceView {
     let Ok(Reply::Account(account)) = rig.ask(0, Request::Account(customer())) else { panic!("no account") };
     account.balances[0].clone()
 }

@@ -53,6 +53,38 @@ fn a_relay_that_crashes_finishes_what_it_had_in_flight() {
 }
 
 #[test]
+fn a_start_soon_finds_a_mirror_that_lost_power_between_a_request_and_its_answer() {
+    let mut rig = Rig::line(2).start(1);
+    for moment in 0..40 {
+        rig.kill(Process::Node(0), Disk::Kept);
+        rig.run(SECOND);
+        rig.heal(Process::Node(0));
+        rig.run(Duration::from_micros(250) * moment);
+        rig.kill(Process::Mirror(0), Disk::UnsyncedLost);
+        rig.run(SECOND / 20);
+        rig.heal(Process::Mirror(0));
+        rig.run(SECOND);
+        assert!(rig.mesh.is_ready(Process::Node(0)), "at moment {moment}");
+    }
+}
+
+#[test]
+fn a_bundle_that_was_lost_in_a_restart_goes_the_same_way_again() {
+    let mut rig = Rig::diamond().start(1);
+    rig.pay(0, 3, units(5));
+    rig.run(SECOND);
+    pause(&mut rig, 3);
+    let order = rig.order(3, units(5));
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND / 20);
+    rig.kill(Process::Node(3), Disk::Kept);
+    rig.heal(Process::Node(3));
+    let log = rig.payment(ticket).attempt_log;
+    assert_eq!(Vec::from_iter(log.iter().map(|it| &it.message)), ["the bundle did not arrive", ""]);
+    assert_eq!(log[0].route, log[1].route);
+}
+
+#[test]
 fn a_receiver_that_crashes_is_paid_once() {
     crash_at_every_moment(&[3], Disk::UnsyncedLost, Mode::Streamed);
 }

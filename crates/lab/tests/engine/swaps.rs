@@ -2,15 +2,18 @@
 
 use tallow_engine::books::Counters;
 use tallow_engine::frame::Frame;
-use tallow_engine::prices::{Adjustment, MakerSettings, Reading};
+use tallow_engine::prices::{Adjustment, MakerSettings, Message, Reading};
 use tallow_engine::{
-    Account, Address, Change, LONGEST_SWAP_EXPIRY, Limits, Minimum, Order, PaymentState, Reply, Request,
+    Account, Address, Change, Engine, LONGEST_SWAP_EXPIRY, Limits, Minimum, Order, PaymentState, Reply,
+    Request,
 };
 use tallow_ilp::{Code, Prepare};
-use tallow_lab::plan::{Process, customer};
+use tallow_lab::layer::{Layer, Verdict, Wire};
+use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Method, Total};
+use tallow_wire::{Conn, NetEvent, decode};
 
 use crate::support::*;
 
@@ -349,4 +352,77 @@ fn a_maker_does_not_sell_what_it_has_withdrawn_or_credited_since_it_priced_its_l
         let order = in_euros(&mut rig, 2, units(100));
         assert_eq!(pay(&mut rig, 1, order).state, PaymentState::Failed);
     }
+}
+
+#[test]
+fn a_crash_within_the_commit_of_a_lanes_first_swap_loses_nothing_though_no_price_returns() {
+    let disks = [Process::Node(1), Process::Mirror(2), Process::Mirror(3)];
+    let mut arrived = 0;
+    for step in 0..30 {
+        let mut layout = market_layout();
+        layout.apart = Some(1);
+        let mut rig = layout.start(step.into());
+        price_the_euro(&mut rig, "1.25");
+        let slow = Condition { sync_delay: SECOND / 10, ..Condition::default() };
+        disks.into_iter().for_each(|disk| rig.mesh.set_condition(disk, slow.clone()));
+        let order = in_euros(&mut rig, 2, units(100));
+        let ticket = rig.begin(0, order);
+        rig.run(SECOND / 100 * step);
+        disks.into_iter().for_each(|disk| rig.kill(disk, Disk::UnsyncedLost));
+        disks.into_iter().for_each(|disk| rig.heal(disk));
+        let delivered = rig.payment(ticket).delivered;
+        rig.run(SECOND * 20);
+        let counted = [counters(&mut rig, 1, 2).owed, counters(&mut rig, 2, 1).earned];
+        assert_eq!((counted, drift(&mut rig, 0, 1)), ([delivered; 2], Total::ZERO), "step {step}");
+        arrived += u32::from(delivered > Total::ZERO);
+    }
+    assert!((5..25).contains(&arrived), "the crashes must fall on both sides of the commit: {arrived}");
+}
+
+/// Its node reads price messages only as the round ends, as it does behind a bundle that waits for the disk.
+#[derive(Default)]
+struct LatePrices(Vec<(Conn, Vec<u8>)>);
+
+impl Layer for LatePrices {
+    fn inbound(&mut self, _: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
+        let NetEvent::Frame(conn, bytes) = event else { return Verdict::Pass };
+        let Ok(Frame::Prices(_)) = decode(bytes) else { return Verdict::Pass };
+        self.0.push((conn, bytes.into()));
+        Verdict::Drop
+    }
+
+    fn tick(&mut self, wire: &mut Wire<'_>) {
+        self.0.drain(..).for_each(|(conn, frame)| wire.deliver(conn, frame));
+    }
+}
+
+/// Follows each snapshot with a copy whose signature is spoilt.
+struct Forger;
+
+impl Layer for Forger {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        let (Ok(Frame::Prices(message)), [rest @ .., last]) = (decode(bytes), bytes) else {
+            return Verdict::Pass;
+        };
+        wire.net.send(conn, bytes);
+        if decode::<Message<'_>>(message).unwrap().parcel().is_some() {
+            wire.net.send(conn, &[rest, &[!last]].concat());
+        }
+        Verdict::Drop
+    }
+}
+
+#[test]
+fn the_witness_judges_the_snapshot_that_was_accepted_and_not_the_last_that_came() {
+    let mut layout = market_layout().bare_layer(0, LatePrices::default).layer(1, || Forger);
+    layout.settings[0].subscribe.insert(Rig::address(1).node);
+    let mut rig = layout.start(1);
+    for _ in 0..3 {
+        price_the_euro(&mut rig, "1.25");
+        rig.pay(0, 2, units(1));
+    }
+    let node = rig.mesh.node(0);
+    let counters = node.node().prices().counters();
+    assert!(counters.accepted >= 3 && counters.rejected.values().sum::<u64>() >= 3, "{counters:?}");
+    assert_eq!(node.layer.price_tally().bad_snapshots, 0);
 }

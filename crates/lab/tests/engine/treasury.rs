@@ -10,9 +10,9 @@ use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::Rig;
 use tallow_ledger::Movement;
-use tallow_money::Total;
+use tallow_money::{Method, Total};
 
-use crate::dealing::{MAKER, buying, deposit_euros, swap};
+use crate::dealing::{MAKER, buying, deposit_euros, positions, swap};
 use crate::selling::{ask, crash, total};
 use crate::support::*;
 use crate::swaps::*;
@@ -64,6 +64,11 @@ fn market(funds: u64, [euros_limit, dollars_limit]: [u64; 2]) -> Rig {
     rig
 }
 
+fn withdraw(rig: &mut Rig, method: Method, amount: u64) {
+    let (key, amount) = ("out".into(), Total::whole(amount));
+    ask(rig, MAKER, Business::WithdrawCapital { key, method, amount, to: None, memo: None }).unwrap();
+}
+
 fn band(min: u64, max: u64, notice_s: u32) -> Band {
     Band { min: Total::whole(min), max: Some(Total::whole(max)), notice_s }
 }
@@ -100,8 +105,7 @@ fn a_warning_is_given_once_repeated_as_it_was_after_a_crash_and_renewed_only_aft
     assert!(second[0].0 == "deposit 750.00 EUR@hub" && second[0].1 != first[0].1, "{second:?}");
     deposit_euros(&mut rig, Total::whole(1_500));
     assert_eq!(warnings(&mut rig), "withdraw 750.00 EUR@hub");
-    let (key, method, amount) = ("out".into(), euros(), Total::whole(750));
-    ask(&mut rig, MAKER, Business::WithdrawCapital { key, method, amount, to: None, memo: None }).unwrap();
+    withdraw(&mut rig, euros(), 750);
     assert_eq!((warnings(&mut rig), status(&mut rig, MAKER).moves_due), Default::default());
 }
 
@@ -191,6 +195,58 @@ fn a_maker_without_a_band_is_warned_of_whatever_would_stop_it_first() {
         assert_eq!(warnings(&mut rig), next);
         assert_eq!(status(&mut rig, MAKER).moves_due.is_empty(), next.is_empty());
     }
+}
+
+#[test]
+fn a_hedge_is_paid_for_by_the_unit_that_was_withdrawn_before_it() {
+    let mut rig = market(9_000, [1_000, 500]);
+    (0..4).for_each(|_| swap(&mut rig, "1", 100));
+    withdraw(&mut rig, Rig::method(), 400);
+    rig.run(2 * SECOND);
+    (0..4).for_each(|_| swap(&mut rig, "1", 100));
+    assert_eq!(positions(&mut rig), [-800.0, 400.0]);
+    // The second is bought before it is needed, with dollars that have yet to come.
+    for (key, amount, after) in [("cover", 800, [0.0, 0.0]), ("ahead", 100, [100.0, -100.0])] {
+        ask(&mut rig, MAKER, Business::Hedge(buying(key, Total::whole(amount), "1"))).unwrap();
+        assert_eq!(positions(&mut rig), after);
+    }
+}
+
+#[test]
+fn a_hedge_and_a_deposit_that_are_due_together_cover_the_position_once_in_either_order() {
+    for deposits_first in [false, true] {
+        let mut rig = market(3_000, [1_000; 2]);
+        rig.ask(MAKER, Request::Change(Change::Band(euros(), Some(band(2_250, 3_350, 0))))).unwrap();
+        (0..8).for_each(|_| swap(&mut rig, "1", 100));
+        let due = keyed_warnings(&mut rig);
+        assert_eq!([&due[0].0, &due[1].0], ["buy 800.00 EUR", "deposit 600.00 EUR@hub"]);
+        for deposits in [deposits_first, !deposits_first] {
+            if deposits {
+                deposit_euros(&mut rig, Total::whole(600));
+            } else {
+                ask(&mut rig, MAKER, Business::Hedge(buying(&due[0].1, Total::whole(800), "1"))).unwrap();
+            }
+            crash(&mut rig, MAKER, 0);
+        }
+        assert_eq!(positions(&mut rig), [0.0, 0.0], "{deposits_first}");
+        // Only the hedge's last 200 are still to come.
+        (0..3).for_each(|_| swap(&mut rig, "1", 100));
+        deposit_euros(&mut rig, Total::whole(300));
+        assert_eq!(positions(&mut rig), [-200.0, 300.0], "{deposits_first}");
+    }
+}
+
+#[test]
+fn a_withdrawal_that_waits_for_a_peer_is_not_asked_for_again() {
+    let mut rig = market(9_000, [9_000, 1_000]);
+    (0..8).for_each(|_| swap(&mut rig, "1", 100));
+    deposit_euros(&mut rig, Total::whole(800));
+    assert!(warnings(&mut rig).ends_with("withdraw 800.00 USD@hub"));
+    rig.kill(Process::Node(0), Disk::Kept);
+    rig.run(10 * SECOND);
+    let all = treasury(&mut rig, MAKER).methods[1].funds.0 / Total::whole(1).0;
+    withdraw(&mut rig, Rig::method(), all as u64 - 50);
+    assert_eq!((warnings(&mut rig), positions(&mut rig)), (String::new(), [0.0, 800.0]));
 }
 
 #[test]

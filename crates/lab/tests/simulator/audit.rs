@@ -136,6 +136,23 @@ fn a_node_that_gives_out_more_than_it_takes_in_is_found() {
     }
 }
 
+#[test]
+fn a_second_copy_excuses_only_what_was_taken_twice() {
+    for (taken_twice, is_found) in [(ONE, false), (Total::ZERO, true)] {
+        let found = doctored(|evidence, _, _| {
+            let ends = CLEAN.0.nodes[5].lanes.iter().map(|&lane| (lane, CLEAN.0.lanes[lane].side(5)));
+            let claims = Vec::from_iter(ends.filter_map(|end| evidence.claims.get(&end).copied()));
+            let customer = evidence.customer(5);
+            let taken = customer.sent + claims.iter().map(|it| it.earned).sum::<Total>();
+            let gift = taken + ONE - customer.received - claims.iter().map(|it| it.owed).sum::<Total>();
+            (customer.received, customer.balance) =
+                (customer.received + gift, customer.balance.map(|left| left + gift));
+            (customer.copied, customer.taken_twice) = (customer.sent, Some(taken_twice));
+        });
+        assert_eq!(found.violations.len(), usize::from(is_found), "{:?}", found.violations);
+    }
+}
+
 /// Takes away all that the machine of one node would have recorded.
 fn lose_record(evidence: &mut Evidence, lost: usize) {
     let plan = &CLEAN.0;

@@ -114,3 +114,13 @@ fn a_flight_is_judged_by_the_bundle_that_it_was_made_from() {
         assert_eq!((audit.violations, audit.stale_swaps), (vec![], Some(0)), "seed {seed}");
     }
 }
+
+#[test]
+fn a_maker_and_its_relay_that_restart_together_count_what_was_first_priced() {
+    for seed in 1..=8 {
+        let scenario = Scenario { seed, ..include_str!("maker-and-relay-restart.toml").parse().unwrap() };
+        let audit = run(&Plan::new(scenario, 1), Options::default()).unwrap().report.audit;
+        let found = (audit.violations, audit.stale_swaps, audit.drift_usd);
+        assert_eq!(found, (vec![], Some(0), Some(0.0)), "seed {seed}");
+    }
+}

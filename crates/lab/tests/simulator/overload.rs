@@ -43,7 +43,7 @@ fn a_surge_is_refused_in_part_and_leaves_no_slump() {
 
 #[test]
 fn a_surge_keeps_no_long_queue_before_a_relay_so_all_is_well_a_second_after_it() {
-    for seed in [6, 7, 8] {
+    for seed in [6, 7, 8, 3, 12, 17, 23] {
         let surge = r#"{ at_s = 1, kind = "surge", times = 5, for_s = 10 }"#;
         let timeline = clean_run_on(seed, surge, Duration::from_micros(400)).timeline;
         assert!(timeline[7..11].iter().all(|second| second.p99_ms < Some(2000.0)), "{seed}: {timeline:?}");

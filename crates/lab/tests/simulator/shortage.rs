@@ -55,8 +55,8 @@ fn f1_the_split_is_as_fair_on_other_networks() {
 
 #[test]
 fn f1_a_lane_whose_share_can_buy_the_largest_packet_is_not_long_without_it() {
-    // This run's index is an open bug: `scale/loans-skew-short-accounts` judges it.
     let funding = outcome(0.9).report.funding;
+    assert!(funding.jain_index.unwrap() >= 0.95, "{funding:?}");
     assert!((1.0..=3000.0).contains(&funding.longest_starved_ms.unwrap()), "{funding:?}");
 }
 

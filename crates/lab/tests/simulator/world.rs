@@ -44,13 +44,17 @@ const MUST_HAPPEN: &[&str] = &[
     "hung peers seen",
     "nodes that crashes must have cost nothing",
     "settings changed",
+    "balance sheets read in passing",
+    "partitions",
     "takeovers",
     "jumps of time",
+    "machines put back",
     "nodes put back",
     "hubs put back",
     "backups verified",
     "sites restored",
     "editions stored",
+    "outside payments decided after a restore",
     "requests at the counter",
 ];
 

@@ -69,6 +69,11 @@ impl Hub {
         self.remark(cx, member, Remark::Withdrawal(number));
         self.record(cx, Record::Pending(number, number));
         self.record(cx, Record::Owed(asset, self.owed(asset) + amount));
+        self.exits.last = cx.journal.flush();
+    }
+
+    pub(crate) fn owes_withdrawals(&self) -> bool {
+        !self.ledger.office.pending.is_empty()
     }
 
     pub(super) fn owed(&self, asset: Name) -> Total {

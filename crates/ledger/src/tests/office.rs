@@ -1,3 +1,4 @@
+use tallow_journal::BackedUp;
 use tallow_wire::SecretKey;
 
 use super::*;
@@ -40,6 +41,23 @@ fn day(number: i8) -> Date {
 
 fn fail(number: u64, came_back: bool) -> Office {
     Office::Fail { number, reason: "no such account".into(), came_back }
+}
+
+#[test]
+fn while_the_store_is_down_members_withdraw_but_the_operator_is_shown_none_to_hand_out() {
+    let mut hub = Rig::opened();
+    hub.0.journal.backed_up = BackedUp::StoreIsDown;
+    assert_eq!(hub.pending(0).0, [0; 0]);
+    hub.order(ALICE, once(1, withdraw(ALICE, 2))).unwrap();
+    for request in [
+        Request::Office(Office::Withdrawals { after: 0 }),
+        Request::Office(Office::Withdrawal(1)),
+        Request::Statement { account: key(ALICE), after: 0 },
+    ] {
+        assert_eq!(hub.ask(OPERATOR, request), Reply::Refused(Refusal::not_backed_up()));
+    }
+    hub.0.journal.backed_up = BackedUp::Yes;
+    assert_eq!(hub.pending(0).0, [1]);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! One address of a key is dialled. Each of the others gets a *watch*: an idle connection on which that instance
 //! greets again when it takes over. So a takeover is noticed at once, however silently the old primary went, and at
-//! the cost of no heartbeats.
+//! the cost of no heartbeats. The watch then becomes the connection, since a hub could not make a handshake with
+//! each of its members at once.
 
 use std::collections::HashMap;
 use std::mem;
@@ -12,11 +13,11 @@ use tallow_wire::{
     Conn, Endpoint, Instance, MAX_INSTANCES, NetEvent, Network, PublicKey, Time, decode, encode,
 };
 
-use super::{Origin, Sockets, Stage, slot_of};
+use super::{HANDSHAKE_TIMEOUT, Origin, Sockets, Stage, slot_of};
 use crate::Fault;
 use crate::arrivals::Arrivals;
 use crate::dialler::Dialler;
-use crate::greeting::{Greeting, INSTANCE};
+use crate::greeting::{Capabilities, Greeting, INSTANCE};
 
 /// A host name, and a port.
 const MAX_ADDRESS_BYTES: usize = 260;
@@ -169,7 +170,7 @@ impl Sockets {
         let slot = &mut self.slots[slot_of(conn)];
         if slot.stage == Stage::Handshaking {
             slot.stage = Stage::Greeted;
-            self.send(conn, &self.greeting.to_watch());
+            self.send(conn, &self.greeting.to_watch(Capabilities::default()));
             return Ok(());
         }
         let Some(NetEvent::Frame(_, last)) = frames.iter().last() else { return Ok(()) };
@@ -193,8 +194,25 @@ impl Sockets {
             self.remove(old, Fault::Superseded);
         }
         self.instances.known.entry(key).and_modify(|known| known.dialled = index);
-        self.arrange(key);
+        if greeting.is_watch() {
+            self.promote(now, conn, name, key);
+        } else {
+            // The previous release takes no second greeting on a watch, and so is dialled afresh.
+            self.arrange(key);
+        }
         Ok(())
+    }
+
+    /// Makes a watch the call to its key, as if it had just finished its handshake.
+    fn promote(&mut self, now: Time, conn: Conn, name: PublicKey, key: PublicKey) {
+        self.instances.watches.remove(&name);
+        self.arrange(key);
+        self.dialler.dialling(key, conn);
+        let slot = &mut self.slots[slot_of(conn)];
+        (slot.origin, slot.key) = (Origin::Dialled(key), Some(key));
+        (slot.stage, slot.deadline) = (Stage::Greeted, now + HANDSHAKE_TIMEOUT);
+        self.coming_up.insert((slot.deadline, conn));
+        self.greet(conn);
     }
 
     /// Takes a caller's watch. A process with no other instances has nothing more to say, and so keeps its watchers
@@ -207,7 +225,11 @@ impl Sockets {
             self.strangers.remove(conn);
             self.strangers.watchers.insert(conn, from.ip().into(), now);
         }
-        self.greet(conn);
+        self.greet_watcher(conn);
+    }
+
+    fn greet_watcher(&mut self, conn: Conn) {
+        self.send(conn, &self.greeting.to_watch(self.greeting.capabilities.clone()));
     }
 
     pub(super) fn announce_instance(&mut self, instance: &Instance) {
@@ -215,7 +237,7 @@ impl Sockets {
         capabilities.extensions.insert(INSTANCE, encode(instance));
         self.advertise(capabilities);
         let watchers: Vec<_> = self.strangers.watchers.ids().collect();
-        watchers.into_iter().for_each(|conn| self.greet(conn));
+        watchers.into_iter().for_each(|conn| self.greet_watcher(conn));
     }
 
     /// The name under which the logic knows a caller.

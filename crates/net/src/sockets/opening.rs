@@ -78,7 +78,9 @@ impl Sockets {
         if dialled && mem::replace(&mut slot.stage, Stage::Greeted) != Stage::Greeted {
             self.greet(conn);
         }
-        let mut frames = early.iter();
+        // These were on their way as a watch became the call.
+        let is_of_watch = |event: &NetEvent<'_>| matches!(event, NetEvent::Frame(_, frame) if decode(frame).is_ok_and(|it: Greeting| it.is_watch()));
+        let mut frames = early.iter().skip_while(|event| dialled && is_of_watch(event));
         let Some(NetEvent::Frame(_, first)) = frames.next() else { return Ok(()) };
         let greeting: Greeting = decode(first).map_err(|_| Fault::BadGreeting)?;
         let key = if dialled { key } else { self.name_of(key, &greeting) };
@@ -88,7 +90,7 @@ impl Sockets {
         }
         if !dialled {
             // A dialler waits to be greeted back. Frames sent sooner would get round the strangers' share.
-            if frames.next().is_some() || is_watcher {
+            if frames.next().is_some() || (is_watcher && greeting.is_watch()) {
                 return Err(Fault::BadGreeting);
             }
             if greeting.is_watch() {

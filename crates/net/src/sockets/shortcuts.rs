@@ -6,7 +6,7 @@ use std::time::Duration;
 use mio::Token;
 use tallow_wire::{Conn, SecretKey, Time};
 
-use super::{Origin, Sockets, Stage, slot_of};
+use super::{Origin, Sockets, slot_of};
 use crate::shortcut::{Door, Invitation, Shortcut};
 
 /// A door has room for only a few, and all of a mirror's clients come at once when it starts.
@@ -32,8 +32,7 @@ impl Sockets {
     }
 
     pub(super) fn invitation_for(&self, conn: Conn) -> Option<Invitation> {
-        let slot = self.slots.get(slot_of(conn)).filter(|slot| slot.stage != Stage::Watch)?;
-        let Origin::Caller(from) = slot.origin else { return None };
+        let Origin::Caller(from) = self.slots.get(slot_of(conn))?.origin else { return None };
         Some(self.shortcuts.door.as_ref()?.invite(conn, (from.ip().to_canonical(), from.port()).into()))
     }
 

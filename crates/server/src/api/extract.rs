@@ -45,6 +45,9 @@ pub async fn read_body_up_to(body: Body, limit: usize) -> Result<Bytes, ApiError
 pub fn parse_json<T: DeserializeOwned>(text: &[u8]) -> Result<T, ApiError> {
     let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     serde_json::from_slice(text).map_err(|plain| {
+        if text.trim_ascii().is_empty() {
+            return ApiError::invalid("this route needs a JSON body: see /v1/openapi.json");
+        }
         // Tracking the path costs time, so only bad input pays for it.
         let tracked =
             serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(text));

@@ -205,6 +205,7 @@ impl Api {
             .chain(losses)
             .chain(self.draining())
             .chain(journal.backup_problems())
+            .chain(super::undecided_problem(status.undecided_payments))
             .chain(hung)
             .chain(feed)
             .chain(status.maker_stops.clone())

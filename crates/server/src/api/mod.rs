@@ -47,6 +47,7 @@ mod statements;
 #[cfg(test)]
 mod tests;
 mod treasury;
+mod undecided;
 mod underwriting;
 mod unpaid;
 mod unread;
@@ -83,7 +84,7 @@ pub use keys::key_query;
 pub(crate) use listener::listen;
 pub(crate) use monitor::{Monitor, Vitals};
 pub use new_payment::{Destination, NewPayment};
-pub use operator::{Capital, Fee, Freeze, Handover, LostSettlement, Retirement, WriteOff};
+pub use operator::{Capital, Claim, Fee, Freeze, Handover, LostSettlement, Retirement, WriteOff};
 pub use payments::Enquiry;
 pub use payments::pending::PendingPage;
 pub use payments::repeats::RepeatCheck;
@@ -95,6 +96,7 @@ pub(crate) use settings::ApiSettings;
 pub use settings_file::{Difference, DifferingEntry, PATH as SETTINGS_FILE_PATH};
 pub use staff::{TokenTerms, TokenView};
 pub use statements::{Statement, TransactionPage};
+pub use undecided::undecided_problem;
 pub use underwriting::{CheckedQuote, NewBudget, NewFirmQuote};
 pub use unpaid::UnpaidPage;
 
@@ -290,7 +292,7 @@ pub(crate) async fn serve(
         .merge(crate::web::console())
         .fallback(keys::no_route)
         .method_not_allowed_fallback(async || {
-            ApiError::new(Cause::WrongMethod, "this route takes another method")
+            ApiError::new(Cause::WrongMethod, "this route takes another method: see the header Allow")
         })
         .layer(axum::middleware::map_response_with_state(api.clone(), health::confirm_refusal))
         .layer(axum::middleware::from_fn(asker::begin))

@@ -36,6 +36,7 @@ pub fn routes() -> Routes {
         .routes(routes!(set_lane, close_lane))
         .routes(routes!(freeze))
         .routes(routes!(write_off))
+        .routes(routes!(claim))
         .routes(routes!(settle_lost))
         .routes(routes!(set_hub, remove_hub))
         .routes(routes!(retire_hub))
@@ -85,6 +86,15 @@ pub struct WriteOff {
     pub key: Option<String>,
     /// At most the lane's known loss.
     pub amount: Total,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Claim {
+    /// An idempotency key.
+    pub key: String,
+    /// The peer's own `owed` counter for the lane. The node collects what it has earned less than that.
+    pub owed: Total,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -258,6 +268,22 @@ async fn write_off(
     Json(WriteOff { key, amount }): Json<WriteOff>,
 ) -> Done {
     api.order(Request::WriteOff { key, peer, method, amount }).await
+}
+
+/// Collect what a peer paid in a restore's lost window
+#[utoipa::path(
+    post,
+    path = "/v1/peers/{peer}/lanes/{method}/claims",
+    request_body = Claim,
+    responses((status = NO_CONTENT)),
+)]
+async fn claim(
+    _: Operator,
+    State(api): Shared,
+    Path((peer, method)): Path<(Name, Method)>,
+    Json(Claim { key, owed }): Json<Claim>,
+) -> Done {
+    api.order(Request::Claim { key, peer, method, owed }).await
 }
 
 /// Charge an account for packets that were fulfilled too late, or write them off

@@ -17,8 +17,8 @@ use crate::signed::{Caller, Order};
 pub(super) const MEND_TOKENS: &str = "an edit there revokes nothing. Run `tallow token reset --from-config` at the \
      primary to put the config's tokens in force, or `tallow token reset` for a new one. If another instance's config \
      has those in force, copy them from there";
-const MEND_SETTINGS: &str = "settings no longer come from there. Run `tallow upgrade-config`, make your edit in \
-     settings.toml, and run `tallow settings apply settings.toml`";
+const MEND_SETTINGS: &str = "settings no longer come from there. Run `tallow upgrade-config`, which keeps \
+     those in force. Make any edit in settings.toml, and run `tallow settings apply settings.toml`";
 
 pub(crate) struct OwnConfig {
     path: PathBuf,
@@ -114,10 +114,17 @@ impl Api {
                 Order::ConfigProblems => {
                     caller.answer(Ok(self.config_problems(self.node.ready().is_ok()).await))
                 }
-                Order::ResetTokens(_) | Order::ResetPolicy if self.node.ready().is_err() => caller
-                    .answer::<()>(Err("this instance does not serve: run this at the one that does".into())),
+                Order::ResetTokens(_) | Order::ResetPolicy | Order::Undecided(_) | Order::Decide { .. }
+                    if self.node.ready().is_err() =>
+                {
+                    caller.answer::<()>(Err(
+                        "this instance does not serve: run this at the one that does".into()
+                    ))
+                }
                 Order::ResetTokens(tokens) => answer(caller, self.reset_tokens(tokens).await),
                 Order::ResetPolicy => answer(caller, self.ask(Request::ResetPolicy).await.map(drop)),
+                Order::Undecided(after) => answer(caller, self.undecided(after).await),
+                Order::Decide { ids, was_paid } => answer(caller, self.decide(ids, was_paid).await),
                 _ => caller.answer::<()>(Err("that is no order for a node".into())),
             }
         }
@@ -133,7 +140,7 @@ impl Api {
     }
 }
 
-fn answer(caller: Caller, outcome: Result<(), ApiError>) {
+fn answer(caller: Caller, outcome: Result<impl serde::Serialize, ApiError>) {
     match outcome {
         // The caller is left unanswered, since it may yet commit.
         Err(error) if error.error.code == super::Cause::Unavailable => {}

@@ -42,7 +42,6 @@ impl Search {
     }
 
     fn fits_words(&self, activity: &Activity) -> bool {
-        let has = |text: &str, wanted: &str| text.to_lowercase().contains(wanted);
         let in_counterparty = |wanted: &str| has(&activity.counterparty(), wanted);
         let in_reference = |wanted: &str| {
             has(&activity.reference(), wanted)
@@ -58,6 +57,14 @@ impl Search {
                     || self.aliases.iter().any(|alias| in_counterparty(alias))
                     || amounts(activity).into_iter().flatten().any(|amount| reads_as(amount, wanted))
             })
+    }
+}
+
+/// Keys, ids and most other texts are in lower case already, and need no copy.
+fn has(text: &str, wanted: &str) -> bool {
+    match text.bytes().fold(true, |is_lower, byte| is_lower & byte.is_ascii() & !byte.is_ascii_uppercase()) {
+        true => text.contains(wanted),
+        false => text.to_lowercase().contains(wanted),
     }
 }
 
@@ -79,12 +86,11 @@ fn amounts(activity: &Activity) -> [Option<Total>; 2] {
 
 /// As a list shows it, with or without its sign, commas and currency, and with its later decimals cut off.
 fn reads_as(amount: Total, wanted: &str) -> bool {
-    let number =
-        wanted.trim_start_matches(['+', '-', '−']).split(' ').next().unwrap_or_default().replace(',', "");
+    let number = wanted.trim_start_matches(['+', '-', '−']).split(' ').next().unwrap_or_default();
     number.starts_with(|first: char| first.is_ascii_digit())
         && amount
             .to_string()
-            .strip_prefix(&number)
+            .strip_prefix(&number.replace(',', ""))
             .is_some_and(|rest| number.contains('.') || rest.starts_with('.'))
 }
 

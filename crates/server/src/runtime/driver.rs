@@ -112,6 +112,9 @@ impl<'a> Driver<'a> {
     pub fn receive(&mut self, service: &mut impl Service, latest: Option<Time>) -> anyhow::Result<Round> {
         service.dozes_until().inspect(|until| std::thread::sleep(until.since(self.now().time)));
         let now = self.now().time;
+        // A start that is reading its history has a backlog too.
+        let is_catching_up = !service.is_ready() && service.deadline() == Some(Time(0));
+        let latest = is_catching_up.then_some(Time(0)).or(latest);
         let rest_until =
             *self.rest_until.get_or_insert_with(|| now + self.pace.rest(now, latest, cpus::read));
         let rest_until = latest.map_or(rest_until, |latest| latest.min(rest_until));

@@ -133,7 +133,7 @@ fn serve_hub(
                     hub.reset_policy(cx);
                     Ok(())
                 }),
-                Order::ResetTokens(_) | Order::Erase(_) => {
+                Order::ResetTokens(_) | Order::Erase(_) | Order::Undecided(_) | Order::Decide { .. } => {
                     caller.answer::<()>(Err("that is no order for a hub".into()))
                 }
             }

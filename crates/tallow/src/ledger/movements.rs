@@ -166,11 +166,11 @@ impl Operator {
             ),
             Ok(Fate::Returned) => {
                 return Err(Exit::Refused
-                    .because(format!("{refused}. The deposit was returned, and is off the books")));
+                    .because(format!("{refused}. The deposit was returned, and you owe it to its payer: see `tallow ledger withdrawals`")));
             }
             Ok(Fate::Returning) => {
                 return Err(Exit::Refused.because(format!(
-                    "{refused}. The deposit will be returned once the node has the money free, and is then off the books"
+                    "{refused}. The deposit will be returned once the node has the money free, and is then listed by `tallow ledger withdrawals`"
                 )));
             }
             Err(HubError::Refused(Refusal::NoCounterparty)) => {

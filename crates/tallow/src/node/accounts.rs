@@ -20,7 +20,7 @@ use tallow_wire::{PublicKey, TokenHash};
 use super::remote::{Node, explain, explain_repeat, explain_with_key};
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::{columns, or_dash, printable, row, spinner_with_key};
+use crate::output::{columns, or_dash, printable, remark, row, spinner_with_key};
 use crate::sum::{Currency, SumWords};
 
 const PAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -284,7 +284,12 @@ pub async fn pay_out(node: &Node, path: &str, key: &str, new: &impl Serialize) -
         format!("{:?}: {} {} {to}", payout.state, payout.amount, payout.method)
     })?;
     match view.payout.state {
-        PayoutState::Paid => Ok(()),
+        PayoutState::Paid => {
+            if view.payout.to.is_none() {
+                remark("Handing it over is now up to the hub's operator: see `tallow hub-statement`.");
+            }
+            Ok(())
+        }
         PayoutState::Pending => Err(Exit::unknown(explain_wait(view.waits_for), key)),
         PayoutState::Returned(_) => Err(Exit::Refused.because("the money is back in the account")),
     }

@@ -86,7 +86,7 @@ pub enum NodeCommand {
     Income(At<period::Period>),
     /// List the deposits, withdrawals and transfers of the node's account at a hub
     HubStatement(At<income::AtHub>),
-    /// Withdraw or transfer your own capital
+    /// Withdraw or transfer your equity
     Withdraw(At<books::Withdraw>),
     /// List customers' accounts
     Accounts(Remote),
@@ -126,7 +126,7 @@ pub enum NodeCommand {
     Treasury(At<treasury::Treasury>),
     /// Show the makers' prices that the node has, and its own risk as a maker
     Prices(Remote),
-    /// Convert at par between hubs, or let a maker that has reached a limit go on
+    /// Show a maker's trades and profit, record hedges, convert at par, or go on after a limit
     Maker(Do<desk::DeskAction>),
     /// List the nodes of the mesh
     Nodes(Remote),

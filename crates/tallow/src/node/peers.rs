@@ -4,11 +4,11 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use tallow_engine::{Limits, Peer, Settings};
 use tallow_money::{Amount, Name, Ppm, Total};
-use tallow_server::api::{Fee, Freeze, WriteOff};
+use tallow_server::api::{Claim, Fee, Freeze, WriteOff};
 use tallow_wire::Endpoint;
 
 use super::closing;
-use super::remote::{Node, explain_repeat, is_refusal};
+use super::remote::{Node, explain_repeat, explain_with_key, is_refusal};
 use crate::key::Key;
 use crate::setup::Invite;
 use crate::sum::{Currency, Sum, SumWords, typed};
@@ -30,6 +30,14 @@ pub enum PeerAction {
         peer: Name,
         #[command(flatten)]
         sum: SumWords,
+        #[command(flatten)]
+        key: Key,
+    },
+    /// After a restore, collect what a peer paid in the lost window. Give the `owed` of its `tallow export lanes`
+    Claim {
+        peer: Name,
+        #[command(flatten)]
+        owed: SumWords,
         #[command(flatten)]
         key: Key,
     },
@@ -117,6 +125,17 @@ impl PeerAction {
                 answer.map_err(|error| explain_repeat(error, &key))?;
                 node.say(format!("Wrote off {amount} {method} with {peer}"))
             }
+            Self::Claim { peer, owed, key } => {
+                let Sum { total: owed, currency } = owed.sum()?;
+                let method = node.method(currency).await?;
+                let path = format!("/v1/peers/{peer}/lanes/{method}/claims");
+                let claim = Claim { key: key.or_new(), owed };
+                node.client
+                    .post::<()>(&path, &claim)
+                    .await
+                    .map_err(|error| explain_with_key(error, &claim.key))?;
+                node.say(format!("The lane with {peer} has now earned at least {owed} {method} in all"))
+            }
             Self::Remove { peer } => {
                 let (what, path) = (format!("peer {peer}"), format!("/v1/peers/{peer}"));
                 let removal = node.try_remove(what, &path, |all| all.peers.contains_key(&peer));
@@ -188,8 +207,9 @@ impl Join {
         let settings = node.settings().await?;
         let is_same = settings.hubs.get(&name).is_none_or(|known| known.key == endpoint.key);
         ensure!(is_same, "this node already uses a hub named {name}, which has another key");
+        let assets = Vec::from_iter(assets.iter().map(Name::to_string)).join(", ");
         let done =
-            format!("Joined {name}, which keeps {assets:?}. Its operator opens your account with a deposit");
+            format!("Joined {name}, which keeps {assets}. Its operator opens your account with a deposit");
         node.put(&format!("/v1/hubs/{name}"), &endpoint, done).await
     }
 }

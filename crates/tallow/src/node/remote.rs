@@ -141,7 +141,16 @@ impl Remote {
 
     pub async fn connect(self) -> anyhow::Result<Node> {
         let (node, url) = self.open()?;
-        node.wait_for(&url).await.map(|()| node)
+        let Err(error) = node.wait_for(&url).await else { return Ok(node) };
+        let journal = tokio::time::timeout(OBSTACLE_TIMEOUT, node.client.get::<JournalStatus>("/v1/journal"));
+        match journal.await {
+            Ok(Ok(journal)) if journal.standby.is_some_and(|it| it.is_standby && it.has_primary) => {
+                Err(anyhow!(
+                    "{error:#}\nIts primary serves: run this on that machine, or name its API in `api.other_urls` or --api"
+                ))
+            }
+            _ => Err(error),
+        }
     }
 
     pub fn config(&self) -> &Path {
@@ -230,7 +239,12 @@ impl Node {
         loop {
             let Ok(answer) = tokio::time::timeout(MAX_START_TIME, self.client.get("/ready")).await else {
                 let obstacles = self.client.obstacles(OBSTACLE_TIMEOUT).await;
-                let lines = obstacles.iter().map(|(url, cause)| format!("\n  {url}: {cause}"));
+                let lines = obstacles.into_iter().map(|(url, cause)| match cause {
+                    ClientError::Network(_) => {
+                        format!("\n  {url}: no answer from the node: {}", anyhow!(cause).root_cause())
+                    }
+                    _ => format!("\n  {url}: {cause}"),
+                });
                 return Err(anyhow!("no instance serves{}", lines.collect::<String>()));
             };
             match answer {

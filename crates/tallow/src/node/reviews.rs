@@ -124,7 +124,7 @@ fn state(review: &Review) -> String {
 
 pub fn describe(review: &Review) -> String {
     columns([
-        row!["Review", review.id],
+        row![if review.payout.is_some() { "Remittance" } else { "Review" }, review.id],
         row!["State", state(review)],
         row!["Time", timestamp(review.at)],
         row!["Amount", format!("{} {}", review.amount, review.method)],

@@ -172,7 +172,8 @@ pub fn upgrade_config(remote: Remote) -> anyhow::Result<()> {
         let mut done = format!("Moved the settings out of {path}, and kept the old file as {kept}.\n{exported} has the settings in force.");
         if !lines.is_empty() {
             done += &format!(
-                "\n\nThe old file would have changed these, which stay as they are:\n{}\n\n\
+                "\n\nThese stay as they are, though the old file lacks (-), adds (+) or changes (~) them. \
+                 Whatever you changed by command is listed too:\n{}\n\n\
                  If you want any of that, edit {exported} and run `tallow settings apply {exported}`.",
                 lines.join("\n")
             );

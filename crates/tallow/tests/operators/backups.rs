@@ -136,7 +136,7 @@ fn a_destroyed_node_comes_back(mut world: World) {
     world.start("alice", waiting[0]);
     eventually("the outside payment waits", || {
         let shown = world.output_of("alice", "tallow payment outside --json").stdout;
-        String::from_utf8_lossy(&shown).contains("tallow restore --finish")
+        String::from_utf8_lossy(&shown).contains("tallow restore --undecided")
     });
     assert!(world.fail("alice", waiting[1], 4).contains("tallow restore --finish"));
 
@@ -146,6 +146,7 @@ fn a_destroyed_node_comes_back(mut world: World) {
             == total(&lane(&world, "bob")["counters"]["earned"])
     });
     world.set_variable("LOSS", lane(&world, "alice")["loss"].as_str().unwrap());
+    world.set_variable("OWED", lane(&world, "bob")["counters"]["owed"].as_str().unwrap());
     println!("the lane lost {} KES", world.variable("LOSS"));
     guide.follow_until(&mut world, "When all is settled");
     (0..=confirmed.len()).for_each(|number| drop(world.run("alice", &payroll(&world, number))));
@@ -155,6 +156,13 @@ fn a_destroyed_node_comes_back(mut world: World) {
 
     assert_eq!(world.json("bob", "tallow balance --account shop")["balances"], serde_json::json!([]));
     assert!(guide.follow_until(&mut world, "## Restore a hub").contains("The restore is finished"));
+    fs::write(world.path("new"), world.run("alice", "tallow restore --undecided")).unwrap();
+    assert!(
+        world
+            .fail("alice", "tallow restore --send tallow.toml", 1)
+            .contains("line 1 does not begin with an id")
+    );
+    assert!(world.run("alice", "tallow restore --send ../new").contains("Sending 1."));
     waiting.iter().for_each(|line| drop(world.run("alice", line)));
     await_point(&world, "alice");
     world.run("alice", "tallow backup verify");

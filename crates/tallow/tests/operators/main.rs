@@ -1,5 +1,6 @@
 //! The installed binary, used as its operators use it.
 
+mod advice;
 mod approvals;
 mod backups;
 mod business;

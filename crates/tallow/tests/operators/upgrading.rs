@@ -254,12 +254,16 @@ fn one_command_takes_the_settings_out_of_each_releases_config_and_changes_none()
         );
         // Its hub is on another port than the journal has.
         let refusal = world.fail(operator, "tallow reload", 3);
-        assert!(refusal.contains("hubs.york") && refusal.contains("tallow upgrade-config"), "{refusal}");
+        assert!(
+            refusal.contains("hubs.york") && refusal.contains("`tallow upgrade-config`, which keeps"),
+            "{refusal}"
+        );
         fs::write(world.path(operator).join("old.toml"), &old_config[old_config.find("\n[node").unwrap()..])
             .unwrap();
         assert!(world.fail(operator, "tallow settings apply old.toml", 3).contains("would undo"));
 
-        assert!(world.run(operator, "tallow upgrade-config").contains("~ hubs.york.address"));
+        let moved = world.run(operator, "tallow upgrade-config");
+        assert!(moved.contains("~ hubs.york.address") && moved.contains("changed by command"), "{moved}");
         assert!(world.run(operator, "tallow upgrade-config").contains("nothing to do"));
         assert!(!config().contains("\n[node") && !config().contains("\n[webhooks"));
         assert_eq!(fs::read_to_string(world.path(operator).join("tallow.toml.old")).unwrap(), old_config);

@@ -125,7 +125,9 @@ fn a_script_that_acts_on_events_keeps_a_one_way_corridor_open_for_a_week() {
     assert!(sum(&world.json("maya", "tallow maker hedges"), "total") > Total::whole(400).into());
     let profit = world.json("maya", "tallow maker profit");
     let number = |value: &Value| value.as_str().unwrap().parse::<f64>().unwrap();
-    assert!(number(&trades[0]["spread"]) > 0.000_999 * number(&trades[0]["sold"]), "{trades}");
+    let is_wide = |it: &Value| number(&it["spread"]) > 0.000_999 * number(&it["sold"]);
+    assert!(trades.as_array().unwrap().iter().all(is_wide), "a position has turned round: {trades}");
+    assert!(amount(&profit["spread"]) > Total::whole(2).into(), "{profit}");
     let price = number(&profit["spread"]) / number(&shillings["spread"]);
     assert!(
         (0.00775..0.00783).contains(&price),

@@ -50,7 +50,9 @@ impl HubAccount {
             } else {
                 holds.uncaptured += capturable;
                 holds.stranded += lane.uncaptured() - capturable;
-                holds.remainders += (lane.uncaptured() - capturable) + (unspent - movable(unspent));
+                // What flights may still use is not stranded.
+                let unmovable = (unspent - movable(unspent)).min(lane.exposure() - prepaid);
+                holds.remainders += (lane.uncaptured() - capturable) + unmovable;
             }
         }
         holds

@@ -85,6 +85,10 @@ impl HubClient {
         let Some(search) = self.deposits.search.as_mut().filter(|search| search.next().is_none()) else {
             return;
         };
+        if !search.is_at_hand(cx) {
+            return self.deposits.pause(cx.now.time);
+        }
+        self.deposits.next_request = cx.now.time;
         let Some(lost) = search.find_more(cx, self.hub) else {
             (self.deposits.search, self.progress.seeks_payouts) = (None, false);
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);

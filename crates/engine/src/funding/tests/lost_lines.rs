@@ -6,8 +6,10 @@ use tallow_wire::WallTime;
 
 use super::restores::{join, restore};
 use super::world::*;
+use crate::business::ReviewState;
 use crate::funding::trail::Trail;
 use crate::history::{Payout, PayoutState, own_account};
+use crate::store::OwnDoubt;
 
 pub(super) fn to_make_good(world: &World) -> Signed {
     world.views()[0].to_make_good
@@ -289,5 +291,32 @@ fn p7_a_lost_payout_of_an_earlier_release_is_paid_again_once_wherever_the_node_c
         let money = [world.customer_balance(), world.available(NODE), world.available(WALLET)];
         assert_eq!((money, to_make_good(&world)), (["877", "880", "10120"].map(usd), -usd("3")));
         assert_eq!(world.views()[0].owed_in_payouts, Total::ZERO);
+    }
+}
+
+#[test]
+fn capital_that_may_repeat_an_earlier_releases_lost_deposit_is_held_until_the_operator_decides() {
+    for (decision, missing) in [(ReviewState::Released, "400"), (ReviewState::Returned, "100")] {
+        let mut world = World::new(0, "1000");
+        let snapshot = world.hub.journal.clone();
+        world.deposit(NODE, usd("400"));
+        world.run(1.0);
+        upgrade(&mut world);
+        restore(&mut world, &snapshot, true);
+        assert!(join(&mut world));
+        world.deposit(NODE, usd("300"));
+        world.run(1.0);
+        let figures = |world: &World| {
+            (world.node.machine.accounts.reviews.held(own_account(), method()), to_make_good(world))
+        };
+        assert_eq!(figures(&world), (usd("300"), usd("400").into()));
+        world.node.call(|node, cx| {
+            let mut review = node.accounts.reviews.all_held().next().unwrap().clone();
+            let doubt = OwnDoubt::find(cx, review.id).unwrap();
+            node.funding.end_own_doubt(cx, &mut node.accounts, (&mut review, doubt), decision);
+        });
+        restart(&mut world);
+        assert!(join(&mut world));
+        assert_eq!(figures(&world), (Total::ZERO, usd(missing).into()));
     }
 }

@@ -48,6 +48,8 @@ impl Node {
             | Request::ResetTokens(_)
             | Request::ResetPolicy
             | Request::NoteKeyUse(_)
+            | Request::Undecided { .. }
+            | Request::Decide { .. }
             | Request::SeekHubs(_)
             | Request::Mark(_)
             | Request::LearnRoute(..) => Need::one(Who::Nobody),
@@ -106,6 +108,11 @@ impl Node {
                 format!("Write off {amount} {method}, so that the peer {peer} can cost that again"),
             )
             .unless(key.as_ref().is_some_and(|key| is_known(cx, "write-off", own_account(), key))),
+            Request::Claim { key, peer, method, owed } => Need::two(
+                Treasury,
+                format!("Collect from the hold of the peer {peer} until it has paid {owed} {method} in all"),
+            )
+            .unless(is_known(cx, "claim", own_account(), key)),
 
             Request::Change(change) => self.changing(cx, change, false)?,
             Request::Reopen(name, account) => {
@@ -126,7 +133,9 @@ impl Node {
             Request::Feed(_) => Need::one(Who::Feeder),
             Request::Adjust(adjustment) => match adjustment {
                 Adjustment::Pause => Need::ANYBODY,
-                Adjustment::Resume => Need::two(Treasury, "Let the maker quote again".to_string()),
+                Adjustment::Resume => {
+                    Need::two(Treasury, Meaning::with("Let the maker quote again", self.prices.far_moves()))
+                }
                 Adjustment::ResetLoss => {
                     Need::two(Treasury, "Give the maker its whole loss budget again".to_string())
                 }
@@ -257,7 +266,9 @@ impl Node {
                 let need = if force {
                     Need::two(Treasury, meaning)
                 } else {
-                    Need::counted(Treasury, Purse::Moves, (asset, amount), meaning)
+                    // What it buys is what the maker may then pay out, whatever the feed says that the rest is worth.
+                    let bought = hedge.bought(self.prices.unit().unwrap_or(asset));
+                    Need::counted(Treasury, Purse::Moves, bought, meaning)
                 };
                 need.unless(is_known(cx, "hedge", own_account(), key))
             }

@@ -10,7 +10,7 @@ use super::change::small_change;
 use crate::order::Order;
 use crate::payments::exact::Exact;
 use crate::payments::host::Host;
-use crate::payments::plan::{Plan, Shipment, Stuck};
+use crate::payments::plan::{Plan, SMALLEST_SAMPLE, Shipment, Stuck};
 use crate::payments::sending::Sending;
 use crate::routes::MAX_PATH_STEPS;
 
@@ -22,14 +22,17 @@ impl Host<'_> {
         sending: &Sending,
         shipment: &Shipment<'_>,
         planned: &Result<Plan, Stuck>,
-    ) -> Option<Plan> {
+    ) -> Option<Result<Plan, Stuck>> {
         let (progress, wanted) = (&sending.progress, sending.aim().total());
+        let is_crumb = wanted.min(shipment.value) < SMALLEST_SAMPLE.total();
         let is_short = match planned {
             Ok(plan) => progress.ends_in_mesh() && plan.is_dust() && plan.delivered.total() < wanted,
             // Beyond the mesh a receiver may refuse any surplus, so it first gets what it can take.
             Err(Stuck::ForGood(why)) => {
                 progress.ends_in_mesh() || why.reject.code == Code::R01_INSUFFICIENT_SOURCE_AMOUNT
             }
+            // No reason is final while some routes are unknown.
+            Err(Stuck::ForNow(_)) => progress.ends_in_mesh() && is_crumb,
             Err(_) => false,
         };
         let is_last = shipment.value >= progress.unsent().min(sending.room.total());
@@ -41,7 +44,12 @@ impl Host<'_> {
         let leeway = leeway(&progress.payment.order);
         let most = (shipment.value + leeway).min(progress.limit().saturating_sub(progress.payment.sent));
         let (exact, minimum) = (Some(Exact { wanted, most }), Some((Total::ZERO, most)));
-        self.plan(cx, &Shipment { exact, minimum, divisible: false, ..*shipment }).ok().filter(Plan::is_dust)
+        match self.plan(cx, &Shipment { exact, minimum, divisible: false, ..*shipment }) {
+            Ok(plan) => plan.is_dust().then_some(Ok(plan)),
+            Err(Stuck::ForGood(_)) => None,
+            // It waits for a price or for room, as any packet does.
+            Err(passing) => is_crumb.then_some(Err(passing)),
+        }
     }
 }
 

@@ -258,7 +258,7 @@ impl Payments {
             }
             Stage::Reimbursing(_) if is_stuck => self.report_doubt(cx, host, key, sending, CARRIER_UNPAID),
             Stage::Reimbursing(_) => {}
-            Stage::Forgotten => return false,
+            Stage::Forgotten | Stage::Undecided => return false,
             Stage::Checking | Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 if is_unanswerable || is_overdue {
                     self.report_doubt(cx, host, key, sending, RECEIVER_SILENT);

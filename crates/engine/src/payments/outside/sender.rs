@@ -104,6 +104,7 @@ impl Payments {
             // The lost books would have tried again.
             _ if stage == Stage::Forgotten => _ = sending.record(cx),
             _ if was_skimmed => {
+                plan.iter().for_each(|plan| host.parts.routes.refetch_fees(cx.now, &plan.path, usize::MAX));
                 let short = Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, SHORT);
                 sending.set_back(now, plan.as_ref().map(|plan| plan.path.clone()), &short);
                 self.dismiss_doubt(cx, host, sending);
@@ -170,7 +171,7 @@ impl Outside {
 }
 
 impl Sending {
-    pub(super) fn outside(&mut self) -> &mut Outside {
+    pub(in crate::payments) fn outside(&mut self) -> &mut Outside {
         self.progress.outside.as_mut().expect("only a payment to an outside receiver gets here")
     }
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tallow_wire::{Time, earliest};
+use tallow_wire::{NodeId, Time, earliest};
 
 use super::{Gossip, Send};
 use crate::routes::graph::Graph;
 use crate::routes::guidance::{Guidance, is_partial};
 use crate::routes::lookup::Question;
 use crate::routes::message::Message;
+use crate::routes::pace;
 use crate::routes::table::Table;
 
 /// A peer that has not answered guidance with its own after this long is of a release without lookups.
@@ -26,6 +27,14 @@ impl Gossip {
             self.wake(now);
         }
         is_awaited
+    }
+
+    /// In a small network any change is on its way already.
+    pub fn trace(&mut self, now: Time, table: &Table, way: Vec<NodeId>) {
+        if !way.is_empty() && (self.asks || pace::is_paced(table.len())) {
+            self.lookups.trace(now, table.home, way, None);
+            self.wake(now);
+        }
     }
 
     /// Returns when to look again.
@@ -91,11 +100,20 @@ impl Gossip {
         guides.sort_unstable();
         let nearer = guides.partition_point(|(distance, _)| Some(*distance) < self.guidance.distance);
         let guides = Vec::from_iter(guides.into_iter().map(|(_, peer)| peer));
-        let ask = |peer, tag, question| send(peer, &Message::Ask { tag, question }.encode());
-        for lookup in self.lookups.advance(now, (&guides, nearer), ask) {
+        let ask = |peer, message: Message<'_>| {
+            // A trace may name anyone.
+            if self.neighbours.get(&peer).is_some_and(|it| it.connection.is_some()) {
+                send(peer, &message.encode());
+            }
+        };
+        for mut lookup in self.lookups.advance(now, (&guides, nearer), ask) {
             if let Some((peer, tag)) = lookup.asker
                 && let Some(neighbour) = self.neighbours.get_mut(&peer)
             {
+                if let Some(way) = &lookup.way {
+                    let held = way.iter().chain([&table.home]).filter_map(|node| table.get(*node));
+                    lookup.found = held.map(|it| it.fingerprint()).collect();
+                }
                 neighbour.answer(now, table, (tag, &lookup.found), 0, &mut |bytes| send(peer, bytes));
             }
         }

@@ -125,14 +125,21 @@ impl Gossip {
                 let waiting = self.questions.iter().filter(|((asker, _), _)| *asker == peer).count();
                 self.questions.extend((waiting < lookup::MAX_OWN).then_some(((peer, tag), question)));
             }
+            Some(Message::Trace { tag, beyond }) => {
+                let is_path = beyond.len() < super::MAX_PATH_STEPS && !beyond.contains(&table.home);
+                if is_path && neighbour.affords_trace(now) {
+                    self.lookups.trace(now, table.home, beyond, Some((peer, tag)));
+                }
+            }
             Some(Message::Answer { tag, announcements, is_last }) => {
+                let is_trace = self.lookups.is_trace(tag);
                 let Some(found) = self.lookups.answered(peer, tag, announcements.len(), is_last) else {
                     return Ok(());
                 };
                 let had_no_news = self.told.head == table.head();
                 neighbour.take_answer(now, &announcements, table, found)?;
-                // What it has asked for is no news to others.
-                if had_no_news {
+                // What it has asked for is no news to others, but a trace brings changes that have yet to spread.
+                if had_no_news && !is_trace {
                     self.told.head = table.head();
                 }
             }

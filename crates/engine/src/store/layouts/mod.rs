@@ -71,6 +71,7 @@ layout!(enum<'a> Record<'a> {
     10 => Announced(sequence: u64, profile: Cow<'a, Profile>, #[since(3, 0)] marks: u8),
     11 => Prices(record: crate::prices::Record),
     160 => Warning(watched: Watched, warning: Option<Move>),
+    195 => Advised(asset: Name, key: String, moved: Signed),
     12 => Funding(record: FundingRecord),
     13 => ClosedUntil(until: WallTime),
     14 => LaneForgotten(lane: LaneId),

@@ -196,7 +196,7 @@ layout!(
 );
 layout!(enum Stage {
     0 => Paying, 1 => Checking, 2 => Asking, 3 => AskingByName, 4 => Unanswerable, 5 => Closing, 6 => Closed,
-    7 => Reimbursing(arrived: u64), 8 => Forgotten,
+    7 => Reimbursing(arrived: u64), 8 => Forgotten, 9 => Undecided,
 });
 layout!(
     struct StreamDetails {

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
-use crate::prices::{self, Cover, Fill, Holding, MakerSettings, Positions, Price, Spreads};
+use crate::prices::{self, Anchor, Cover, Fill, Holding, MakerSettings, Positions, Price, Spreads};
 
 scalars!(Price);
 
@@ -10,7 +10,15 @@ layout!(enum prices::Record {
     1 => Seen { maker: NodeId, sequence: u64 },
     2 => Positions(positions: Positions),
     3 => Cover(cover: BTreeMap<Name, (Cover, Cover)>),
+    196 => Anchors(anchors: BTreeMap<Name, Anchor>),
 });
+layout!(
+    struct Anchor {
+        unit: Name,
+        price: Price,
+        at: WallTime,
+    }
+);
 layout!(
     struct Fill {
         from: Method,

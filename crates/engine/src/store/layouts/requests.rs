@@ -68,6 +68,7 @@ requests! {
     13 => [Request::Adjust(Adjustment::ResetLoss)];
     14 => [Request::Adjust(Adjustment::ClearPosition(asset))] asset: Name;
     15 => [Request::Remit(account, Remit::Return { id, reason, way })] account: Name, id: Id, reason: String, way: WayBack;
+    20 => [Request::Claim { key, peer, method, owed }] key: String, peer: Name, method: Method, owed: Total;
 
     32 => [Request::Business(business::Request::Freeze { account, frozen })] account: Name, frozen: bool;
     33 => [Request::Business(business::Request::Screen { account, screened })] account: Name, screened: bool;

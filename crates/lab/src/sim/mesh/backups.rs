@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
-use tallow_engine::TradePage;
 use tallow_engine::prices::Trade;
+use tallow_engine::{Engine, TradePage};
 use tallow_journal::backup::{News, Snapshot, Stored};
 use tallow_journal::memory::Objects;
 use tallow_journal::{Disk, FileId, Sizes};
@@ -50,8 +50,24 @@ impl Mesh {
         self.host(process).program.store.clone()
     }
 
-    pub fn retain(&mut self, instance: Instance) {
-        call!(self, instance, |process, _| process.retain(Some(0)).ok());
+    pub fn retain(&mut self, instance: Instance, days: Option<u32>) {
+        call!(self, instance, |process, _| (process.retention().days != days).then(|| process.retain(days)));
+    }
+
+    /// As `tallow erase` does, for all days that are over. Returns whether nothing stood in the way.
+    pub fn erase(&mut self, instance: Instance) -> bool {
+        let id = self.id_of(instance);
+        let (Running::Node(process), now) = (&self.hosts[id].running, self.clock(id).wall) else {
+            return false;
+        };
+        process.machine().node().check_erasure(now, now).is_ok()
+            && call!(self, instance, |process, _| process.erase(now).is_ok()) == Some(true)
+    }
+
+    pub fn archive_of(&mut self, instance: Instance) -> &mut Vec<u8> {
+        let id = self.id_of(instance);
+        let host = &mut self.hosts[id];
+        host.disk.memory.files.entry(FileId::Archive(host.key)).or_default()
     }
 
     pub fn sizes(&self) -> Sizes {
@@ -72,6 +88,13 @@ impl Mesh {
 
     pub fn hear_keeper(&mut self, instance: Instance, news: News) {
         call!(self, instance, |process, now| process.hear_keeper(now.time, news));
+    }
+
+    /// Also while it is paused. A dead one starts without a keeper.
+    pub fn keeps_backup(&self, instance: Instance) -> bool {
+        let id = self.id_of(instance);
+        self.hosts[id].life.is_some()
+            && look!(self, instance, |process| process.status(self.clock(id).time).backup.is_some())
     }
 
     pub fn wants_point(&self, instance: Instance) -> bool {

@@ -14,10 +14,13 @@ use crate::scenario::Disk as Damage;
 use crate::sim::disk::Disk;
 use crate::sim::network::{Conns, HostId, Reach};
 use crate::sim::program::{Program, Running};
+use crate::sim::shadow::BROKEN;
 
 /// A process that stops by itself is started again after this long, as a supervisor would do.
 const RESTART: Duration = Duration::from_millis(250);
 const THAW_POLL: Duration = Duration::from_millis(2);
+/// A process of a world whose deadline is past after so many rounds in a row burns a core for nothing.
+const MAX_HURRIED_ROUNDS: u32 = 500;
 
 pub(super) struct Host {
     pub key: PublicKey,
@@ -40,6 +43,7 @@ pub(super) struct Life {
     pub ready: bool,
     has_committed: bool,
     pub rounds: Rounds,
+    hurried_rounds: u32,
     watch: Watch,
     /// The earliest [`Task::Alarm`] on the agenda.
     alarm: Option<Time>,
@@ -95,6 +99,7 @@ impl Mesh {
             ready: false,
             has_committed: false,
             rounds,
+            hurried_rounds: 0,
             watch: Watch::default(),
             alarm: None,
         });
@@ -135,10 +140,10 @@ impl Mesh {
 
     pub(super) fn set_alarm(&mut self, id: HostId) {
         let Host { running, life: Some(life), .. } = &mut self.hosts[id] else { return };
-        let Some(due) = running.service().deadline().map(|due| life.born + due.since(Time(0) + life.jumped))
-        else {
-            return;
-        };
+        let due = running.service().deadline().map(|due| life.born + due.since(Time(0) + life.jumped));
+        life.hurried_rounds =
+            if due.is_some_and(|due| due <= self.now) { life.hurried_rounds + 1 } else { 0 };
+        let Some(due) = due else { return };
         if due <= self.now {
             self.wake(id);
         } else if life.alarm.is_none_or(|alarm| due < alarm) {
@@ -148,8 +153,11 @@ impl Mesh {
     }
 
     pub(super) fn stop_if_halted(&mut self, id: HostId) -> bool {
-        let Host { running, disk, program, .. } = &mut self.hosts[id];
-        let Some(cause) = running.service().halted().map(String::from) else { return false };
+        let Host { running, disk, program, life, .. } = &mut self.hosts[id];
+        let spins = program.lineage.is_some()
+            && life.as_ref().is_some_and(|it| it.hurried_rounds > MAX_HURRIED_ROUNDS);
+        let spin = spins.then(|| format!("{BROKEN}: it always wants its next round at once"));
+        let Some(cause) = running.service().halted().map(String::from).or(spin) else { return false };
         let disk_failed = disk.failed;
         let is_replaced = program.instance.is_some() && is_fenced(&cause);
         self.kill(

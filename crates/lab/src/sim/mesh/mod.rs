@@ -274,6 +274,11 @@ impl Mesh {
         self.hosts[id].disk.take_copy();
     }
 
+    /// A cut between these two alone.
+    pub fn set_parted(&mut self, pair: [Instance; 2], is_parted: bool) {
+        self.net.set_parted(pair.map(|it| self.id_of(it)), is_parted);
+    }
+
     pub fn reset_between(&mut self, one: Process, other: Process) {
         self.net.reset_between(self.id_of(self.primary(one)), self.id_of(self.primary(other)));
     }

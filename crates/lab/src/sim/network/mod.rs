@@ -57,6 +57,8 @@ pub struct Net {
     by_key: BTreeMap<PublicKey, Vec<HostId>>,
     /// A connection is two neighbours here, so a [`Conn`] is an index and `^ 1` is the far end.
     ends: Vec<End>,
+    /// Pairs that cannot reach each other, once for each partition that parts them.
+    parted: Vec<[HostId; 2]>,
     agenda: Agenda<Task>,
     distance: Distance,
     jitter: Duration,
@@ -131,6 +133,7 @@ impl Net {
             hosts: keys.iter().map(host).collect(),
             by_key,
             ends: Vec::new(),
+            parted: Vec::new(),
             agenda: Agenda::default(),
             distance,
             jitter,
@@ -224,6 +227,23 @@ impl Net {
 
     pub fn set_reach(&mut self, host: HostId, reach: Reach) {
         self.hosts[host].reach = reach;
+        self.retry_held_up(host);
+    }
+
+    pub fn set_parted(&mut self, pair: [HostId; 2], is_parted: bool) {
+        if is_parted {
+            self.parted.push(pair);
+        } else if let Some(place) = self.parted.iter().position(|it| *it == pair) {
+            self.parted.remove(place);
+            pair.into_iter().for_each(|host| self.retry_held_up(host));
+        }
+    }
+
+    fn are_parted(&self, one: HostId, other: HostId) -> bool {
+        self.parted.iter().any(|pair| *pair == [one, other] || *pair == [other, one])
+    }
+
+    fn retry_held_up(&mut self, host: HostId) {
         for from in std::mem::take(&mut self.hosts[host].held_up) {
             let at = self.now + self.delay(from);
             self.agenda.add(at, Task::Arrive { from });
@@ -325,7 +345,7 @@ impl Net {
     }
 
     fn cut_between(&self, sender: HostId, receiver: HostId) -> Option<HostId> {
-        let mute = self.hosts[sender].reach.mute.then_some(sender);
+        let mute = (self.hosts[sender].reach.mute || self.are_parted(sender, receiver)).then_some(sender);
         mute.or(self.hosts[receiver].reach.deaf.then_some(receiver))
     }
 
@@ -362,8 +382,10 @@ impl Net {
 
     fn dial(&mut self, from: HostId, to: HostId) {
         let reachable = [from, to].iter().all(|&host| self.hosts[host].reach == Reach::default());
-        let (reachable, is_wanted) =
-            (reachable && !self.is_replaced(from, to), self.is_worth_dialling(from, to));
+        let (reachable, is_wanted) = (
+            reachable && !self.are_parted(from, to) && !self.is_replaced(from, to),
+            self.is_worth_dialling(from, to),
+        );
         let Host { dials, open, .. } = &mut self.hosts[from];
         let Some(dial) = dials.get_mut(&to).filter(|dial| dial.due == Some(self.now)) else { return };
         dial.due = None;

@@ -14,15 +14,12 @@ const LONG_SILENCE: Duration = Duration::from_secs(90);
 pub fn run_world(world: &World) -> Result<Outcome, String> {
     let (plan, market) = (&world.plan, Market::new(&world.plan));
     let mut run = Run::new(plan, &market, world.draw.options, Some(world))?;
-    if plan.scenario.network.funding >= 1.0 {
-        run.treasuries.iter_mut().for_each(|it| it.add_reserve(plan, world.volume_usd()));
-    }
     let origin = run.start_up();
     run.troupe = Some(Troupe::new(world, origin, !run.prepared.contains(&false)));
 
     let act = world.first_act();
     run.begin(&act, &world.scripts(&act));
-    run.chores.add(origin + act.until + LONG_SILENCE, Chore::AskSwallowers);
+    run.chores.add(origin + act.until + LONG_SILENCE, Chore::AskSwallowers(act.clone()));
     let cores_busy = run.play(origin);
     let findings = run.finish(&act);
     run.clients.evidence.others = findings.flows;
@@ -43,7 +40,7 @@ pub fn run_world(world: &World) -> Result<Outcome, String> {
 }
 
 impl Run<'_> {
-    fn begin(&mut self, act: &Act, scripts: &[Script]) {
+    pub(super) fn begin(&mut self, act: &Act, scripts: &[Script]) {
         self.troupe.as_mut().expect("a world has one").begin(&mut self.mesh, act, scripts);
     }
 

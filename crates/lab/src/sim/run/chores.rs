@@ -10,10 +10,10 @@ use tallow_wire::{Time, earliest};
 
 use super::{OWN, Run};
 use crate::plan::{Churn, Condition, Process, Target, WARM_UP};
-use crate::scenario::{Act, Disk, Fault};
+use crate::scenario::{Disk, Fault};
 use crate::sim::Notice;
 use crate::sim::shadow::BROKEN;
-use crate::sim::world::Troupe;
+use crate::sim::world::{ASK_SWALLOWERS, Act, Troupe};
 use crate::treasury::READING_PERIOD;
 
 /// The age of an old disk.
@@ -28,8 +28,7 @@ pub(super) enum Chore {
     CopyDisk(Process),
     Reset,
     Tinker,
-    /// Those that swallowed bundles have stopped, but only a new connection asks them again.
-    AskSwallowers,
+    AskSwallowers(Act),
     Operate(usize, Box<Request>),
     /// The next stop or go of a process that limps.
     Limp(Process),
@@ -197,19 +196,10 @@ impl Run<'_> {
                 self.tinker();
                 self.repeat(Chore::Tinker, self.options.changes_per_s);
             }
-            Chore::AskSwallowers if self.troupe.as_ref().is_some_and(|it| !it.is_done()) => {
-                let swallows = |node: &usize| {
-                    [Act::Stall, Act::StallMoney]
-                        .iter()
-                        .any(|act| self.plan.schedule.ever_performs(*node, *act))
-                };
-                for node in (0..self.plan.nodes.len()).filter(swallows) {
-                    for &peer in &self.plan.nodes[node].peers {
-                        self.mesh.reset_between(Process::Node(node), Process::Node(peer));
-                    }
-                }
+            Chore::AskSwallowers(act) if self.troupe.as_ref().is_some_and(|it| !it.is_done()) => {
+                self.begin(&act, &[ASK_SWALLOWERS])
             }
-            Chore::AskSwallowers | Chore::Check | Chore::Reset | Chore::Tinker => {}
+            Chore::AskSwallowers(_) | Chore::Check | Chore::Reset | Chore::Tinker => {}
             Chore::Operate(node, request) => self.clients.operate(&mut self.mesh, node, request),
         }
     }

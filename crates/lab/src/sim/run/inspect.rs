@@ -15,6 +15,7 @@ impl Run<'_> {
             evidence.add_witness(self.plan, node, &layered.layer);
             evidence.split.merge(self.shorts[node].split.get());
             if self.mesh.is_ready(Process::Node(node)) {
+                evidence.add_copies(self.plan, node, &layered.node().copy_limits());
                 let lanes = layered.node().books().iter();
                 evidence.add_counters(
                     self.plan,

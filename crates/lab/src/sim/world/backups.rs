@@ -18,6 +18,7 @@ use tallow_wire::WallTime;
 
 use super::stage::{SECOND, Stage};
 use crate::plan::{Instance, Process};
+use crate::scenario::{Disk, Fault};
 
 const COMMIT_POLL: Duration = Duration::from_millis(20);
 
@@ -45,12 +46,16 @@ pub struct Vault<'a> {
     pub process: Process,
     objects: Objects,
     /// Old history moves to the store.
-    retains: bool,
+    pub retains: Cell<bool>,
+    /// Until the act's faults end, it is too slow for that, and fails too often.
+    lags: bool,
+    was_lost: Cell<bool>,
     has_edition: Cell<bool>,
     /// The time of the last point that was reported, and how many points were begun since.
     reported: Cell<Option<(WallTime, u32)>>,
     /// The keys of the payments that have left Tallow while the store worked.
     pub exits: RefCell<Vec<String>>,
+    pub is_down: Cell<bool>,
 }
 
 /// One run of the process.
@@ -66,10 +71,13 @@ impl<'a> Vault<'a> {
             stage,
             process,
             objects: stage.mesh().store_of(process),
-            retains: matches!(process, Process::Node(_)) && !stage.once_in(3),
+            retains: Cell::new(matches!(process, Process::Node(_)) && !stage.once_in(3)),
+            lags: stage.once_in(3),
+            was_lost: Cell::new(false),
             reported: Cell::new(None),
             has_edition: Cell::new(false),
             exits: RefCell::default(),
+            is_down: Cell::new(false),
         }
     }
 
@@ -78,7 +86,27 @@ impl<'a> Vault<'a> {
     }
 
     pub fn awaits_edition(&self) -> bool {
-        self.retains && !self.has_edition.get()
+        self.retains.get() && !self.lags && !self.has_edition.get()
+    }
+
+    /// Whether it has old history, and all of that can be fetched back.
+    pub fn can_be_left(&self) -> bool {
+        self.has_edition.get() && !self.was_lost.get()
+    }
+
+    pub fn lose(&self) {
+        self.objects.take();
+        self.was_lost.set(true);
+        self.reported.set(None);
+    }
+
+    /// One that was begun after this call. The next may have been under way.
+    pub async fn await_new_point(&self) -> Result<()> {
+        for _ in 0..2 {
+            self.reported.set(None);
+            self.stage.until("a point was stored", async || Ok(self.reported.get())).await?;
+        }
+        Ok(())
     }
 
     pub async fn keep_during<T>(&self, work: impl Future<Output = T>) -> T {
@@ -88,7 +116,17 @@ impl<'a> Vault<'a> {
                 self.stage.sleep(SECOND / 4).await;
             }
         };
-        select(Box::pin(work), Box::pin(keep)).await.factor_first().0
+        let outcome = select(Box::pin(work), Box::pin(keep)).await.factor_first().0;
+        // The store ends with this script. Without `backup off`, a hub would never list another withdrawal.
+        for instance in
+            self.stage.plan().instances_of(self.process).filter(|it| matches!(it.process, Process::Hub(_)))
+        {
+            while self.stage.mesh().keeps_backup(instance) {
+                self.stage.mesh().set_keeper(instance, false);
+                self.stage.sleep(SECOND / 4).await;
+            }
+        }
+        outcome
     }
 
     async fn keep_one_run(&self) {
@@ -96,17 +134,23 @@ impl<'a> Vault<'a> {
         let Some(epoch) = epoch_of(stage, instance) else { return };
         let run = Run { vault: self, instance, epoch };
         // Short segments, so that a world joins some. To drop any takes shorter ones, and so a better store.
-        let (log_bytes, trouble) = if self.retains { (64, 16) } else { (2_048, 1) };
+        let (log_bytes, trouble) = if self.retains.get() { (64, 16) } else { (2_048, 1) };
         let travel = async || {
+            let trouble = if self.lags && !stage.is_over() { 1 } else { trouble };
             stage
                 .sleep(stage.millis(if stage.once_in(trouble) { &[1, 1, 10, 10, 50, 300] } else { &[1] }))
                 .await;
             run.check_alive()?;
-            if stage.once_in(40 * trouble) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+            if self.is_down.get() || stage.once_in(40 * trouble) {
+                Err(io::ErrorKind::TimedOut.into())
+            } else {
+                Ok(())
+            }
         };
         stage.mesh().set_keeper(instance, true);
-        if self.retains {
-            stage.mesh().retain(instance);
+        // A paused process has not heard that.
+        if !stage.mesh().keeps_backup(instance) {
+            return;
         }
         let bucket = MemoryBucket { objects: self.objects.clone(), travel };
         let keeper = Keeper::new(
@@ -119,15 +163,21 @@ impl<'a> Vault<'a> {
             .await;
     }
 
-    async fn verify(&self) -> Result<()> {
+    pub async fn verify(&self) -> Result<()> {
         let mut reader = self.reader();
         let backup = reader.read(&mut (), Extent::HistoryAndIndex).await?;
         self.check(&reader, &backup)
     }
 
     /// Writes the data folder of an instance that is dead. There is no point until its next run has stored one.
-    pub async fn restore(&self, instance: Instance) -> Result<()> {
+    pub async fn restore(&self, instance: Instance, extent: Extent) -> Result<()> {
         let (mut reader, sizes) = (self.reader(), self.stage.mesh().sizes());
+        if extent == Extent::History {
+            let mut archive = self.stage.mesh().archive_of(instance).clone();
+            let backup = reader.read(&mut archive, extent).await?;
+            *self.stage.mesh().archive_of(instance) = archive;
+            return self.check(&reader, &backup);
+        }
         let (backup, files) = reader.read_to_memory(sizes).await?;
         self.check(&reader, &backup)?;
         if files.iter().any(|(file, bytes)| matches!(file, FileId::Archive(_)) && bytes.first() == Some(&0)) {
@@ -190,7 +240,8 @@ impl Run<'_> {
 
 impl Source for &Run<'_> {
     async fn snapshot(&self, stored: Stored) -> Option<Snapshot> {
-        let Vault { stage, reported, .. } = self.vault;
+        let Vault { stage, reported, retains, .. } = self.vault;
+        stage.mesh().retain(self.instance, retains.get().then_some(0));
         let snapshot = stage.mesh().snapshot(self.instance, stored)?;
         while !stage.mesh().is_committed(self.instance, &snapshot) {
             self.check_alive().ok()?;
@@ -209,7 +260,9 @@ impl Source for &Run<'_> {
         let Vault { stage, process, reported, .. } = self.vault;
         match &news {
             News::Stored(Ok(Some(at))) => reported.set(Some((at.wall, 0))),
-            News::Lost(name) => stage.fail(format_args!("the keeper of {process} misses {name}")),
+            News::Lost(name) if !self.vault.was_lost.get() => {
+                stage.fail(format_args!("the keeper of {process} misses {name}"))
+            }
             News::Shelved(Ok(Some(_))) => {
                 self.vault.has_edition.set(true);
                 stage.count("editions stored")
@@ -218,6 +271,13 @@ impl Source for &Run<'_> {
         }
         if self.check_alive().is_ok() {
             stage.mesh().hear_keeper(self.instance, news);
+            let failure = stage.mesh().journal_status(self.instance).and_then(|it| it.backup?.failure);
+            if let Some(failure) = failure.filter(|it| it.contains("archive is damaged")) {
+                let episodes = stage.plan().schedule.episodes_of(self.instance);
+                if episodes.iter().all(|it| it.fault != Fault::Kill(Disk::Corrupt)) {
+                    stage.fail(format_args!("{process} has a sound disk, and says that {failure}"));
+                }
+            }
         }
     }
 }

@@ -30,21 +30,28 @@ pub async fn play(stage: Stage) -> Result<()> {
         let open = Business::OpenInvoice { account, key, method, amount, reference, expires_in_s: 3_600 };
         let mut invoice = *reply!(Invoice, stage.must(to, open).await?);
         let rest = Total((amount.0 as f64).powf(stage.within(0.0..1.0)) as u128);
+        let (mut destinations, mut paid_here) = (Vec::new(), Total::ZERO);
         for (part, rest) in [rest, Total::ZERO].into_iter().enumerate() {
             let (payer, spent) = &mut payers[if part == 0 { stage.within(0..2) } else { 1 }];
             let wanted = invoice.due().unwrap_or_default().saturating_sub(rest);
             if wanted == Total::ZERO {
                 continue;
             }
-            let (payment, before) = (pay(&stage, *payer, &invoice, (part, wanted)).await?, invoice.received);
+            let details = invite(&stage, to, &invoice);
+            stage.mesh().node(to).layer.deliveries.borrow_mut().watch(&details.destination);
+            destinations.push(details.destination.clone());
+            let (payment, before) =
+                (pay(&stage, *payer, (&invoice, details), (part, wanted)).await?, invoice.received);
             invoice = *reply!(Invoice, stage.must(to, Business::Invoice { account, id: invoice.id }).await?);
             let is_complete = payment.state == PaymentState::Complete;
             ensure!(is_complete || !stage.must_pass(payer.0, to), "nothing was in the way of {payment:?}");
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
-            let (told, gifts) =
-                (before + payment.delivered, Total(wanted.0 * hostile_rejects(&stage, &payment)));
+            let (told, gifts) = (before + payment.delivered, Total(wanted.0 * replayable(&stage, &payment)));
             let is_told = (told..=told + gifts).contains(&invoice.received);
             ensure!(is_paid && is_told, "{payment:?} was for {invoice:?}");
+            paid_here += if payer.0 == to { payment.delivered } else { Total::ZERO };
+            let brought = paid_here + most_brought(&stage, to, &destinations);
+            ensure!(invoice.received <= brought, "only {brought} came for {invoice:?}");
             *spent += payment.sent;
             stage.book(payer.0, payment.sent, Total::ZERO);
             stage.count("payments of invoices over STREAM");
@@ -61,28 +68,44 @@ pub async fn play(stage: Stage) -> Result<()> {
     Ok(())
 }
 
-/// A hop that sends old frames again can deliver a rejected packet later, with its own money.
-fn hostile_rejects(stage: &Stage, payment: &Payment) -> u128 {
+/// A hop that sends old frames again can deliver any packet that it has had once more, with its own money.
+fn replayable(stage: &Stage, payment: &Payment) -> u128 {
     let plan = stage.plan();
     let keeps = |node| [Act::Replay, Act::Garbage].iter().any(|act| plan.schedule.ever_performs(node, *act));
     let is_keeper = |id| (0..plan.nodes.len()).any(|it| plan.nodes[it].id == id && keeps(it));
-    let rejected = payment.attempt_log.iter().filter(|it| it.code.is_some() && it.took_ms.is_some());
-    rejected.filter(|it| it.route.iter().any(|hop| is_keeper(hop.node))).map(|it| u128::from(it.count)).sum()
+    let sent = payment.attempt_log.iter().filter(|it| it.took_ms.is_some());
+    sent.filter(|it| it.route.iter().any(|hop| is_keeper(hop.node))).map(|it| u128::from(it.count)).sum()
+}
+
+/// It is exact unless the receiver, as a maker, has converted what came.
+fn most_brought(stage: &Stage, to: usize, destinations: &[String]) -> Total {
+    let (plan, home) = (stage.plan(), stage.plan().home(to));
+    let worth = |method, amount| {
+        if method == home.name {
+            amount
+        } else {
+            Total((plan.most_paid_usd(method, amount) / home.usd * Total::whole(1).0 as f64).ceil() as u128)
+        }
+    };
+    destinations
+        .iter()
+        .map(|it| stage.mesh().node(to).layer.deliveries.borrow().most_brought(it, worth))
+        .sum()
+}
+
+fn invite(stage: &Stage, to: usize, invoice: &Invoice) -> StreamDetails {
+    let (invitations, id) =
+        (Invitations::new(&stage.plan().secret_key(Process::Node(to))), invoice.id.to_string());
+    let bill = Some(Bill { asset: invoice.address.method.asset(), scale: SCALE, due: invoice.due() });
+    StreamDetails { bill, ..invitations.invite_to_invoice(&invoice.address, stage.bytes(), &id) }
 }
 
 async fn pay(
     stage: &Stage,
     payer: Who,
-    invoice: &Invoice,
+    (Invoice { id, .. }, details): (&Invoice, StreamDetails),
     (part, wanted): (usize, Total),
 ) -> Result<Payment> {
-    let to =
-        stage.plan().nodes.iter().position(|it| it.id == invoice.address.node).expect("it is the plan's");
-    let (invitations, id) =
-        (Invitations::new(&stage.plan().secret_key(Process::Node(to))), invoice.id.to_string());
-    let bill = Some(Bill { asset: invoice.address.method.asset(), scale: SCALE, due: invoice.due() });
-    let details =
-        StreamDetails { bill, ..invitations.invite_to_invoice(&invoice.address, stage.bytes(), &id) };
     let (name, most) = (Payee::Outside(format!("https://store.example/{id}")), stage.of_hold(payer.0, 0.3));
     let order = Order::new(payer.1, format!("{id}/{part}"), stage.address(payer).method, name, most);
     let order = Order { mode: Mode::Auto, minimum: Minimum::Exact(wanted), ..order };

@@ -1,15 +1,46 @@
-//! At rest, each node's balance sheet must follow from the hub's ledger, its lanes' counters and its accounts.
+//! A node's balance sheet must always follow from its lanes' counters, and at rest from the hub's ledger and its accounts.
 
 use anyhow::{Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join_all, try_join3};
 use tallow_engine::business::{BalanceSheet, Request as Business};
 use tallow_engine::{AccountView, PeerView, Request, own_account};
 use tallow_ledger::HoldId;
-use tallow_money::Total;
+use tallow_money::{Method, Total};
 
 use super::desk::reply;
 use super::stage::Stage;
 use crate::hostile::Brief;
+
+pub async fn play(stage: Stage) -> Result<()> {
+    while let Some(node) = stage.any_of(&stage.act.nodes).filter(|_| !stage.is_over()) {
+        let peers = || stage.must(node, Request::Peers);
+        let (before, sheets, after) = try_join3(peers(), stage.must(node, Business::Books), peers()).await?;
+        let (before, after) = (reply!(Peers, before), reply!(Peers, after));
+        for sheet in reply!(Books, sheets) {
+            let (had, owed) = sides(&after, sheet.method);
+            if sides(&before, sheet.method) == (had, owed) {
+                let is_right =
+                    sheet.in_holds + sheet.stranded + sheet.uncaptured + owed == had + sheet.owed_to_peers;
+                ensure!(is_right, "node{node}'s lanes have {had}, and owe {owed}: {sheet:?}");
+                stage.count("balance sheets read in passing");
+            }
+        }
+        stage.sleep(stage.millis(&[20, 200, 1_000])).await;
+    }
+    Ok(())
+}
+
+/// What the lanes have put in holds or may capture, and what they owe.
+fn sides(peers: &[PeerView], method: Method) -> (Total, Total) {
+    let (mut had, mut owed) = (Total::ZERO, Total::ZERO);
+    for lane in peers.iter().flat_map(|peer| &peer.lanes).filter(|it| it.method == method) {
+        let it = &lane.counters;
+        let earned = it.earned.min(it.hold_in.funded.saturating_sub(it.released));
+        had += it.hold_out.credit() + earned.saturating_sub(it.hold_in.captured);
+        owed += it.owed + it.due;
+    }
+    (had, owed)
+}
 
 pub async fn check(stage: Stage) -> Result<()> {
     let honest = (0..stage.plan().nodes.len()).filter(|node| !stage.plan().schedule.is_hostile(*node));

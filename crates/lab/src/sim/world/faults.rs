@@ -1,9 +1,9 @@
-//! Faults that a scenario cannot say: jumps of time, and storms that strike the parts of one journal together.
+//! Faults that a scenario cannot say: jumps of time, and storms that strike or part the machines of one journal together.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{join_all, join3};
+use futures_util::future::{join, join_all, join3};
 
 use super::stage::{SECOND, Stage};
 use crate::plan::{Instance, Process};
@@ -45,7 +45,8 @@ async fn starve(stage: &Stage) {
     }
 }
 
-/// The primary goes, so that any standby takes over. Its mirrors and hubs are struck before, during or after that.
+/// The primary goes, or partitions shift around it, so that any standby takes over. Its mirrors and hubs are struck
+/// before, during or after that.
 async fn storm(stage: &Stage, may_spoil: bool) {
     let plan = stage.plan();
     let owners = plan.processes().filter(|it| !matches!(it, Process::Mirror(_)) && !stage.is_apart(*it));
@@ -70,7 +71,9 @@ async fn storm(stage: &Stage, may_spoil: bool) {
     // A standby begins its start a second after the silence.
     let around = [0, 0, 300, 1_020, 1_100, 1_500, 2_500, 4_000];
     let primary = stage.mesh().primary(owner);
-    let mut strikes = vec![strike(vec![primary], any_fault(stage), &[0])];
+    let partitions = stage.one_of(&[0, 0, 2, 6]);
+    let mut strikes =
+        Vec::from_iter((partitions == 0).then(|| strike(vec![primary], any_fault(stage), &[0])));
     strikes.extend(
         (0..stage.within(0..4)).map(|_| strike(vec![stage.one_of(&parts)], any_fault(stage), &around)),
     );
@@ -79,7 +82,14 @@ async fn storm(stage: &Stage, may_spoil: bool) {
         strikes.push(strike(machine, Fault::Kill(Disk::Old), &around));
     }
     let starts = stage.starts(owner);
-    join_all(strikes).await;
+    let shift = async {
+        for _ in 0..partitions {
+            let (near, far): (Vec<_>, Vec<_>) =
+                parts.iter().partition(|it| **it == primary || stage.once_in(2));
+            stage.partition([&near, &far], stage.millis(&[400, 1_500, 3_000, 7_000])).await;
+        }
+    };
+    join(join_all(strikes), shift).await;
     stage.sleep(SECOND).await;
     if stage.starts(owner) > starts && stage.mesh().primary(owner) != primary {
         stage.count("takeovers");

@@ -17,12 +17,15 @@ mod edge;
 mod faults;
 mod keys;
 mod limits;
+mod lost_exits;
 mod lost_pieces;
+mod old_history;
 mod remittances;
 mod rollbacks;
 mod settings;
 mod stage;
 mod status;
+mod swallowed;
 mod trading;
 mod treasurer;
 mod troupe;
@@ -62,6 +65,7 @@ const SCRIPTS: &[Script] = &[
     ("backups", |stage| Box::pin(backups::play(stage))),
     ("approvals", |stage| Box::pin(approvals::play(stage))),
     ("days", |stage| Box::pin(days::play(stage))),
+    ("books", |stage| Box::pin(books::play(stage))),
 ];
 
 /// Only in the second act.
@@ -69,6 +73,9 @@ const ROLLBACKS: [Script; 2] = [
     ("rollbacks", |stage| Box::pin(rollbacks::play(stage))),
     ("counter", |stage| Box::pin(counter::play(stage))),
 ];
+
+/// Only if a script of the first act still waits, long after the work.
+pub(super) const ASK_SWALLOWERS: Script = ("swallowed", |stage| Box::pin(swallowed::play(stage)));
 
 /// They run one after another, once those have ended.
 pub(super) const AT_REST: [Script; 4] = [
@@ -120,7 +127,7 @@ impl World {
         let mut world = Self { plan: draw.plan(), draw, is_mild, put_back: Vec::new() };
         // Where no payment must pass, makers may meet their limits.
         if world.troubled_from() > Duration::ZERO {
-            world.plan.scripts_usd = world.volume_usd();
+            world.plan.scripts_usd = VOLUME * world.plan.scenario.limits.hold_floor_usd;
         }
         let (plan, mut dice) = (&world.plan, world.plan.rng("rollbacks", 0));
         if let Some(&node) = world.honest_nodes().choose(&mut dice).filter(|_| dice.random_ratio(1, 3)) {
@@ -133,10 +140,6 @@ impl World {
 
     pub fn run(&self) -> Outcome {
         run_world(self).expect("a drawn scenario's settings are valid")
-    }
-
-    pub(super) fn volume_usd(&self) -> f64 {
-        VOLUME * self.plan.scenario.limits.hold_floor_usd
     }
 
     fn honest_nodes(&self) -> Vec<usize> {

@@ -9,12 +9,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::{join, join_all, try_join_all};
-use tallow_engine::{Doubt, Invitations, Mode, Order, Payee, PaymentState, Reply, Request};
+use tallow_engine::{Doubt, Mode, Order, PaymentState, Reply, Request};
+use tallow_journal::backup::Extent;
 use tallow_money::{Round, Total};
 
 use super::backups::Vault;
 use super::desk::reply;
+use super::lost_exits::{self, LostExit};
 use super::lost_pieces::Pieces;
+use super::old_history;
 use super::stage::{SECOND, Stage};
 use crate::plan::{Condition, Instance, Process, customer};
 use crate::scenario::Disk;
@@ -51,10 +54,7 @@ async fn trade(stage: &Stage, node: usize, vault: Option<&Vault<'_>>) {
             let minimum = stage.minimum(node, to, amount).unwrap_or(order.minimum);
             let order = Order { mode: Mode::Auto, minimum, timeout_s: 5, ..order };
             if stage.act.put_back.contains(&Process::Node(node)) && stage.once_in(2) {
-                let details = Invitations::new(&plan.secret_key(Process::Node(to)))
-                    .invite(&plan.address(to), stage.bytes());
-                let order = Order { to: Payee::Outside("$wallet.example".into()), ..order };
-                Request::PayOutside { order, details: details.into(), wait: SECOND }
+                lost_exits::as_outside(stage, order, to)
             } else {
                 Request::Pay { order, wait: SECOND }
             }
@@ -82,8 +82,12 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()
         let process = stage.one_of(&stage.act.put_back);
         if let Some(vault) = vault.filter(|vault| vault.process == process) {
             if vault.has_point() && (!vault.awaits_edition() || stage.once_in(4)) {
+                let erased = old_history::play(stage, vault).await?;
                 pieces.extend(Pieces::send(stage, process).await);
                 destroy(stage, vault).await?;
+                if let Some(erased) = erased {
+                    erased.check(stage).await?;
+                }
             }
         } else if has_copy[&process] {
             pieces.extend(Pieces::send(stage, process).await);
@@ -101,7 +105,7 @@ fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {
     stage.plan().instances_of(process).chain(mirrors.into_iter().map(Instance::from)).collect()
 }
 
-fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
+pub(super) fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
     instances
         .iter()
         .for_each(|it| stage.mesh().set_condition(*it, Condition { dead, ..Condition::default() }));
@@ -109,6 +113,7 @@ fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
 
 async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
     let (process, copies) = (vault.process, copies_of(stage, vault.process));
+    let exit = LostExit::make(stage, vault).await;
     stage.tell(format_args!("{process} is destroyed, and restored from its backup"));
     stage.count("sites restored");
     stage.touch(process);
@@ -116,7 +121,14 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
     set(stage, &copies, Some(Disk::Empty));
     stage.take_halt(process);
     stage.sleep(stage.millis(&[1, 500, 6_000])).await;
-    accept_loss(stage, process, Some(vault)).await?;
+    vault.is_down.set(false);
+    accept_loss(stage, process, Some((vault, Extent::Recent))).await?;
+    if let Some(exit) = exit {
+        exit.repeat_before(stage, finish(stage, process)).await?;
+    } else {
+        finish(stage, process).await?;
+    }
+    lost_exits::decide_all(stage, process).await?;
     let Process::Node(node) = process else { return Ok(()) };
     for key in vault.exits.take() {
         stage.read_payment(node, customer(), &key).await?;
@@ -149,19 +161,25 @@ async fn put_back(stage: &Stage, process: Process) -> Result<()> {
         set(stage, &copies, None);
         stage.sleep(stage.millis(&[100, 3_000])).await;
     }
-    accept_loss(stage, process, None).await
+    accept_loss(stage, process, None).await?;
+    finish(stage, process).await?;
+    lost_exits::decide_all(stage, process).await
 }
 
-/// As the manual says: stop and empty the standbys, start one instance, and finish the restore.
-async fn accept_loss(stage: &Stage, process: Process, vault: Option<&Vault<'_>>) -> Result<()> {
+/// As the manual says: stop and empty the standbys, and start one instance.
+pub(super) async fn accept_loss(
+    stage: &Stage,
+    process: Process,
+    backup: Option<(&Vault<'_>, Extent)>,
+) -> Result<()> {
     let (copies, first) = (copies_of(stage, process), Instance::from(process));
     let (instances, mirrors): (Vec<_>, Vec<_>) = copies.into_iter().partition(|it| it.process == process);
     set(stage, &instances, None);
     set(stage, &instances[..1], Some(Disk::Kept));
     set(stage, &instances[1..], Some(Disk::Empty));
     set(stage, &mirrors, None);
-    if let Some(vault) = vault {
-        vault.restore(first).await?;
+    if let Some((vault, extent)) = backup {
+        vault.restore(first, extent).await?;
     }
     stage.mesh().accept_loss(first);
     let starts = stage.starts(process);
@@ -189,6 +207,10 @@ async fn accept_loss(stage: &Stage, process: Process, vault: Option<&Vault<'_>>)
         }
         settle_outside(stage, node).await?;
     }
+    Ok(())
+}
+
+pub(super) async fn finish(stage: &Stage, process: Process) -> Result<()> {
     stage
         .until(&format!("{process} had finished its restore"), async || {
             let primary = stage.mesh().primary(process);

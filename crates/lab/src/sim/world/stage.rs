@@ -325,6 +325,24 @@ impl Stage {
         }
     }
 
+    /// Neither side reaches the other, and all else reaches both.
+    pub async fn partition(&self, sides: [&[Instance]; 2], lasts: Duration) {
+        if self.is_over() {
+            return;
+        }
+        self.tell(format_args!("{sides:?} are parted for {lasts:?}"));
+        self.count("partitions");
+        let set = |is_parted| {
+            for pair in sides[0].iter().flat_map(|one| sides[1].iter().map(|other| [*one, *other])) {
+                pair.iter().for_each(|it| self.touch(it.process));
+                self.mesh().set_parted(pair, is_parted);
+            }
+        };
+        set(true);
+        self.sleep(lasts.min(self.act.until + HEALING - self.now())).await;
+        set(false);
+    }
+
     /// Kills the instance that serves the node, which starts again at once.
     pub async fn crash(&self, node: usize) {
         let (instance, disk) = (self.mesh().primary(Process::Node(node)), [Disk::Kept, Disk::UnsyncedLost]);

@@ -502,3 +502,54 @@ fn an_invoice_is_paid_while_the_price_falls_between_all_tries() {
     assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, units(5).total()), "{payment:?}");
     assert!(payment.attempts < 10 && payment.sent < "6.3".parse().unwrap(), "{payment:?}");
 }
+
+/// Nodes 1 and 4 are to be makers, and node 4's route is the longer.
+fn two_routes() -> Layout {
+    Layout::new(&[(0, 5), (5, 1), (1, PAYEE), (0, 3), (3, 4), (4, 6), (6, PAYEE)])
+}
+
+/// Pays an invoice of two billionths through node 1. Each of two fees is rounded up to a billionth.
+fn pay_crumb(mut layout: Layout, prepare: fn(&mut Rig)) {
+    layout.settings[6].fee_ppm = tallow_money::Ppm(20_000);
+    for peer in layout.settings.iter_mut().flat_map(|settings| settings.peers.values_mut()) {
+        peer.lanes.insert(euros(), tallow_engine::Limits::for_hold(Rig::HOLD));
+    }
+    for maker in [1, 4] {
+        layout.settings[maker].maker = crate::swaps::market_layout().settings[1].maker.take();
+    }
+    layout.settings[0].trusted_makers.insert(Rig::address(1).node);
+    layout.settings[PAYEE].accounts.insert(customer(), Account::new(euros(), "token"));
+    let (mut rig, to) = (layout.start(1), Address { method: euros(), ..Rig::address(PAYEE) });
+    prepare(&mut rig);
+    price_the_euro(&mut rig, "0.01");
+    let mut invoice = Invoice { address: to, amount: Some(Total(2)), ..opened(None, 1).0 };
+    let name = invitations().seal(&mut invoice, [1; 12]).unwrap();
+    let usual =
+        Order::new(customer(), "key", Rig::method(), Payee::Outside("$shop.example".into()), units(10));
+    let order = Order { mode: Mode::Auto, minimum: Minimum::Exact(Total(2)), ..usual };
+    let details = invitations().invite_to_invoice(&to, [1; 16], &name).into();
+    let ticket = rig.send(0, Request::PayOutside { order, details, wait: SECOND * 60 });
+    while rig.reply(ticket).is_none() {
+        price_the_euro(&mut rig, "0.01");
+    }
+    let payment = rig.payment(ticket);
+    assert_eq!((payment.state, payment.sent), (PaymentState::Complete, Total(3)), "{payment:?}");
+}
+
+#[test]
+fn a_crumb_waits_for_a_rival_makers_price() {
+    let mute = || Tamper(|frame| !matches!(frame, tallow_engine::frame::Frame::Prices(_)));
+    pay_crumb(two_routes().layer(4, mute), |rig| {
+        // With a confirmed price at hand, only rounding makes the route look dear.
+        price_the_euro(rig, "0.01");
+        let order = crate::swaps::in_euros(rig, PAYEE, units(1));
+        assert_eq!(crate::support::pay(rig, 0, order).state, PaymentState::Complete);
+    });
+}
+
+#[test]
+fn a_crumb_waits_for_no_route_that_is_down() {
+    let mut layout = two_routes();
+    layout.settings[3..=4].iter_mut().for_each(|free| free.fee_ppm = tallow_money::Ppm(0));
+    pay_crumb(layout, |rig| rig.kill(Process::Node(3), Disk::Kept));
+}

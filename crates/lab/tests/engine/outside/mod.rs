@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};
 use tallow_engine::{
-    Doubt, Invitations, Minimum, Mode, Order, Output, Payee, Payment, PaymentState, Request, StreamDetails,
+    Invitations, Minimum, Mode, Order, Output, Payee, Payment, PaymentState, Reply, Request, StreamDetails,
     Ticket,
 };
 use tallow_ilp::stream::{self, Keys, Kind, Packet};
@@ -85,8 +85,8 @@ fn after_a_restore_it_sends_no_more_and_the_rest_is_in_doubt() {
 
 /// Only a backup whose store was down can lack one, and then only the operator knows.
 #[test]
-fn one_that_the_restored_books_lack_is_paid_again_unless_the_operator_charges_it() {
-    for (is_charged, paid) in [(true, 100), (false, 200)] {
+fn one_that_the_restored_books_lack_is_sent_only_at_the_operators_word() {
+    for (was_paid, paid) in [(true, 100), (false, 200)] {
         let mut layout = Rig::line(2);
         layout.apart = Some(0);
         let (mut rig, site) = (layout.start(1), [Process::Node(0), Process::Mirror(2), Process::Mirror(3)]);
@@ -98,12 +98,19 @@ fn one_that_the_restored_books_lack_is_paid_again_unless_the_operator_charges_it
         site.iter().for_each(|it| rig.heal(*it));
         begin(&mut rig, invitation(1));
         rig.run(SECOND * 5);
-        assert_eq!(gain(&mut rig, 1), units(100).0.into());
-        if is_charged {
-            rig.ask(0, Request::Abandon { account: customer(), key: "key".into(), doubt: Doubt::Charge })
-                .unwrap();
-        }
         rig.mesh.finish_restore(site[0].into());
+        rig.run(SECOND * 5);
+        rig.kill(site[0], Disk::Kept);
+        rig.heal(site[0]);
+        rig.run(SECOND * 60);
+        assert_eq!(gain(&mut rig, 1), units(100).0.into());
+        let Ok(Reply::Pending(listed, None)) = rig.ask(0, Request::Undecided { after: None }) else {
+            panic!()
+        };
+        let [Payment { state: PaymentState::Pending, order, .. }] = &listed[..] else { panic!("{listed:?}") };
+        let id = order.decision_id();
+        rig.ask(0, Request::Decide { id, was_paid }).unwrap();
+        assert!(rig.ask(0, Request::Decide { id, was_paid: !was_paid }).is_err());
         let again = begin(&mut rig, invitation(1));
         rig.payment(again);
         assert_eq!((gain(&mut rig, 0), gain(&mut rig, 1)), (-i128::from(units(100).0), units(paid).0.into()));

@@ -1,14 +1,14 @@
 //! Lookups that other threads make for the logic, and what they have lately found.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::{Arc, LazyLock, Mutex, Weak};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use tallow_journal::{Entry, EntryKey, Whereabouts, is_damage};
 use tokio::runtime::{Builder, Runtime};
 
 use super::reach::{Reach, needed};
-use super::{HistoryReader, lock};
+use super::{HistoryReader, Stretch, lock};
 
 const MAX_KEPT: usize = 65_536;
 /// So long, all who waited hear of a failure. Then it is tried again.
@@ -31,6 +31,8 @@ pub struct Fetches {
     known: HashMap<EntryKey, Arc<Mutex<Fetch>>>,
     /// Oldest first.
     order: VecDeque<EntryKey>,
+    /// By their places. Each is set once it has come, or to when it failed.
+    stretches: HashMap<u64, Arc<OnceLock<Result<Stretch, Instant>>>>,
 }
 
 enum Fetch {
@@ -72,6 +74,26 @@ impl Fetches {
             return Some(value.clone());
         }
         if let Fetch::Done(value) = &*lock(self.known.get(key)?) { Some(value.clone()) } else { None }
+    }
+
+    /// Returns whether it has come.
+    pub fn fetch_stretch(&mut self, history: &HistoryReader, place: u64) -> bool {
+        match self.stretches.get(&place).map(|it| it.get()) {
+            Some(Some(Err(at))) if at.elapsed() >= FAILURE_SHOWS => {}
+            Some(outcome) => return outcome.is_some_and(Result::is_ok),
+            None => {}
+        }
+        let (history, outcome) = (history.clone(), Arc::new(OnceLock::new()));
+        self.stretches.insert(place, outcome.clone());
+        FOR_STORE.spawn_blocking(move || {
+            outcome.set(history.after(place, None).map_err(|_| Instant::now())).ok();
+            history.shared.surroundings.waker.wake_by_ref();
+        });
+        false
+    }
+
+    pub fn take_stretch(&mut self, place: u64) -> Option<Stretch> {
+        self.stretches.remove(&place)?.get()?.clone().ok()
     }
 
     /// These outdate what was found under their keys, or is being looked for.

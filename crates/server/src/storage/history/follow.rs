@@ -15,7 +15,7 @@ const STRETCH_BYTES: usize = 256 << 10;
 /// An owner with more new rows than this is served by reading everyone's.
 const MAX_WALK: usize = 256;
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stretch {
     /// Oldest first, each with the place that follows it. An entry that was replaced later is listed too.
     pub entries: Vec<(Entry, u64)>,

@@ -35,6 +35,7 @@ use std::time::{Duration, Instant};
 
 use tallow_journal::backup::{Draft, Retention, Volume};
 use tallow_journal::{DayKeys, Entry, EntryKey, History, Whereabouts};
+use tallow_wire::WallTime;
 use tokio::sync::Notify;
 
 use crate::backup::Library;
@@ -90,6 +91,8 @@ pub struct HistoryIndex {
     indexed: u64,
     /// The bytes of the entries that have come since the last flush began.
     gathered: usize,
+    backlogged_since: Option<Instant>,
+    began_at: Option<WallTime>,
 }
 
 /// Sees every committed entry, from any thread.
@@ -166,6 +169,8 @@ impl HistoryIndex {
             fetches,
             indexed,
             gathered: 0,
+            backlogged_since: None,
+            began_at: None,
         })
     }
 
@@ -174,6 +179,11 @@ impl HistoryIndex {
     }
 
     fn flush_if_due(&mut self) -> io::Result<()> {
+        if self.is_backlogged() {
+            self.backlogged_since.get_or_insert_with(Instant::now);
+        } else if let Some(since) = self.backlogged_since.take() {
+            tracing::warn!(took = ?since.elapsed(), "commits waited for the history's index");
+        }
         if self.gathered >= MAX_BACKLOG_BYTES || self.flush.as_ref().is_some_and(Work::is_finished) {
             self.finish_flush()?;
         }
@@ -319,6 +329,11 @@ impl History for HistoryIndex {
         thread::Builder::new().spawn(work).map(|_| false)
     }
 
+    fn began_at(&mut self) -> Option<WallTime> {
+        self.began_at = self.began_at.or_else(|| Some(self.reader.row(0).ok()??.entry.at));
+        self.began_at
+    }
+
     fn draft(&mut self, last: Option<Volume>, mould: Volume, least: u64) -> Option<Draft> {
         let stored = self.upkeep.stored();
         let list = stored.shelf.list();
@@ -351,8 +366,15 @@ impl History for HistoryIndex {
     }
 
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
-        let Stretch { entries, next } = self.reader.after(place, None)?;
+        let Stretch { entries, next } =
+            self.fetches.take_stretch(place).map_or_else(|| self.reader.after(place, None), Ok)?;
         Ok((entries.into_iter().map(|(entry, _)| entry.value).collect(), next))
+    }
+
+    fn fetch_values(&mut self, place: u64) -> bool {
+        let stored = self.upkeep.stored();
+        place >= stored.shelf.local_from() && stored.has_its_runs()
+            || self.fetches.fetch_stretch(&self.reader, place)
     }
 }
 

@@ -3,9 +3,9 @@
 //! A page is read in two steps. Walking along the owner's rows is quick, and finds where the next page begins.
 //! Looking up whether each was replaced takes most of the time, and several pages can do that at once.
 
-use std::collections::HashSet;
 use std::io;
 
+use foldhash::HashSet;
 use tallow_journal::{Entry, EntryKey};
 use tallow_wire::WallTime;
 
@@ -71,7 +71,7 @@ impl HistoryReader {
         let (start, newest) =
             (since.map_or(Ok(0), |since| self.place_of(since))?, first.map_or(0, |it| it.newest));
         let (mut chain, mut rows) = (self.chain(first.map(|it| it.row)), Vec::new());
-        let (mut keys, mut replaced, mut unwanted) = (HashSet::new(), 0, 0);
+        let (mut keys, mut replaced, mut unwanted) = (HashSet::default(), 0, 0);
         while rows.len() < limit
             && replaced < MAX_REPLACED_ROWS
             && unwanted < MAX_UNWANTED_ROWS

@@ -2,6 +2,9 @@
 //!
 //! Names are uniform, so each has a home bucket in proportion to its value. One that does not fit there moves on
 //! to the next bucket with room.
+//!
+//! A name is a salted 128-bit hash of a key or an owner, and is stored with its row's offset. A bucket has
+//! 512 bytes, and its checksum also covers the salt and the bucket's place.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};

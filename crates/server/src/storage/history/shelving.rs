@@ -3,7 +3,6 @@
 //! Each step first writes what it needs, then the list that says so, and only then frees anything.
 
 use std::io;
-use std::time::Duration;
 
 use tallow_journal::backup::{PART_BYTES, Retention};
 use tallow_wire::WallTime;
@@ -18,7 +17,6 @@ use crate::clock::wall_time;
 const STRETCH_BYTES: [u64; 2] = [8 << 20, 64 << 20];
 /// Few enough to follow the next edition in time.
 const STEPS_AT_ONCE: usize = 32;
-const DAY: Duration = Duration::from_secs(86_400);
 
 impl Upkeep {
     /// Returns whether nothing is left to do for now.
@@ -36,8 +34,7 @@ impl Upkeep {
             stored.shelf.amend(|list| list.follow(volume, edition, contents.salts))?;
         }
         let now = wall_time();
-        // A wrong clock's date in the future must not keep all later rows here.
-        let is_old = |at| retention.days.is_some_and(|days| at >= now + DAY || now >= at + DAY * days);
+        let is_old = |at| retention.is_old(now, at);
         stored.free_dropped_rows()?;
         for _ in 0..STEPS_AT_ONCE {
             if !(self.bring_rows(&stored, is_old)? || self.drop_rows(&stored, is_old)?) {

@@ -1,4 +1,8 @@
 //! The part of the index that is on disk. A manifest names it, and is replaced whole.
+//!
+//! `manifest` has the version, the salt, the runs, and how much of the archive they cover. `rows` has the
+//! entries in order, each with a checksum and the offset of its owner's previous row. A large `run-N` has
+//! its Bloom filter in `run-N.filter`. A file named `damaged` makes the next start build the index again.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

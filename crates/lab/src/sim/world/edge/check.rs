@@ -141,11 +141,13 @@ impl Edge<'_> {
         ended
     }
 
-    /// Whether its receiver has more than the packet in doubt could have brought, in a world with a hop that replays.
+    /// Whether its receiver has more than the packet in doubt could have brought, and a hop on its route replays.
     async fn was_replayed(&self, bought: &Bought, payment: &Payment) -> Result<bool> {
         let (plan, doubted) =
             (self.stage.plan(), self.stage.worth(payment.in_doubt, self.payer.0, self.exit));
-        Ok((0..plan.nodes.len()).any(|node| plan.schedule.ever_performs(node, Act::Replay))
+        let hops = payment.attempt_log.iter().flat_map(|attempt| &attempt.route);
+        let mut passed = hops.filter_map(|hop| plan.nodes.iter().position(|it| it.id == hop.node));
+        Ok(passed.any(|node| plan.schedule.ever_performs(node, Act::Replay))
             && self.received(bought).await? > payment.delivered + doubted)
     }
 
@@ -173,8 +175,7 @@ impl Edge<'_> {
                     charges = with(&charges);
                 }
                 Some(Ok(Reply::Packet(Err(reject)))) => {
-                    let is_open =
-                        matches!(reject.code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR);
+                    let is_open = leaves_open(reject.code);
                     // A hostile hop may say anything.
                     ensure!(
                         is_open || !is_taken || self.stage.has_hostile_nodes(),
@@ -193,8 +194,16 @@ impl Edge<'_> {
         }
         let lost = stage.charge_lost(self.client).await?;
         let most = lost + self.unseen_loss();
+        let open = sent.iter().filter(|(_, answer)| match answer {
+            Some(Ok(Reply::Packet(answer))) => answer.as_ref().is_err_and(|it| leaves_open(it.code)),
+            _ => true,
+        });
+        // The hub shows only the sum that a peer took, so the client may be allotted any of what it had among others' flights.
+        let judged: u32 = stage.mesh().node(self.client.0).layer.tallies().map(|(.., it)| it.judged).sum();
+        let is_allotted = judged > open.clone().count() as u32
+            && lost <= open.map(|(prepare, _)| Amount(prepare.amount).total()).sum::<Total>();
         ensure!(
-            losses.iter().any(|sum| (lost..=most).contains(&Amount(*sum).total())),
+            is_allotted || losses.iter().any(|sum| (lost..=most).contains(&Amount(*sum).total())),
             "the client has lost {lost}, and not one of {losses:?}"
         );
         let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance - lost;
@@ -296,6 +305,10 @@ impl Edge<'_> {
         }
         Ok(())
     }
+}
+
+fn leaves_open(code: Code) -> bool {
+    matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR)
 }
 
 fn is_sum_of_some(sum: Total, amounts: impl Iterator<Item = Amount>) -> bool {

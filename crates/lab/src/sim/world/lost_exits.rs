@@ -1,0 +1,83 @@
+//! A node pays an outside receiver while its backup's store is down, and is destroyed. The repeat must send nothing,
+//! whatever the operator leaves undone.
+
+use anyhow::{Result, ensure};
+use tallow_engine::{Invitations, Mode, Order, Payee, PaymentState, Reply, Request};
+use tallow_money::Total;
+
+use super::backups::Vault;
+use super::desk::reply;
+use super::stage::{SECOND, Stage};
+use crate::plan::{Process, customer};
+
+pub struct LostExit {
+    node: usize,
+    key: String,
+    request: Request,
+}
+
+pub fn as_outside(stage: &Stage, order: Order, to: usize) -> Request {
+    let plan = stage.plan();
+    let details =
+        Invitations::new(&plan.secret_key(Process::Node(to))).invite(&plan.address(to), stage.bytes());
+    let order = Order { to: Payee::Outside("$wallet.example".into()), ..order };
+    Request::PayOutside { order, details: details.into(), wait: SECOND }
+}
+
+impl LostExit {
+    /// It leaves the store down.
+    pub async fn make(stage: &Stage, vault: &Vault<'_>) -> Option<Self> {
+        let (Process::Node(node), true) = (vault.process, stage.once_in(2)) else { return None };
+        vault.is_down.set(true);
+        let (plan, key) = (stage.plan(), format!("unbacked {:?}", stage.now()));
+        let (to, amount) = (stage.within(0..plan.nodes.len()), stage.of_hold(node, 0.01));
+        let order = Order::new(customer(), key.clone(), plan.home(node).name, plan.address(to), amount);
+        let minimum = stage.minimum(node, to, amount).unwrap_or(order.minimum);
+        let request = as_outside(stage, Order { mode: Mode::Auto, minimum, timeout_s: 5, ..order }, to);
+        let Ok(Reply::Payment(payment)) = stage.ask_once(node, request.clone()).await? else { return None };
+        (payment.sent > Total::ZERO).then_some(Self { node, key, request })
+    }
+
+    pub async fn repeat_before(self, stage: &Stage, finish: impl Future<Output = Result<()>>) -> Result<()> {
+        // The restored balance may not cover it.
+        let is_taken = stage.insist(self.node, self.request).await?.is_ok();
+        finish.await?;
+        if !is_taken {
+            return Ok(());
+        }
+        stage.sleep(stage.millis(&[1_500, 6_000])).await;
+        let payment = stage.read_payment(self.node, customer(), &self.key).await?;
+        ensure!(
+            (payment.state, payment.attempts) == (PaymentState::Pending, 0),
+            "a repeat did not wait: {payment:?}"
+        );
+        // An answer may be lost, and the second try is then refused.
+        _ = stage
+            .insist(self.node, Request::Decide { id: payment.order.decision_id(), was_paid: true })
+            .await?;
+        let payment = stage.read_payment(self.node, customer(), &self.key).await?;
+        ensure!(
+            (payment.sent, payment.attempts) == (payment.order.amount, 0),
+            "a repeat was not charged: {payment:?}"
+        );
+        stage.count("lost outside payments charged");
+        Ok(())
+    }
+}
+
+/// Once the restore is finished.
+pub async fn decide_all(stage: &Stage, process: Process) -> Result<()> {
+    let Process::Node(node) = process else { return Ok(()) };
+    let Reply::Pending(payments, _) = stage.must(node, Request::Undecided { after: None }).await? else {
+        unreachable!("it lists payments");
+    };
+    for payment in payments {
+        _ = stage
+            .insist(node, Request::Decide { id: payment.order.decision_id(), was_paid: stage.once_in(3) })
+            .await?;
+        stage.count("outside payments decided after a restore");
+    }
+    let left = reply!(Status, stage.must(node, Request::Status).await?).undecided_payments;
+    ensure!(left == 0, "{left} payments are still undecided");
+    Ok(())
+}

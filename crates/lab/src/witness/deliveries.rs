@@ -1,0 +1,62 @@
+//! What the wire has brought to the addresses that a world has asked about.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallow_engine::frame::Bundle;
+use tallow_money::{Amount, Method, Total};
+
+use super::record::Key;
+
+#[derive(Default)]
+pub struct Deliveries {
+    watched: BTreeSet<String>,
+    /// Those that the node has not rejected.
+    packets: BTreeMap<Key, Packet>,
+}
+
+struct Packet {
+    destination: String,
+    condition: [u8; 32],
+    method: Method,
+    amount: Amount,
+    is_fulfilled: bool,
+}
+
+impl Deliveries {
+    pub fn watch(&mut self, destination: &str) {
+        self.watched.insert(destination.into());
+    }
+
+    /// A packet counts once, however often it came.
+    pub fn most_brought(&self, destination: &str, worth: impl Fn(Method, Total) -> Total) -> Total {
+        let mut amounts = BTreeMap::<_, Total>::new();
+        for packet in self.packets.values().filter(|it| it.destination == destination) {
+            let amount = amounts.entry(packet.condition).or_default();
+            *amount = worth(packet.method, packet.amount.total()).max(*amount);
+        }
+        amounts.into_values().sum()
+    }
+
+    pub(super) fn receive(&mut self, key: Key, bundle: &Bundle<'_>) {
+        if let [part] = &bundle.parts[..]
+            && self.watched.contains(bundle.destination)
+        {
+            let (destination, condition, amount) = (bundle.destination.into(), part.condition, part.amount);
+            let new = Packet { destination, condition, method: bundle.method, amount, is_fulfilled: false };
+            let packet = self.packets.entry(key).or_insert(new);
+            if !packet.is_fulfilled {
+                packet.amount = packet.amount.max(amount);
+            }
+        }
+    }
+
+    pub(super) fn fulfil(&mut self, key: Key) {
+        self.packets.entry(key).and_modify(|packet| packet.is_fulfilled = true);
+    }
+
+    pub(super) fn reject(&mut self, key: Key) {
+        if self.packets.get(&key).is_some_and(|packet| !packet.is_fulfilled) {
+            self.packets.remove(&key);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+"""Five random worlds each break a promise. A change to the engine can move a seed, so holding shows no fix.
+
+--control runs a seed that passes.
+"""
+
+import os
+import subprocess
+import sys
+
+SEEDS = [1] if "--control" in sys.argv else [552584, 553038, 553210, 555069, 555259]
+
+
+def fails(seed: int) -> bool:
+    command = [os.environ["TALLOW_BIN"], "sim", "--seeds", "1", "--seed", str(seed)]
+    return subprocess.run(command, capture_output=True, check=False).returncode != 0
+
+
+failed = list(filter(fails, SEEDS))
+print(f"expected every world to keep its promises; these did not: {failed}")
+sys.exit(1 if failed else 0)
