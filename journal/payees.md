@@ -72,7 +72,7 @@ Counted from the code, for one that goes as a single bundle.
 | Rows of history | 2 | 7 | The same |
 | Searches for a route, most answered from memory | 1 | 8 | 5 |
 | Prices of a whole route | 1 | About 45 | About 7 |
-| Signatures made and checked | 0 | 1 for each status | 1 for each note |
+| Signatures made and checked | 0 | 1 for each status | The same |
 
 By the slopes of the tables above, one more plain payment cost the mesh about 130 µs, and one more remittance about 510. Where CPU is the limit, 70% allows 186. One signature and its check would use up those extra 56.
 With none, and with a note at half a payment's cost, three crossings still come to 260 µs. **So this design cannot reach 70% on a full machine, and half is its ceiling.**
@@ -89,6 +89,7 @@ These are `perf` samples of `one-eighth.toml` cut to 60 nodes, on a machine with
 78, 81 and 94% completed before, and 84, 87 and 95% after. The highest passing rate was not measured again.
 
 A shared signature was expected to save 60% everywhere. It saves only where a receiver decides several of one sender's remittances within 20 ms, which the simulator's backends seldom do.
+It was [taken out again](bugs/shared-signature-changes-a-released-layout.md).
 Batch verification was not tried, since a liar can make a signature that passes it and fails an outsider's check. The guided build now trains on remittances too, which was not timed.
 
 Notes have no window. In an overload, checks and statuses are repeated while payments are refused, and a check that runs out of time says `unknown`.

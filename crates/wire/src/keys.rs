@@ -87,7 +87,6 @@ public_bytes!(
     /// What is stored of a bearer token.
     TokenHash, 32, "the hash of a token"
 );
-public_bytes!(Hash, 32, "a hash");
 public_bytes!(Signature, 64, "a signature");
 
 impl NodeId {

@@ -10,9 +10,7 @@ mod timings;
 
 pub use budget::Budget;
 pub use codec::{Malformed, decode, encode, encode_into, encoded_length, take, with_encoded, with_scratch};
-pub use keys::{
-    ExchangeKey, Hash, KeyError, NodeId, PublicKey, SecretKey, Signature, TokenHash, hmac, sha256,
-};
+pub use keys::{ExchangeKey, KeyError, NodeId, PublicKey, SecretKey, Signature, TokenHash, hmac, sha256};
 pub use network::{Conn, Endpoint, Instance, LARGEST_FRAME, MAX_INSTANCES, NetEvent, Network};
 pub use redial::redial_pause;
 pub use time::{Now, Time, WallTime, earliest};

@@ -65,7 +65,6 @@ pub use self::review::{HubDeposit, Review, ReviewCursor, ReviewState};
 pub(crate) use self::sheet::Auditor;
 pub use self::sheet::BalanceSheet;
 pub use self::staff::{Action, ApiTokens, Role, Tokens};
-pub(crate) use self::status::Verified;
 pub use self::status::{Disbursement, PaymentStatus, RemittanceState, SignedStatus};
 pub use self::underwriting::{Budget, BudgetTerms, FirmOrder, FirmQuote, Fixed, USUAL_COVER, USUAL_MARGIN};
 use crate::address::Address;

@@ -93,7 +93,6 @@ use tallow_journal::pacing::Shortage;
 use tallow_money::Name;
 use tallow_wire::{Budget, NodeId, SecretKey, Time, Timings, earliest};
 
-use crate::business::Verified;
 use crate::demand::Demand;
 use crate::lazy_set::LazySet;
 use crate::request::{PendingCursor, Ticket};
@@ -116,7 +115,6 @@ pub(crate) struct Payments {
     pub dust: Dust,
     pub checks: Checks,
     pub untold: Untold,
-    verified: Verified,
     inquiries: Inquiries,
     pub seals: Seals,
     pub remittances: Remittances,
@@ -175,7 +173,6 @@ impl Payments {
             dust: Dust::new(),
             checks: Checks::default(),
             untold: Untold::new(key),
-            verified: Verified::default(),
             inquiries: Inquiries::default(),
             seals: Seals::new(key),
             remittances: Remittances::default(),

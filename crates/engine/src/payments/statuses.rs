@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
-use tallow_wire::{ExchangeKey, PublicKey, Signature, sha256};
+use tallow_wire::{ExchangeKey, SecretKey, Signature, sha256};
 
 use super::Payments;
 use super::host::Host;
@@ -24,10 +24,9 @@ fn remittance(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
     (is_whole && receipt.payee.is_some()).then_some(receipt)
 }
 
-/// It has yet to be signed.
 pub(super) fn status_of(
     cx: &mut Context<'_>,
-    key: PublicKey,
+    key: &SecretKey,
     id: &EntryKey,
 ) -> Option<(Origin, SignedStatus)> {
     let Receipt { id, account, method, at, delivered: amount, payee, origin, .. } = remittance(cx, id)?;
@@ -41,11 +40,11 @@ pub(super) fn status_of(
             }
             Some((None, ReviewState::Released)) | None => (RemittanceState::Credited, String::new(), at),
         };
-    let (sender, to) = (origin.node, Address { node: key.node_id(), method, account });
-    let (number, signature, siblings) = (state.number(), Signature([0; 64]), Vec::new());
+    let (sender, to) = (origin.node, Address { node: key.public().node_id(), method, account });
+    let (number, signature) = (state.number(), Signature([0; 64]));
     let status =
-        SignedStatus { sender, to, id, amount, payee, number, state, note, at, key, signature, siblings };
-    Some((origin, status))
+        SignedStatus { sender, to, id, amount, payee, number, state, note, at, key: key.public(), signature };
+    Some((origin, status.signed(key)))
 }
 
 impl Payments {
@@ -78,8 +77,8 @@ impl Payments {
             payout.advance(RemittanceState::Cancelled, String::new(), cx.now.wall);
             self.return_to_origin(cx, host, &review);
         }
-        status_of(cx, self.untold.key.public(), &recall.id.bytes)
-            .map_or(Answer::Unknown, |(_, status)| Answer::Status(status.signed(&self.untold.key).into()))
+        status_of(cx, &self.untold.key, &recall.id.bytes)
+            .map_or(Answer::Unknown, |(_, status)| Answer::Status(status.into()))
     }
 
     /// At the sender.
@@ -136,11 +135,7 @@ impl Payments {
         let is_well_formed = status.number == state.number()
             && state != RemittanceState::Returning
             && status.note.len() <= LONGEST_MEMO;
-        if !(is_of_payment
-            && status.amount >= payment.delivered
-            && is_well_formed
-            && status.is_genuine_after(&mut self.verified))
-        {
+        if !(is_of_payment && status.amount >= payment.delivered && is_well_formed && status.is_genuine()) {
             return Heard::False;
         }
         // The receiver's word must not bring an erased name back.

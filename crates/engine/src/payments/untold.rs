@@ -27,9 +27,8 @@ const LINGER: Duration = Duration::from_millis(500);
 const TICK_US: u64 = 20_000;
 /// So many of the largest fit in a packet.
 pub(super) const PER_NOTE: usize = 24;
-const PER_ROUND: usize = 512;
-/// Each costs a route and a signature.
-const SENDERS_PER_ROUND: usize = 96;
+/// Each costs a signature.
+const PER_ROUND: usize = 96;
 
 #[derive(Debug)]
 pub(crate) struct Untold {
@@ -121,11 +120,7 @@ impl Payments {
     pub(super) fn send_statuses(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
         let (now, mut by_sender) = (cx.now.time, BTreeMap::<_, Vec<_>>::new());
         for _ in 0..PER_ROUND {
-            let Some(&(_, id)) =
-                self.untold.due.first().filter(|(at, _)| *at <= now && by_sender.len() < SENDERS_PER_ROUND)
-            else {
-                break;
-            };
+            let Some(&(_, id)) = self.untold.due.first().filter(|(at, _)| *at <= now) else { break };
             let entry = self.untold.entries[&id];
             let mut needs = Needs::default();
             needs.receipt(cx, Id { bytes: id });
@@ -139,8 +134,7 @@ impl Payments {
             }
             // After an outage of this node's own, it is tried for a minute all the same.
             let is_spent = cx.now.wall >= entry.until && entry.tries > DOUBLINGS;
-            let Some((origin, status)) = status_of(cx, self.untold.key.public(), &id).filter(|_| !is_spent)
-            else {
+            let Some((origin, status)) = status_of(cx, &self.untold.key, &id).filter(|_| !is_spent) else {
                 self.untold.end(cx, id);
                 continue;
             };
@@ -154,10 +148,10 @@ impl Payments {
         }
         for ((.., from), all) in &by_sender {
             for some in all.chunks(PER_NOTE) {
-                let (mut statuses, sent): (Vec<_>, _) =
-                    some.iter().map(|(_, status, sent)| (status.clone(), *sent)).unzip();
-                SignedStatus::sign_together(&mut statuses, &self.untold.key);
-                let statuses = some.iter().map(|(origin, ..)| origin.ticket).zip(statuses).collect();
+                let (statuses, sent) = some
+                    .iter()
+                    .map(|(origin, status, sent)| ((origin.ticket, status.clone()), *sent))
+                    .unzip();
                 self.send_note(
                     cx,
                     host,

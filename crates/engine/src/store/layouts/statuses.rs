@@ -1,10 +1,10 @@
-use tallow_wire::{Hash, Signature};
+use tallow_wire::Signature;
 
 use super::*;
 use crate::address::Address;
 use crate::business::{Disbursement, Id, PayeeDetails, PaymentStatus, RemittanceState, SignedStatus};
 
-scalars!(Hash, Signature);
+scalars!(Signature);
 
 layout!(
     struct PayeeDetails {
@@ -47,6 +47,5 @@ layout!(
         at: WallTime,
         key: PublicKey,
         signature: Signature,
-        siblings: Vec<Hash>,
     }
 );
