@@ -9,13 +9,12 @@ from evidence import Evidence
 from ilp import FULFILLED
 from market import LARGEST_JUMP_PPM
 from orders import BILLIONTH
-from plan import ANSWERER, ASKER, CENT, STORE, USD_PRICE, WALLET, Node, worth
+from plan import ANSWERER, ASKER, CENT, STORE, USD_PRICE, WALLET, Node
 from record import Event
 
 CODE_LENGTH = 3
 # The share of its amount that an invoice takes too much from any sender at all.
 MAX_SURPLUS = Decimal("0.1")
-SMALL_CHANGE_USD = 0.02
 
 
 def _packets(evidence: Evidence) -> list[Event]:
@@ -153,21 +152,8 @@ def an_incoming_payment_is_not_underpaid(evidence: Evidence) -> Iterator[str]:
             yield f"{node.name} shows {invoice}"
 
 
-def _paid_by_the_previous_release(evidence: Evidence) -> set[str]:
-    """The invoices that got money from a node while one of its instances was yet to be upgraded."""
-    upgrades = [fault for fault in evidence.of("fault") if fault["fault"] == "upgrade node"]
-    return {
-        case.order.get("invoice", "")
-        for case, result in evidence.payments()
-        if Decimal(result["delivered"])
-        and any(it["target"].split("-")[0] == case.order["node"] and case.order["t"] < it["t"] for it in upgrades)
-    }
-
-
 def an_incoming_payment_is_not_overpaid(evidence: Evidence) -> Iterator[str]:
-    """Its payers are all nodes, which send no more than is due. The previous release could send a little more."""
-    inexact = _paid_by_the_previous_release(evidence)
+    """Its payers are all nodes, which send no more than is due."""
     for node, invoice, _ in _invoices(evidence):
-        allowed = worth(SMALL_CHANGE_USD, node.home) if invoice["id"] in inexact else 0
-        if Decimal(invoice["received"]) > Decimal(invoice["amount"]) + allowed:
+        if Decimal(invoice["received"]) > Decimal(invoice["amount"]):
             yield f"{node.name} shows {invoice}"
