@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallow_wire::{Malformed, with_scratch};
 
 /// The version that this program writes.
-pub(super) const VERSION: u8 = 4;
+pub(super) const VERSION: u8 = 5;
 /// Version 1 had no mark, and began with a variant's number, which was under this. Later ones begin with this plus
 /// their version, which version 1's program refuses as an unknown variant.
 const MARK: u8 = 64;
