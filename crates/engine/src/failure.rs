@@ -14,6 +14,8 @@ pub(crate) const TAKES_NO_PAYEE: &str = "the receiver's release takes no details
 pub(crate) const OVERTAKEN: &str = "the route was late, so another was tried";
 pub(crate) const NOT_ARRIVED: &str = "the bundle did not arrive";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
+pub(crate) const AWAITS_STORE: &str =
+    "the node's backup must have the payment before it leaves, and its store is down";
 pub(crate) const UNDECIDED: &str =
     "the node has been restored, and may have paid this before: see `tallow restore --undecided`";
 /// A hub's name goes between these.
@@ -110,6 +112,9 @@ impl Failure {
             "F06" | "F07" => "Ask the receiver for its present address.",
             "F08" => "Pay under a new key in the mode auto, or atomic for all or nothing, or pay less.",
             "R01" => "Pay a larger amount, under a new key.",
+            "T00" if says(AWAITS_STORE) => {
+                "Ask the node's operator to mend the store. If the payment has failed by then, pay under a new key."
+            }
             "T04" if says(UNDECIDED) => "Wait for the node's operator, and do not pay under a new key.",
             "T04" if says(HUB_DOWN[0]) => "Pay under a new key once the hub is back, or pay less.",
             "T04" if self.is_receiver_full() => {

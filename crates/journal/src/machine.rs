@@ -60,6 +60,7 @@ pub enum BackedUp {
     Yes,
     /// Ask again after [`POLL`](crate::backup::POLL).
     Soon,
+    /// It fails, is very slow, or is not in this instance's config. The act goes on waiting, and its caller is told why.
     StoreIsDown,
 }
 
@@ -134,12 +135,23 @@ pub trait Journal {
     /// so nothing may begin whose repeat would move money twice.
     fn is_restoring(&self) -> bool;
 
+    /// Tells one accepted loss from another. It is zero for books that have never had one.
+    fn restored_in(&self) -> u64 {
+        0
+    }
+
+    /// Whether the unfinished restore began from a backup, and so has all that [waited](Journal::backed_up) for that.
+    fn is_restoring_from_backup(&self) -> bool {
+        false
+    }
+
+    /// Whether or not this instance's config names it. Only `backup off` ends that.
     fn has_backup(&self) -> bool {
         false
     }
 
-    /// Nobody outside Tallow would know a repeat of what a restore has lost, so money that leaves waits for the backup to
-    /// have its order. This hurries the backup.
+    /// An act that nobody else would recognize as a repeat after a restore waits until this says yes, however long that
+    /// takes. Asking hurries the backup. Any position of this run covers all earlier runs.
     fn backed_up(&mut self, _position: Position) -> BackedUp {
         BackedUp::Yes
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::Args;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
@@ -56,12 +56,21 @@ impl Erase {
 
 fn await_backup(config: &Path) -> anyhow::Result<()> {
     let (erased_at, began) = (wall_time(), Instant::now());
-    while journal_of(config)?.backup.is_some_and(|backup| backup.stored_at < Some(erased_at)) {
-        ensure!(
-            began.elapsed() < MAX_LAG,
-            "the node has erased them, but a restore would bring them back: run this again once the backup has caught up"
-        );
+    let remedy = loop {
+        let journal = journal_of(config)?;
+        match journal.backup {
+            None if journal.is_backed_up => {
+                break "after `tallow backup set`, since this config names no backup";
+            }
+            Some(backup) if backup.stored_at < Some(erased_at) => {}
+            _ => return Ok(()),
+        }
+        if began.elapsed() >= MAX_LAG {
+            break "once the backup has caught up";
+        }
         thread::sleep(HURRIED_PERIOD);
-    }
-    Ok(())
+    };
+    Err(Exit::Unknown.because(format!(
+        "the node has erased them, but a restore would bring them back: run this again {remedy}"
+    )))
 }

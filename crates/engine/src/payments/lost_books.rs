@@ -1,14 +1,24 @@
 //! Payments that the books which a restore has lost may have gone on with.
 
+use std::time::Duration;
+
 use tallow_ilp::Code;
+use tallow_journal::backup::POLL;
 use tallow_journal::{BackedUp, Context};
 
 use super::Payments;
+use super::corridor::MAX_PAUSE;
 use super::host::Host;
 use super::sending::Sending;
 use crate::business::QuoteId;
+use crate::failure::{AWAITS_STORE, Failure};
 use crate::frame::Rejection;
+use crate::history::OWN_ACCOUNT;
 use crate::order::Order;
+use crate::request::Refusal;
+
+/// While the store is down, an account with this many pending payments gets no more that would wait for it.
+const MAX_AWAITING_STORE: usize = 1_024;
 
 impl Payments {
     /// Whether the order may repeat a lost one, whose quote was lost too or has expired since. A new quote would promise
@@ -22,6 +32,16 @@ impl Payments {
             }
         };
         cx.journal.is_restoring() && order.quote.as_deref().is_some_and(is_gone)
+    }
+
+    /// Outside payments that wait for the store must leave room for those that need none.
+    pub(super) fn check_room_to_wait(&self, cx: &mut Context<'_>, order: &Order) -> Result<(), Refusal> {
+        if self.pending_of(order.account) >= MAX_AWAITING_STORE
+            && cx.journal.backed_up(cx.journal.committed()) == BackedUp::StoreIsDown
+        {
+            return Err(Refusal::Busy("too many payments wait for the store of the node's backup"));
+        }
+        Ok(())
     }
 
     /// For a new payment.
@@ -68,13 +88,38 @@ impl Payments {
 }
 
 impl Sending {
-    /// See [`Journal::backed_up`](tallow_journal::Journal::backed_up). A store that is down stops no payment.
-    pub(super) fn awaits_backup(&mut self, cx: &mut Context<'_>) -> bool {
-        if self.progress.outside.is_none() || !cx.journal.has_backup() {
-            return false;
+    /// When to look again, if it may send nothing yet. An outside receiver would not know a repeat, and what the node
+    /// sends back could be paid out by books that have lost that decision.
+    pub(super) fn awaits_backup(&mut self, cx: &mut Context<'_>) -> Option<Duration> {
+        let is_return = self.progress.payment.order.account.as_str() == OWN_ACCOUNT;
+        if !(is_return || self.progress.outside.is_some())
+            || !cx.journal.has_backup()
+            || self.is_closing(cx.now.time)
+        {
+            return None;
         }
-        let position = self.ordered_at.unwrap_or_else(|| self.record(cx));
-        cx.journal.backed_up(*self.ordered_at.insert(position)) == BackedUp::Soon
+        let position =
+            self.ordered_at.unwrap_or_else(|| if is_return { cx.journal.flush() } else { self.record(cx) });
+        let state = cx.journal.backed_up(*self.ordered_at.insert(position));
+        let failure = &mut self.progress.payment.failure;
+        match state {
+            BackedUp::Yes => {
+                failure.take_if(|it| it.message == AWAITS_STORE);
+                None
+            }
+            BackedUp::Soon => Some(POLL),
+            BackedUp::StoreIsDown => {
+                *failure = Some(Failure {
+                    code: Code::T00_INTERNAL_ERROR.to_string(),
+                    message: AWAITS_STORE.into(),
+                });
+                Some(MAX_PAUSE)
+            }
+        }
+    }
+
+    pub(super) fn awaits_dead_store(&self) -> bool {
+        self.progress.payment.failure.as_ref().is_some_and(|it| it.message == AWAITS_STORE)
     }
 
     pub(super) fn ask_only(&mut self, cx: &Context<'_>) {

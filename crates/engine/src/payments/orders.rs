@@ -63,6 +63,9 @@ impl Payments {
             self.check_window(cx.now.time, order.account)?;
         }
         let outside = self.outside_of(host, &order, details)?;
+        if outside.is_some() {
+            self.check_room_to_wait(cx, &order)?;
+        }
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
         self.set_cover(host, &mut sending.progress)?;
@@ -293,6 +296,14 @@ impl Payments {
             sending.waiters.retain(|(_, waiter)| *waiter != ticket);
             let reply = Reply::Payment(sending.report(cx).into());
             host.parts.gate.reply(cx, ticket, Ok(reply));
+        }
+    }
+
+    /// Its callers hear now that it is pending, and why.
+    pub(super) fn cut_waits(&mut self, now: Time, sending: &mut Sending) {
+        for (timer, ticket) in &mut sending.waiters {
+            self.waits.cancel(*timer, (sending.key, *ticket));
+            *timer = self.waits.set(now, (sending.key, *ticket));
         }
     }
 

@@ -39,7 +39,7 @@ const MAX_AVOIDED: usize = 8;
 pub(super) struct Sending {
     pub progress: Progress,
     recorded: bool,
-    /// What the backup must have before it leaves Tallow.
+    /// What the backup must have before it sends anything.
     pub ordered_at: Option<Position>,
     pub phase: Phase,
     /// Set when it is taken on.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallow_wire::{Now, Time, WallTime};
 
 use super::mirrors::Link;
+use super::offsite::Offsite;
 use super::roster::Roster;
 use super::startup::Stage;
 use super::{Live, Process};
@@ -139,7 +140,7 @@ impl Watch {
 
 impl BackupStatus {
     pub(super) fn problems(&self) -> impl Iterator<Item = String> + use<> {
-        let failure = self.failure.as_ref().map(|cause| format!("the backup fails: {cause}"));
+        let failure = self.failure.as_ref().map(|cause| format!("the backup fails: {cause}. What a restore could repeat waits for its store, or for `tallow backup off`"));
         let lag = (self.lag > MAX_LAG).then(|| format!("the backup is {} s behind", self.lag.as_secs()));
         let damage = self.has_lost_lately.then(|| {
             format!(
@@ -162,7 +163,7 @@ impl BackupStatus {
 
 impl Roster {
     /// The number of the last epoch that accepted a loss, or zero.
-    fn restored_in(&self) -> u64 {
+    pub(super) fn restored_in(&self) -> u64 {
         self.cuts().last().map_or(0, |cut| cut.epoch.number)
     }
 
@@ -186,17 +187,13 @@ impl<M: Machine> Process<M> {
     /// A new keeper has begun, or there is none from now on.
     pub fn set_keeper(&mut self, now: Time, has_keeper: bool) {
         self.live.iter_mut().for_each(|live| live.copies.backup = has_keeper.then(|| Watch::new(now)));
-        self.writer.offsite = has_keeper.then(Default::default);
+        let is_backed_up = self.live.as_ref().is_some_and(|live| live.copies.mirrors.roster.is_backed_up);
+        self.writer.offsite = Offsite::of(has_keeper, is_backed_up);
     }
 
     /// Whether somebody waits for a point that the keeper has yet to begin.
     pub fn wants_point(&self) -> bool {
         self.writer.offsite.as_ref().is_some_and(|offsite| offsite.wants_point(self.writer.committed()))
-    }
-
-    /// Whether this run has a backup, and has let no money leave Tallow ahead of it.
-    pub fn has_backed_up_all_exits(&self) -> bool {
-        self.writer.offsite.as_ref().is_some_and(|offsite| !offsite.was_passed_over)
     }
 
     /// What the store lacks of the log. There is none unless the process serves, and it halts if the store is ahead.
@@ -326,14 +323,16 @@ impl<M: Machine> Process<M> {
         Ok(first.erased_before())
     }
 
-    /// The operator's word that the journal is to have no backup.
+    /// The operator's word that the journal is to have no backup. Its keeper has been ended.
     pub fn give_up_backup(&mut self) -> Result<(), String> {
-        self.amend_roster(|roster| (roster.is_backed_up, roster.retention.days) = (false, None))
+        self.amend_roster(|roster| (roster.is_backed_up, roster.retention.days) = (false, None))?;
+        self.writer.offsite = None;
+        Ok(())
     }
 
     /// Returns what the restore may have lost, or None if there is none to finish.
     pub fn finish_restore(&mut self) -> Result<Option<LostWindow>, String> {
-        self.amend_roster(|roster| roster.restore.take()).inspect(|_| self.writer.is_restoring = false)
+        self.amend_roster(|roster| roster.restore.take()).inspect(|_| self.writer.restore = None)
     }
 
     fn amend_roster<T>(&mut self, amend: impl FnOnce(&mut Roster) -> T) -> Result<T, String> {

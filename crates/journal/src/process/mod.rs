@@ -285,14 +285,16 @@ impl<M: Machine> Process<M> {
         if matches!(stage, Stage::Ready(_)) {
             copies.mirrors.serves = true;
             copies.backup.iter_mut().for_each(|watch| watch.begin_serving(io.now.time));
-            self.writer.offsite = copies.backup.as_ref().map(|_| Default::default());
+            self.writer.offsite =
+                offsite::Offsite::of(copies.backup.is_some(), copies.mirrors.roster.is_backed_up);
             copies
                 .mirrors
                 .roster
                 .day_key
                 .into_iter()
                 .for_each(|first| self.writer.use_day_keys(first.into()));
-            self.writer.is_restoring = copies.mirrors.roster.restore.is_some();
+            (self.writer.restore, self.writer.restored_in) =
+                (copies.mirrors.roster.restore, copies.mirrors.roster.restored_in());
             self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =
                 (copies.mirrors.is_witnessed, copies.mirrors.exist());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tallow_wire::{Time, Timings};
 
+use super::backup::LostWindow;
 use super::batch::Records;
 use super::offsite::Offsite;
 use crate::failure::Failure;
@@ -32,7 +33,8 @@ pub struct Writer {
     /// Another instance may take over without this one's noticing.
     pub has_standbys: bool,
     pub has_accepted_loss: bool,
-    pub is_restoring: bool,
+    pub restore: Option<LostWindow>,
+    pub restored_in: u64,
     /// None without a backup.
     pub offsite: Option<Offsite>,
     pub is_witnessed: bool,
@@ -85,7 +87,8 @@ impl Writer {
             distance: Duration::ZERO,
             has_standbys: false,
             has_accepted_loss: false,
-            is_restoring: false,
+            restore: None,
+            restored_in: 0,
             offsite: None,
             is_witnessed: false,
             has_mirrors: false,
@@ -281,7 +284,15 @@ impl Journal for Writer {
     }
 
     fn is_restoring(&self) -> bool {
-        self.is_restoring
+        self.restore.is_some()
+    }
+
+    fn restored_in(&self) -> u64 {
+        self.restored_in
+    }
+
+    fn is_restoring_from_backup(&self) -> bool {
+        self.restore.is_some_and(|window| window.from.is_some())
     }
 
     fn has_backup(&self) -> bool {

@@ -261,6 +261,14 @@ impl Journal for Tee<'_> {
         self.journal.is_restoring()
     }
 
+    fn restored_in(&self) -> u64 {
+        self.journal.restored_in()
+    }
+
+    fn is_restoring_from_backup(&self) -> bool {
+        self.journal.is_restoring_from_backup()
+    }
+
     fn has_backup(&self) -> bool {
         self.journal.has_backup()
     }

@@ -101,8 +101,10 @@ impl Mesh {
         look!(self, instance, |process| process.wants_point())
     }
 
-    pub fn has_backed_up_all_exits(&self, instance: Instance) -> bool {
-        look!(self, instance, |process| process.has_backed_up_all_exits())
+    /// As `tallow backup off` does.
+    pub fn give_up_backup(&mut self, instance: Instance) {
+        self.set_keeper(instance, false);
+        call!(self, instance, |process, _| process.give_up_backup().ok());
     }
 
     pub fn finish_restore(&mut self, instance: Instance) {

@@ -53,7 +53,7 @@ pub struct Vault<'a> {
     has_edition: Cell<bool>,
     /// The time of the last point that was reported, and how many points were begun since.
     reported: Cell<Option<(WallTime, u32)>>,
-    /// The keys of the payments that have left Tallow while the store worked.
+    /// The keys of the payments that have left Tallow while the journal had a backup.
     pub exits: RefCell<Vec<String>>,
     pub is_down: Cell<bool>,
 }
@@ -109,7 +109,7 @@ impl<'a> Vault<'a> {
         Ok(())
     }
 
-    pub async fn keep_during<T>(&self, work: impl Future<Output = T>) -> T {
+    pub async fn keep_during(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
         let keep = async {
             loop {
                 self.keep_one_run().await;
@@ -117,16 +117,19 @@ impl<'a> Vault<'a> {
             }
         };
         let outcome = select(Box::pin(work), Box::pin(keep)).await.factor_first().0;
-        // The store ends with this script. Without `backup off`, a hub would never list another withdrawal.
-        for instance in
-            self.stage.plan().instances_of(self.process).filter(|it| matches!(it.process, Process::Hub(_)))
-        {
-            while self.stage.mesh().keeps_backup(instance) {
-                self.stage.mesh().set_keeper(instance, false);
-                self.stage.sleep(SECOND / 4).await;
+        // The store ends with this script, and without `backup off` much would wait for it for ever.
+        let turn_off = async || {
+            let primary = self.stage.mesh().primary(self.process);
+            let status = self.stage.mesh().journal_status(primary).filter(|it| it.waiting_for.is_none());
+            let is_off = status.is_some_and(|it| {
+                it.commits > 0 && it.backup.is_none() && !it.is_backed_up && !it.is_changing
+            });
+            if !is_off {
+                self.stage.mesh().give_up_backup(primary);
             }
-        }
-        outcome
+            Ok(is_off.then_some(()))
+        };
+        outcome.and(self.stage.until("the backup was turned off", turn_off).await)
     }
 
     async fn keep_one_run(&self) {

@@ -34,7 +34,8 @@ pub async fn play(stage: Stage) -> Result<()> {
 
 /// What there is to lose: payments, and with them top-ups and captures, and payouts.
 async fn trade(stage: &Stage, node: usize, vault: Option<&Vault<'_>>) {
-    let (process, has_all) = (Process::Node(node), |it| stage.mesh().has_backed_up_all_exits(it));
+    let (process, has_all) =
+        (Process::Node(node), |it| stage.mesh().journal_status(it).is_some_and(|it| it.is_backed_up));
     let (plan, account) = (stage.plan(), customer());
     for number in (0..).take_while(|_| !stage.is_over()) {
         let (key, home) = (format!("later{number}"), plan.home(node));
