@@ -1,6 +1,6 @@
 """A payment to a wallet, made just before the site was lost, is paid again when it is repeated after `restore --finish`.
 
-With --store-down the store is gone, which must not stop such a payment. It is then repeated before `--finish`, beside a
+With --store-down the store is gone, and `backup off` lets it leave. It is then repeated before `--finish`, beside a
 new one, and neither may go until the operator has said which is which.
 """
 
@@ -19,6 +19,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     before = a.balance()
     if is_down := "--store-down" in sys.argv:
         store.rename(away)
+        a.must("backup", "off")
     first = a.pay(wallet.address, "40", 30, key="rent", mode="auto")
     a.stop()
     if is_down:

@@ -1,5 +1,5 @@
-//! A node pays an outside receiver while its backup's store is down, and is destroyed. The repeat must send nothing,
-//! whatever the operator leaves undone.
+//! A payment to an outside receiver waits while the backup's store is down. It leaves after `backup off`, and the node
+//! is destroyed. The repeat must send nothing, whatever the operator leaves undone.
 
 use anyhow::{Result, ensure};
 use tallow_engine::{Invitations, Mode, Order, Payee, PaymentState, Reply, Request};
@@ -34,8 +34,19 @@ impl LostExit {
         let order = Order::new(customer(), key.clone(), plan.home(node).name, plan.address(to), amount);
         let minimum = stage.minimum(node, to, amount).unwrap_or(order.minimum);
         let request = as_outside(stage, Order { mode: Mode::Auto, minimum, timeout_s: 5, ..order }, to);
-        let Ok(Reply::Payment(payment)) = stage.ask_once(node, request.clone()).await? else { return None };
-        (payment.sent > Total::ZERO).then_some(Self { node, key, request })
+        let has_left = async || match stage.ask_once(node, request.clone()).await? {
+            Ok(Reply::Payment(payment)) => Some(payment.sent > Total::ZERO),
+            _ => None,
+        };
+        let primary = stage.mesh().primary(vault.process);
+        let must_wait =
+            stage.mesh().journal_status(primary).is_some_and(|it| it.is_backed_up && !it.is_changing);
+        if has_left().await? && must_wait {
+            stage.fail(format_args!("the payment {key:?} left ahead of the backup"));
+        }
+        stage.mesh().give_up_backup(primary);
+        stage.sleep(SECOND).await;
+        has_left().await?.then_some(Self { node, key, request })
     }
 
     pub async fn repeat_before(self, stage: &Stage, finish: impl Future<Output = Result<()>>) -> Result<()> {
