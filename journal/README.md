@@ -42,6 +42,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [All or nothing](all-or-nothing.md) | Returns against held Fulfills, their model, and firm quotes |
 | [Payees](payees.md) | Checks, payouts and signed statuses |
 | [Backups](backups.md) | Who stores, and what a restore holds back |
+| [Restores](restores.md) | What waits for the store, and what restored books may not do by themselves |
 | [Quick CI](quick-ci.md) | Stages side by side, and the order of the engine's imports |
 | [Connections](connections.md) | Keeping one connection for each key when both ends dial |
 | [Strangers](strangers.md) | Keeping sockets and open files for members, when anyone can make a key |
