@@ -10,7 +10,7 @@ import time
 from decimal import Decimal
 from signal import SIGCONT, SIGSTOP
 
-from operators import SetupError, need, network
+from operators import SetupError, await_departure, need, network
 
 try:
     with network() as net:
@@ -37,7 +37,7 @@ try:
         need("its answer to reach b", lambda: not b.lane(c)["flying_out"]["count"])
         c.process.send_signal(SIGSTOP)
         a.process.send_signal(SIGCONT)
-        need("the money to leave b", lambda: Decimal(b.lane(c)["flying_out"]["value"]))
+        await_departure([a, b, c])
         b.process.send_signal(SIGSTOP)
         c.process.send_signal(SIGCONT)
         need("the packet to arrive", lambda: c.balance("shop", field="held"), 3)

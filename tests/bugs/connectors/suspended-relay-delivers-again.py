@@ -11,7 +11,7 @@ from decimal import Decimal
 
 import operators
 from journal_rig import Proxy, run
-from operators import HOST, Clock, need
+from operators import HOST, Clock, await_departure, need
 from wire import pay, told
 
 operators.CLOCK_SHIM = operators.CLOCK_SHIM.replace("CLOCK_REALTIME", "CLOCK_MONOTONIC")
@@ -39,7 +39,7 @@ def case(net, control):
     need("the payment to begin", lambda: c.balance("shop") > 0)
     c.process.send_signal(signal.SIGSTOP)
     time.sleep(0.1)
-    need("a packet to be out", lambda: Decimal(b.lane(c)["flying_out"]["value"]), 1)
+    await_departure([a, b, c], 1)
     b.process.send_signal(signal.SIGSTOP)
     for way in ways:  # A machine that is suspended receives nothing.
         way.is_cut = True

@@ -9,7 +9,7 @@ import sys
 import time
 from decimal import Decimal
 
-from operators import SetupError, need, network
+from operators import SetupError, await_departure, need, network
 
 try:
     with network() as net:
@@ -19,7 +19,7 @@ try:
         order = {"key": "swap", "to": receiver.address, "amount": "600", "deliver": "500", "timeout_s": 20}
         receiver.process.send_signal(signal.SIGSTOP)
         sender.api("POST", "/v1/accounts/main/payments?wait_s=0", order)
-        need("the bundle to pass the maker", lambda: Decimal(maker.lane(receiver)["flying_out"]["value"]) > 0, 2)
+        await_departure([sender, maker, receiver], 2)
         began = time.monotonic()
         maker.process.send_signal(signal.SIGSTOP)
         receiver.process.send_signal(signal.SIGCONT)

@@ -7,10 +7,9 @@ With --control the price stays.
 import signal
 import threading
 import time
-from decimal import Decimal
 
 from neighbour import lane
-from operators import Feed, Network, link, need
+from operators import Feed, Network, await_departure, link, need
 from wire import CONTROL, run
 
 
@@ -35,7 +34,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     need("a payment", lambda: sender.pay(receiver.address, "1", minimum="0.9").complete)
     receiver.process.send_signal(signal.SIGSTOP)  # Only to hold the swap in flight for a moment.
     (paying := threading.Thread(target=swap)).start()
-    need("the swap to leave", lambda: Decimal(second.lane(receiver)["flying_out"]["value"]) > 90, 2)
+    await_departure([sender, first, second, receiver], 2, above=90)
     time.sleep(0.05)
     first.stop()
     second.stop()

@@ -8,14 +8,14 @@ import time
 from decimal import Decimal
 
 from frame import run
-from operators import Network, need
+from operators import Network, await_departure, need
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     a, b, c = net.line(3, hold="2000 USD")
     c.process.send_signal(signal.SIGSTOP)
     a.api("POST", "/v1/accounts/main/payments?wait_s=0", {"key": "k", "to": c.address, "amount": "450"})
-    need("the payment to leave b", lambda: b.lane(c)["flying_out"]["count"])
+    await_departure([a, b, c])
     for node, how, seconds in ((b, signal.SIGSTOP, 0), (c, signal.SIGCONT, 17), (b, signal.SIGCONT, 0)):
         node.process.send_signal(how)
         time.sleep(seconds)

@@ -8,7 +8,7 @@ import signal
 import time
 from decimal import Decimal
 
-from operators import Network, link, need
+from operators import Network, await_departure, link, need
 from wire import CONTROL, run
 
 
@@ -23,7 +23,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     if not CONTROL:
         order = {"key": "rent", "to": c.address, "amount": "420", "minimum": "400", "timeout_s": 2}
         a.api("POST", "/v1/accounts/main/payments?wait_s=0", order)
-        need("the bundle to leave", lambda: Decimal(b.lane(c)["flying_out"]["value"]) > 400, 3)
+        await_departure([a, b, c], 3, above=400)
     c.stop()
     need("the bundle to expire", lambda: not Decimal(a.lane(b)["flying_out"]["value"]))
     time.sleep(5)

@@ -7,9 +7,8 @@ from a in flight. Half a minute later a pays d 400. With --control c dies with n
 import signal
 import sys
 import time
-from decimal import Decimal
 
-from operators import SetupError, link, need, network
+from operators import SetupError, await_departure, link, need, network
 
 try:
     with network() as net:
@@ -21,7 +20,7 @@ try:
         c.process.send_signal(signal.SIGSTOP)
         if "--control" not in sys.argv:
             a.api("POST", "/v1/accounts/main/payments?wait_s=0", {"key": "k", "to": c.address, "amount": "400"})
-            need("the payment to leave b", lambda: Decimal(b.lane(c)["flying_out"]["value"]) > 390)
+            await_departure([a, b, c], above=390)
         c.stop()
         time.sleep(30)
         outcome = a.pay(d.address, "400", 30)

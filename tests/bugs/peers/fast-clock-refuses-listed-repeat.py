@@ -7,7 +7,7 @@ import signal
 import time
 from decimal import Decimal
 
-from operators import Clock, Network, need
+from operators import Clock, Network, await_departure, need
 from wire import CONTROL, run
 
 
@@ -19,7 +19,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     c.process.send_signal(signal.SIGSTOP)
     order = {"key": "rent", "to": c.address, "amount": "400", "minimum": "390", "mode": "whole", "timeout_s": 60}
     a.api("POST", "/v1/accounts/main/payments?wait_s=0", order)
-    need("the bundle to leave", lambda: Decimal(b.lane(c)["flying_out"]["value"]) > 390, 3)
+    await_departure([a, b, c], 3, above=390)
     time.sleep(0.2)
     b.stop()
     c.process.send_signal(signal.SIGCONT)

@@ -10,7 +10,7 @@ import time
 from decimal import Decimal
 
 from journal_rig import run
-from operators import Network, link, need, within
+from operators import Network, await_departure, link, need, within
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -27,7 +27,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
 
     c.process.send_signal(signal.SIGSTOP)
     a.api("POST", "/v1/accounts/main/payments?wait_s=0", {"key": "k", "to": c.address, "amount": "450"})
-    need("the payment to leave b", lambda: b.lane(c)["flying_out"]["count"])
+    await_departure([a, b, c])
     b.process.send_signal(signal.SIGSTOP)
     c.process.send_signal(signal.SIGCONT)
     time.sleep(17)

@@ -9,7 +9,7 @@ import time
 from decimal import Decimal
 
 from journal_rig import run
-from operators import need, within
+from operators import await_departure, need, within
 
 
 def case(net, control):
@@ -18,7 +18,7 @@ def case(net, control):
     a.pay(c.address, "1")
     c.process.send_signal(signal.SIGSTOP)
     a.api("POST", "/v1/accounts/main/payments?wait_s=0", order)
-    need("the bundle to leave", lambda: Decimal(b.lane(c)["flying_out"]["value"]) > 390, 2)
+    await_departure([a, b, c], 2, above=390)
     if not control:
         a.stop()
     c.process.send_signal(signal.SIGCONT)

@@ -13,7 +13,7 @@ from typing import Any
 
 from firm import must
 from frame import run
-from operators import Corridor, Network, Node, need, network, within
+from operators import Corridor, Network, Node, await_departure, need, network, within
 from wire import step
 
 RELEASES = ["TALLOW_OLD", "TALLOW_OLD_BIN", "TALLOW_PREVIOUS"]
@@ -59,7 +59,7 @@ def lose_a_packet(way: Corridor) -> None:
     order = {"key": "late", "to": way.receiver.address, "amount": "17"}
     way.receiver.process.send_signal(signal.SIGSTOP)
     must(way.sender, "POST", "/v1/accounts/main/payments?wait_s=0", order)
-    need("the swap to leave", lambda: Decimal(way.maker.lane(way.receiver)["flying_out"]["value"]))
+    await_departure([way.sender, way.maker, way.receiver])
     time.sleep(0.3)
     step(way.maker, way.receiver)
     time.sleep(10)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from decimal import Decimal
 
-from operators import Node, need
+from operators import Node, await_departure, need
 
 
 def crash_under_swap(
@@ -22,11 +22,7 @@ def crash_under_swap(
     receiver.process.send_signal(signal.SIGSTOP)  # Only to hold the swap in flight for a moment.
     for thread in paying:
         thread.start()
-    need(
-        "the swap to leave",
-        lambda: Decimal(between[-1].lane(receiver)["flying_out"]["value"]) > amount * (count - 1),
-        2,
-    )
+    await_departure(line, 2, above=amount * (count - 1))
     time.sleep(0.05)
     for node in between:
         node.stop()
