@@ -7,6 +7,7 @@ releases=${XDG_CACHE_HOME:-$HOME/.cache}/tallow-releases
 export PATH=$tools/bin:$PATH CARGO_INCREMENTAL=0 TALLOW_BIN=$PWD/target/release/tallow
 export TALLOW_WEED=$PWD/target/conda/bin/weed TALLOW_COMPOSE=$PWD/target/conda/bin/docker-compose
 export TALLOW_OLD=$releases/6e2f396 TALLOW_OLD_BIN=$releases/4724764 TALLOW_PREVIOUS=$releases/0873548
+export TALLOW_RELEASED=$releases/7ee4699c
 if [ -d ../shared/vectors ]; then
   TALLOW_VECTORS=$(realpath ../shared/vectors)
   export TALLOW_VECTORS
@@ -39,14 +40,14 @@ build_old_releases() {
   mkdir -p "$releases"
   # The first release optimizes at link time, which takes four minutes of one core.
   export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16
-  for release in 6e2f396 4724764 0873548; do
+  for release in 6e2f396 4724764 0873548 7ee4699c; do
     [ ! -x "$releases/$release" ] || continue
     git archive --prefix=target/$release/ $release | tar -x
     cargo build --quiet --locked --release --manifest-path target/$release/Cargo.toml -p tallow &&
       mv target/$release/target/release/tallow "$releases/$release" &
   done
   wait
-  ls "$TALLOW_OLD" "$TALLOW_OLD_BIN" "$TALLOW_PREVIOUS"
+  ls "$TALLOW_OLD" "$TALLOW_OLD_BIN" "$TALLOW_PREVIOUS" "$TALLOW_RELEASED"
 }
 
 # With a loopback of its own, so that no other stage takes its ports.
@@ -68,7 +69,7 @@ drills_and_large_bugs() {
 }
 promises_and_timed_bugs() { each "nextest 'binary_id(tallow::promises)'" "alone tests/bugs/run.py --size timed"; }
 upgrade() {
-  local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $TALLOW_PREVIOUS"
+  local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $TALLOW_RELEASED"
   check+=" --rate 25 --seconds 30 --gap 0.8 --nodes 6"
   local plain status=0
   (set -o pipefail && $check 2>&1 | sed 's/^/plain: /') &

@@ -83,7 +83,6 @@ def _drive(options: argparse.Namespace, root: Path, path: Path) -> None:
     record = Record(path)
     form = STANDBYS if options.standbys else DOOMED if options.doomed else PLAIN
     network = {"seed": options.seed, "nodes": options.nodes, "hosts": _hosts(options), "form": form}
-    network["is_upgraded"] = options.upgrade_from is not None
     if any(not network.items() <= start.items() for start in record.earlier_of("start")):
         sys.exit(f"{path} is the record of another run")
     if not record.earlier and (root / "operator.key").exists():

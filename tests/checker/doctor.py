@@ -990,7 +990,7 @@ def catches_doctored_records(evidence: Evidence) -> bool:
     """Each doctor works in a fork, which is far quicker than a copy of a long record."""
     gc.disable()
     caught = []
-    for doctor in DOCTORS + OF_FORM[evidence.plan.form] + ([] if evidence.plan.is_upgraded else OF_REMITTANCES):
+    for doctor in DOCTORS + OF_FORM[evidence.plan.form] + OF_REMITTANCES:
         child = multiprocessing.get_context("fork").Process(target=_exit_if_missed, args=(doctor, evidence))
         child.start()
         child.join()

@@ -82,7 +82,7 @@ class Evidence:
         for event in events:
             self._by_kind[event["kind"]].append(event)
         start = self.of("start")[0]
-        self.plan = Plan(start["seed"], start["nodes"], start["hosts"], start["form"], start.get("is_upgraded", False))
+        self.plan = Plan(start["seed"], start["nodes"], start["hosts"], start["form"])
         self.nodes = {node.name: node for node in self.plan.nodes}
         self.by_key = {node.key.public: node for node in self.plan.nodes}
         self.books = {event["node"]: event for event in self.of("books")}

@@ -36,11 +36,9 @@ async def _in_batch(node: Node, account: str, kind: str, line: Event) -> Event:
 
 
 class Firms:
-    """The previous release has none of this, so an upgrade has no firms."""
-
     def __init__(self, machine: Machine, trusts_pieces: bool) -> None:
         self._machine, self._rng, self._trusts_pieces = machine, machine.draws("firms"), trusts_pieces
-        self._nodes = [] if machine.plan.is_upgraded else machine.honest
+        self._nodes = machine.honest
         self._keys = (f"remit-{machine.life}-{number}" for number in itertools.count())
 
     async def open(self) -> None:

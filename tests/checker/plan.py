@@ -156,8 +156,8 @@ class Family:
 class Plan:
     """Every process, lane and port. `hosts` lists each machine as HOST:FIRST_PORT."""
 
-    def __init__(self, seed: int, nodes: int, hosts: list[str], form: str = PLAIN, is_upgraded: bool = False) -> None:
-        self.seed, self.form, self.is_upgraded = seed, form, is_upgraded
+    def __init__(self, seed: int, nodes: int, hosts: list[str], form: str = PLAIN) -> None:
+        self.seed, self.form = seed, form
         self._rng = random.Random(seed)
         self.hosts = [host.split(":")[0] for host in hosts]
         self._ports = [itertools.count(int(host.split(":")[1])) for host in hosts]
@@ -256,8 +256,8 @@ class Plan:
             name = f"mirror{number}c"
             mirrors.insert(0, Process(name, "mirror", *self._place(name, self.doomed)))
             spares.append(self._process(f"spare{number}", "mirror", clients[0].machine))
-        # With a standby the data folder does not vote, and a mirror takes its place. Release 0873548 takes only three.
-        if self.has_standbys and (len(mirrors) == 2 or not self.is_upgraded):
+        # With a standby the data folder does not vote, and a mirror takes its place.
+        if self.has_standbys:
             mirrors.append(self._process(f"mirror{number}d", "mirror", clients[0].machine))
         for client in clients:
             client.mirrors, client.spares = mirrors, spares

@@ -29,7 +29,6 @@ class Processes:
         self._programs, self.root, self._record = programs, root, record
         self._running: dict[Process, subprocess.Popen[bytes]] = {}
         self._started: set[Process] = set()
-        self._old_twins: set[Process] = set()
         self._preload: dict[str, str] = {}
 
     def make_disks_hangable(self) -> None:
@@ -101,9 +100,6 @@ class Processes:
         """Starts a second copy, with an empty disk and ports of its own. Then kills both."""
         shutil.rmtree(self.disk(process, "twin"), ignore_errors=True)
         config = self._variant(process, "twin", listen="127.0.0.1:0")
-        self._old_twins.discard(process)
-        if self._programs.of(process) == self._programs.old:
-            self._old_twins.add(process)
         copies = self._running.pop(process), self._spawn(process, config)
         try:
             await asyncio.sleep(seconds)
@@ -144,11 +140,6 @@ class Processes:
                     self.start(process)
 
     def _note_exit(self, process: Process, code: int) -> None:
-        if process in self._old_twins and "the data folder holds confirmed records" in self.log(process)[-1000:]:
-            # The previous release may refuse a fenced copy's folder, and its guide says to empty it.
-            self._old_twins.remove(process)
-            shutil.rmtree(self.disk(process))
-            return
         self._record.add("exit", process=process.name, code=code, log=self.log(process)[-400:])
 
     def disk(self, process: Process, name: str = "data") -> Path:

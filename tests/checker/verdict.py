@@ -107,12 +107,8 @@ SHOWN = 5
 
 def applies(check: Check, evidence: Evidence) -> bool:
     """Only the plain form has trials."""
-    if check is check_lanes.honest_lanes_drift_only_by_lost_flights:
-        return not evidence.of("upgrade")  # The previous release forgets its flights.
     if check in (check_outages.a_standby_takes_over, check_streams.a_webhook_goes_on_after_a_takeover):
         return evidence.plan.has_standbys
-    if check.__module__ == check_remittances.__name__:
-        return not evidence.plan.is_upgraded
     if check is check_outages.commits_outlast_their_gateway:
         return bool(evidence.plan.gateways)
     if check is check_outages.a_destroyed_machine_stops_no_node:
