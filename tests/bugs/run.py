@@ -2,8 +2,8 @@
 """Runs the scripts that each show one bug on real processes.
 
 A NAME is a folder (`peers`) or a script (`peers/refund-charged-again`, or just `refund-charged-again`). With none, all run.
-TALLOW_BIN names the program. Some scripts need a release too: TALLOW_OLD is 6e2f396, TALLOW_OLD_BIN 4724764, and
-TALLOW_PREVIOUS 0873548.
+TALLOW_BIN names the program. Some scripts need a release too: TALLOW_OLD is 6e2f396, TALLOW_OLD_BIN 4724764,
+TALLOW_PREVIOUS 0873548, and TALLOW_RELEASED 7ee4699c.
 Every script must hold, but for those in a folder's open.toml. Some of these are races, so they may hold too.
 """
 
@@ -100,6 +100,7 @@ def run(case: Case, control: bool, ports: range) -> tuple[str, str, float]:
     command = [sys.executable, "-uc", LAUNCH, str(HERE / f"{case.script}.py"), *case.options, *["--control"] * control]
     with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryDirectory() as folder:
         environment["TMPDIR"] = folder
+        os.chmod(folder, 0o755)  # Some scripts run a process as another user.
         process = subprocess.Popen(command, env=environment, stdout=output, stderr=output, start_new_session=True)
         with open(os.pidfd_open(process.pid)) as ended:
             poller = select.poll()

@@ -18,6 +18,9 @@ const LINE: [&str; 4] = ["erin", "fred", "gail", "hugo"];
 const FIRST_PORTS: [u16; 13] =
     [19700, 19710, 19720, 19730, 19740, 19750, 19760, 19770, 19780, 19790, 19800, 19810, 19820];
 
+/// What it shows goes by the calendar, so it has a test of its own.
+const APPROVALS: &str = "/approvals";
+
 /// The folders, moved to free ports, and what the released version showed before it was killed.
 fn unpack(version: u8) -> (World, Value) {
     let world = World::empty();
@@ -32,7 +35,7 @@ fn unpack(version: u8) -> (World, Value) {
         })
     };
     for operator in OPERATORS.into_iter().chain(LINE) {
-        let configs = ["", "mirror-1/", "mirror-2/", "spare/", "standby/"]
+        let configs = ["", "mirror-1/", "mirror-2/", "mirror-3/", "spare/", "standby/"]
             .map(|folder| format!("{operator}/{folder}tallow.toml"));
         configs.iter().filter(|file| world.path(file).exists()).for_each(|file| world.edit(file, relocate));
     }
@@ -54,11 +57,17 @@ fn add_third_mirror(world: &World, operator: &str) {
     }
 }
 
-/// A node's journal has the recorded ports of those that its config names, so it is told where they are now.
+/// A node's journal has the recorded ports of others, so it is told where they are now.
 fn start(world: &mut World, operator: &str) {
-    launch(world, operator);
     if operator == "hub" {
-        return;
+        return launch(world, operator);
+    }
+    // Since version 4 the config has no settings, so the node cannot find its hub before it serves.
+    let names_hub = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap().contains("\n[node");
+    if names_hub {
+        launch(world, operator)
+    } else {
+        start_alone(world, operator)
     }
     let read = |file: &str| fs::read_to_string(world.path(file)).unwrap();
     let ports: Vec<(u16, u16)> = serde_json::from_str(&read("ports.json")).unwrap();
@@ -67,7 +76,7 @@ fn start(world: &mut World, operator: &str) {
     get(world, operator, "/status");
     world.edit_settings(operator, |settings| {
         moves
-            .filter(|[_, new]| config.contains(new))
+            .filter(|[_, new]| !names_hub || config.contains(new))
             .fold(settings, |settings, [old, new]| settings.replace(&old, &new))
     });
 }
@@ -198,7 +207,8 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
         assert_eq!(entries.len(), old.len(), "{operator}'s {account}");
         entries.iter().zip(old).for_each(|(new, old)| assert!(covers(new, old), "{new} was {old}"));
     }
-    for (path, old) in shown["paths"].as_object().into_iter().flatten() {
+    for (path, old) in shown["paths"].as_object().into_iter().flatten().filter(|(path, _)| *path != APPROVALS)
+    {
         let mut new = get(world, operator, path);
         // The calendar goes on, and the recording does not.
         if new.get("state").is_some_and(|state| state == "expired") {
@@ -238,6 +248,35 @@ fn what_version_2_stored_opens_with_the_same_balances_history_and_settings() {
 #[test]
 fn what_version_3_stored_opens_with_the_same_balances_history_and_settings() {
     opens_the_same(3);
+}
+
+#[test]
+fn what_version_4_stored_opens_with_the_same_balances_history_and_settings() {
+    opens_the_same(4);
+}
+
+#[test]
+fn the_backups_approvals_and_overdue_flights_of_version_4_are_all_there() {
+    let (mut world, shown) = unpack(4);
+    for operator in ["hub", "gail", "hugo"] {
+        world.run(operator, "tallow backup verify");
+    }
+    start_alone(&mut world, "erin");
+    let overdue = |peers: &Value| peers[0]["lanes"][0]["overdue"].clone();
+    let before = overdue(&shown["nodes"]["erin"]["peers"]);
+    eventually("the flight is overdue", || overdue(&get(&world, "erin", "/peers")) == before);
+
+    start_alone(&mut world, "hugo");
+    let new = get_with(&world, "hugo", "/approvals", shown["tokens"]["ann"][0].as_str(), "200");
+    // They wait for a week from the day of the recording, and are then listed as expired.
+    let all = Vec::from_iter(["waiting", "recent"].iter().flat_map(|list| new[list].as_array().unwrap()));
+    let old = shown["nodes"]["hugo"]["paths"][APPROVALS]["waiting"].as_array().unwrap();
+    assert_eq!(old.len(), 4);
+    for old in old {
+        let mut old = old.clone();
+        old.as_object_mut().unwrap().remove("state");
+        assert!(all.iter().any(|new| covers(new, &old)), "{old} is not in {new}");
+    }
 }
 
 #[test]
@@ -332,7 +371,9 @@ fn opens_the_same(version: u8) {
 
 #[test]
 fn a_lost_folder_comes_back_from_mirrors_that_a_released_version_wrote() {
-    for (version, operator) in [(1, "alice"), (2, "alice"), (2, "dora"), (3, "alice"), (3, "dora")] {
+    for (version, operator) in
+        [(1, "alice"), (2, "alice"), (2, "dora"), (3, "alice"), (3, "dora"), (4, "alice"), (4, "dora")]
+    {
         let (mut world, shown) = unpack(version);
         fs::remove_dir_all(world.path(operator).join("data")).unwrap();
         if version < 3 {
@@ -357,6 +398,11 @@ fn after_an_upgrade_from_version_2_old_keys_pay_nothing_twice_and_what_was_pendi
 #[test]
 fn after_an_upgrade_from_version_3_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
     goes_on(3, [38_921, 159]);
+}
+
+#[test]
+fn after_an_upgrade_from_version_4_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
+    goes_on(4, [38_921, 159]);
 }
 
 /// `at_hub` is all the dollars that are deposited there and withdrawn, in the end.
