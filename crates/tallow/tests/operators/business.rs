@@ -171,7 +171,7 @@ fn a_reference_stays_text_and_a_customers_token_opens_only_its_own_invoices() {
         }
     }
     for line in ["books", "account fee amina --unset", "account unfreeze amina", "withdraw 1 KES@nairobi"] {
-        world.fail("alice", &format!("tallow {line} --token $TOKEN --account amina"), 3);
+        world.fail("alice", &format!("tallow {line} --token $TOKEN"), 3);
     }
     assert_eq!(world.json("alice", "tallow balance --token $TOKEN --account amina")["name"], "amina");
     assert_eq!(world.balance("alice"), "4977.50");

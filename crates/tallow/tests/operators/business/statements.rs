@@ -98,5 +98,5 @@ fn a_statement_runs_on_across_pages_and_shows_its_owner_nothing_else() {
     assert_eq!(own, operators);
     assert_eq!(keys(&world, "--reference april --token $TOKEN").len(), 2_100);
     world.fail("alice", "tallow statement --account main --token $TOKEN", 3);
-    world.fail("alice", "tallow export transactions --account amina --token $TOKEN", 3);
+    world.fail("alice", "tallow export transactions --token $TOKEN", 3);
 }
