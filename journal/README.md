@@ -12,6 +12,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Voters](voters.md) | One quorum rule, and three machines |
 | [Settings](settings.md) | One home for each setting and token |
 | [Approvals](approvals.md) | Where the rule for two people lives, and the ways round it |
+| [A key's life](life-of-a-key.md) | One lookup for waiting and rejected keys, and one path for direct and approved requests |
 | [A hub's day](hub-days.md) | Pending withdrawals, and closing a day without a long round |
 | [A maker's desk](makers-desk.md) | Trades as sums, the lean, and hedges |
 | [The treasury](treasury.md) | Funds, pace, warnings and demand |

@@ -13,4 +13,4 @@ A later run reads the account's pending payments and its history, and finds the 
 It refuses the file if a paid row has gone and its receiver has a new one. A row that failed may still be corrected.
 
 It costs a later run one pass over the account's history. A first run, and a file with keys, pay nothing for it.
-Two different files that run at the same moment under one `--key` can still each pay their own amount, and a row whose receiver was changed is a new payment.
+Two different files that run at the same moment are kept apart by [editions](bugs/keyless-payroll-pays-twice.md). A row whose receiver was changed is a new payment.

@@ -15,11 +15,13 @@ pub mod business;
 pub mod demand;
 mod event;
 mod failure;
+mod folding;
 pub mod frame;
 pub mod funding;
 mod gate;
 mod history;
 mod lazy_set;
+mod likeness;
 mod link;
 mod node;
 mod order;
@@ -46,15 +48,17 @@ pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
 pub use band::{Band, Move, MoveAction};
 pub use event::Event;
 pub use failure::{Failure, LoggedAttempt, RouteHop};
+pub use folding::fold;
 pub use history::{
     Activity, Credit, News, Payment, PaymentState, Payout, PayoutState, Receipt, Returned, own_account,
 };
+pub use likeness::Sums;
 pub use node::{Engine, Node};
 pub use payee::{Bill, Payee};
 pub use payments::{Invitations, PreparedOrder, Preparer, StreamDetails};
 pub use request::{
-    Doubt, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Quote, QuoteTerms,
-    QuotedHop, Refusal, Reply, Request, Ticket,
+    Doubt, Edition, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Proviso, Quote,
+    QuoteTerms, QuotedHop, Refusal, Reply, Request, Ticket, WaitingPayment,
 };
 pub use settings::{
     Account, Change, Difference, Gateway, HIDDEN, Interledger, Limits, OpenAccounts, Peer, Proposal, Seed,

@@ -2,10 +2,12 @@
 
 use tallow_money::{Method, Name, Total};
 
+use crate::order::Order;
+
 pub const LONGEST_KEY: usize = 128;
 pub const LONGEST_MEMO: usize = 256;
 
-/// The request changed nothing, and its key is still free.
+/// The request was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("{0}")]
@@ -28,6 +30,19 @@ pub enum Refusal {
     /// It is carried out if the approval with this id is given.
     #[error("{}", tallow_oversight::Refusal::Waits(*.0))]
     Waits(Name),
+    /// For a question about a key.
+    #[error("the payment waits for a second person or for its turn, as approval {0}")]
+    PaymentWaits(Name, Box<Order>),
+    /// For [`Proviso::DrawnToken`](crate::Proviso).
+    #[error(
+        "it already waits for a second person, as approval {0}, with the token that the first answer showed. \
+         If that is lost, reject the approval first"
+    )]
+    TokenWaits(Name),
+    #[error("{}", tallow_oversight::Refusal::Rejected(*.0))]
+    Rejected(Name),
+    #[error("the token has been replaced, or its account has been closed")]
+    Unauthorized,
     /// A quote found no route or no price.
     #[error("{0}")]
     Unreachable(String),
@@ -56,13 +71,14 @@ impl Refusal {
 
 impl From<tallow_oversight::Refusal> for Refusal {
     fn from(refusal: tallow_oversight::Refusal) -> Self {
-        use tallow_oversight::Refusal::{Forbidden, Invalid, KeyReused, NotFound, Waits};
+        use tallow_oversight::Refusal::{Forbidden, Invalid, KeyReused, NotFound, Rejected, Waits};
         match refusal {
             Invalid(cause) => Self::Invalid(cause),
             NotFound(cause) => Self::NotFound(cause),
             Forbidden(cause) => Self::Forbidden(cause),
             KeyReused(key) => Self::KeyReused(key),
             Waits(id) => Self::Waits(id),
+            Rejected(id) => Self::Rejected(id),
         }
     }
 }

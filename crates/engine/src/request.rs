@@ -9,7 +9,7 @@ use tallow_ilp::{Fulfill, Prepare, Reject, address};
 use tallow_journal::EntryKey;
 use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
 use tallow_oversight::Caller;
-use tallow_wire::{NodeId, PublicKey, WallTime};
+use tallow_wire::{NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
 use crate::address::Address;
@@ -61,6 +61,34 @@ pub enum Doubt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PendingCursor(pub(crate) Name, pub(crate) WallTime, pub(crate) EntryKey);
 
+/// What must still be true in the round that carries a request out.
+#[derive(Clone, Debug)]
+pub enum Proviso {
+    /// The account has this token.
+    Token(Name, TokenHash),
+    /// No other edition of the account's file has begun. A repeat is answered regardless.
+    Edition(Name, Edition),
+    /// The API drew the token that the request sets, and the same request does not wait with another.
+    DrawnToken,
+}
+
+/// One content of a file of payments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Edition {
+    /// The file's key.
+    pub file: String,
+    pub number: u64,
+}
+
+/// A payment that waits for its approval, or after that for its turn. It has reserved nothing yet.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct WaitingPayment {
+    pub approval: Name,
+    pub at: WallTime,
+    pub order: Order,
+}
+
 #[derive(Clone, Debug)]
 pub enum Request {
     /// For an account that pays no fee. Answers [`Reply::Quote`].
@@ -86,8 +114,29 @@ pub enum Request {
         details: Box<StreamDetails>,
         wait: Duration,
     },
-    /// Refused if the account could not make this payment now, and its key is new. It changes nothing.
-    CheckOrder(Order),
+    /// The same for a URL. Without `details`, a new payment that could go now answers [`Reply::Unresolved`].
+    PayUrl {
+        /// As its caller gave it.
+        order: Order,
+        /// Its caller gave no minimum, so a bill gets what it lacks.
+        pays_due: bool,
+        details: Option<Box<StreamDetails>>,
+        wait: Duration,
+    },
+    /// Approves a [`Request::PayUrl`] whose approval has answered [`Reply::Unresolved`]. Only within [`Request::By`].
+    ApproveResolved(Name, Box<StreamDetails>),
+    /// A page of them, which may be empty though more follow. Answers [`Reply::WaitingPayments`].
+    WaitingPayments {
+        account: Name,
+        after: Option<Name>,
+        limit: usize,
+    },
+    /// Begins a new edition of a file, unless the latest has these `rows`. Answers [`Reply::Edition`] with the latest.
+    Edition {
+        account: Name,
+        file: String,
+        rows: Option<business::Id>,
+    },
     /// Answers [`Reply::Payment`] at once.
     Payment {
         account: Name,
@@ -160,6 +209,8 @@ pub enum Request {
     Defaulted(Box<Request>),
     /// Whatever comes with an operator's token. It is held to that token's roles, and to the policy.
     By(Caller, Box<Request>),
+    /// It goes inside [`Request::By`], and outside [`Request::Defaulted`].
+    Provided(Proviso, Box<Request>),
     /// Only within [`Request::By`]. Answers [`Reply::Oversight`].
     Oversight(tallow_oversight::Request),
     /// For an order that is signed with the node's key, as is the next.
@@ -186,6 +237,8 @@ pub enum Request {
         changes: Vec<Change>,
         /// If the file has no version: the one that it was compared with.
         follows: Option<u64>,
+        /// As in [`Proposal`].
+        digest: Option<EntryKey>,
     },
     /// The settings without the routes that connectors have announced, and their version. Answers [`Reply::Export`].
     Export,
@@ -259,6 +312,11 @@ pub enum Reply {
     Payment(Box<Payment>),
     /// With the cursor of the next page, if there is one.
     Pending(Vec<Payment>, Option<PendingCursor>),
+    WaitingPayments((Vec<WaitingPayment>, Option<Name>)),
+    /// Nothing has changed. Ask again with what this order's URL says.
+    Unresolved(Box<Order>),
+    /// Zero if there has been none.
+    Edition(u64),
     FirmQuote(Box<business::FirmQuote>),
     CheckedQuote(Box<business::FirmQuote>, business::Check),
     Budgets(Vec<business::Budget>),
@@ -373,9 +431,30 @@ impl Request {
         self
     }
 
-    /// Whoever asks.
+    /// A prepared order keeps its token itself too.
+    pub fn provided(mut self, proviso: Proviso) -> Self {
+        let (Self::PayPrepared { order, .. }, Proviso::Token(_, token)) = (&mut self, &proviso) else {
+            return Self::Provided(proviso, self.into());
+        };
+        order.token = Some(*token);
+        self
+    }
+
+    /// Whoever asks, and on whatever proviso.
     pub fn inner(&self) -> &Self {
-        if let Self::By(_, request) = self { request } else { self }
+        if let Self::By(_, request) | Self::Provided(_, request) = self { request.inner() } else { self }
+    }
+
+    /// If it is a payment.
+    pub(crate) fn order(&self) -> Option<&Order> {
+        match self {
+            Self::Pay { order, .. } | Self::PayOutside { order, .. } | Self::PayUrl { order, .. } => {
+                Some(order)
+            }
+            Self::PayPrepared { order, .. } => Some(order.order()),
+            Self::Defaulted(request) => request.order(),
+            _ => None,
+        }
     }
 }
 

@@ -207,10 +207,10 @@ impl<L: Layer> Engine for Layered<L> {
     }
 
     fn request(&mut self, cx: &mut Context<'_>, ticket: Ticket, mut request: Request) {
-        let asked = match &mut request {
-            Request::By(_, asked) => asked,
-            asked => asked,
-        };
+        let mut asked = &mut request;
+        while let Request::By(_, inner) | Request::Provided(_, inner) = asked {
+            asked = inner;
+        }
         self.outside(cx, |layer, wire| layer.request(wire, asked));
         self.inside(cx, |node, cx| node.request(cx, ticket, request));
     }

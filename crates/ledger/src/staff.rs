@@ -25,6 +25,14 @@ impl Keeper for InJournal {
     fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Notice> {
         stored::notice(*key).find(cx)
     }
+
+    fn keep_rejection(cx: &mut Context<'_>, key: EntryKey, id: Name) {
+        stored::rejection(key).keep(cx, &id);
+    }
+
+    fn find_rejection(cx: &mut Context<'_>, key: EntryKey) -> Option<Name> {
+        stored::rejection(key).find(cx)
+    }
 }
 
 impl Hub {
@@ -249,6 +257,7 @@ impl Reply {
 
 /// Begins the reason of a refusal that waits for the approval whose id follows.
 const WAITS: &str = "approval-";
+const REJECTED: &str = "rejected-";
 const FORBIDDEN: &str = "forbidden_by_role_or_policy";
 
 /// For requests that are older than approvals.
@@ -257,6 +266,7 @@ impl From<oversight::Refusal> for Refusal {
         let reason = match refusal {
             oversight::Refusal::KeyReused(_) => return Self::KeyReused,
             oversight::Refusal::Waits(id) => format!("{WAITS}{id}"),
+            oversight::Refusal::Rejected(id) => format!("{REJECTED}{id}"),
             _ => FORBIDDEN.into(),
         };
         Self::Other { reason: reason.parse().expect("it is a name"), temporary: false }
@@ -272,7 +282,9 @@ impl Refusal {
                 "the token lacks the role for that, or has too much waiting for approval".into(),
             )
         };
-        let id = reason.as_str().strip_prefix(WAITS).and_then(|id| id.parse().ok());
-        id.map(oversight::Refusal::Waits).or((reason.as_str() == FORBIDDEN).then(forbidden))
+        let id = |prefix| reason.as_str().strip_prefix(prefix)?.parse().ok();
+        (id(WAITS).map(oversight::Refusal::Waits))
+            .or(id(REJECTED).map(oversight::Refusal::Rejected))
+            .or((reason.as_str() == FORBIDDEN).then(forbidden))
     }
 }

@@ -15,7 +15,7 @@ pub struct Approval {
     pub expires_at: WallTime,
     pub summary: String,
     pub details: Vec<String>,
-    /// Who approved or rejected it, unless that was the admin token.
+    /// Who approved or rejected it, unless that was the admin token, or the owner of the account that it would pay from.
     pub decided_by: Option<Name>,
     pub ended_at: Option<WallTime>,
 }
@@ -26,6 +26,7 @@ pub enum ApprovalState {
     Waiting,
     /// It was carried out.
     Approved,
+    /// Or taken back. If it had a key, that is used up.
     Rejected,
     Expired,
     /// By the time of its approval, it would have done something other than it says.
@@ -81,6 +82,11 @@ pub(crate) struct Key {
 impl Meaning {
     pub fn with(summary: impl Into<String>, details: impl IntoIterator<Item = String>) -> Self {
         Self { summary: summary.into(), details: details.into_iter().collect(), ..Self::default() }
+    }
+
+    pub(crate) fn reads_as(&self, other: &Self) -> bool {
+        let Self { summary, details, personal, row, key: _ } = self;
+        (summary, details, personal, row) == (&other.summary, &other.details, &other.personal, &other.row)
     }
 
     /// For a request with an idempotency key, which `scope` names among all keys. While it waits, a request under that

@@ -16,9 +16,9 @@ pub use need::{Need, Who};
 pub use policy::{Policy, Purse};
 pub use requests::{Overview, Reply, Request, Served};
 pub use staff::{Caller, NamedToken, Role, Roles, Staff};
-pub use state::{Keeper, Oversight, Pass};
+pub use state::{Keeper, KeyState, Oversight, Pass};
 use tallow_money::Name;
-pub use waiting::is_file;
+pub use waiting::{Kept, is_file};
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
 pub enum Refusal {
@@ -33,4 +33,6 @@ pub enum Refusal {
     /// It is carried out if the approval with this id is given.
     #[error("it waits for a second person, as approval {0}")]
     Waits(Name),
+    #[error("it was rejected, as approval {0}, and that is final: to ask again, use a new key")]
+    Rejected(Name),
 }

@@ -74,6 +74,14 @@ impl Need {
         if is_harmless { Self::one(self.who) } else { self }
     }
 
+    /// As [`Meaning::keyed`], for a host that compares a repeat with [the first](crate::KeyState::Waits) itself.
+    pub fn keyed(mut self, text: &str, scope: [u8; 16]) -> Self {
+        if let Weight::Counted(.., meaning) | Weight::Reserved(meaning) = &mut self.weight {
+            *meaning = std::mem::take(meaning).keyed(text, scope, &[]);
+        }
+        self
+    }
+
     /// Unless one person is always enough.
     pub fn meaning(&self) -> Option<&Meaning> {
         match &self.weight {

@@ -3,11 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tallow_journal::Context;
 use tallow_money::Name;
-use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use crate::state::{Record, key_of};
-use crate::waiting::{Deed, Waiting};
+use crate::waiting::{Deed, Kept, Waiting};
 use crate::{
     Approval, ApprovalState, Caller, Keeper, Meaning, NamedToken, Need, Notice, Oversight, Policy, Refusal,
     Role, Roles, Who,
@@ -178,12 +177,12 @@ impl<K: Keeper> Oversight<K> {
                 shown(self.decide_file(cx, caller, file, ApprovalState::Rejected)?)
             }
             Request::Reject(id) if self.waiting.get(id).is_some() => {
-                shown(self.end(cx, id, ApprovalState::Rejected, caller.name()))
+                shown(self.reject(cx, id, caller.name()))
             }
             Request::Reject(id) => shown(self.repeat(cx, id, ApprovalState::Rejected)?),
             Request::Approve(id) => match self.waiting.get(id).cloned() {
                 None => shown(self.repeat(cx, id, ApprovalState::Approved)?),
-                Some(waiting) if waiting.caller == caller => {
+                Some(waiting) if waiting.caller.name() == caller.name() => {
                     return Err(Refusal::Forbidden(OWN_REQUEST.into()));
                 }
                 Some(Waiting { deed: Deed::Hosts(request), .. }) => {
@@ -224,24 +223,23 @@ impl<K: Keeper> Oversight<K> {
     }
 
     /// The host's request that waits under this id.
-    pub fn request(&self, id: Name) -> Option<&[u8]> {
-        if let Deed::Hosts(request) = &self.waiting.get(id)?.deed { Some(request) } else { None }
+    pub fn request(&self, id: Name) -> Option<Kept<'_>> {
+        self.waiting.get(id)?.kept()
     }
 
-    /// The host's requests that have waited since before this time.
-    pub fn requests_before(&self, before: WallTime) -> impl Iterator<Item = (Name, &[u8])> {
-        self.waiting
-            .iter()
-            .filter(move |it| it.at < before)
-            .filter_map(|it| Some((it.id, self.request(it.id)?)))
+    /// The host's requests that wait, by id.
+    pub fn requests(&self, after: Option<Name>) -> impl Iterator<Item = Kept<'_>> {
+        self.waiting.after(after).filter_map(Waiting::kept)
     }
 
-    /// The next row of an approved file, which the host carries out when it has room. It then calls [`Oversight::end_row`].
-    pub fn next_row(&self) -> Option<(Name, &[u8])> {
-        let Waiting { id, deed: Deed::Hosts(request), .. } = self.waiting.first_cleared()? else {
-            unreachable!("only the host's requests are rows")
-        };
-        Some((*id, request))
+    /// Each [file](crate::Row) that has approved rows left.
+    pub fn approved_files(&self) -> impl Iterator<Item = &str> {
+        self.waiting.queues()
+    }
+
+    /// The host carries it out when it has room, and then calls [`Oversight::end_row`].
+    pub fn next_row(&self, file: &str) -> Option<Kept<'_>> {
+        self.waiting.first_cleared(file)?.kept()
     }
 
     /// One that was refused waits for another approval.
@@ -255,7 +253,7 @@ impl<K: Keeper> Oversight<K> {
 
     /// Ends the request, unless it would still do just what its approver was shown.
     pub fn check_meaning(&mut self, cx: &mut Context<'_>, id: Name, need: &Need) -> Result<(), Refusal> {
-        if need.meaning() == self.waiting.get(id).map(|it| &it.meaning) {
+        if need.meaning().zip(self.waiting.get(id)).is_some_and(|(now, shown)| now.reads_as(&shown.meaning)) {
             return Ok(());
         }
         self.end(cx, id, ApprovalState::Stale, None);
@@ -266,6 +264,11 @@ impl<K: Keeper> Oversight<K> {
 
     pub fn approve(&mut self, cx: &mut Context<'_>, id: Name, approver: Caller) -> Reply {
         Reply::Approval(self.end(cx, id, ApprovalState::Approved, approver.name()).into())
+    }
+
+    /// For a request that waits.
+    pub fn reject(&mut self, cx: &mut Context<'_>, id: Name, by: Option<Name>) -> Approval {
+        self.end(cx, id, ApprovalState::Rejected, by)
     }
 
     fn find(&self, cx: &mut Context<'_>, id: Name) -> Result<Approval, Refusal> {

@@ -1,6 +1,6 @@
 //! Named tokens, and their roles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -43,7 +43,11 @@ pub enum Caller {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Staff(BTreeMap<Name, NamedToken>);
+pub struct Staff {
+    tokens: BTreeMap<Name, NamedToken>,
+    /// The operator's tokens that were replaced or revoked.
+    pub(crate) revoked: BTreeSet<TokenHash>,
+}
 
 impl Role {
     const ALL: [Self; 5] = [Self::Payments, Self::Accounts, Self::Treasury, Self::Feed, Self::Approver];
@@ -119,8 +123,10 @@ impl Caller {
 }
 
 impl Staff {
+    pub const REVOKED: &str = "that token was replaced or revoked, and never works again: make a new one";
+
     pub fn iter(&self) -> impl Iterator<Item = (Name, NamedToken)> {
-        self.0.iter().map(|(name, token)| (*name, *token))
+        self.tokens.iter().map(|(name, token)| (*name, *token))
     }
 
     pub fn identify(&self, token: &str) -> Option<(Caller, Roles)> {
@@ -129,11 +135,18 @@ impl Staff {
         Some((Caller::Named(name, offered), named.roles))
     }
 
+    pub fn has_revoked(&self, token: TokenHash) -> bool {
+        self.revoked.contains(&token)
+    }
+
     pub(crate) fn get(&self, name: Name) -> Option<NamedToken> {
-        self.0.get(&name).copied()
+        self.tokens.get(&name).copied()
     }
 
     pub(crate) fn check_new(&self, name: Name, token: NamedToken) -> Result<(), String> {
+        if self.has_revoked(token.hash) {
+            return Err(Self::REVOKED.into());
+        }
         for (other, known) in self.iter().filter(|(other, _)| *other != name) {
             // Either way, revoking one would leave the other working.
             if other.as_str().eq_ignore_ascii_case(name.as_str()) && self.get(name).is_none() {
@@ -143,13 +156,17 @@ impl Staff {
                 return Err(format!("that is already the token of {other}"));
             }
         }
-        let is_full = self.0.len() >= MAX_TOKENS && self.get(name).is_none();
+        let is_full = self.tokens.len() >= MAX_TOKENS && self.get(name).is_none();
         if is_full { Err(format!("there can be at most {MAX_TOKENS} named tokens")) } else { Ok(()) }
     }
 
     pub(crate) fn set(&mut self, name: Name, token: Option<NamedToken>) {
-        self.0.remove(&name);
-        self.0.extend(token.map(|token| (name, token)));
+        self.revoked.extend(self.tokens.remove(&name).map(|old| old.hash));
+        if let Some(token) = token {
+            // It may have got only other roles.
+            self.revoked.remove(&token.hash);
+            self.tokens.insert(name, token);
+        }
     }
 }
 

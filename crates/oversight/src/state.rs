@@ -11,7 +11,7 @@ use tallow_wire::{Malformed, TokenHash, WallTime, decode, encode, sha256};
 
 use crate::need::Weight;
 use crate::policy::Spending;
-use crate::waiting::{Deed, Table, Waiting, identity};
+use crate::waiting::{Deed, Kept, Table, Waiting, identity};
 use crate::{
     Approval, ApprovalState, Caller, KeyUse, Meaning, NamedToken, Need, Notice, Policy, Purse, Refusal, Role,
     Roles, Staff, Who,
@@ -25,7 +25,7 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The host's history has all of the ended ones, whole.
 const MAX_RECENT: usize = 50;
 const MAX_RECENT_DETAILS: usize = 20;
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// How the host stores things.
 pub trait Keeper {
@@ -33,6 +33,9 @@ pub trait Keeper {
     fn append(cx: &mut Context<'_>, record: &[u8]);
     fn archive(cx: &mut Context<'_>, key: EntryKey, notice: Notice);
     fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Notice>;
+    /// These two are for a row that no history lists, which has the id of a rejected request.
+    fn keep_rejection(cx: &mut Context<'_>, key: EntryKey, id: Name);
+    fn find_rejection(cx: &mut Context<'_>, key: EntryKey) -> Option<Name>;
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -45,6 +48,8 @@ pub struct Oversight<K> {
     pub(crate) recent: VecDeque<Notice>,
     /// How many ids have been given out.
     issued: u64,
+    /// Until some key has been rejected, no request has to look for its own in the history.
+    has_rejected: bool,
     keeper: PhantomData<K>,
 }
 
@@ -60,6 +65,17 @@ pub(crate) enum Record {
     Notice(Notice),
     Issued(u64),
     Admin(Option<TokenHash>),
+    Revoked(TokenHash),
+    HasRejected,
+}
+
+/// What has become of an idempotency key whose request the host has not carried out.
+pub enum KeyState<'a> {
+    Free,
+    /// For its approval, or after that for its turn.
+    Waits(Kept<'a>),
+    /// For good, as the approval with this id.
+    Rejected(Name),
 }
 
 /// Leave to carry a request out. If that succeeds, give it to [`Oversight::spend`].
@@ -68,13 +84,20 @@ pub struct Pass(Option<(Purse, Name, Total)>);
 
 impl Record {
     fn to_bytes(&self) -> Vec<u8> {
-        encode(&(VERSION, self))
+        // Each has the first version that knew it, so that a hub's older standby reads all that it can.
+        let version = if matches!(self, Self::Revoked(_) | Self::HasRejected) { VERSION } else { 1 };
+        encode(&(version, self))
     }
 }
 
 /// A stored format.
 pub(crate) fn key_of(id: Name) -> EntryKey {
     *sha256(&encode(&("oversight", id))).first_chunk().expect("a hash is longer than a key")
+}
+
+/// A stored format.
+fn key_of_rejection(scope: &EntryKey) -> EntryKey {
+    *sha256(&encode(&("rejected key", scope))).first_chunk().expect("a hash is longer than a key")
 }
 
 impl<K: Keeper> Oversight<K> {
@@ -90,20 +113,36 @@ impl<K: Keeper> Oversight<K> {
         self.waiting.undecided(now)
     }
 
+    /// `scope` is as in [`Meaning::keyed`].
+    pub fn key_state(&self, cx: &mut Context<'_>, scope: &EntryKey) -> KeyState<'_> {
+        if let Some(kept) = self.waiting.with_key(scope).and_then(Waiting::kept) {
+            return KeyState::Waits(kept);
+        }
+        let rejection = self.has_rejected.then(|| K::find_rejection(cx, key_of_rejection(scope)));
+        rejection.flatten().map_or(KeyState::Free, KeyState::Rejected)
+    }
+
+    /// For a token that the host keeps.
+    pub fn note_revoked(&mut self, cx: &mut Context<'_>, token: TokenHash) {
+        self.write(cx, Record::Revoked(token));
+    }
+
     /// The host keeps it, and says so at its start and at each change.
     pub fn set_admin(&mut self, cx: &mut Context<'_>, admin: Option<TokenHash>) {
         if self.admin != admin {
             self.write(cx, Record::Admin(admin));
         }
         let is_former = |it: &Waiting| matches!(it.caller, Caller::Admin(hash) if Some(hash) != admin);
-        self.end_all(cx, ApprovalState::Cancelled, is_former);
+        self.cancel(cx, |it| is_former(it) && it.cleared_by.is_none());
     }
 
     /// Books that were lost may have decided on what waits in these.
     pub fn start(&mut self, cx: &mut Context<'_>) {
-        if cx.journal.has_accepted_loss() && self.policy.is_some() {
-            self.end_all(cx, ApprovalState::Cancelled, |_| true);
-            self.note_key_use(cx, "restore");
+        if cx.journal.has_accepted_loss() {
+            self.cancel(cx, |_| true);
+            if self.policy.is_some() {
+                self.note_key_use(cx, "restore");
+            }
         }
     }
 
@@ -179,26 +218,32 @@ impl<K: Keeper> Oversight<K> {
     ) -> Result<Pass, Refusal> {
         self.check(caller, need.who)?;
         self.expire(cx);
-        if let Some(meaning @ Meaning { key: Some(key), .. }) = need.meaning()
-            && let Some(first) = self.waiting.with_identity(identity(caller, meaning, None))
-        {
-            let is_repeat = first.meaning.key == meaning.key;
-            return Err(if is_repeat {
-                Refusal::Waits(first.id)
-            } else {
-                Refusal::KeyReused(key.text.clone())
-            });
+        if let Some(key) = need.meaning().and_then(|meaning| meaning.key.as_ref()) {
+            match self.key_state(cx, &key.scope) {
+                KeyState::Free => {}
+                KeyState::Waits(first) if first.meaning.key.as_ref() == Some(key) => {
+                    return Err(Refusal::Waits(first.id));
+                }
+                KeyState::Waits(_) => return Err(Refusal::KeyReused(key.text.clone())),
+                KeyState::Rejected(id) => return Err(Refusal::Rejected(id)),
+            }
         }
-        let meaning = match need.weight {
+        let (counted, meaning) = match need.weight {
             _ if self.policy.is_none() => return Ok(Pass(None)),
             Weight::Light => return Ok(Pass(None)),
             Weight::Barred(cause) => return Err(Refusal::Forbidden(format!("under a policy, {cause}"))),
-            Weight::Counted(purse, asset, amount, _) if amount <= self.left(cx, purse, asset) => {
-                return Ok(Pass(Some((purse, asset, amount))));
-            }
-            Weight::Counted(.., meaning) | Weight::Reserved(meaning) => meaning,
+            Weight::Counted(purse, asset, amount, meaning) => (Some((purse, asset, amount)), meaning),
+            Weight::Reserved(meaning) => (None, meaning),
         };
-        let deed = deed().ok_or_else(|| Refusal::Forbidden("that cannot be done under a policy".into()))?;
+        // A repeat gets the id of the first, even if the allowance has room by now.
+        let deed = deed();
+        if let Some(first) = self.waiting.with_identity(identity(caller, &meaning, deed.as_ref())) {
+            return Err(Refusal::Waits(first.id));
+        }
+        if counted.is_some_and(|(purse, asset, amount)| amount <= self.left(cx, purse, asset)) {
+            return Ok(Pass(counted));
+        }
+        let deed = deed.ok_or_else(|| Refusal::Forbidden("that cannot be done under a policy".into()))?;
         Err(Refusal::Waits(self.keep(cx, caller, meaning, deed)?))
     }
 
@@ -222,7 +267,6 @@ impl<K: Keeper> Oversight<K> {
         left
     }
 
-    /// A repeat gets the id of the first.
     fn keep(
         &mut self,
         cx: &mut Context<'_>,
@@ -230,9 +274,6 @@ impl<K: Keeper> Oversight<K> {
         meaning: Meaning,
         deed: Deed,
     ) -> Result<Name, Refusal> {
-        if let Some(first) = self.waiting.with_identity(identity(caller, &meaning, Some(&deed))) {
-            return Ok(first.id);
-        }
         let (number, id) = self.next_id(cx, &(caller, &meaning, &deed));
         let waiting = Waiting { id, number, caller, at: cx.now.wall, meaning, deed, cleared_by: None };
         let (size, (count, bytes)) = (waiting.size(), self.waiting.usage(caller));
@@ -264,27 +305,46 @@ impl<K: Keeper> Oversight<K> {
         ids.find(|(_, id)| cx.journal.find(&key_of(*id)).is_none()).expect("there is no end to them")
     }
 
-    pub(crate) fn expire(&mut self, cx: &mut Context<'_>) {
+    pub fn expire(&mut self, cx: &mut Context<'_>) {
         for id in Vec::from_iter(self.waiting.expired(cx.now.wall)) {
             self.end(cx, id, ApprovalState::Expired, None);
         }
     }
 
     pub(crate) fn set_policy(&mut self, cx: &mut Context<'_>, policy: Option<Policy>) {
-        self.end_all(cx, ApprovalState::Cancelled, |_| policy.is_none());
+        self.cancel(cx, |it| policy.is_none() && it.cleared_by.is_none());
         self.write(cx, Record::Policy(policy));
     }
 
+    /// Approved rows outlive a change of token, but not the revocation of either person's.
     pub(crate) fn set_token(&mut self, cx: &mut Context<'_>, name: Name, token: Option<NamedToken>) {
-        if self.staff.get(name) != token {
-            self.end_all(cx, ApprovalState::Cancelled, |it| it.caller.name() == Some(name));
-            self.write(cx, Record::Token(name, token));
+        if self.staff.get(name) == token {
+            return;
         }
+        let is_revoked = token.is_none();
+        self.cancel(cx, |it| it.caller.name() == Some(name) && (is_revoked || it.cleared_by.is_none()));
+        let unapproved = self.waiting.iter().filter(|it| is_revoked && it.cleared_by == Some(name));
+        for id in Vec::from_iter(unapproved.map(|it| it.id)) {
+            self.write(cx, Record::Cleared(id, None));
+        }
+        self.write(cx, Record::Token(name, token));
     }
 
-    fn end_all(&mut self, cx: &mut Context<'_>, state: ApprovalState, is_meant: impl Fn(&Waiting) -> bool) {
-        for id in Vec::from_iter(self.waiting.iter().filter(|it| is_meant(it)).map(|it| it.id)) {
-            self.end(cx, id, state, None);
+    fn cancel(&mut self, cx: &mut Context<'_>, is_meant: impl Fn(&Waiting) -> bool) {
+        let meant = self.waiting.iter().filter(|it| is_meant(it));
+        let (ids, files): (Vec<_>, Vec<_>) =
+            meant.map(|it| (it.id, it.cleared_by.map(|_| it.file_id()))).unzip();
+        for id in ids {
+            self.end(cx, id, ApprovalState::Cancelled, None);
+        }
+        // A file is paid in order, so if any approved row was left, so was the last, which it is named after.
+        for id in files.into_iter().flatten() {
+            if let Some(Notice::Approval(mut file)) = K::find(cx, &key_of(id)) {
+                file.details.insert(0, "it was approved, and stopped before all its rows were paid".into());
+                (file.state, file.decided_by, file.ended_at) =
+                    (ApprovalState::Cancelled, None, Some(cx.now.wall));
+                self.note_ended(cx, &file);
+            }
         }
     }
 
@@ -300,6 +360,12 @@ impl<K: Keeper> Oversight<K> {
             Approval { state, decided_by, ended_at: Some(cx.now.wall), ..waiting.approval() },
             waiting.cleared_by.is_some(),
         );
+        if let Some(key) = waiting.meaning.key.as_ref().filter(|_| state == ApprovalState::Rejected) {
+            K::keep_rejection(cx, key_of_rejection(&key.scope), id);
+            if !self.has_rejected {
+                self.write(cx, Record::HasRejected);
+            }
+        }
         self.write(cx, Record::Ended(id));
         // Its file stands for it among the recent ones.
         if is_cleared && state == ApprovalState::Approved {
@@ -340,11 +406,13 @@ impl<K: Keeper> Oversight<K> {
             }
             Record::Admin(admin) => self.admin = admin,
             Record::Issued(count) => self.issued = count,
+            Record::Revoked(token) => _ = self.staff.revoked.insert(token),
+            Record::HasRejected => self.has_rejected = true,
         }
     }
 
     pub fn replay(&mut self, record: &[u8]) -> Result<(), Malformed> {
-        let [VERSION, body @ ..] = record else {
+        let [1..=VERSION, body @ ..] = record else {
             return Err(Malformed("a newer Tallow stored this record of tokens or approvals".into()));
         };
         decode(body).map(|record| self.apply(record))
@@ -357,6 +425,8 @@ impl<K: Keeper> Oversight<K> {
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Vec<u8>> {
         (self.staff.iter().map(|(name, token)| Record::Token(name, Some(token))))
+            .chain(self.staff.revoked.iter().copied().map(Record::Revoked))
+            .chain(self.has_rejected.then_some(Record::HasRejected))
             .chain(self.policy.clone().map(Some).map(Record::Policy))
             .chain(self.admin.map(Some).map(Record::Admin))
             .chain((self.issued > 0).then_some(Record::Issued(self.issued)))

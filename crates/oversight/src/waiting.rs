@@ -34,6 +34,16 @@ pub(crate) enum Deed {
     Hosts(Vec<u8>),
 }
 
+/// One of the host's requests, as it waits.
+#[derive(Clone, Copy)]
+pub struct Kept<'a> {
+    pub id: Name,
+    pub caller: Caller,
+    pub at: WallTime,
+    pub meaning: &'a Meaning,
+    pub request: &'a [u8],
+}
+
 /// All but the first follow from it.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Table {
@@ -43,18 +53,35 @@ pub(crate) struct Table {
     usage: BTreeMap<Option<Name>, (usize, usize)>,
     /// The rows of each token's files that have yet to be approved, by number.
     files: BTreeMap<(Option<Name>, String), BTreeMap<u64, Name>>,
-    cleared: BTreeMap<u64, Name>,
+    /// The same for the rows that are approved. Each file has a queue of its own, so that none holds up another.
+    cleared: BTreeMap<String, BTreeMap<u64, Name>>,
 }
 
 /// What a repeat has in common with its first.
 pub(crate) fn identity(caller: Caller, meaning: &Meaning, deed: Option<&Deed>) -> [u8; 32] {
-    sha256(&match &meaning.key {
-        Some(key) => encode(&(true, &key.scope)),
-        None => encode(&(false, caller, meaning, deed)),
-    })
+    match &meaning.key {
+        Some(key) => identity_of_key(&key.scope),
+        None => sha256(&encode(&(false, caller, meaning, deed))),
+    }
+}
+
+fn identity_of_key(scope: &[u8; 16]) -> [u8; 32] {
+    sha256(&encode(&(true, scope)))
 }
 
 impl Waiting {
+    pub fn kept(&self) -> Option<Kept<'_>> {
+        let Self { id, caller, at, ref meaning, deed: Deed::Hosts(ref request), .. } = *self else {
+            return None;
+        };
+        Some(Kept { id, caller, at, meaning, request })
+    }
+
+    /// That of the file which ends with this row.
+    pub fn file_id(&self) -> Name {
+        format!("{FILE}{}", self.id).parse().expect("it is a name")
+    }
+
     pub fn approval(&self) -> Approval {
         Approval {
             id: self.id,
@@ -81,6 +108,10 @@ impl Waiting {
         identity(self.caller, &self.meaning, Some(&self.deed))
     }
 
+    fn queue(&self) -> Option<String> {
+        self.cleared_by.and(self.meaning.row.as_ref()).map(|row| row.file.clone())
+    }
+
     fn file(&self) -> Option<(Option<Name>, String)> {
         let row = self.meaning.row.as_ref().filter(|_| self.cleared_by.is_none())?;
         Some((self.caller.name(), row.file.clone()))
@@ -100,32 +131,46 @@ impl Table {
         self.get(*self.by_identity.get(&identity)?)
     }
 
+    pub fn with_key(&self, scope: &[u8; 16]) -> Option<&Waiting> {
+        // Every payment asks, so this spares most nodes a hash.
+        (!self.by_id.is_empty()).then(|| self.with_identity(identity_of_key(scope)))?
+    }
+
+    pub fn after(&self, id: Option<Name>) -> impl Iterator<Item = &Waiting> {
+        self.by_id.range((id.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).map(|(_, it)| it)
+    }
+
     pub fn usage(&self, caller: Caller) -> (usize, usize) {
         self.usage.get(&caller.name()).copied().unwrap_or_default()
     }
 
-    /// Ids sort by their second.
+    /// Ids sort by their second. What is approved does not expire.
     pub fn expired(&self, now: WallTime) -> impl Iterator<Item = Name> {
-        self.iter().take_while(move |it| it.at + LIFETIME <= now).map(|it| it.id)
+        let old = self.iter().take_while(move |it| it.at + LIFETIME <= now);
+        old.filter(|it| it.cleared_by.is_none()).map(|it| it.id)
     }
 
     pub fn undecided(&self, now: WallTime) -> usize {
-        (self.by_id.len() - self.cleared.len()).saturating_sub(self.expired(now).count())
+        let cleared: usize = self.cleared.values().map(BTreeMap::len).sum();
+        (self.by_id.len() - cleared).saturating_sub(self.expired(now).count())
     }
 
-    pub fn first_cleared(&self) -> Option<&Waiting> {
-        self.get(*self.cleared.values().next()?)
+    pub fn queues(&self) -> impl Iterator<Item = &str> {
+        self.cleared.keys().map(String::as_str)
+    }
+
+    pub fn first_cleared(&self, queue: &str) -> Option<&Waiting> {
+        self.get(*self.cleared.get(queue)?.values().next()?)
     }
 
     /// Oldest first. A file of several rows is one entry, in the place of its last.
     pub fn listed(&self, after: Option<Name>) -> impl Iterator<Item = Approval> {
         let after = after.map(|id| last_row_of(id).unwrap_or(id));
-        let later = self.by_id.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        later.filter(|(_, it)| it.cleared_by.is_none()).filter_map(|(_, it)| {
+        self.after(after).filter(|it| it.cleared_by.is_none()).filter_map(|it| {
             match it.file().map(|file| &self.files[&file]) {
                 Some(rows) if rows.len() > 1 => {
                     let is_last = rows.keys().next_back() == Some(&it.number);
-                    is_last.then(|| self.file(format!("{FILE}{}", it.id).parse().ok()?))?
+                    is_last.then(|| self.file(it.file_id()))?
                 }
                 _ => Some(it.shown()),
             }
@@ -162,7 +207,7 @@ impl Table {
         self.by_identity.insert(waiting.identity(), *id);
         self.usage.insert(caller.name(), (count + 1, bytes + waiting.size()));
         waiting.file().map(|file| self.files.entry(file).or_default().insert(*number, *id));
-        self.cleared.extend(waiting.cleared_by.map(|_| (*number, *id)));
+        waiting.queue().map(|queue| self.cleared.entry(queue).or_default().insert(*number, *id));
         self.by_id.insert(*id, waiting);
     }
 
@@ -172,12 +217,16 @@ impl Table {
         self.by_identity.remove(&waiting.identity());
         let left = self.usage.remove(&token).filter(|(count, _)| *count > 1);
         self.usage.extend(left.map(|(count, bytes)| (token, (count - 1, bytes - waiting.size()))));
-        if let Some((file, mut rows)) = waiting.file().and_then(|file| self.files.remove_entry(&file)) {
-            rows.remove(&waiting.number);
-            self.files.extend((!rows.is_empty()).then_some((file, rows)));
-        }
-        self.cleared.remove(&waiting.number);
+        remove_row(&mut self.files, waiting.file(), waiting.number);
+        remove_row(&mut self.cleared, waiting.queue(), waiting.number);
         Some(waiting)
+    }
+}
+
+fn remove_row<F: Ord>(files: &mut BTreeMap<F, BTreeMap<u64, Name>>, file: Option<F>, number: u64) {
+    if let Some((file, mut rows)) = file.and_then(|file| files.remove_entry(&file)) {
+        rows.remove(&number);
+        files.extend((!rows.is_empty()).then_some((file, rows)));
     }
 }
 

@@ -11,6 +11,7 @@ mod key;
 mod lab;
 mod ledger;
 mod node;
+mod options;
 mod output;
 mod oversight;
 mod percent;
@@ -158,6 +159,9 @@ fn may_be_repeat(matches: &ArgMatches) -> bool {
 
 fn main() -> ExitCode {
     let mut matches = Cli::command().get_matches();
+    if let Err(cause) = options::check_all_are_used(&matches) {
+        clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, cause + "\n").exit();
+    }
     let may_be_repeat = may_be_repeat(&matches);
     let cli = Cli::from_arg_matches_mut(&mut matches)
         .unwrap_or_else(|error| error.format(&mut Cli::command()).exit());

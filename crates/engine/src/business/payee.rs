@@ -1,11 +1,10 @@
 //! Whom a remittance is for, and whether that name is the one on record.
 
-use any_ascii::any_ascii_char;
 use serde::{Deserialize, Serialize};
-use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
 
 use super::Id;
+use crate::folding::readings;
 
 const MAX_FIELD: usize = 256;
 /// A shorter word with one letter changed is another word.
@@ -99,9 +98,22 @@ impl Finding {
 }
 
 /// Case, accents, punctuation and the order of the words make no difference.
-fn compare(given: &str, on_record: &str) -> CheckResult {
-    let mut names = [given, on_record].map(words);
-    let is_spaced_apart = names[0].concat() == names[1].concat();
+pub(crate) fn compare(given: &str, on_record: &str) -> CheckResult {
+    let [given, on_record] = [given, on_record].map(readings);
+    let pairs = given.iter().flat_map(|one| on_record.iter().map(|other| [one.clone(), other.clone()]));
+    let results = Vec::from_iter(pairs.map(compare_words));
+    [CheckResult::Match, CheckResult::Close]
+        .into_iter()
+        .find(|it| results.contains(it))
+        .unwrap_or(CheckResult::None)
+}
+
+fn compare_words(mut names: [Vec<String>; 2]) -> CheckResult {
+    // The family name may come first or last.
+    let turned = |at| [&names[0][at..], &names[0][..at]].concat().concat();
+    let is_spaced_apart = [0, 1, names[0].len().saturating_sub(1)]
+        .into_iter()
+        .any(|at| at <= names[0].len() && turned(at) == names[1].concat());
     // The longest words pair off first, so that an initial takes none that is written out.
     names.iter_mut().for_each(|words| words.sort_by(|a, b| (b.len(), b).cmp(&(a.len(), a))));
     // Or one check could try a whole list of names.
@@ -141,20 +153,6 @@ fn is_initial(letter: &str, word: &str) -> bool {
     letter.chars().count() == 1 && word.starts_with(letter)
 }
 
-fn words(name: &str) -> Vec<String> {
-    // Only the accents of alphabets: in other scripts a combining mark may be a vowel.
-    let is_silent = |letter: &char| matches!(letter, '\u{300}'..='\u{36f}' | '\'' | '’');
-    let plain = name.nfkd().filter(|letter| !is_silent(letter)).collect::<String>().to_lowercase();
-    // Latin letters such as ł and ß do not decompose, and documents have their own dashes and quotes.
-    let in_ascii = |letter| match letter {
-        '\u{a0}'..='\u{2af}' | '\u{2010}'..='\u{2027}' => any_ascii_char(letter).to_lowercase(),
-        _ => String::from(letter),
-    };
-    let plain: String = plain.chars().map(in_ascii).collect();
-    let words = plain.split(|letter: char| letter.is_whitespace() || letter.is_ascii_punctuation());
-    words.filter(|word| !word.is_empty()).map(String::from).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use super::CheckResult::{Close, Match, None};
@@ -169,6 +167,14 @@ mod tests {
             ("DANG YILDIZ", "Đặng Yıldız", Match),
             ("Ana Silva–Costa", "Ana Silva-Costa", Match),
             ("李明", "李明", Match),
+            ("احمد ابراهيم", "أَحْمَد إبراهيم", Match),
+            ("علی کریمی", "علي كريمي", Match),
+            ("जाकिर खान", "ज़ाकिर ख़ान", Match),
+            ("Kim,Minsu", "Min-su Kim", Match),
+            ("ΠΑΠΑΣ.ΝΙΚΟΣ", "Νίκος Παπάς", Match),
+            ("Ngʼang`a\u{200e} Juma", "Ng'ang´a Juma", Match),
+            ("Zhang Xiaoming", "Xiao Ming Zhang", Close),
+            ("カト", "ガド", None),
             ("Bruno Oteino", "Bruno Otieno", Close),
             ("Bruno Otieno", "Bruno Ouma Otieno", Close),
             ("B. Otieno", "Bruno Otieno", Close),

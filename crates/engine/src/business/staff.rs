@@ -43,6 +43,13 @@ pub struct Action {
     pub error: Option<u16>,
 }
 
+impl Tokens {
+    /// Admin and read tokens are hashed with their roles, so the hash that another is set by cannot show that it was one.
+    pub fn was_api_token(&self, token: &str) -> bool {
+        [Role::Admin, Role::Read].into_iter().any(|role| self.named.has_revoked(role.hash(token)))
+    }
+}
+
 impl Action {
     /// Whose history lists them. It is not a name that an account can have.
     pub const OWNER: &str = "#actions";

@@ -19,9 +19,8 @@ impl Node {
             ));
         }
         let names_someone = |stored| matches!(Request::from_stored(stored), Request::Pay { order, .. } if order.payer.is_some() || order.payee.is_some());
-        if let Some((id, _)) =
-            self.oversight.requests_before(before).find(|(_, stored)| names_someone(*stored))
-        {
+        let mut waiting = self.oversight.requests(None);
+        if let Some(id) = waiting.find(|it| it.at < before && names_someone(it.request)).map(|it| it.id) {
             return Err(format!("approval {id} is older than that, and still waits: decide it first"));
         }
         let mut orders =

@@ -8,6 +8,7 @@ mod cashier;
 mod desk;
 mod equity;
 mod erasure;
+mod intake;
 mod invariants;
 mod lost;
 mod operator;
@@ -21,6 +22,7 @@ mod switching;
 mod treasury;
 mod underwriting;
 mod unpaid;
+mod urls;
 mod views;
 mod waiting;
 
@@ -33,7 +35,7 @@ use tallow_oversight::Oversight;
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
 use self::operator::{Applications, RemovedPeers, RouteOrigins, Unstarted};
-use self::oversight::InJournal;
+use self::oversight::{InJournal, Turns};
 use self::waiting::Waiting;
 use crate::accounts::Accounts;
 use crate::announcer::Announcer;
@@ -105,8 +107,7 @@ pub struct Node {
     /// Set from the first start on.
     periods: Option<Periods>,
     oversight: Oversight<InJournal>,
-    /// When to go on with the approved files.
-    rows_resume_at: Time,
+    file_turns: Turns,
     /// Not known until the log has been read.
     api_tokens: Option<ApiTokens>,
     /// Before the start: those in the last log that was checked, and those that the API was last told of.
@@ -154,7 +155,7 @@ impl Node {
             treasury: Treasury::default(),
             periods: None,
             oversight: Oversight::default(),
-            rows_resume_at: Time(0),
+            file_turns: Turns::default(),
             api_tokens: None,
             tokens_in_log: Cell::default(),
             previewed_tokens: None,
@@ -314,7 +315,7 @@ impl Engine for Node {
         let Some(request) = self.applications.let_pass(ticket, request) else { return };
         let Some(request) = self.await_rows(cx, ticket, request) else { return };
         let is_answer = matches!(request, Request::Answer { .. });
-        let reply = self.serve(cx, ticket, request);
+        let reply = self.take_in(cx, ticket, None, request);
         self.tell_maker();
         match reply.transpose() {
             Some(reply) if is_answer => self.gate.output(cx, Output::Reply(ticket, reply)),
@@ -358,8 +359,14 @@ impl Node {
                     payments.pay(cx, host, ticket, order.into(), Some(*details), wait)
                 })
                 .map(later),
-            Request::CheckOrder(order) => {
-                self.with_payments(|payments, host| payments.check_order(cx, host, order)).map(done)
+            Request::PayUrl { order, pays_due, details, wait } => {
+                self.pay_url(cx, ticket, (order, pays_due), details, wait)
+            }
+            Request::WaitingPayments { account, after, limit } => {
+                Ok(Some(self.waiting_payments(cx, account, after, limit)))
+            }
+            Request::Edition { account, file, rows } => {
+                self.edition(cx, account, &file, rows).map(|number| Some(Reply::Edition(number)))
             }
             Request::Send { account, prepare } => {
                 self.on_client_prepare(cx, ticket, account, &prepare).map(later)
@@ -406,8 +413,10 @@ impl Node {
                 self.recall_method(cx, &mut request);
                 self.serve(cx, ticket, *request)
             }
-            Request::By(caller, request) => self.serve_for(cx, ticket, caller, *request),
-            Request::Oversight(_) => Err(Refusal::Forbidden("that takes an operator's token".into())),
+            Request::By(..) | Request::Provided(..) => self.take_in(cx, ticket, None, request),
+            Request::Oversight(_) | Request::ApproveResolved(..) | Request::Changes { .. } => {
+                Err(Refusal::Forbidden("that takes an operator's token".into()))
+            }
             Request::ResetPolicy => {
                 self.oversight.reset_policy(cx);
                 self.gate.output(cx, Output::Tokens(self.tokens()));
@@ -417,7 +426,6 @@ impl Node {
                 self.oversight.note_key_use(cx, order);
                 Ok(done(()))
             }
-            Request::Changes { changes, follows } => self.make_approved(cx, changes, follows).map(done),
             Request::Change(change) => self.change(cx, change).map(done),
             Request::Reopen(name, account) => self.reopen(cx, name, account).map(done),
             Request::Apply(proposal) => self.begin_applying(cx, ticket, *proposal, None).map(later),

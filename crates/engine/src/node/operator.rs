@@ -62,6 +62,7 @@ impl Node {
         settings.check_change(change).map_err(Refusal::Invalid)?;
         rules::check_new_address(settings, change)?;
         self.check_new_name(cx, settings, change)?;
+        self.check_new_token(cx, settings, change)?;
         self.check_new_methods(settings, change)?;
         let cause = match change {
             Change::Peer(name, Some(peer)) if peer.key == self.key => {

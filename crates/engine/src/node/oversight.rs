@@ -2,25 +2,19 @@
 
 mod changes;
 mod needs;
-
-use std::time::Duration;
+mod rows;
 
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::Name;
-use tallow_oversight::{Caller, Keeper, Notice, Served};
-use tallow_wire::Time;
+use tallow_oversight::{self as oversight, Approval, Caller, Keeper, Notice, Served};
 
+pub(super) use self::rows::Turns;
 use super::Node;
-use crate::business::Tokens;
-use crate::history::Activity;
+use crate::business::{Action, Tokens};
+use crate::history::{Activity, own_account};
+use crate::payee::StreamDetails;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
-use crate::store::Record;
-
-const ROWS_PER_TURN: usize = 64;
-/// Beyond this many pending payments, an account gets only one more row of a file after each [`LONG_PAUSE`].
-const ROWS_IN_FLIGHT: usize = 256;
-const PAUSE: Duration = Duration::from_millis(5);
-const LONG_PAUSE: Duration = Duration::from_millis(200);
+use crate::store::{Memo, Record, entry_key};
 
 #[derive(Default)]
 pub(super) struct InJournal;
@@ -36,6 +30,14 @@ impl Keeper for InJournal {
 
     fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Notice> {
         if let Activity::Oversight(notice) = Activity::find(cx, key)? { Some(*notice) } else { None }
+    }
+
+    fn keep_rejection(cx: &mut Context<'_>, key: EntryKey, id: Name) {
+        Memo::new(key).write(cx, &id);
+    }
+
+    fn find_rejection(cx: &mut Context<'_>, key: EntryKey) -> Option<Name> {
+        Memo::new(key).find(cx)
     }
 }
 
@@ -57,8 +59,9 @@ impl Node {
                 self.recall_method(cx, &mut request);
                 self.serve_for(cx, ticket, caller, *request)
             }
-            Request::Oversight(request) => {
-                self.oversee(cx, caller, request).map(|it| Some(Reply::Oversight(it)))
+            Request::Oversight(request) => self.oversee(cx, caller, request, None).map(Some),
+            Request::ApproveResolved(id, details) => {
+                self.oversee(cx, caller, oversight::Request::Approve(id), Some(details)).map(Some)
             }
             // It is judged once its changes have been found.
             Request::Apply(proposal) => {
@@ -67,7 +70,11 @@ impl Node {
             }
             request => {
                 let pass = self.judge(cx, caller, &request)?;
-                self.serve(cx, ticket, request).inspect(|_| self.oversight.spend(cx, pass))
+                let reply = self.serve(cx, ticket, request)?;
+                if !matches!(reply, Some(Reply::Unresolved(_))) {
+                    self.oversight.spend(cx, pass);
+                }
+                Ok(reply)
             }
         }
     }
@@ -77,66 +84,76 @@ impl Node {
         cx: &mut Context<'_>,
         caller: Caller,
         request: &Request,
-    ) -> Result<tallow_oversight::Pass, Refusal> {
+    ) -> Result<oversight::Pass, Refusal> {
         let need = self.need(cx, request)?;
         Ok(self.oversight.judge(cx, caller, need, || request.to_stored())?)
     }
 
-    fn carry_out(&mut self, cx: &mut Context<'_>, id: Name, request: Request) -> Result<(), Refusal> {
+    /// The request that waits under this id takes the way of a direct one. `resolved` is what its URL has just said.
+    fn carry_out(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: Name,
+        resolved: Option<Box<StreamDetails>>,
+    ) -> Result<Option<Reply>, Refusal> {
+        let kept = self.oversight.request(id).expect("it waits");
+        let (asker, mut request) = (kept.caller, Request::from_stored(kept.request));
         let need = self.need(cx, &request)?;
         self.oversight.check_meaning(cx, id, &need)?;
-        self.serve(cx, Ticket::APPROVED, request).map(drop)
-    }
-
-    pub(super) fn next_row_at(&self) -> Option<Time> {
-        self.oversight.next_row().map(|_| self.rows_resume_at)
-    }
-
-    /// All at once, the payments of a large file would use up their time in the queue.
-    pub(super) fn pay_approved_rows(&mut self, cx: &mut Context<'_>) {
-        if self.next_row_at().is_none_or(|at| cx.now.time < at) {
-            return;
+        if let Request::PayUrl { details, .. } = &mut request {
+            *details = resolved;
         }
-        self.rows_resume_at = cx.now.time + PAUSE;
-        for _ in 0..ROWS_PER_TURN {
-            let Some((id, stored)) = self.oversight.next_row() else { return };
-            let request = Request::from_stored(stored);
-            if self.awaits_store(cx, &request) {
-                self.rows_resume_at = cx.now.time + LONG_PAUSE;
-                return;
-            }
-            let is_crowded = matches!(&request, Request::Pay { order, .. } | Request::PayOutside { order, .. }
-                if self.payments.pending_of(order.account) >= ROWS_IN_FLIGHT);
-            let outcome = self.carry_out(cx, id, request);
-            let is_busy = matches!(outcome, Err(Refusal::Busy(_)));
-            if !is_busy {
-                self.oversight.end_row(cx, id, outcome.is_ok());
-            }
-            if is_busy || is_crowded {
-                self.rows_resume_at = cx.now.time + LONG_PAUSE;
-                return;
-            }
+        let Request::Changes { changes, follows, digest } = request else {
+            return self.serve(cx, Ticket::APPROVED, request);
+        };
+        let is_as_compared = follows == Some(self.versions.current);
+        self.make_all(cx, Some(asker), changes)?;
+        if let Some(compared) = follows {
+            self.note_applied(cx, digest, if is_as_compared { self.versions.current } else { compared });
         }
+        Ok(None)
     }
 
     fn oversee(
         &mut self,
         cx: &mut Context<'_>,
         caller: Caller,
-        request: tallow_oversight::Request,
-    ) -> Result<tallow_oversight::Reply, Refusal> {
-        let only_reads = request.only_reads();
-        match self.oversight.serve(cx, caller, request)? {
-            Served::Reply(reply) if only_reads => Ok(reply),
-            Served::Reply(reply) => {
-                self.gate.output(cx, Output::Tokens(self.tokens()));
-                Ok(reply)
-            }
-            // If it is refused now, it goes on waiting.
-            Served::Approving(id, stored) => {
-                self.carry_out(cx, id, Request::from_stored(&stored))?;
-                Ok(self.oversight.approve(cx, id, caller))
+        request: oversight::Request,
+        resolved: Option<Box<StreamDetails>>,
+    ) -> Result<Reply, Refusal> {
+        if let oversight::Request::SetToken { token, .. } = request {
+            self.oversight.check(caller, oversight::Who::Admin)?;
+            if self.oversight.staff().iter().all(|(_, known)| known.hash != token.hash) {
+                self.check_not_revoked(cx, token.hash)?;
             }
         }
+        let (only_reads, approves) =
+            (request.only_reads(), matches!(request, oversight::Request::Approve(_)));
+        let reply = match self.oversight.serve(cx, caller, request)? {
+            Served::Reply(reply) if only_reads => reply,
+            Served::Reply(reply) => {
+                self.gate.output(cx, Output::Tokens(self.tokens()));
+                reply
+            }
+            // If it is refused now, it goes on waiting.
+            Served::Approving(id, _) => match self.carry_out(cx, id, resolved)? {
+                Some(unresolved @ Reply::Unresolved(_)) => return Ok(unresolved),
+                _ => self.oversight.approve(cx, id, caller),
+            },
+        };
+        if approves && let oversight::Reply::Approval(approval) = &reply {
+            note_action(cx, approval);
+        }
+        Ok(Reply::Oversight(reply))
+    }
+}
+
+/// The asker's own action says only that it had to wait.
+fn note_action(cx: &mut Context<'_>, Approval { id, by, summary, decided_by, .. }: &Approval) {
+    let key = entry_key("approved", own_account(), id.as_str());
+    if let (Some(approver), None) = (decided_by, cx.journal.find(&key)) {
+        let request = format!("approved by {approver} as {id}");
+        let action = Action { at: cx.now.wall, by: *by, request, body: summary.clone(), error: None };
+        Activity::Action(action.into()).archive(cx, key);
     }
 }

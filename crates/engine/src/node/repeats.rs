@@ -18,7 +18,9 @@ impl Node {
             Some(Activity::find(cx, &entry_key(kind, account, key))?.balance()?.1)
         };
         let (account, first, method) = match request {
-            Request::Pay { order, .. } | Request::PayOutside { order, .. } => {
+            Request::Pay { order, .. }
+            | Request::PayOutside { order, .. }
+            | Request::PayUrl { order, .. } => {
                 (order.account, self.payments.method_of(cx, order), &mut order.from)
             }
             Request::Credit { account, key, method, .. } => {
@@ -39,6 +41,26 @@ impl Node {
     pub(super) fn recall_prepared(&mut self, cx: &mut Context<'_>, order: &mut PreparedOrder) {
         let first = order.is_defaulted.then(|| self.payments.method_under(cx, order.key)).flatten();
         Self::restore_method(cx, order.order().account, first, order.method_mut());
+    }
+
+    /// Whether it is the request that waits under its key. Only their callers' words are compared.
+    pub(super) fn repeats(cx: &mut Context<'_>, request: Request, mut first: Request) -> bool {
+        let request = match request {
+            Request::PayPrepared { order, wait } if order.is_defaulted => {
+                Request::Pay { order: order.order().clone(), wait }.defaulted()
+            }
+            request => request,
+        };
+        if let Request::Defaulted(mut request) = request {
+            if let Some((account, method)) = method_in(&mut request) {
+                Self::restore_method(cx, account, method_in(&mut first).map(|(_, it)| *it), method);
+            }
+            return Self::repeats(cx, *request, first);
+        }
+        match request.order().zip(first.order()) {
+            Some((order, first)) => order.check_repeats(first).is_ok(),
+            None => request.to_stored() == first.to_stored(),
+        }
     }
 
     fn restore_method(cx: &mut Context<'_>, account: Name, first: Option<Method>, method: &mut Method) {
@@ -63,5 +85,37 @@ impl Node {
             memo.write(cx, id);
         }
         Ok(first.or(offered))
+    }
+
+    /// The number of the file's latest edition. It only rises, so an overtaken run stays so even if its rows come back.
+    pub(super) fn edition(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        file: &str,
+        rows: Option<Id>,
+    ) -> Result<u64, Refusal> {
+        check_key(file)?;
+        let memo = Memo::<(u64, Id)>::new(entry_key("file's edition", account, file));
+        let (number, latest) = memo.find(cx).unzip();
+        let number = number.unwrap_or(0);
+        let Some(rows) = rows.filter(|rows| Some(*rows) != latest) else { return Ok(number) };
+        self.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
+        self.accounts.free_rows.add(cx.now.time, account, Free::Payment);
+        memo.write(cx, &(number + 1, rows));
+        Ok(number + 1)
+    }
+}
+
+/// With its account.
+fn method_in(request: &mut Request) -> Option<(Name, &mut Method)> {
+    match request {
+        Request::Pay { order, .. } | Request::PayOutside { order, .. } | Request::PayUrl { order, .. } => {
+            Some((order.account, &mut order.from))
+        }
+        Request::Credit { account, method, .. } | Request::Payout { account, method, .. } => {
+            Some((*account, method))
+        }
+        _ => None,
     }
 }

@@ -123,9 +123,9 @@ impl Node {
     fn list_needs(&self, cx: &mut Context<'_>, needs: &mut Needs, request: &Request) {
         match request {
             Request::PayPrepared { order, .. } => _ = needs.row(cx, order.entry_key()),
-            Request::Pay { order, .. } | Request::PayOutside { order, .. } | Request::CheckOrder(order) => {
-                needs.keyed(cx, &["sent"], order.account, &order.key)
-            }
+            Request::Pay { order, .. }
+            | Request::PayOutside { order, .. }
+            | Request::PayUrl { order, .. } => needs.keyed(cx, &["sent"], order.account, &order.key),
             Request::Payment { account, key } | Request::Abandon { account, key, .. } => {
                 needs.keyed(cx, &["sent"], *account, key)
             }
@@ -139,15 +139,17 @@ impl Node {
                 needs.review(cx, *account, *id)
             }
             Request::Remit(account, Remit::Return { id, .. }) => needs.return_of(cx, *account, *id),
-            Request::Oversight(tallow_oversight::Request::Approve(id))
-                if let Some(stored) = self.oversight.request(*id) =>
+            Request::Oversight(tallow_oversight::Request::Approve(id)) | Request::ApproveResolved(id, _)
+                if let Some(kept) = self.oversight.request(*id) =>
             {
-                self.list_needs(cx, needs, &Request::from_stored(stored))
+                self.list_needs(cx, needs, &Request::from_stored(kept.request))
             }
             Request::SettlePacket { id, .. } if let Some(row) = Unpaid::find(cx, *id) => {
                 needs.keyed(cx, &["credit", "reversal"], row.account, &format!("packet-{id}"))
             }
-            Request::Defaulted(request) | Request::By(_, request) => self.list_needs(cx, needs, request),
+            Request::Defaulted(request) | Request::By(_, request) | Request::Provided(_, request) => {
+                self.list_needs(cx, needs, request)
+            }
             _ => {}
         }
     }

@@ -233,9 +233,13 @@ impl Payments {
             }
             (_, None) => host.parts.gate.pass(Output::Reply(ticket, Ok(Reply::Check(check)))),
             (_, Some(order)) => {
-                let quoted = check
-                    .for_quote(matches!(note, Note::Check(Some(_))))
-                    .and_then(|check| self.quote_firm(cx, host, ticket, order, check));
+                let has_payee = matches!(note, Note::Check(Some(_)));
+                // A quote that is open reserves money, whatever its receiver says now.
+                let check = match self.firm_quote(account, &order.key) {
+                    Ok(_) => Ok(has_payee.then_some(check)),
+                    Err(_) => check.for_quote(has_payee),
+                };
+                let quoted = check.and_then(|check| self.quote_firm(cx, host, ticket, order, check));
                 quoted.unwrap_or_else(|refusal| host.parts.gate.reply(cx, ticket, Err(refusal)));
             }
         }

@@ -497,13 +497,13 @@ impl Order {
             .is_some_and(|to| (to.node, to.account, to.method) == (home, self.account, self.from))
     }
 
-    pub(super) fn entry_key(&self) -> EntryKey {
+    pub(crate) fn entry_key(&self) -> EntryKey {
         entry_key(KIND, self.account, &self.key)
     }
 
     /// The timeout may differ: it does not change what is paid. Nor does the mode of an invoice, which
     /// the command of 0873548 gave as `whole`.
-    fn check_repeats(&self, first: &Self) -> Result<(), Refusal> {
+    pub(crate) fn check_repeats(&self, first: &Self) -> Result<(), Refusal> {
         let mode = if self.invoice.is_some() { self.mode } else { first.mode };
         let same = *self == Self { timeout_s: self.timeout_s, mode, ..first.clone().or_details_of(self) };
         if same { Ok(()) } else { Err(Refusal::KeyReused(self.key.clone())) }

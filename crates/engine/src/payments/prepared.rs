@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use siphasher::sip128::SipHasher24;
 use tallow_journal::EntryKey;
 use tallow_money::Method;
-use tallow_wire::{ExchangeKey, NodeId, SecretKey};
+use tallow_wire::{ExchangeKey, NodeId, SecretKey, TokenHash};
 
 use super::envelope::Envelope;
 use crate::address::{Address, PAYMENT_MARK};
@@ -44,6 +44,8 @@ pub struct PreparedOrder {
     pub(super) is_remainder: bool,
     /// Its caller named no method.
     pub(crate) is_defaulted: bool,
+    /// The account's own token, if that asks.
+    pub(crate) token: Option<TokenHash>,
 }
 
 #[derive(Debug)]
@@ -130,13 +132,20 @@ impl PreparedOrder {
 
 impl From<Order> for PreparedOrder {
     fn from(order: Order) -> Self {
-        Self { key: order.entry_key(), order, sealing: None, is_remainder: false, is_defaulted: false }
+        Self {
+            key: order.entry_key(),
+            order,
+            sealing: None,
+            is_remainder: false,
+            is_defaulted: false,
+            token: None,
+        }
     }
 }
 
 impl Clone for PreparedOrder {
     /// The keys cannot be copied, so the copy's are left to the node.
     fn clone(&self) -> Self {
-        Self { is_defaulted: self.is_defaulted, ..self.order.clone().into() }
+        Self { is_defaulted: self.is_defaulted, token: self.token, ..self.order.clone().into() }
     }
 }

@@ -30,6 +30,13 @@ pub(super) fn expiry(hops: usize) -> Duration {
     LAST_HOP_EXPIRY + MARGIN * hops as u32
 }
 
+/// As it would be at its start.
+impl From<crate::request::WaitingPayment> for Payment {
+    fn from(waiting: crate::request::WaitingPayment) -> Self {
+        Progress::new(waiting.order, None, waiting.at).payment
+    }
+}
+
 impl Progress {
     pub(super) fn new(order: Order, outside: Option<Box<Outside>>, at: WallTime) -> Self {
         let minimum = match order.minimum {

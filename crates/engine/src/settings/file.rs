@@ -39,6 +39,8 @@ pub struct Proposal {
     pub settings: Settings,
     /// It is refused if it differs in an entry that has changed since. The default is the last that was applied.
     pub version: Option<u64>,
+    /// Of a file with no version, by which it is known if it comes again.
+    pub digest: Option<tallow_journal::EntryKey>,
     /// The accounts that it does not list stay open.
     pub keeps_other_accounts: bool,
     /// Overwrites such entries too.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tallow_engine::business::{self, FeeSchedule, Keep, WayBack};
 use tallow_engine::prices::Adjustment;
 use tallow_engine::{
-    Account, Address, Change, Gateway, Limits, Order, PaymentState, Peer, Refusal, Reply, Request, Settings,
-    Webhook,
+    Account, Address, Change, Gateway, Limits, Order, PaymentState, Peer, Proviso, Refusal, Reply, Request,
+    Settings, Webhook,
 };
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
@@ -319,4 +319,72 @@ fn a_file_is_approved_as_it_was_seen_and_each_row_is_paid_once_through_a_crash()
     firm.0.run(Duration::from_secs(60));
     assert_eq!(firm.0.balance(1), Rig::FUNDS + Total::whole(4_400));
     assert_eq!(Vec::from_iter(listed(&mut firm).iter().map(|it| it.id)), [slipped_in]);
+}
+
+#[test]
+fn a_key_that_waits_or_was_rejected_is_the_same_to_its_owner() {
+    let mut firm = Firm::new();
+    let order = firm.0.order(1, Amount::whole(11));
+    let (id, key) = (firm.waits("pat", pay(order.clone())), order.key.clone());
+    let lookup = Request::Payment { account: customer(), key: key.clone() };
+    let corrected = pay(Order { amount: Total::whole(1), ..order.clone() });
+    let answers = |firm: &mut Firm| {
+        [pay(order.clone()), corrected.clone(), lookup.clone()].map(|it| firm.0.ask(0, it).unwrap_err())
+    };
+    let shown = Refusal::PaymentWaits(id, order.clone().into());
+    assert_eq!(answers(&mut firm), [Refusal::Waits(id), Refusal::KeyReused(key.clone()), shown]);
+
+    let cancel =
+        business::Request::Cancel { account: customer(), key, keeps_cover: false, wait: Duration::ZERO };
+    assert!(matches!(firm.ask("bob", cancel.clone()), Err(Refusal::Forbidden(_))));
+    assert!(
+        matches!(firm.0.ask(0, cancel.into()), Ok(Reply::Payment(it)) if it.state == PaymentState::Failed)
+    );
+    firm.0.ask(0, Request::ResetPolicy).unwrap();
+    firm.restart();
+    assert_eq!(answers(&mut firm), [(); 3].map(|()| Refusal::Rejected(id)));
+    assert_eq!(firm.0.balance(0), Rig::FUNDS);
+}
+
+#[test]
+fn a_token_that_was_replaced_is_given_to_nobody_and_does_nothing_more() {
+    let (mut firm, account, first) = (Firm::new(), customer(), TokenHash::of("token"));
+    let replace =
+        |text| Request::from(business::Request::ReplaceToken { account, token: TokenHash::of(text) });
+    firm.0.ask(0, replace("second")).unwrap();
+    firm.oversee("admin", RevokeToken(name("pat"))).unwrap();
+    firm.restart();
+    for dead in ["token", "pat"] {
+        let as_admin = Request::ResetTokens(vec![(business::Role::Admin, Some(dead.into()))]);
+        for answer in
+            [firm.0.ask(0, replace(dead)), firm.0.ask(0, as_admin), firm.oversee("admin", token(dead, &[]))]
+        {
+            assert!(answer.unwrap_err().to_string().contains("never works again"), "{dead}");
+        }
+    }
+    let late = pay(firm.0.order(1, Amount::whole(1))).provided(Proviso::Token(account, first));
+    assert_eq!(firm.0.ask(0, late).unwrap_err(), Refusal::Unauthorized);
+}
+
+#[test]
+fn only_a_revocation_stops_an_approved_file_and_its_entry_says_so() {
+    let by = |who, request| Request::By(caller(who), Request::Oversight(request).into());
+    for (meanwhile, state) in [
+        (Request::ResetPolicy, ApprovalState::Approved),
+        (by("admin", token("pat", &[])), ApprovalState::Approved),
+        (by("admin", RevokeToken(name("pat"))), ApprovalState::Cancelled),
+        (by("admin", RevokeToken(name("bob"))), ApprovalState::Waiting),
+    ] {
+        let mut firm = Firm::new();
+        let row = |n| {
+            pay(Order::new(customer(), format!("may/{n}"), Rig::method(), Rig::address(1), Amount::whole(11)))
+        };
+        let ids = Vec::from_iter((0..400).map(|number| firm.waits("pat", row(number))));
+        let file = name(&format!("file-{}", ids[399]));
+        firm.oversee("bob", Approve(file)).unwrap();
+        firm.0.ask(0, meanwhile).unwrap();
+        firm.0.run(Duration::from_secs(60));
+        let is_paid = firm.0.balance(1) == Rig::FUNDS + Total::whole(4_400);
+        assert_eq!((firm.shown(file).state, is_paid), (state, state == ApprovalState::Approved));
+    }
 }

@@ -126,3 +126,7 @@ pub fn cut(account: PublicKey, number: u32) -> Row<Cut> {
 pub fn notice(key: EntryKey) -> Row<Notice> {
     Row(key, PhantomData)
 }
+
+pub fn rejection(key: EntryKey) -> Row<Name> {
+    Row(key, PhantomData)
+}

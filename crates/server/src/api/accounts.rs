@@ -2,11 +2,11 @@
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use futures_util::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, Keep};
 use tallow_engine::{
-    Account, AccountView, Address, Change, CreditView, HIDDEN, Interledger, PayoutView, Request,
+    Account, AccountView, Address, Change, CreditView, HIDDEN, Interledger, PayoutView, Proviso, Refusal,
+    Request,
 };
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{PublicKey, TokenHash};
@@ -17,6 +17,7 @@ use super::auth::{Operator, Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::{Api, ApiError, Routes, Shared, ask};
 use crate::config::Token;
+use crate::handle::FromParty;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -189,7 +190,9 @@ async fn set_account(
         return Err(ApiError::invalid("give one of token and token_hash"));
     }
     let is_used = terms.token.is_some() || (terms.token_hash.is_none() && api.directory.get(name).is_none());
+    let is_drawn = is_used && terms.token.is_none();
     let (request, token) = terms.into_request(name);
+    let request = if is_drawn { request.provided(Proviso::DrawnToken) } else { request };
     set_terms(&api, name, request, token, is_used).await
 }
 
@@ -202,9 +205,9 @@ async fn replace_token(
     Query(NewToken { hash }): Query<NewToken>,
 ) -> Result<Json<OpenedAccount>, ApiError> {
     let token = Token::random();
-    let request =
-        business::Request::ReplaceToken { account, token: hash.unwrap_or(TokenHash::of(token.as_str())) };
-    set_terms(&api, account, request.into(), token, hash.is_none()).await
+    let replace = |token| Request::from(business::Request::ReplaceToken { account, token });
+    let drawn = || replace(TokenHash::of(token.as_str())).provided(Proviso::DrawnToken);
+    set_terms(&api, account, hash.map_or_else(drawn, replace), token, hash.is_none()).await
 }
 
 /// If the request has to wait, its caller is shown the `token` that it `would_set`.
@@ -215,14 +218,17 @@ async fn set_terms(
     token: Token,
     would_set: bool,
 ) -> Result<Json<OpenedAccount>, ApiError> {
-    let with_token = |mut refusal: ApiError| {
+    let with_token = |refusal: Refusal| {
+        let would_set = would_set && matches!(refusal, Refusal::Waits(_));
+        let mut refusal = api.explain(refusal);
         if let Some(approval) = refusal.error.approval.as_mut().filter(|_| would_set) {
             approval.token = Some(token.as_str().into());
             refusal.error.message += &format!(", and then the account's token is {}", token.as_str());
         }
         refusal
     };
-    let terms = ask!(api.ask(request).map_err(with_token) => Terms);
+    let asking = async { api.answer(request.party(), request).await?.map_err(with_token) };
+    let terms = ask!(asking => Terms);
     let token = (terms.token_sha256 == TokenHash::of(token.as_str())).then_some(token);
     Ok(Json(OpenedAccount { address: Address { node: api.id, method: terms.method, account }, token }))
 }

@@ -10,6 +10,7 @@ use utoipa_axum::routes;
 
 use super::auth::Operator;
 use super::extract::{Json, Path, Query};
+use super::payments::outside;
 use super::{Api, ApiError, Routes, Shared, ask};
 
 pub fn routes() -> Routes {
@@ -106,7 +107,20 @@ async fn approval(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Resu
 /// If the request is refused now, the answer is that refusal, and it goes on waiting.
 #[utoipa::path(post, path = "/v1/approvals/{id}/approve", responses((status = OK, body = Approval)))]
 async fn approve(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Result<Json<Approval>, ApiError> {
-    Ok(Json(*oversee!(api, Request::Approve(id) => Approval)))
+    let reply = match api.ask(tallow_engine::Request::Oversight(Request::Approve(id))).await? {
+        tallow_engine::Reply::Unresolved(order) => {
+            let approve = move |details| match details {
+                Some(details) => tallow_engine::Request::ApproveResolved(id, details),
+                None => tallow_engine::Request::Oversight(Request::Approve(id)),
+            };
+            outside::resolve_for(&api, *order, approve).await?
+        }
+        reply => reply,
+    };
+    match reply {
+        tallow_engine::Reply::Oversight(Reply::Approval(approval)) => Ok(Json(*approval)),
+        other => unreachable!("an approval was answered with {other:?}"),
+    }
 }
 
 /// Turn a request down, or take back your own

@@ -8,14 +8,18 @@ use std::cell::Cell;
 use axum::extract;
 use axum::middleware::Next;
 use axum::response::Response;
-use tallow_engine::Request;
+use tallow_engine::{Proviso, Request};
+use tallow_money::Name;
 use tallow_oversight::Caller;
+use tallow_wire::TokenHash;
 
 #[derive(Clone, Copy)]
 pub enum Asker {
     Unknown,
-    /// An account's owner on its own routes, or the process itself. No role or policy binds either.
+    /// The process itself.
     Trusted,
+    /// An account's owner on its own routes, with its token. No role or policy binds it.
+    Owner(Name, TokenHash),
     Operator(Caller),
 }
 
@@ -45,6 +49,7 @@ pub async fn begin(request: extract::Request, next: Next) -> Response {
 pub fn signed(request: Request) -> Request {
     match (Asker::present(), request) {
         (Asker::Trusted, request) | (_, request @ Request::By(..)) => request,
+        (Asker::Owner(account, token), request) => request.provided(Proviso::Token(account, token)),
         (Asker::Unknown, request) => Request::By(Caller::Reader, request.into()),
         (Asker::Operator(caller), request) => Request::By(caller, request.into()),
     }

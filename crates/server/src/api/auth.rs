@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method as Verb, header};
 use serde::Deserialize;
 use tallow_engine::business::Role;
-use tallow_engine::{Account, Request, own_account};
+use tallow_engine::{Account, Proviso, Request, own_account};
 use tallow_money::{Method, Name};
 use tallow_oversight::{self as oversight, Roles};
 use tallow_wire::TokenHash;
@@ -146,7 +146,11 @@ impl Operator {
         let (caller, roles) = match (role, known.of(Role::Admin)) {
             (Some(Role::Admin), Some(hash)) => (oversight::Caller::Admin(hash), Roles::OPERATOR),
             (Some(_), _) => (oversight::Caller::Reader, Roles::NONE),
-            (None, _) => tokens.named.identify(token).ok_or_else(|| refuse(api, token))?,
+            (None, _) => tokens
+                .named
+                .identify(token)
+                .filter(|_| !tokens.was_api_token(token))
+                .ok_or_else(|| refuse(api, token))?,
         };
         if roles == Roles::NONE && !only_reads {
             return Err(ApiError::new(
@@ -200,19 +204,17 @@ impl Sender {
 
     /// A request in the method that the caller named, or else in the home method of its key's first use.
     pub fn request(&self, named: Option<Method>, make: impl FnOnce(Method) -> Request) -> Request {
-        self.own(match named {
+        match named {
             Some(method) => make(method),
             None => make(self.home).defaulted(),
-        })
+        }
     }
 
     /// A batch's lines outlive its handler, so each says by itself who asks.
     pub fn own(&self, request: Request) -> Request {
         match &self.caller {
-            Caller::Operator(it) if !matches!(request, Request::By(..)) => {
-                Request::By(it.caller, request.into())
-            }
-            _ => request,
+            Caller::Operator(it) => Request::By(it.caller, request.into()),
+            Caller::Owner(token) => request.provided(Proviso::Token(self.name, *token)),
         }
     }
 }
@@ -280,9 +282,10 @@ async fn admit_to_account(
     api.node.ready()?;
     let token = bearer(&request.headers);
     let offered = TokenHash::of(token);
-    let (caller, account) = match api.directory.unlock(name, &offered).filter(|_| !token.is_empty()) {
+    let is_good = |_: &_| !token.is_empty() && !api.tokens.borrow().was_api_token(token);
+    let (caller, account) = match api.directory.unlock(name, &offered).filter(is_good) {
         Some(account) => {
-            Asker::Trusted.note();
+            Asker::Owner(name, offered).note();
             (Caller::Owner(offered), Some(account))
         }
         None => (Caller::Operator(Operator::admit(api, request)?), api.directory.get(name)),

@@ -17,17 +17,17 @@ use rustls::pki_types::pem::PemObject;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallow_engine::business::Id;
-use tallow_engine::{Mode, Payment, Quote};
+use tallow_engine::{Edition, Mode, Payment, Quote, WaitingPayment};
 use tallow_money::{Method, Name, Total};
 use tokio::time::{sleep, timeout};
 
 use self::instances::Instances;
 use super::batch::NDJSON;
-use super::files::PaidFile;
+use super::files::{NewEdition, PaidFile};
 use super::lines::{Lines, write_line};
 use super::paging::MAX_PAGE;
 use super::payments::Enquiry;
-use super::payments::pending::PendingPage;
+use super::payments::pending::{PendingPage, WaitingPage};
 use super::{ApiError, Cause, Destination, NewPayment, Outcome, Problem, key_query};
 use crate::fetch::{Trust, client_builder_with};
 
@@ -69,6 +69,16 @@ impl ClientError {
 
     pub fn awaits_approval(&self) -> bool {
         matches!(self, Self::Refused(Problem { code: Cause::AwaitsApproval, .. }))
+    }
+
+    /// The request with this key was, for good.
+    pub fn is_rejected(&self) -> bool {
+        matches!(self, Self::Refused(Problem { rejection: Some(_), .. }))
+    }
+
+    /// The node is of an earlier release, as it is until its restart in an upgrade.
+    fn lacks_route(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.message.starts_with("there is no such route"))
     }
 
     fn is_outage(&self) -> bool {
@@ -221,6 +231,37 @@ impl Client {
             None => self.get(&path).await?,
         };
         Ok(file.fingerprint)
+    }
+
+    /// The latest edition of the file that is paid under `key`, which with `rows` is theirs. `None` if the node keeps none.
+    pub async fn file_edition(
+        &self,
+        account: Name,
+        key: &str,
+        rows: Option<Id>,
+    ) -> Result<Option<Edition>, ClientError> {
+        let path = format!("/v1/accounts/{account}/editions?{}", key_query(key));
+        let answer = match rows {
+            Some(_) => self.put(&path, &NewEdition { rows }).await,
+            None => self.get(&path).await,
+        };
+        answer.or_else(|error| if error.lacks_route() { Ok(None) } else { Err(error) })
+    }
+
+    /// The account's payments that wait for approval, up to about `wanted`.
+    pub async fn waiting(&self, account: Name, wanted: usize) -> Result<Vec<WaitingPayment>, ClientError> {
+        let (mut waiting, mut after) = (Vec::new(), Some(String::new()));
+        while let Some(cursor) = after.filter(|_| waiting.len() < wanted) {
+            let path =
+                format!("/v1/accounts/{account}/waiting-payments?limit={}{cursor}", wanted.min(MAX_PAGE));
+            let WaitingPage { payments, next } = match self.get(&path).await {
+                Err(error) if error.lacks_route() => break,
+                page => page?,
+            };
+            waiting.extend(payments);
+            after = next.map(|next| format!("&after={next}"));
+        }
+        Ok(waiting)
     }
 
     /// The oldest of the account's payments that are pending or in doubt, up to `wanted`.

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tallow_engine::Refusal;
+use tallow_engine::{Order, Refusal};
 use tallow_money::Name;
 use utoipa::ToSchema;
 
@@ -44,6 +44,9 @@ pub struct Problem {
     /// With `awaits_approval`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approval: Option<Box<Awaited>>,
+    /// The id of the approval that rejected the request with this key. Nothing is ever carried out under that key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejection: Option<Box<Name>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,11 +56,14 @@ pub struct Awaited {
     /// The token that the account will then have, if it is a new one. It is not shown again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token: Option<String>,
+    /// For a payment that is looked up by its key: what the approval would pay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<Box<Order>>,
 }
 
 impl Problem {
     pub fn new(code: Cause, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), approval: None }
+        Self { code, message: message.to_string(), approval: None, rejection: None }
     }
 }
 
@@ -102,16 +108,22 @@ impl From<Refusal> for ApiError {
             Refusal::KeyReused(_) => Cause::KeyReused,
             Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => Cause::InsufficientBalance,
             Refusal::Frozen(_) => Cause::AccountFrozen,
-            Refusal::Forbidden(_) => Cause::Forbidden,
-            Refusal::Waits(id) => {
-                let approval = Some(Awaited { id, token: None }.into());
-                return Self { error: Problem { approval, ..Problem::new(Cause::AwaitsApproval, refusal) } };
-            }
+            Refusal::Unauthorized => Cause::Unauthorized,
+            Refusal::Forbidden(_) | Refusal::Rejected(_) => Cause::Forbidden,
+            Refusal::Waits(_) | Refusal::PaymentWaits(..) | Refusal::TokenWaits(_) => Cause::AwaitsApproval,
             Refusal::Unreachable(_) => Cause::Unreachable,
             Refusal::Busy(_) | Refusal::HubDown(_) => Cause::Busy,
             Refusal::Unavailable => Cause::Unavailable,
         };
-        Self::new(code, refusal)
+        let mut error = Problem::new(code, &refusal);
+        let awaited = |id, order| Some(Awaited { id, token: None, order }.into());
+        match refusal {
+            Refusal::Waits(id) | Refusal::TokenWaits(id) => error.approval = awaited(id, None),
+            Refusal::PaymentWaits(id, order) => error.approval = awaited(id, Some(order)),
+            Refusal::Rejected(id) => error.rejection = Some(id.into()),
+            _ => {}
+        }
+        Self { error }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use tallow_engine::Edition;
 use tallow_engine::business::{Id, Request};
 use tallow_money::Name;
 use utoipa::ToSchema;
@@ -12,7 +13,7 @@ use super::extract::{Json, Path};
 use super::{ApiError, Routes, Shared, ask};
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(fingerprint, set_fingerprint))
+    Routes::new().routes(routes!(fingerprint, set_fingerprint)).routes(routes!(edition, begin_edition))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -47,4 +48,34 @@ async fn set_fingerprint(
 ) -> Result<Json<PaidFile>, ApiError> {
     let fingerprint = ask!(api, Request::Fingerprint { account, key, offered }.into() => Fingerprint);
     Ok(Json(PaidFile { fingerprint }))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewEdition {
+    /// A digest of the keys of all the file's rows.
+    pub rows: Option<Id>,
+}
+
+/// The latest edition of the file that is paid under a key. Its number is 0 if there has been none
+#[utoipa::path(get, path = "/v1/accounts/{account}/editions/{key}", responses((status = OK, body = Edition)))]
+async fn edition(viewer: Viewer, api: Shared, path: Path<(Name, String)>) -> Result<Json<Edition>, ApiError> {
+    begin_edition(viewer, api, path, Json(NewEdition { rows: None })).await
+}
+
+/// Begin another, unless the latest has these rows. New payments that name an earlier one are then refused
+#[utoipa::path(
+    put,
+    path = "/v1/accounts/{account}/editions/{key}",
+    request_body = NewEdition,
+    responses((status = OK, body = Edition)),
+)]
+async fn begin_edition(
+    _: Viewer,
+    State(api): Shared,
+    Path((account, file)): Path<(Name, String)>,
+    Json(NewEdition { rows }): Json<NewEdition>,
+) -> Result<Json<Edition>, ApiError> {
+    let number = ask!(api, tallow_engine::Request::Edition { account, file: file.clone(), rows } => Edition);
+    Ok(Json(Edition { file, number }))
 }

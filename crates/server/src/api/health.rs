@@ -56,7 +56,11 @@ impl Api {
     }
 
     /// A reply waits until all that it shows is durable, so none comes while the journal cannot commit.
-    async fn answer(&self, party: Party, request: Request) -> Result<Result<Reply, Refusal>, ApiError> {
+    pub(super) async fn answer(
+        &self,
+        party: Party,
+        request: Request,
+    ) -> Result<Result<Reply, Refusal>, ApiError> {
         let (only_reads, request) = (only_reads(request.inner()), super::asker::signed(request));
         // Or each poll of a long outage would leave its reply waiting in the node's memory.
         if only_reads && self.was_stalled.load(Relaxed) {
@@ -267,6 +271,8 @@ fn only_reads(request: &Request) -> bool {
             request,
             Request::Probe
                 | Request::Export
+                | Request::WaitingPayments { .. }
+                | Request::Edition { rows: None, .. }
                 | Request::Remit(_, Remit::Check { .. } | Remit::List { .. })
                 | Request::FetchPrices
                 | Request::Nodes { .. }

@@ -98,9 +98,9 @@ pub async fn page(
     let limit = page_size_for(limit, pager.viewer())?;
     period(since, until)?;
     let [reference, counterparty, either] =
-        [reference, counterparty, search].map(|it| Some(it?.to_lowercase()));
+        [reference, counterparty, search].map(|it| Some(tallow_engine::fold(&it?)));
     let aliases: Vec<_> =
-        aliases.iter().flat_map(|list| list.split_terminator(',')).map(str::to_lowercase).collect();
+        aliases.iter().flat_map(|list| list.split_terminator(',')).map(tallow_engine::fold).collect();
     if aliases.len() > MAX_ALIASES {
         return Err(ApiError::invalid(format!("there are over {MAX_ALIASES} aliases")));
     }

@@ -226,13 +226,14 @@ struct PointerView {
     responses((status = OK, body = PointerView)),
 )]
 async fn resolve_pointer(
-    customer: Customer,
+    mut customer: Customer,
     State(api): Shared,
     Json(query): Json<PointerQuery>,
 ) -> Result<Json<PointerView>, ApiError> {
     let wish = Wish { amount: None, memo: "", lifetime: RESOLVED_LIFETIME };
     let Resolved { urls, details, .. } =
         api.payer(customer.name).resolve(customer.name, &query.pointer, &wish).await?;
+    customer.renew(&api)?;
     Ok(Json(PointerView {
         urls: urls.into_iter().map(String::from).collect(),
         due: details.due(),

@@ -8,7 +8,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode
 use super::{ApiError, Cause};
 
 /// The lists of an account whose members are named by a key.
-const KEYED: [&str; 4] = ["payments", "quotes", "credits", "files"];
+const KEYED: [&str; 5] = ["payments", "quotes", "credits", "files", "editions"];
 
 /// The query that names `key`.
 pub fn key_query(key: &str) -> String {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, PayeeDetails, Payer, QuoteId};
-use tallow_engine::{Address, Minimum, Mode, Order, Payee, Request, StreamDetails};
+use tallow_engine::{Address, Edition, Minimum, Mode, Order, Payee, Proviso, Request, StreamDetails};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
@@ -82,9 +82,12 @@ pub struct NewPayment {
     /// Whom it is for. Only the receiver's node can read it, and that node then says what became of the money.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payee: Option<Box<PayeeDetails>>,
-    /// Has it refused with `possible_repeat` if the same amount is on its way to this receiver, or went in the last 10 minutes.
+    /// Has it refused with `possible_repeat` if the same amount waits or is on its way to this receiver, or went in the last 10 minutes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub repeat_check: Option<Box<RepeatCheck>>,
+    /// For a row of a file: has it refused if its key is new, and the file has had another edition since this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edition: Option<Box<Edition>>,
 }
 
 impl FromStr for Destination {
@@ -161,6 +164,7 @@ impl NewPayment {
             payer: None,
             payee: None,
             repeat_check: None,
+            edition: None,
         }
     }
 
@@ -172,7 +176,7 @@ impl NewPayment {
         wait: Duration,
         prepare: impl FnOnce(Request) -> Request,
     ) -> Result<Request, ApiError> {
-        let may_be_shared = !self.sole_payer;
+        let (may_be_shared, edition) = (!self.sole_payer, self.edition.take());
         let (named, secret, order) = (self.from, self.shared_secret.take(), self.into_order(api, sender)?);
         let request = match (&order.to, secret) {
             (Payee::Mesh(_), None) => Ok(Request::Pay { order, wait }),
@@ -192,7 +196,8 @@ impl NewPayment {
                 })
             }
         }?;
-        Ok(sender.request(named, |_| prepare(request)))
+        let request = sender.request(named, |_| prepare(request));
+        Ok(edition.map(|it| Proviso::Edition(sender.name, *it)).into_iter().fold(request, Request::provided))
     }
 
     pub(super) fn is_to_pointer(&self) -> bool {
@@ -281,6 +286,7 @@ impl From<Order> for NewPayment {
             payer: order.payer,
             payee: order.payee,
             repeat_check: None,
+            edition: None,
             refundable: (order.refundable != order.invoice.is_some()).then_some(order.refundable),
         }
     }

@@ -1,6 +1,6 @@
 //! The routes for quotes, payments and swaps.
 
-mod outside;
+pub(super) mod outside;
 pub(super) mod pending;
 pub(super) mod repeats;
 
@@ -11,14 +11,14 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{PayeeDetails, RemittanceState};
-use tallow_engine::{Doubt, Mode, Payee, Payment, PaymentState, Quote, Request, business};
+use tallow_engine::{Doubt, Mode, Payee, Payment, PaymentState, Quote, Reply, Request, business};
 use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::auth::{Customer, Operator, Sender, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
-use super::{ApiError, Cause, Destination, NewPayment, Routes, Shared, ask};
+use super::{Api, ApiError, Cause, Destination, NewPayment, Routes, Shared, ask};
 
 const USUAL_WAIT_S: u32 = 40;
 const MAX_WAIT_S: u32 = 3660;
@@ -156,13 +156,25 @@ pub fn answer(payment: Payment) -> (StatusCode, Json<Payment>) {
 }
 
 /// One payment, by its key
+///
+/// One that waits for a second person gets `awaits_approval`.
 #[utoipa::path(get, path = "/v1/accounts/{account}/payments/{key}", responses((status = OK, body = Payment)))]
 async fn payment(
     _: Viewer,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
 ) -> Result<Json<Payment>, ApiError> {
-    Ok(Json(*ask!(api, Request::Payment { account, key } => Payment)))
+    Ok(Json(*ask!(ask_about(&api, Request::Payment { account, key }) => Payment)))
+}
+
+/// For a request about a key's payment. A key that was rejected has none.
+async fn ask_about(api: &Api, request: Request) -> Result<Reply, ApiError> {
+    api.ask(request).await.map_err(|mut refusal| {
+        if refusal.error.rejection.is_some() {
+            refusal.error.code = Cause::NotFound;
+        }
+        refusal
+    })
 }
 
 /// Stop a payment of which nothing has arrived, or a remittance that its receiver has not taken, or an atomic one before its last piece
@@ -192,7 +204,7 @@ async fn cancel(
     }
     let request =
         business::Request::Cancel { account, key, keeps_cover: cover, wait: Wait { wait_s }.duration()? };
-    let payment = *ask!(api, request.into() => Payment);
+    let payment = *ask!(ask_about(&api, request.into()) => Payment);
     let still_waits = payment.status.as_ref().is_none_or(|status| status.state == RemittanceState::Waiting);
     if payment.state == PaymentState::Complete && payment.order.payee.is_some() && still_waits {
         return Ok((StatusCode::ACCEPTED, Json(payment)));

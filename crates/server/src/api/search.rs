@@ -1,10 +1,10 @@
 //! What a page of history may be narrowed to.
 
-use tallow_engine::Activity;
 use tallow_engine::statement::{Kind, State};
+use tallow_engine::{Activity, fold};
 use tallow_money::Total;
 
-/// The texts are in lower case.
+/// The texts are [folded](fold).
 #[derive(Default)]
 pub struct Search {
     pub kind: Option<Kind>,
@@ -60,11 +60,11 @@ impl Search {
     }
 }
 
-/// Keys, ids and most other texts are in lower case already, and need no copy.
+/// Keys, ids and most other texts are folded already, and need no copy.
 fn has(text: &str, wanted: &str) -> bool {
     match text.bytes().fold(true, |is_lower, byte| is_lower & byte.is_ascii() & !byte.is_ascii_uppercase()) {
         true => text.contains(wanted),
-        false => text.to_lowercase().contains(wanted),
+        false => fold(text).contains(wanted),
     }
 }
 

@@ -106,7 +106,9 @@ async fn apply(
     body: Body,
 ) -> Result<Json<Difference>, ApiError> {
     let body = read_body_up_to(body, MAX_BYTES).await?;
-    let file: SettingsFile = off_thread(move || parse_json(&body)).await?;
+    let read = move || (parse_json(&body), tallow_wire::sha256(&body));
+    let (file, digest) = off_thread(read).await;
+    let file: SettingsFile = file?;
     if let Some(fault) = file.fault() {
         return Err(ApiError::invalid(fault.describe_by_place()));
     }
@@ -120,6 +122,7 @@ async fn apply(
     operator.renew(&api)?;
     let proposal = Proposal {
         version: file.version,
+        digest: digest.first_chunk().copied().filter(|_| file.version.is_none()),
         keeps_other_accounts: !file.all_accounts,
         settings: file.into(),
         force,

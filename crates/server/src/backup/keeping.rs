@@ -63,8 +63,13 @@ impl Keeping {
         keeping
     }
 
-    /// Goes on with another store, or with none.
-    pub fn set<M: Machine>(&mut self, process: &mut Process<M>, now: Time, config: Option<BackupConfig>) {
+    /// Goes on with another store, or with none. Returns whether that is a change.
+    pub fn set<M: Machine>(
+        &mut self,
+        process: &mut Process<M>,
+        now: Time,
+        config: Option<BackupConfig>,
+    ) -> bool {
         if config.is_none() && self.config.is_some() && process.needs_store() {
             tracing::error!(
                 "the config names no backup, but old history is in its store: going on with that"
@@ -72,7 +77,9 @@ impl Keeping {
         } else if std::mem::replace(&mut self.config, config) != self.config {
             process.set_keeper(now, self.config.is_some());
             self.relink();
+            return true;
         }
+        false
     }
 
     /// The same by a command, which alone can say that the journal is to have no backup.

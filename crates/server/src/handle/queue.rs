@@ -42,16 +42,20 @@ impl FromParty for Request {
         match *self {
             Self::Pay { ref order, .. }
             | Self::PayOutside { ref order, .. }
-            | Self::CheckOrder(ref order) => Party::Account(order.account),
+            | Self::PayUrl { ref order, .. } => Party::Account(order.account),
             Self::PayPrepared { ref order, .. } => Party::Account(order.order().account),
             Self::Payment { account, .. }
             | Self::Pending { account: Some(account), .. }
+            | Self::WaitingPayments { account, .. }
+            | Self::Edition { account, .. }
             | Self::Payout { account, .. }
             | Self::Send { account, .. }
             | Self::Remit(account, _)
             | Self::LateFulfill { account, .. }
             | Self::Account(account) => Party::Account(account),
-            Self::Defaulted(ref request) | Self::By(_, ref request) => request.party(),
+            Self::Defaulted(ref request) | Self::By(_, ref request) | Self::Provided(_, ref request) => {
+                request.party()
+            }
             Self::Business(business::Request::Incoming(_)) => Party::Strangers,
             Self::Business(ref request) => request.customer().map_or(Party::Operator, Party::Account),
             Self::Change(Change::Route(..)) | Self::LearnRoute(..) => Party::Routes,

@@ -103,7 +103,9 @@ fn serve_hub(
         match side.signal()? {
             Some(Signal::Stop) => return Ok(Ending::Stopped),
             Some(Signal::Reload(config, reloading)) => {
-                keeping.set(&mut process, driver.now().time, config.process.backup.clone());
+                if keeping.set(&mut process, driver.now().time, config.process.backup.clone()) {
+                    process.call(&mut driver.io(), |hub, cx| hub.note_key_use(cx, "backup"));
+                }
                 reloading.end(look_for_mirrors(&mut process, &mut driver, config.process));
                 operator.log_config_problems(&process);
             }
@@ -161,7 +163,9 @@ fn serve_hub(
             operator.log_config_problems(&process);
         }
         if let Some(config) = edited.take_if(|_| process.is_ready()) {
-            keeping.set(&mut process, driver.now().time, config.process.backup.clone());
+            if keeping.set(&mut process, driver.now().time, config.process.backup.clone()) {
+                process.call(&mut driver.io(), |hub, cx| hub.note_key_use(cx, "backup"));
+            }
             look_for_mirrors(&mut process, &mut driver, config.process)
                 .inspect(|problem| tracing::error!("{problem}"));
             match process.machine_mut().set_assets(config.hub.assets.clone()) {

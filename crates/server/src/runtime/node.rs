@@ -129,7 +129,9 @@ fn serve_node<E: Engine>(
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
             }
             Some(Signal::Reload(config, reloading)) => {
-                keeping.set(&mut process, driver.now().time, config.process.backup.clone());
+                if keeping.set(&mut process, driver.now().time, config.process.backup.clone()) {
+                    drop(dispatcher.ask_for_loop(Request::NoteKeyUse("backup")));
+                }
                 let mirrors = look_for_mirrors(&mut process, &mut driver, config.process.clone());
                 reloading.end(mirrors.into_iter().chain(reloader.reload(&mut dispatcher, config)));
             }

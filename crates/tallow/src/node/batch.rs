@@ -24,13 +24,13 @@ use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 use tallow_wire::WallTime;
 use tokio::sync::mpsc;
 
-use self::corrections::PaidRows;
+use self::corrections::Run;
 use self::outcome::{Outcome, Tally};
 use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
 use self::tries::Tries;
 use super::remote::{Node, explain};
-use super::sent::compare;
+use super::sent::{compare, compare_waiting};
 use super::sheet::{self, Decimal, Keys, Row, Sheet};
 use super::terms::Terms;
 use crate::output::row;
@@ -73,6 +73,7 @@ pub async fn pay(
         let cause = anyhow!("line {line}: a streamed payment cannot deliver an exact amount: use --auto");
         return Err(cause.context(unpaid()));
     }
+    let mut edition = None;
     if let Some(batch) = batch_key {
         let prefix = format!("{batch}/");
         let ask = async |offered| {
@@ -84,8 +85,9 @@ pub async fn pay(
         first_run
             .map_or(Ok(()), |first_run| sheet.fingerprint.check_against(first_run))
             .with_context(unpaid)?;
-        if earlier_run.is_some() && !sheet.fingerprint.has_keys() {
-            PaidRows::read(node, batch).await?.check(batch, sheet.rows()).with_context(unpaid)?;
+        if !sheet.fingerprint.has_keys() {
+            let run = Run { has_forerunner: earlier_run.is_some(), is_dry: options.dry_run };
+            edition = corrections::check(node, batch, &sheet, run).await.with_context(unpaid)?.map(Box::new);
         }
     }
     if options.dry_run {
@@ -106,7 +108,10 @@ pub async fn pay(
         listing.finish([])?;
         tally.verdict()
     });
-    send_all(&Sender::new(node, terms, options.retry_failed), sheet.rows(), printer).await;
+    let rows = sheet
+        .rows()
+        .map(|row| Row { payment: NewPayment { edition: edition.clone(), ..row.payment }, ..row });
+    send_all(&Sender::new(node, terms, options.retry_failed), rows, printer).await;
     printing.await?
 }
 
@@ -147,15 +152,22 @@ struct Preview {
     /// Of the row's latest try, if it has had one.
     #[serde(skip_serializing_if = "Option::is_none")]
     state: Option<PaymentState>,
-    /// Why the row will be refused, if its key has paid something else.
+    /// Why the row will be refused, if its key has paid something else, waits for approval or was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
 
 impl Preview {
-    async fn of(node: &Node, payment: NewPayment) -> Result<Self, ClientError> {
-        let (state, error) = match Tries::of(node, &payment.key).await?.latest {
-            None => (None, None),
+    async fn of(node: &Node, payment: NewPayment, retries: bool) -> Result<Self, ClientError> {
+        let tries = match Tries::of(node, &payment.key).await {
+            Err(waits) if waits.awaits_approval() => {
+                let error = Some(compare_waiting(node, &payment, waits).await.to_string());
+                return Ok(Self { payment, state: None, error });
+            }
+            tries => tries?,
+        };
+        let (state, error) = match tries.latest {
+            None => (None, (tries.key != payment.key && !retries).then(|| "rejected".into())),
             Some(latest) if latest.state.is_void() => (Some(latest.state), None),
             Some(latest) => match compare(node, &payment, latest).await {
                 Ok(sent) => (Some(sent.payment.state), None),
@@ -172,7 +184,7 @@ impl Preview {
 async fn preview(node: &Node, rows: impl Iterator<Item = Row>, retries: bool) -> anyhow::Result<()> {
     let mut listing = node.format.listing(["line", "to", "amount", "method", "memo", "so far"]);
     let mut totals = BTreeMap::<_, (Total, Total)>::new();
-    let look_up = async |row: Row| (row.line, row.from, Preview::of(node, row.payment).await);
+    let look_up = async |row: Row| (row.line, row.from, Preview::of(node, row.payment, retries).await);
     let mut rows = stream::iter(rows).map(look_up).buffered(LOOKUPS_AT_ONCE);
     while let Some((line, from, preview)) = rows.next().await {
         let preview = preview.map_err(explain)?;

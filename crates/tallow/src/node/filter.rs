@@ -72,7 +72,7 @@ impl Filter {
 
     fn search(&self) -> Search {
         let [reference, counterparty] =
-            [&self.reference, &self.counterparty].map(|text| text.as_deref().map(str::to_lowercase));
+            [&self.reference, &self.counterparty].map(|text| text.as_deref().map(tallow_engine::fold));
         Search { kind: self.kind, state: self.state, reference, counterparty, ..Search::default() }
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use tallow_engine::business::RemittanceState;
 use tallow_engine::statement::{Kind, State};
-use tallow_engine::{Activity, Payment, PaymentState};
+use tallow_engine::{Activity, Order, Payment, PaymentState, WaitingPayment};
 use tallow_money::Total;
 use tallow_server::api::{Cause, ClientError, HistoryPage, key_query};
 use tokio::runtime::Handle;
@@ -17,13 +17,14 @@ use super::filter::Filter;
 use super::remote::{Node, explain};
 use super::sent;
 use crate::exit::Exit;
-use crate::output::{or_dash, print, row, timestamp, word};
+use crate::output::{or_dash, print, printable, remark, row, timestamp, word};
 use crate::sum::typed;
 
 pub const HEADER: [&str; 11] =
     ["time", "kind", "state", "amount", "method", "to", "delivered", "in", "key", "memo", "tried"];
 const MAX_PAGE: usize = 10_000;
 const PAGES_AHEAD: usize = 6;
+const STOPPED: &str = "Stopped: nothing arrived, and nothing was charged";
 
 #[derive(Args)]
 pub struct Payments {
@@ -38,7 +39,7 @@ pub struct Payments {
 pub struct OnePayment {
     key: String,
     /// Let its return bring as little as this, at the account's cost
-    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>, conflicts_with_all = ["cancel", "abandon"])]
+    #[arg(long, value_name = "AMOUNT", value_parser = typed::<Total>, conflicts_with_all = ["cancel", "abandon", "refresh"])]
     accept: Option<Total>,
     /// Stop it, if nothing has arrived, or if it names a payee and its receiver has not taken it
     #[arg(long, conflicts_with = "abandon")]
@@ -65,6 +66,16 @@ pub struct OnePayment {
 
 impl Payments {
     pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        if self.filter.query().is_empty() {
+            for WaitingPayment { approval, order, .. } in
+                node.client.waiting(node.account, self.limit).await.map_err(explain)?
+            {
+                let Order { key, amount, from, to, .. } = order;
+                remark(printable(&format!(
+                    "Waits as approval {approval}: {amount} {from} to {to} (key {key})"
+                )));
+            }
+        }
         let (mut pending, query) = (self.filter.pending(node, self.limit).await?, self.filter.query());
         let (mut listing, wanted) = (node.format.listing(HEADER), self.limit - pending.len());
         let print = move |pages: Pages<Vec<Activity>>| {
@@ -105,7 +116,10 @@ impl OnePayment {
             let cover = if self.cover { "&cover=true" } else { "" };
             let payment =
                 node.client.post(&node.account_path(&format!("/payments/cancel?{key}{cover}")), &()).await;
-            return report_cancelling(node, &payment.map_err(explain)?);
+            return match payment {
+                Err(error) if error.is_rejected() => node.say(STOPPED.into()),
+                payment => report_cancelling(node, &payment.map_err(explain)?),
+            };
         }
         let payment = if let Some(minimum) = self.accept {
             node.client
@@ -144,9 +158,7 @@ impl OnePayment {
 
 fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     match payment.state {
-        PaymentState::Failed => {
-            node.format.show(payment, |_| "Stopped: nothing arrived, and nothing was charged")
-        }
+        PaymentState::Failed => node.format.show(payment, |_| STOPPED),
         PaymentState::Complete => {
             sent::report(node, payment)?;
             match payment.status.as_ref().map(|status| status.state) {

@@ -44,7 +44,7 @@ pub struct Quote {
     #[arg(long, requires = "firm")]
     unfunded: bool,
     /// Give up the firm quote that has this key
-    #[arg(long, value_name = "KEY", conflicts_with_all = ["to", "firm", "deliver"])]
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["to", "firm", "deliver", "key", "auto", "streamed", "atomic", "payee_name"])]
     withdraw: Option<String>,
     #[command(flatten)]
     key: Key,
@@ -118,6 +118,7 @@ impl Quote {
                 .map_err(explain)?;
             return node.say(format!("No quote is open under the key {}", printable(&key)));
         }
+        anyhow::ensure!(self.firm || self.key.given().is_none(), "only a firm quote has a key: add --firm");
         let words = self.amount.join(" ");
         let (amount, currency) = if self.deliver.is_some() {
             (None, words.parse().context("with --deliver, give only the asset that you pay in")?)

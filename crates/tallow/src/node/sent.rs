@@ -1,7 +1,9 @@
 //! What became of a payment, in words and as an exit code.
 
 use tallow_engine::business::PaymentStatus;
-use tallow_engine::{AccountView, Address, LoggedAttempt, Payee, Payment, PaymentState, Returned};
+use tallow_engine::{
+    AccountView, Address, LoggedAttempt, Order, Payee, Payment, PaymentState, Returned, Sums,
+};
 use tallow_money::Total;
 use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
 
@@ -33,16 +35,42 @@ impl Sent {
 
 /// What a key that the node refuses as used has done. To call that a refusal would invite a second payment.
 async fn earlier(node: &Node, new: &NewPayment) -> Result<Sent, ClientError> {
-    compare(node, new, node.client.payment(node.account, &new.key).await.map_err(unknown)?).await
+    match node.client.payment(node.account, &new.key).await {
+        Ok(payment) => compare(node, new, payment).await,
+        Err(error) => Err(compare_waiting(node, new, unknown(error)).await),
+    }
 }
 
+/// Unless the error itself says what has become of the key.
 pub fn unknown(error: ClientError) -> ClientError {
+    if error.awaits_approval() || error.is_rejected() {
+        return error;
+    }
     let message = format!("the key was used before, and {error}");
     ClientError::Refused(Problem::new(Cause::Unavailable, message))
 }
 
 /// Refused, unless the payment that was made in place of `new` is of as much, to the same receiver.
 pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<Sent, ClientError> {
+    check_same(node, new, &payment.order, &format!("{:?}", payment.state)).await?;
+    Ok(Sent { payment, is_earlier: true })
+}
+
+/// The same, if the error of a lookup says that another order waits in place of `new`.
+pub async fn compare_waiting(node: &Node, new: &NewPayment, mut error: ClientError) -> ClientError {
+    if let ClientError::Refused(Problem { approval: Some(approval), message, .. }) = &mut error
+        && let Some(order) = &approval.order
+    {
+        let state = format!("which is paid if approval {} is given", approval.id);
+        if let Err(other) = check_same(node, new, order, &state).await {
+            return other;
+        }
+        *message += ", with the memo and terms that it was first given";
+    }
+    error
+}
+
+async fn check_same(node: &Node, new: &NewPayment, order: &Order, state: &str) -> Result<(), ClientError> {
     let to: Payee = match new.to.clone() {
         Destination::Address(address) => address.into(),
         Destination::Outside(name) => Payee::Outside(name),
@@ -51,15 +79,20 @@ pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<
             Address { method, ..own.address }.into()
         }
     };
-    let Payment { order, state, .. } = &payment;
     let deliver =
         new.deliver.or(new.quote.as_ref().filter(|quote| quote.is_exact()).and_then(|quote| quote.minimum()));
-    let is_for_same = (order.exact(), order.invoice, &order.payee) == (deliver, new.invoice, &new.payee);
-    let is_as_much = deliver.is_some() || order.amount == new.amount;
-    if is_for_same && is_as_much && (Some(order.from), &order.to) == (new.from, &to) {
-        return Ok(Sent { payment, is_earlier: true });
+    let is_for_same = match (&order.payee, &new.payee) {
+        (Some(first), Some(payee)) => first.is(payee),
+        (first, payee) => first == payee,
+    };
+    let is_as_much = Sums::of(new.amount, deliver, new.quote.as_deref()).is_as_much_as(order.sums());
+    if is_for_same
+        && is_as_much
+        && (Some(order.from), &order.to, order.invoice) == (new.from, &to, new.invoice)
+    {
+        return Ok(());
     }
-    let first = format!("{} {} to {} ({state:?})", order.amount, order.from, order.to);
+    let first = format!("{} {} to {} ({state})", order.amount, order.from, order.to);
     let message = format!("the key {:?} was already used for {first}, so this was not sent", order.key);
     Err(ClientError::Refused(Problem::new(Cause::KeyReused, message)))
 }

@@ -70,6 +70,7 @@ impl Node {
         let mut tokens = old;
         for (role, token) in new {
             if let Some(token) = token.as_deref().filter(|token| old.role_of(token) != Some(role)) {
+                self.check_not_revoked(cx, TokenHash::of(token))?;
                 let was_used = |hash| {
                     old.hashes().chain(earlier.revoked.iter().copied()).any(|it| it == hash)
                         || Past::ApiToken(hash).is_there(cx)
@@ -88,7 +89,10 @@ impl Node {
     }
 
     fn replace_tokens(&mut self, cx: &mut Context<'_>, old: impl Iterator<Item = TokenHash>, new: ApiTokens) {
-        old.filter(|old| new.hashes().all(|it| it != *old)).for_each(|old| Past::ApiToken(old).note(cx));
+        for old in old.filter(|old| new.hashes().all(|it| it != *old)) {
+            Past::ApiToken(old).note(cx);
+            self.oversight.note_revoked(cx, old);
+        }
         Record::ApiTokens(new).append(cx, Urgency::Now);
         self.api_tokens = Some(new);
         self.oversight.set_admin(cx, new.admin);

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_oversight::Caller;
 use tallow_wire::Time;
 
@@ -58,7 +58,6 @@ impl Applications {
         let may_conflict = matches!(
             request.inner(),
             Request::Change(_)
-                | Request::Changes { .. }
                 | Request::Oversight(Approve(_) | SetPolicy(_))
                 | Request::LearnRoute(..)
                 | Request::Reopen(..)
@@ -89,6 +88,15 @@ impl Node {
         }
     }
 
+    /// The latest version that changed anything which this sets.
+    pub(in crate::node) fn last_changed(&self, cx: &mut Context<'_>, change: &Change) -> u64 {
+        let places = self.settings.places_set_by(change).into_iter();
+        places
+            .map(|place| Memo::new(Past::Changed(&place).key()).find(cx).unwrap_or(Versions::FIRST))
+            .max()
+            .unwrap_or(0)
+    }
+
     pub(in crate::node) fn begin_applying(
         &mut self,
         cx: &mut Context<'_>,
@@ -97,6 +105,9 @@ impl Node {
         caller: Option<Caller>,
     ) -> Result<(), Refusal> {
         let Versions { current, applied } = self.versions;
+        // A file that comes again knows nothing of those that were applied after it.
+        let applied =
+            proposal.digest.and_then(|it| Memo::new(Past::File(it).key()).find(cx)).unwrap_or(applied);
         let base = if proposal.force { current } else { proposal.version.unwrap_or(applied) };
         if base > current {
             return Err(Refusal::Invalid(format!(
@@ -182,10 +193,7 @@ impl Node {
             }
         }
         it.difference.count += 1;
-        let mut places = self.settings.places_set_by(&change).into_iter();
-        if places
-            .any(|place| Memo::new(Past::Changed(&place).key()).find(cx).unwrap_or(Versions::FIRST) > it.base)
-        {
+        if self.last_changed(cx, &change) > it.base {
             it.conflicts.push(change);
         } else if it.conflicts.is_empty() {
             self.try_change(cx, &mut it.trial, &change)?;
@@ -219,20 +227,12 @@ impl Node {
                 "{entry} has no secret to keep: write one in place of {HIDDEN}"
             )));
         }
-        if let Change::Account(name, Some(new)) = change
-            && trial.accounts.get(name).is_some_and(|old| old.token_sha256 != new.token_sha256)
-            && Past::Token(*name, new.token_sha256).is_there(cx)
-        {
-            return Err(Refusal::Invalid(format!(
-                "accounts.{name} has a token that was replaced, and that never works again: export the settings again"
-            )));
-        }
         self.check_change(cx, trial, change)?;
         trial.apply(change.clone());
         Ok(())
     }
 
-    /// Returns whether that was the last. It is tried again, since a hub may have said meanwhile what it keeps.
+    /// Returns whether that was the last.
     fn make_part(&mut self, cx: &mut Context<'_>, it: &mut Application) -> Result<bool, Refusal> {
         if it.proposal.dry_run {
             return Ok(true);
@@ -244,50 +244,60 @@ impl Node {
                 )));
             }
             let follows = it.proposal.version.is_none().then_some(self.versions.current);
-            let pass =
-                self.judge(cx, caller, &Request::Changes { changes: it.tried.clone().into(), follows })?;
+            let changes =
+                Request::Changes { changes: it.tried.clone().into(), follows, digest: it.proposal.digest };
+            let pass = self.judge(cx, caller, &changes)?;
             self.oversight.spend(cx, pass);
         }
-        let (made, mut trial) = (it.difference.count - it.tried.len(), self.settings.clone());
+        let made = it.difference.count - it.tried.len();
         let part = Vec::from_iter(it.tried.drain(..CHANGES_AT_ONCE.min(it.tried.len())));
-        let tried = part.iter().try_for_each(|change| self.try_change(cx, &mut trial, change));
-        tried.map_err(|refusal| match made {
+        for change in &part {
+            // Freeing the whole trial at the end would be one long step.
+            if let Change::Account(name, _) = change {
+                it.trial.accounts.remove(name);
+            }
+        }
+        self.make_all(cx, it.caller, part).map_err(|refusal| match made {
             0 => refusal,
             _ => Refusal::Invalid(format!("the first {made} changes are in force, and no more: {refusal}")),
         })?;
-        if !part.is_empty() {
-            let (at, by, body) = (cx.now.wall, it.caller.and_then(Caller::name), name_entries(&part));
-            let action = Action { at, by, request: "settings applied".into(), body, error: None };
-            let key = entry_key("settings applied", own_account(), &self.versions.current.to_string());
-            Activity::Action(Box::new(action)).archive(cx, key);
-        }
-        for change in part {
-            // Freeing the whole trial at the end would be one long step.
-            if let Change::Account(name, _) = &change {
-                it.trial.accounts.remove(name);
-            }
-            self.make(cx, change);
-        }
         // A file with a version is another file, and its changes are news to one with none.
         if it.tried.is_empty() && it.proposal.version.is_none() {
-            self.set_versions(cx, Versions { applied: self.versions.current, ..self.versions });
+            self.note_applied(cx, it.proposal.digest, self.versions.current);
         }
         Ok(it.tried.is_empty())
     }
 
-    pub(in crate::node) fn make_approved(
+    /// Makes all of these changes of a file, or none. They are tried again, since a hub may have said meanwhile what it keeps.
+    pub(in crate::node) fn make_all(
         &mut self,
         cx: &mut Context<'_>,
+        asker: Option<Caller>,
         changes: Vec<Change>,
-        follows: Option<u64>,
     ) -> Result<(), Refusal> {
-        let (mut trial, is_as_compared) = (self.settings.clone(), follows == Some(self.versions.current));
+        let mut trial = self.settings.clone();
         changes.iter().try_for_each(|change| self.try_change(cx, &mut trial, change))?;
-        changes.into_iter().for_each(|change| self.make(cx, change));
-        if is_as_compared {
-            self.set_versions(cx, Versions { applied: self.versions.current, ..self.versions });
+        if !changes.is_empty() {
+            let (at, by, body) = (cx.now.wall, asker.and_then(Caller::name), name_entries(&changes));
+            let action = Action { at, by, request: "settings applied".into(), body, error: None };
+            let key = entry_key("settings applied", own_account(), &self.versions.current.to_string());
+            Activity::Action(Box::new(action)).archive(cx, key);
         }
+        changes.into_iter().for_each(|change| self.make(cx, change));
         Ok(())
+    }
+
+    /// A file with no version knows all up to this one.
+    pub(in crate::node) fn note_applied(
+        &mut self,
+        cx: &mut Context<'_>,
+        digest: Option<EntryKey>,
+        version: u64,
+    ) {
+        digest.inspect(|it| Memo::new(Past::File(*it).key()).write(cx, &version));
+        if version == self.versions.current {
+            self.set_versions(cx, Versions { applied: version, ..self.versions });
+        }
     }
 }
 

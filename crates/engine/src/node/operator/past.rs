@@ -15,6 +15,12 @@ pub(super) enum Past<'a> {
     Closed(Name),
     /// This token was replaced, or its account was closed.
     Token(Name, TokenHash),
+    /// This token of some account was replaced.
+    ReplacedToken(TokenHash),
+    /// The token that the account had when it was last closed.
+    LastToken(Name),
+    /// The version of the settings that a file with this digest, and no version of its own, knows.
+    File(EntryKey),
     /// An admin or read token that was replaced.
     ApiToken(TokenHash),
     /// It was the account's home method, until that was changed.
@@ -33,6 +39,9 @@ impl Past<'_> {
                 let mark = *sha256(&encode(&token)).first_chunk().expect("a hash has 32 bytes");
                 entry_key("revoked token", name, &u64::from_le_bytes(mark).to_string())
             }
+            Self::ReplacedToken(token) => entry_key("replaced token", own_account(), &token.to_string()),
+            Self::LastToken(name) => entry_key("closed account's token", name, ""),
+            Self::File(digest) => entry_key("applied file", own_account(), &HEXLOWER.encode(&digest)),
             Self::ApiToken(token) => entry_key("revoked API token", own_account(), &token.to_string()),
             Self::Home(name, method) => entry_key("former home", name, &method.to_string()),
             Self::PeerKey(name) => entry_key("removed peer's key", name, ""),
@@ -64,7 +73,11 @@ impl Node {
                 if new.as_ref().is_none_or(|new| new.method != old.method) {
                     Past::Home(name, old.method).note(cx);
                 }
+                if new.as_ref().is_some_and(|new| new.token_sha256 != old.token_sha256) {
+                    Past::ReplacedToken(old.token_sha256).note(cx);
+                }
                 if new.is_none() {
+                    Memo::new(Past::LastToken(name).key()).write(cx, &old.token_sha256);
                     Past::Closed(name).note(cx);
                 }
             }

@@ -4,12 +4,14 @@
 
 use tallow_journal::Context;
 use tallow_money::{Method, Name};
-use tallow_wire::Endpoint;
+use tallow_oversight::Staff;
+use tallow_wire::{Endpoint, TokenHash};
 
 use super::past::Past;
 use crate::node::Node;
 use crate::request::Refusal;
 use crate::settings::{Change, Peer, Settings, twins, twins_in};
+use crate::store::Memo;
 
 impl Node {
     /// A new owner must not be handed a closed account's money and history by its name.
@@ -39,6 +41,37 @@ impl Node {
             || self.accounts.has_books(cx, name)
             || self.accounts.policies.has(name)
             || cx.journal.has_owner(name.as_str())
+    }
+
+    pub(super) fn check_new_token(
+        &self,
+        cx: &mut Context<'_>,
+        settings: &Settings,
+        change: &Change,
+    ) -> Result<(), Refusal> {
+        let Change::Account(name, Some(new)) = change else { return Ok(()) };
+        let (token, open) = (new.token_sha256, settings.accounts.get(name).map(|old| old.token_sha256));
+        // Closing an account replaces no token, so it may be reopened with the one that it had.
+        if open.or_else(|| Memo::new(Past::LastToken(*name).key()).find(cx)) != Some(token)
+            && (Past::Token(*name, token).is_there(cx) || self.check_not_revoked(cx, token).is_err())
+        {
+            return Err(Refusal::Invalid(format!(
+                "accounts.{name} has a token that was replaced, and that never works again: give it the one in force, or a new one"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whoever had it, and whoever is to get it.
+    pub(in crate::node) fn check_not_revoked(
+        &self,
+        cx: &mut Context<'_>,
+        token: TokenHash,
+    ) -> Result<(), Refusal> {
+        if self.oversight.staff().has_revoked(token) || Past::ReplacedToken(token).is_there(cx) {
+            return Err(Refusal::Invalid(Staff::REVOKED.into()));
+        }
+        Ok(())
     }
 
     pub(super) fn check_new_name(

@@ -49,9 +49,15 @@ impl Node {
     pub(super) fn changing_all(&self, cx: &mut Context<'_>, changes: &[Change]) -> Need {
         let grave = Vec::from_iter(changes.iter().filter(|it| !self.is_harmless(it)).cloned());
         let summary = format!("Apply a file of settings that changes {}", name_entries(&grave));
-        let rest = changes.len() - grave.len();
-        let rest = (rest > 0).then(|| format!("and {rest} more changes, which need no approval"));
-        let details = grave.iter().flat_map(|change| self.describe(cx, change)).chain(rest);
+        let rest = changes.iter().filter(|it| self.is_harmless(it)).flat_map(|change| {
+            let removal = || vec![format!("{} is removed", change.place().join("."))];
+            if change.clone().into_shown().is_null() { removal() } else { self.describe(cx, change) }
+        });
+        let rest = Vec::from_iter(rest);
+        // With this in its words, it goes stale just when the file itself would be refused.
+        let version = changes.iter().map(|change| self.last_changed(cx, change)).max();
+        let version = version.map(|it| format!("these entries were last changed in version {it}"));
+        let details = grave.iter().flat_map(|change| self.describe(cx, change)).chain(rest).chain(version);
         Need::two(SETTERS, Meaning::with(summary, details)).unless(grave.is_empty())
     }
 
@@ -128,7 +134,13 @@ impl Node {
             }
             _ => None,
         };
-        let hidden = (old_secrets != secrets).then(|| format!("{place}: a URL or a secret changes"));
+        // The version stands for the old secret, which cannot be shown.
+        let hidden = (old_secrets != secrets).then(|| {
+            format!(
+                "{place}: a URL or a secret changes from that of version {}",
+                self.last_changed(cx, change)
+            )
+        });
         differences(&place, &before, &after).into_iter().chain(hidden).chain(remark).collect()
     }
 }

@@ -7,7 +7,7 @@
 use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 use tallow_oversight::Role::{self, Accounts, Payments, Treasury};
-use tallow_oversight::{Meaning, Need, Purse, Row, Who};
+use tallow_oversight::{KeyState, Meaning, Need, Purse, Roles, Row, Who};
 use tallow_wire::PublicKey;
 
 use super::changes::{SETTERS, differences};
@@ -15,6 +15,7 @@ use crate::address::Address;
 use crate::business::{self, BudgetTerms, FeeSchedule, Id, Remit, Review, ReviewState, WayBack};
 use crate::history::{Activity, Payout, Receipt, own_account};
 use crate::node::Node;
+use crate::payee::Payee;
 use crate::prices::{Adjustment, NewHedge};
 use crate::request::{Doubt, Minimum, Order, Refusal, Reply, Request, check_key};
 use crate::settings::{Account, Change};
@@ -22,10 +23,19 @@ use crate::store::{Unpaid, entry_key};
 
 impl Node {
     /// A request that is plainly wrong is refused here, so that nobody is asked to approve it.
-    pub(super) fn need(&mut self, cx: &mut Context<'_>, request: &Request) -> Result<Need, Refusal> {
+    pub(in crate::node) fn need(&mut self, cx: &mut Context<'_>, request: &Request) -> Result<Need, Refusal> {
+        let need = self.class(cx, request)?;
+        Ok(match request.key() {
+            Some((key, row)) => need.keyed(key, row),
+            None => need,
+        })
+    }
+
+    fn class(&mut self, cx: &mut Context<'_>, request: &Request) -> Result<Need, Refusal> {
         Ok(match request {
             Request::Quote { .. }
-            | Request::CheckOrder(_)
+            | Request::WaitingPayments { .. }
+            | Request::Edition { rows: None, .. }
             | Request::Payment { .. }
             | Request::Pending { .. }
             | Request::UnpaidPackets { .. }
@@ -40,8 +50,10 @@ impl Node {
             | Request::Settings
             | Request::Bookmarks(_)
             | Request::Routes => Need::NOTHING,
-            // The first three are taken apart before they get here.
+            // The first five are taken apart before they get here.
             Request::Defaulted(_)
+            | Request::Provided(..)
+            | Request::ApproveResolved(..)
             | Request::Oversight(_)
             | Request::Apply(_)
             | Request::By(..)
@@ -57,8 +69,14 @@ impl Node {
             Request::Pay { order, .. } => self.paying(cx, order, None)?,
             Request::PayPrepared { order, .. } => self.paying(cx, order.order(), None)?,
             Request::PayOutside { order, details, .. } => {
-                self.paying(cx, order, Some(&details.destination))?
+                self.paying(cx, order, Some(format!("ILP address: {}", details.destination)))?
             }
+            Request::PayUrl { order, pays_due, .. } => self.paying(
+                cx,
+                order,
+                pays_due.then(|| "a bill gets exactly what it lacks when this is approved".into()),
+            )?,
+            Request::Edition { rows: Some(_), .. } => Need::one(Payments),
             Request::Payout { account, key, method, amount, to, memo } => {
                 self.paying_out(cx, Payments, (*account, key), (*method, *amount), (*to, *memo))?
             }
@@ -66,8 +84,7 @@ impl Node {
                 let meaning = Meaning::with(
                     format!("Credit {amount} {method} to {account}"),
                     [format!("key: {key:?}")],
-                )
-                .keyed(key, entry_key("credit", *account, key), &[]);
+                );
                 Need::counted(Accounts, Purse::Credits, (method.asset(), *amount), meaning)
                     .unless(self.is_repeat(cx, "credit", (*account, key))?)
             }
@@ -78,7 +95,9 @@ impl Node {
                 Need::no_policy(Payments, "ILP packets take the account's own token")
             }
 
-            Request::Abandon { doubt: Doubt::Reserve, .. } => Need::ANYBODY,
+            Request::Abandon { doubt: Doubt::Reserve, .. } => {
+                Need::one(Who::AnyOf(Roles::of(&[Payments, Accounts])))
+            }
             Request::Abandon { account, key, doubt } => {
                 let Reply::Payment(payment) = self.payments.find(cx, *account, key)? else {
                     unreachable!("it finds payments")
@@ -225,10 +244,10 @@ impl Node {
                 )?
             }
             Request::Release { account, id, .. } => {
-                let Review { amount, method, state, .. } = Review::find(cx, account, id)?;
+                let Review { amount, method, state, payout, .. } = Review::find(cx, account, id)?;
                 let meaning = format!("Release {amount} {method} to {account}, from the review {id}");
                 Need::counted(Accounts, Purse::Moves, (method.asset(), amount), meaning)
-                    .unless(state != ReviewState::Held)
+                    .unless(state != ReviewState::Held || payout.is_some_and(|it| !it.screened))
             }
             Request::Return { account, id, ref way, .. } => returning(cx, Accounts, (account, id), way)?,
             Request::Refund { account, id, way, .. } => {
@@ -308,29 +327,31 @@ impl Node {
         &mut self,
         cx: &mut Context<'_>,
         order: &Order,
-        destination: Option<&str>,
+        remark: Option<String>,
     ) -> Result<Need, Refusal> {
-        if self.oversight.policy().is_none() || self.payments.method_of(cx, order).is_some() {
+        // An approved row may outlive the policy.
+        let is_unbound = self.oversight.policy().is_none()
+            && matches!(self.oversight.key_state(cx, &order.entry_key()), KeyState::Free);
+        if is_unbound || self.payments.method_of(cx, order).is_some() {
             return Ok(Need::one(Payments));
         }
         order.check()?;
         self.with_payments(|payments, host| payments.check_order(cx, host, order.clone()))?;
         let Order { account, key, from, to, amount, minimum, memo, payee, .. } = order;
-        let destination = destination.map(|it| format!("ILP address: {it}"));
-        let details = [format!("key: {key:?}"), describe(*minimum)].into_iter().chain(destination);
+        let details = [format!("key: {key:?}"), describe(*minimum)].into_iter().chain(remark);
         let mut meaning = Meaning::with(
             format!("Pay {amount} {from} from {account} to {}", to.to_string().escape_debug()),
             details,
         );
         meaning.personal.extend(payee.as_ref().map(|payee| format!("payee: {:?}", payee.to_string())));
         meaning.personal.extend((!memo.is_empty()).then(|| format!("memo: {memo:?}")));
-        meaning.row = key.split_once('/').map(|(file, _)| Row {
+        // A URL is asked while its approver waits, so such a payment is approved by itself.
+        let is_url = matches!(to, Payee::Outside(name) if !tallow_ilp::address::is_valid(name));
+        meaning.row = key.split_once('/').filter(|_| !is_url).map(|(file, _)| Row {
             file: format!("payments from {account} under the key {file:?}"),
             asset: from.asset(),
             amount: *amount,
         });
-        let terms = serde_json::json!(Order { timeout_s: 0, ..order.clone() }).to_string();
-        let meaning = meaning.keyed(key, entry_key("sent", *account, key), terms.as_bytes());
         Ok(Need::counted(Payments, Purse::Moves, (from.asset(), *amount), meaning))
     }
 
@@ -349,8 +370,7 @@ impl Node {
             (Some(to), Some(memo)) => format!("to {memo} at the node with the key {to}"),
         };
         let meaning =
-            Meaning::with(format!("Move {amount} {method} from {from} {to}"), [format!("key: {key:?}")])
-                .keyed(key, entry_key("payout", account, key), &[]);
+            Meaning::with(format!("Move {amount} {method} from {from} {to}"), [format!("key: {key:?}")]);
         Ok(Need::counted(role, Purse::Moves, (method.asset(), amount), meaning).unless(self.is_repeat(
             cx,
             "payout",

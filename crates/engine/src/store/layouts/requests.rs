@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::address::Address;
 use crate::business::{self, FeeSchedule, Id, Keep, LostPayouts, Remit, WayBack};
-use crate::order::{Minimum, Order};
+use crate::order::{DEFAULT_SLIPPAGE, Minimum, Order};
 use crate::payee::StreamDetails;
 use crate::prices::{Adjustment, HedgeSide, NewHedge, Price};
 use crate::request::{Doubt, Request};
@@ -61,7 +61,7 @@ requests! {
         key: String, account: Name, method: Method, amount: Total, charges: bool;
     7 => [Request::WriteOff { key, peer, method, amount }] key: Option<String>, peer: Name, method: Method, amount: Total;
     8 => [Request::Change(change)] change: Change;
-    9 => [Request::Changes { changes, follows }] changes: Vec<Change>, follows: Option<u64>;
+    9 => [Request::Changes { changes, follows, digest: None }] changes: Vec<Change>, follows: Option<u64>;
     10 => [Request::Reopen(name, account)] name: Name, account: Account;
     11 => [Request::Freeze { peer, frozen }] peer: Name, frozen: bool;
     12 => [Request::Adjust(Adjustment::Resume)];
@@ -88,6 +88,9 @@ requests! {
     45 => [Request::Business(business::Request::RetireHub { hub, payouts, paid })]
         hub: Name, payouts: Option<LostPayouts>, paid: Vec<String>;
     46 => [Request::Business(business::Request::Hedge(hedge))] hedge: NewHedge;
+
+    200 => [Request::PayUrl { order, pays_due, details: None, wait }] order: Order, pays_due: bool;
+    201 => [Request::Changes { changes, follows, digest: Some(digest) }] changes: Vec<Change>, follows: Option<u64>, digest: EntryKey;
 }
 
 layout!(enum Doubt { 0 => Reserve, 1 => WriteOff, 2 => Charge });
@@ -124,11 +127,24 @@ impl Request {
             Self::PayPrepared { order, wait } => {
                 Self::Pay { order: order.order().clone(), wait: *wait }.to_stored()
             }
+            // What the URL has said will be old by the approval.
+            Self::PayUrl { order, pays_due, details: Some(_), wait } => {
+                Self::PayUrl { order: order.clone(), pays_due: *pays_due, details: None, wait: *wait }
+                    .to_stored()
+            }
             _ => self.can_be_stored().then(|| with_written(self, <[u8]>::to_vec)),
         }
     }
 
     pub(crate) fn from_stored(bytes: &[u8]) -> Self {
-        read_whole(bytes).expect("the journal holds what we wrote")
+        match read_whole(bytes).expect("the journal holds what we wrote") {
+            // Version 4 stored what a URL had said, in the order too. Its approver was shown that, so it goes stale.
+            Self::PayOutside { order, details, wait } if order.to.to_string() != details.destination => {
+                let pays_due = details.due().is_some_and(|due| order.exact() == Some(due));
+                let minimum = if pays_due { Minimum::Slippage(DEFAULT_SLIPPAGE) } else { order.minimum };
+                Self::PayUrl { order: Order { minimum, ..order }, pays_due, details: None, wait }
+            }
+            request => request,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallow_engine::{Minimum, Order, Payment, PaymentState, Request};
+use tallow_engine::{Order, Payment, PaymentState, Reply, Request, StreamDetails};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::asker::Asker;
@@ -23,51 +23,61 @@ pub async fn pay(
     new: NewPayment,
     wait: Duration,
 ) -> Result<Payment, ApiError> {
+    if new.edition.is_some() {
+        return Err(ApiError::invalid("a payment to a URL is no row of a file, so it takes no edition"));
+    }
     let pays_due = new.minimum.is_none() && new.slippage_ppm.is_none() && new.deliver.is_none();
     let (named, order) = (new.from, new.into_order(api, sender)?);
-    order.check()?;
-    let with_due = |due: Option<_>| Order {
-        minimum: due.filter(|_| pays_due).map_or(order.minimum, Minimum::Exact),
-        ..order.clone()
+    let request = |details| {
+        sender.request(named, |_| Request::PayUrl { order: order.clone(), pays_due, details, wait })
     };
-
     // A repeat is answered from the books, even if the receiver's server has gone since.
-    let mut first = find(api, &order).await?;
-    if first.is_none() {
-        // A wallet keeps the incoming payment that is opened for it, even if the payment is then refused.
-        api.order(Request::CheckOrder(order.clone())).await?;
-        let lifetime = Duration::from_secs(order.timeout_s.into()) + EXPIRY_MARGIN;
-        let (payer, wish) =
-            (api.payer(order.account), Wish { amount: order.exact(), memo: &order.memo, lifetime });
-        let resolved = payer.resolve(order.account, &order.to.to_string(), &wish).await;
-        // If the same request has come twice, the other may have changed what is due.
-        first = find(api, &order).await?;
-        if first.is_none() {
-            let Resolved { details, opened, .. } = resolved?;
-            let due = details.due();
-            if let (Some(due), Minimum::Exact(least) | Minimum::Amount(least)) = (due, order.minimum)
-                && least > due
-            {
-                return Err(ApiError::invalid(format!("the incoming payment lacks only {due}")));
+    let reply = match api.ask(request(None)).await? {
+        Reply::Unresolved(order) => resolve_for(api, *order, request).await?,
+        reply => reply,
+    };
+    let Reply::Payment(payment) = reply else { unreachable!("a payment was answered with {reply:?}") };
+    Ok(*payment)
+}
+
+/// Asks the order's URL, and makes the `request` that pays it: the caller's own, or its approval.
+pub async fn resolve_for(
+    api: &Arc<Api>,
+    order: Order,
+    request: impl FnOnce(Option<Box<StreamDetails>>) -> Request,
+) -> Result<Reply, ApiError> {
+    let lifetime = Duration::from_secs(order.timeout_s.into()) + EXPIRY_MARGIN;
+    let (payer, wish) =
+        (api.payer(order.account), Wish { amount: order.exact(), memo: &order.memo, lifetime });
+    let Resolved { details, opened, .. } =
+        match payer.resolve(order.account, &order.to.to_string(), &wish).await {
+            Ok(resolved) => resolved,
+            // If the same request has come twice, the other may have paid the bill.
+            Err(error) => {
+                let reply = api.ask(request(None)).await?;
+                return if matches!(reply, Reply::Unresolved(_)) { Err(error.into()) } else { Ok(reply) };
             }
-            let (api, order, expiry) = (api.clone(), with_due(due), Instant::now() + lifetime);
-            // In a task, which goes on if the caller hangs up.
-            let paying = tokio::spawn(Asker::present().does(async move {
-                let payment =
-                    *ask!(api, Request::PayOutside { order, details: details.into(), wait } => Payment);
-                if let Some(opened) = opened {
-                    let completion = tokio::spawn(complete(api, payment.clone(), opened, expiry));
-                    if payment.state != PaymentState::Pending {
-                        _ = timeout(COMPLETION_TIMEOUT, completion).await;
-                    }
+        };
+    let (api, request, expiry) = (api.clone(), request(Some(details.into())), Instant::now() + lifetime);
+    // In a task, which goes on if the caller hangs up.
+    let paying = tokio::spawn(Asker::present().does(async move {
+        let reply = api.ask(request).await?;
+        if let Some(opened) = opened {
+            let payment = match &reply {
+                Reply::Payment(payment) => Some(payment.clone()),
+                _ => find(&api, &order).await.ok().flatten(),
+            };
+            if let Some(payment) = payment {
+                let has_ended = payment.state != PaymentState::Pending;
+                let completion = tokio::spawn(complete(api, *payment, opened, expiry));
+                if has_ended {
+                    _ = timeout(COMPLETION_TIMEOUT, completion).await;
                 }
-                Ok(payment)
-            }));
-            return paying.await.map_err(|_| ApiError::new(Cause::Unavailable, "the node is stopping"))?;
+            }
         }
-    }
-    let order = with_due(first.filter(|it| it.is_for_due).and_then(|it| it.order.exact()));
-    Ok(*ask!(api, sender.request(named, |_| Request::Pay { order, wait }) => Payment))
+        Ok(reply)
+    }));
+    paying.await.map_err(|_| ApiError::new(Cause::Unavailable, "the node is stopping"))?
 }
 
 /// Tells the receiver's wallet of the money, once the payment has ended. Otherwise it hears only at the expiry.

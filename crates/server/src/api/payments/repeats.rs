@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Activity, Order, Payment, PaymentState, Reply, Request};
+use tallow_engine::{Activity, Order, Payment, PaymentState, Refusal, Reply, Request};
 use tallow_journal::Entry;
 use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
@@ -18,6 +18,7 @@ use crate::api::history::unreadable;
 use crate::api::paging::MAX_PAGE;
 use crate::api::{Api, ApiError, Cause, NewPayment, Problem, ask};
 use crate::clock::wall_time;
+use crate::handle::FromParty;
 use crate::storage::HistoryReader;
 
 /// Twice as long as a quote lasts, so it covers all that was paid since the quote was given.
@@ -33,7 +34,7 @@ pub struct RepeatCheck {
 #[derive(Serialize, ToSchema)]
 pub struct Conflict {
     error: Problem,
-    /// With `possible_repeat`: the latest payment of this amount to this receiver.
+    /// With `possible_repeat`: the latest payment of this amount to this receiver. One that waits for approval shows as pending.
     #[serde(skip_serializing_if = "Option::is_none")]
     earlier: Option<Payment>,
 }
@@ -50,16 +51,16 @@ pub(super) async fn pay(
     let share = api.shares.of(sender.name);
     // Of two that come together, the second must see the first.
     let turn = share.checking.lock().await;
-    let is_known = match api.ask(Request::Payment { account: order.account, key: order.key.clone() }).await {
-        Err(ApiError { error: Problem { code: Cause::NotFound, .. } }) => false,
-        answer => answer.map(|_| true)?,
+    let lookup = Request::Payment { account: order.account, key: order.key.clone() };
+    let is_free = match api.answer(lookup.party(), lookup).await? {
+        Err(Refusal::NotFound(_)) => true,
+        Ok(_) | Err(Refusal::PaymentWaits(..) | Refusal::Rejected(_)) => false,
+        Err(refusal) => return Err(api.explain(refusal)),
     };
-    if !is_known
-        && let Some(earlier) = latest_like(api, order).await?
+    if is_free
+        && let Some((earlier, what)) = latest_like(api, order).await?
         && check.confirmed.as_ref() != Some(&earlier.order.key)
     {
-        let what =
-            if earlier.state == PaymentState::Pending { "is still on its way" } else { "has just gone" };
         let message = format!("the same amount {what} to this receiver, with the key {}", earlier.order.key);
         let error = Problem::new(Cause::PossibleRepeat, message);
         return Ok((error.code.status(), Json(Conflict { error, earlier: Some(earlier) })).into_response());
@@ -72,17 +73,34 @@ pub(super) async fn pay(
     Ok(answer(payment).into_response())
 }
 
-fn is_like(order: &Order, payment @ Payment { order: other, state, .. }: &Payment) -> bool {
-    // The amount of an exact payment is only a limit.
-    let sum = |order: &Order| order.exact().ok_or(order.amount);
-    !state.is_void()
-        && !payment.is_restored()
-        && (order.from, &order.to, &order.payee, sum(order))
-            == (other.from, &other.to, &other.payee, sum(other))
+fn is_like(order: &Order, payment: &Payment) -> bool {
+    !payment.state.is_void() && !payment.is_restored() && order.may_repeat(payment)
 }
 
-/// Pending payments are read first, so that one which ends meanwhile is in the history.
-async fn latest_like(api: &Api, order: Order) -> Result<Option<Payment>, ApiError> {
+/// With how it stands. Payments are read in the order of their life, so that one which moves on meanwhile is not missed.
+async fn latest_like(api: &Api, order: Order) -> Result<Option<(Payment, &'static str)>, ApiError> {
+    let waiting = latest_waiting(api, &order).await?.map(|it| (it, "waits for approval to go"));
+    let begun = latest_begun(api, order).await?.map(|it| match it.state {
+        PaymentState::Pending => (it, "is still on its way"),
+        _ => (it, "has just gone"),
+    });
+    Ok(waiting.into_iter().chain(begun).max_by_key(|(it, _)| it.at))
+}
+
+async fn latest_waiting(api: &Api, order: &Order) -> Result<Option<Payment>, ApiError> {
+    let (mut found, mut after) = (None, None);
+    loop {
+        let request = Request::WaitingPayments { account: order.account, after, limit: MAX_PAGE };
+        let (waiting, next) = ask!(api, request => WaitingPayments);
+        found = latest(waiting.into_iter().map(Payment::from).filter(|it| is_like(order, it)).chain(found));
+        after = next;
+        if after.is_none() {
+            return Ok(found);
+        }
+    }
+}
+
+async fn latest_begun(api: &Api, order: Order) -> Result<Option<Payment>, ApiError> {
     let (mut alike, mut after) = (Vec::new(), None);
     loop {
         let request = Request::Pending { account: Some(order.account), after, limit: MAX_PAGE };

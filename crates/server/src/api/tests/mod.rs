@@ -160,7 +160,9 @@ impl Rig {
 fn order_of(request: Request) -> Order {
     match request {
         Request::Pay { order, .. } => order,
-        Request::Defaulted(request) | Request::By(_, request) => order_of(*request),
+        Request::Defaulted(request) | Request::By(_, request) | Request::Provided(_, request) => {
+            order_of(*request)
+        }
         other => panic!("expected a payment, got {other:?}"),
     }
 }

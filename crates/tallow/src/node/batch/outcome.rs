@@ -34,6 +34,12 @@ impl Outcome {
             Ok(Sent { payment, is_earlier: earlier }) => {
                 Self { line, earlier, exit: exit_for(payment.state), payment: Some(payment), error: None }
             }
+            // The node advises a new key, which for a file would pay every row again.
+            Err(error) if error.is_rejected() => Self::unanswered(
+                line,
+                Exit::Refused,
+                "it was rejected: to ask again, run the same command with --retry-failed",
+            ),
             Err(error) => {
                 // An earlier run may have paid the row.
                 let exit = if error.awaits_approval() {
@@ -118,7 +124,8 @@ impl Tally {
     }
 }
 
-const RETRY: &str = "running it again retries the refused rows, and --retry-failed also those that failed";
+const RETRY: &str =
+    "running it again retries the refused rows, and --retry-failed also those that failed or were rejected";
 const WAITS: &str =
     "the rows that wait are paid once they are approved. Run it again then, to see how they ended";
 const SETTLED: &str =

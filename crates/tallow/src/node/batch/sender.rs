@@ -11,7 +11,7 @@ use super::outcome::Outcome;
 use super::tries::Tries;
 use crate::exit::Exit;
 use crate::node::remote::Node;
-use crate::node::sent::{Sent, compare, unknown};
+use crate::node::sent::{Sent, compare, compare_waiting, unknown};
 use crate::node::sheet::Row;
 use crate::node::terms::{PAUSE, Terms};
 
@@ -38,6 +38,7 @@ impl<'a> Sender<'a> {
                 match self.tries_of(&row.payment.key).await {
                     Ok(tries) => row.payment.key = tries.key,
                     Err(error) => {
+                        let error = compare_waiting(self.node, &row.payment, error).await;
                         outcomes.push(Outcome::new(row.line, Err(error)));
                         continue;
                     }
@@ -133,17 +134,27 @@ impl<'a> Sender<'a> {
     ) -> Result<Sent, ClientError> {
         let may_have_tries = match &answer {
             Ok(payment) => payment.state.is_void(),
-            Err(error) => matches!(error, ClientError::Refused(Problem { code: Cause::KeyReused, .. })),
+            Err(error) => {
+                error.is_rejected()
+                    || matches!(error, ClientError::Refused(Problem { code: Cause::KeyReused, .. }))
+            }
         };
         if may_have_tries
             && !self.retries_failed
-            && let Some(latest) = self.tries_of(&row.key).await.map_err(unknown)?.latest
+            && let Some(latest) = self.latest_try(row).await?
             && latest.order.key != row.key
         {
             let is_earlier = latest.order.memo != row.memo;
             return Ok(Sent { is_earlier, ..compare(self.node, row, latest).await? });
         }
         Sent::of(self.node, row, answer).await
+    }
+
+    async fn latest_try(&self, row: &NewPayment) -> Result<Option<Payment>, ClientError> {
+        match self.tries_of(&row.key).await {
+            Ok(tries) => Ok(tries.latest),
+            Err(error) => Err(compare_waiting(self.node, row, unknown(error)).await),
+        }
     }
 
     /// Takes out each row that gets an outcome.

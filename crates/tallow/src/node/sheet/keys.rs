@@ -37,6 +37,8 @@ pub struct Fingerprint {
     has_keys: bool,
     /// Of the keys of those rows, so that their order does not matter.
     sum: u128,
+    /// The same for all rows, in a file with no `key` column.
+    sum_of_all: u128,
     first_line: Option<u64>,
 }
 
@@ -72,9 +74,11 @@ impl<'a> Keys<'a> {
             None => {
                 let repeat = *self.seen.entry(digest(what)).and_modify(|count| *count += 1).or_default();
                 let own = stand_in(what, repeat);
+                let number = own.iter().fold(0, |sum, byte| sum << 8 | u128::from(*byte));
+                self.fingerprint.sum_of_all += number;
                 if repeat > 0 || is_exact {
                     self.fingerprint.first_line.get_or_insert(line);
-                    self.fingerprint.sum += own.iter().fold(0, |sum, byte| sum << 8 | u128::from(*byte));
+                    self.fingerprint.sum += number;
                 }
                 HEXLOWER.encode(&own)
             }
@@ -106,6 +110,10 @@ impl Fingerprint {
 
     pub fn id(&self) -> Id {
         id(if self.has_keys { KEYED } else { self.sum })
+    }
+
+    pub fn of_all_rows(&self) -> Id {
+        id(self.sum_of_all)
     }
 
     pub fn check_against(&self, first_run: Id) -> anyhow::Result<()> {

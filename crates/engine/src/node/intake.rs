@@ -1,0 +1,210 @@
+//! What every request passes first, whoever makes it: its provisos, and the one lookup of its key.
+//!
+//! A key is free, waits for approval, was rejected, or has been used. Only a free one is judged on today's state.
+
+use tallow_journal::{Context, EntryKey};
+use tallow_money::Name;
+use tallow_oversight::{Caller, KeyState};
+use tallow_wire::TokenHash;
+
+use super::Node;
+use crate::business::{Remit, Request as Business};
+use crate::failure::Failure;
+use crate::history::{Payment, PaymentState, Payout, own_account};
+use crate::request::{Doubt, Proviso, Refusal, Reply, Request, Ticket, WaitingPayment};
+use crate::store::entry_key;
+
+/// The most waiting requests, of any account, that are read for one page.
+const READ_AT_ONCE: usize = 1024;
+
+impl Request {
+    /// The idempotency key that it would use, and the row that it would have.
+    pub(super) fn key(&self) -> Option<(&str, EntryKey)> {
+        let (kind, account, key) = match self {
+            Self::Defaulted(request) => return request.key(),
+            Self::PayPrepared { order, .. } => return Some((&order.order().key, order.entry_key())),
+            Self::Business(Business::WithdrawCapital { key, .. }) => {
+                return Some((key, entry_key("payout", own_account(), &Payout::capital_key(key))));
+            }
+            Self::Credit { account, key, .. } => ("credit", *account, key),
+            Self::Payout { account, key, .. } => ("payout", *account, key),
+            Self::SettleLost { account, key, .. } => ("lost", *account, key),
+            Self::WriteOff { key: Some(key), .. } => ("write-off", own_account(), key),
+            Self::Claim { key, .. } => ("claim", own_account(), key),
+            Self::Business(Business::Hedge(hedge)) => ("hedge", own_account(), &hedge.key),
+            _ => return self.order().map(|order| (&*order.key, order.entry_key())),
+        };
+        Some((key, entry_key(kind, account, key)))
+    }
+
+    /// The row of the payment that it asks about, or acts on.
+    fn subject(&self) -> Option<EntryKey> {
+        match self {
+            Self::Payment { account, key }
+            | Self::Abandon { account, key, .. }
+            | Self::Remit(account, Remit::Refresh(key))
+            | Self::Business(Business::Cancel { account, key, .. } | Business::Accept { account, key, .. }) => {
+                Some(entry_key("sent", *account, key))
+            }
+            _ => None,
+        }
+    }
+
+    /// Its stored form, but for the token that it gives an account.
+    fn without_token(mut self) -> Option<Vec<u8>> {
+        match &mut self {
+            Self::Business(Business::SetAccount { terms, .. }) => terms.token_sha256 = TokenHash([0; 32]),
+            Self::Business(Business::ReplaceToken { token, .. }) => *token = TokenHash([0; 32]),
+            _ => return None,
+        }
+        self.to_stored()
+    }
+}
+
+impl Node {
+    /// `None` if the part that took the request will answer it.
+    pub(super) fn take_in(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        caller: Option<Caller>,
+        request: Request,
+    ) -> Result<Option<Reply>, Refusal> {
+        match request {
+            Request::By(by, request) if caller.is_none() => {
+                return self.take_in(cx, ticket, Some(by), *request);
+            }
+            Request::Provided(proviso, request) => {
+                self.check_proviso(cx, caller, proviso, &request)?;
+                return self.take_in(cx, ticket, caller, *request);
+            }
+            Request::PayPrepared { ref order, .. } if let Some(token) = order.token => {
+                self.check_owner(order.order().account, token)?;
+            }
+            _ => {}
+        }
+        let row = request.key().map(|(_, row)| row).or_else(|| request.subject());
+        match (row.map_or(KeyState::Free, |row| self.key_state(cx, row)), caller) {
+            (KeyState::Free, None) => self.serve(cx, ticket, request),
+            (KeyState::Free, Some(caller)) => self.serve_for(cx, ticket, caller, request),
+            (KeyState::Rejected(id), _) => Err(Refusal::Rejected(id)),
+            (KeyState::Waits(first), _) => {
+                let id = first.id;
+                self.answer_for_waiting(cx, caller, request, id).map(Some)
+            }
+        }
+    }
+
+    /// A key that has been used counts as free here, since the part that used it answers for it.
+    fn key_state(&mut self, cx: &mut Context<'_>, row: EntryKey) -> KeyState<'_> {
+        self.oversight.expire(cx);
+        let state = self.oversight.key_state(cx, &row);
+        // A refund takes its keys unasked, and version 4 let an account's owner take one that waited.
+        if matches!(state, KeyState::Free) || self.is_used(cx, row) {
+            return KeyState::Free;
+        }
+        state
+    }
+
+    fn is_used(&self, cx: &mut Context<'_>, row: EntryKey) -> bool {
+        // The row need not be an activity, and a pending payment has none.
+        cx.journal.find(&row).is_some() || self.payments.method_under(cx, row).is_some()
+    }
+
+    fn answer_for_waiting(
+        &mut self,
+        cx: &mut Context<'_>,
+        caller: Option<Caller>,
+        request: Request,
+        id: Name,
+    ) -> Result<Reply, Refusal> {
+        let kept = self.oversight.request(id).expect("it waits");
+        let (at, first) = (kept.at, Request::from_stored(kept.request));
+        if let Some(key) = request.key().map(|(key, _)| key.to_owned()) {
+            return Err(if Self::repeats(cx, request, first) {
+                Refusal::Waits(id)
+            } else {
+                Refusal::KeyReused(key)
+            });
+        }
+        let order = first.order().expect("only a payment waits under a payment's key").clone();
+        match request {
+            Request::Payment { .. } | Request::Remit(..) => Err(Refusal::PaymentWaits(id, order.into())),
+            Request::Business(Business::Cancel { .. }) | Request::Abandon { doubt: Doubt::Reserve, .. } => {
+                if let Some(caller) = caller {
+                    let who = self.need(cx, &request)?.who;
+                    self.oversight.check(caller, who)?;
+                }
+                self.oversight.reject(cx, id, caller.and_then(Caller::name));
+                Ok(Reply::Payment(Box::new(Payment {
+                    state: PaymentState::Failed,
+                    cancelled: true,
+                    failure: Some(Failure::cancelled()),
+                    ended_at: Some(cx.now.wall.max(at)),
+                    ..WaitingPayment { approval: id, at, order }.into()
+                })))
+            }
+            _ => Err(Refusal::Invalid(format!(
+                "the payment has not begun: it waits as approval {id}, and can be cancelled"
+            ))),
+        }
+    }
+
+    fn check_proviso(
+        &mut self,
+        cx: &mut Context<'_>,
+        caller: Option<Caller>,
+        proviso: Proviso,
+        request: &Request,
+    ) -> Result<(), Refusal> {
+        match proviso {
+            Proviso::Token(account, token) => self.check_owner(account, token),
+            Proviso::Edition(account, edition) => {
+                let may_pass = self.edition(cx, account, &edition.file, None)? == edition.number
+                    || request.key().is_some_and(|(_, row)| {
+                        self.is_used(cx, row) || !matches!(self.key_state(cx, row), KeyState::Free)
+                    });
+                let cause =
+                    "a file with other rows has been run under this key meanwhile, so this row was not sent";
+                may_pass.then_some(()).ok_or_else(|| Refusal::Invalid(cause.into()))
+            }
+            Proviso::DrawnToken => {
+                self.oversight.expire(cx);
+                let asked = request.clone().without_token();
+                let mut own = self
+                    .oversight
+                    .requests(None)
+                    .filter(|it| Some(it.caller) == caller && it.meaning.row.is_none());
+                let first = own
+                    .find(|it| asked.is_some() && Request::from_stored(it.request).without_token() == asked);
+                first.map_or(Ok(()), |first| Err(Refusal::TokenWaits(first.id)))
+            }
+        }
+    }
+
+    fn check_owner(&self, account: Name, token: TokenHash) -> Result<(), Refusal> {
+        let is_owner = self.settings.accounts.get(&account).is_some_and(|it| it.token_sha256 == token);
+        is_owner.then_some(()).ok_or(Refusal::Unauthorized)
+    }
+
+    pub(super) fn waiting_payments(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        after: Option<Name>,
+        limit: usize,
+    ) -> Reply {
+        self.oversight.expire(cx);
+        let (mut rest, mut page, mut last) = (self.oversight.requests(after), Vec::new(), None);
+        for kept in rest.by_ref().take(READ_AT_ONCE) {
+            let order =
+                Request::from_stored(kept.request).order().filter(|it| it.account == account).cloned();
+            page.extend(order.map(|order| WaitingPayment { approval: kept.id, at: kept.at, order }));
+            last = Some(kept.id);
+            if page.len() >= limit {
+                break;
+            }
+        }
+        Reply::WaitingPayments((page, rest.next().and(last)))
+    }
+}

@@ -1,0 +1,80 @@
+//! The commands for a node or a hub share some options. One that has no use for an option refuses it.
+
+use clap::ArgMatches;
+use clap::parser::ValueSource;
+
+use crate::setup::OWN_ACCOUNT;
+
+/// A variable of the environment is for all commands, so it may go unused.
+pub fn check_all_are_used(mut matches: &ArgMatches) -> Result<(), String> {
+    let mut words = Vec::new();
+    while let Some((name, inner)) = matches.subcommand() {
+        words.push(name);
+        matches = inner;
+    }
+    let value = |id| matches.try_get_raw(id).ok()??.next()?.to_str();
+    let is_typed = |id| {
+        matches.try_contains_id(id).is_ok_and(|is_set| is_set)
+            && matches.value_source(id) == Some(ValueSource::CommandLine)
+    };
+    words.extend(value("book"));
+
+    // It is easily taken for the opposite of `deposit`, so here the environment counts too.
+    if words == ["withdraw"] && (is_typed("account") || value("account") != Some(OWN_ACCOUNT)) {
+        return Err("`tallow withdraw` takes the operator's own money, so it takes no --account or TALLOW_ACCOUNT. For an \
+             account's balance, use `tallow payout` or POST /v1/accounts/NAME/withdrawals"
+            .into());
+    }
+    // Other commands have an `account` of their own.
+    let is_shared = value("config").is_some() && words[0] != "ledger";
+    let unused: &[_] = match words[..] {
+        ["token", "new"] => &["account", "api", "token", "ca"],
+        ["token" | "policy", "reset"] => &["account", "token", "ca"],
+        ["ledger", "token", "new"] | ["ledger", "policy", "reset"] => &["hub", "token", "operator_key"],
+        _ if is_shared && !is_for_account(&words) => &["account"],
+        _ => &[],
+    };
+    match unused.iter().find(|id| is_typed(id)) {
+        Some(id) => Err(format!("`tallow {}` has no use for --{}", words.join(" "), id.replace('_', "-"))),
+        None => Ok(()),
+    }
+}
+
+/// A command that is not listed acts on the whole node.
+fn is_for_account(words: &[&str]) -> bool {
+    matches!(
+        words,
+        ["quote" | "check" | "pay" | "swap" | "balance" | "payments" | "statement" | "payment" | "receipt"]
+            | ["refund" | "deposit" | "reverse" | "payout"]
+            | ["invoice" | "remittance", _]
+            | ["review", "show" | "release" | "return"]
+            | ["export", "history" | "statement"]
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn an_option_that_would_be_ignored_is_refused() {
+        for (line, is_taken) in [
+            ("deposit 1 USD --account amina", true),
+            ("review -a amina show 00000000000000000000000000000001", true),
+            ("export history -a amina", true),
+            ("withdraw 1 USD", true),
+            ("status --api http://node --token t", true),
+            ("withdraw 1 USD --account amina", false),
+            ("review -a amina list", false),
+            ("export transactions -a amina", false),
+            ("account freeze juma -a amina", false),
+            ("policy reset --token t", false),
+            ("ledger policy reset --token t", false),
+        ] {
+            let matches = crate::Cli::command().get_matches_from(format!("tallow {line}").split(' '));
+            assert_eq!(check_all_are_used(&matches).is_ok(), is_taken, "{line}");
+        }
+    }
+}
