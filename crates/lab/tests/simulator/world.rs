@@ -30,6 +30,7 @@ const MUST_HAPPEN: &[&str] = &[
     "withdrawals failed",
     "requests approved",
     "requests turned down",
+    "keys asked for again",
     "deposits asked for",
     "atomic payments gathered",
     "customers restored",

@@ -1,5 +1,7 @@
 //! A clerk credits an account under a policy, and an approver decides, while the node crashes. Nothing beyond the allowance
-//! is credited without an approval, and each approval credits once.
+//! is credited without an approval, and each approval credits once. Then [several requests wait together](keys).
+
+mod keys;
 
 use anyhow::{Result, bail, ensure};
 use tallow_engine::business::Role as ApiRole;
@@ -61,28 +63,39 @@ pub async fn play(stage: Stage) -> Result<()> {
                 stage.must(node, credit).await?;
                 stage.count("requests approved");
             }
-            (ApprovalState::Rejected, false) => stage.count("requests turned down"),
+            (ApprovalState::Rejected, false) => {
+                let again = stage.insist(node, credit).await?;
+                ensure!(
+                    matches!(again, Err(Refusal::Rejected(it)) if it == id),
+                    "a rejected credit got {again:?}"
+                );
+                stage.count("requests turned down");
+            }
             (ApprovalState::Expired, _) if shown.ended_at >= Some(shown.expires_at) => {}
             _ => bail!("{decision:?} left {shown:?}"),
         }
         let balance = stage.balance(who).await?.balance;
         ensure!(balance == credited, "after {shown:?} the balance is {balance}, and not {credited}");
     }
-    Ok(())
+    keys::play(&stage, node, clerk, approver).await
 }
 
 fn oversee(caller: Caller, request: oversight::Request) -> Request {
     Request::By(caller, Request::Oversight(request).into())
 }
 
-/// Both of them may credit, and both may approve.
+fn admin(stage: &Stage) -> Caller {
+    Caller::Admin(ApiRole::Admin.hash(stage.name("admin").as_str()))
+}
+
+/// Both of them may pay and credit, and both may approve.
 async fn hire(stage: &Stage, node: usize) -> Result<(Caller, Caller)> {
     let secret = stage.name("admin").to_string();
     stage.must(node, Request::ResetPolicy).await?;
-    stage.must(node, Request::ResetTokens(vec![(ApiRole::Admin, Some(secret.clone()))])).await?;
-    let admin = Caller::Admin(ApiRole::Admin.hash(&secret));
+    stage.must(node, Request::ResetTokens(vec![(ApiRole::Admin, Some(secret))])).await?;
+    let admin = admin(stage);
     let hire = async |word| {
-        let (name, roles) = (stage.name(word), Roles::of(&[Role::Accounts, Role::Approver]));
+        let (name, roles) = (stage.name(word), Roles::of(&[Role::Payments, Role::Accounts, Role::Approver]));
         let token = NamedToken { hash: TokenHash::of(name.as_str()), roles };
         stage
             .must(node, oversee(admin, oversight::Request::SetToken { name, token, is_unseen: true }))
