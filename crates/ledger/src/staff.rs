@@ -3,7 +3,9 @@
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
 use tallow_oversight::Role::{Accounts, Payments, Treasury};
-use tallow_oversight::{self as oversight, Caller, Keeper, Meaning, Need, Notice, Purse, Roles, Served, Who};
+use tallow_oversight::{
+    self as oversight, Caller, Keeper, KeyState, Meaning, Need, Notice, Purse, Roles, Served, Who,
+};
 use tallow_wire::{Conn, TokenHash};
 
 use crate::office::{self, Withdrawal, WithdrawalState};
@@ -238,7 +240,9 @@ impl Hub {
         summary: String,
     ) -> Need {
         let role = if purse == Purse::Credits { Accounts } else { Payments };
-        if self.ledger.oversight.policy().is_none()
+        // A rejection outlives the policy.
+        let oversight = &self.ledger.oversight;
+        if (oversight.policy().is_none() && matches!(oversight.key_state(cx, &key), KeyState::Free))
             || self.done(cx.journal, self.settings.operator, key).is_some()
         {
             return Need::one(role);
