@@ -29,7 +29,7 @@ pub fn check_all_are_used(mut matches: &ArgMatches) -> Result<(), String> {
     let is_shared = value("config").is_some() && words[0] != "ledger";
     let unused: &[_] = match words[..] {
         ["token", "new"] => &["account", "api", "token", "ca"],
-        ["token" | "policy", "reset"] => &["account", "token", "ca"],
+        ["policy", "reset"] => &["account", "token", "ca"],
         ["ledger", "token", "new"] | ["ledger", "policy", "reset"] => &["hub", "token", "operator_key"],
         _ if is_shared && !is_for_account(&words) => &["account"],
         _ => &[],

@@ -4,7 +4,7 @@
 
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Name;
-use tallow_oversight::{Caller, KeyState};
+use tallow_oversight::{Caller, KeyState, Role};
 use tallow_wire::TokenHash;
 
 use super::Node;
@@ -35,6 +35,16 @@ impl Request {
             _ => return self.order().map(|order| (&*order.key, order.entry_key())),
         };
         Some((key, entry_key(kind, account, key)))
+    }
+
+    /// For one that has a key. A repeat takes the same role as its first.
+    fn role(&self) -> Role {
+        match self {
+            Self::Defaulted(request) => request.role(),
+            Self::Credit { .. } | Self::SettleLost { .. } => Role::Accounts,
+            Self::WriteOff { .. } | Self::Claim { .. } | Self::Business(_) => Role::Treasury,
+            _ => Role::Payments,
+        }
     }
 
     /// The row of the payment that it asks about, or acts on.
@@ -83,7 +93,11 @@ impl Node {
             }
             _ => {}
         }
-        let row = request.key().map(|(_, row)| row).or_else(|| request.subject());
+        let row = request.key().map(|(_, row)| row);
+        if let (Some(caller), Some(_)) = (caller, row) {
+            self.oversight.check(caller, request.role().into())?;
+        }
+        let row = row.or_else(|| request.subject());
         match (row.map_or(KeyState::Free, |row| self.key_state(cx, row)), caller) {
             (KeyState::Free, None) => self.serve(cx, ticket, request),
             (KeyState::Free, Some(caller)) => self.serve_for(cx, ticket, caller, request),
