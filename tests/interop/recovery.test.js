@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as clients from "./support/clients.js";
 import { Mesh, USD, units } from "./support/mesh.js";
 import { eventually } from "./support/processes.js";
@@ -128,5 +129,57 @@ for (const [name, receive, settle] of [
       [receiver.received, await connector.balance(), await payer.balance()],
       [units("50"), units("50"), 0n],
     );
+  });
+}
+
+/**
+ * Each is given the first packet with money, and the receiver's own handler.
+ * @type {[string, typeof streamServer | typeof statelessReceiver, string, (take: () => Promise<Buffer>) => Promise<Buffer>][]}
+ */
+const mishaps = [
+  [
+    "throws once it has the money",
+    statelessReceiver,
+    "abandoned",
+    async (take) => {
+      await take();
+      throw new Error("the database is down");
+    },
+  ],
+  [
+    "crashes behind a connector",
+    statelessReceiver,
+    "abandoned",
+    async (take) => {
+      await take();
+      return Packet.serializeIlpReject({ code: "F00", triggeredBy: "g.acme", message: "", data: Buffer.alloc(0) });
+    },
+  ],
+  [
+    "books a packet after its expiry",
+    streamServer,
+    "complete",
+    async (take) => {
+      await sleep(18_000);
+      return take();
+    },
+  ],
+];
+for (const [name, receive, state, mishap] of mishaps) {
+  test(`a receiver that ${name} is paid once`, async (t) => {
+    const [payer, connector] = [await account("50"), await account()];
+    const plugin = await overBtp(t, connector.btp);
+    const receiver = await receive(plugin);
+    const handle = plugin._dataHandler;
+    let first;
+    plugin._dataHandler = (bytes) => {
+      if (Packet.deserializeIlpPrepare(bytes).amount === "0") return handle(bytes);
+      plugin._dataHandler = handle;
+      return (first = mishap(() => handle(bytes)));
+    };
+
+    const payment = await payer.call("POST", "/payments?wait_s=40", { ...orderFor(receiver), timeout_s: 40 });
+    await Promise.allSettled([first]);
+    assert.deepEqual([payment.state, receiver.received], [state, units("50")]);
   });
 }

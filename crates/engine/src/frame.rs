@@ -297,6 +297,14 @@ impl Rejection {
         )
     }
 
+    /// Whether it may come from beyond the mesh, and be about a packet that was delivered there. A node's own T01 says
+    /// that it could not reach its client.
+    pub(crate) fn is_vague_outside(&self) -> bool {
+        let node = self.reject.triggered_by.strip_prefix(crate::address::PREFIX);
+        let is_a_nodes = node.and_then(|it| it.strip_prefix('.')).is_some_and(|id| !id.contains('.'));
+        !is_a_nodes && !self.reject.code.is_refusal()
+    }
+
     pub fn is_within_limits(&self) -> bool {
         let Reject { code, triggered_by, message, data } = &self.reject;
         code.0.iter().all(u8::is_ascii_graphic)

@@ -31,6 +31,15 @@ impl Code {
     pub const R02_INSUFFICIENT_TIMEOUT: Self = Self(*b"R02");
     pub const R99_APPLICATION_ERROR: Self = Self(*b"R99");
 
+    /// Whether only a party that has turned the packet down says this. Connectors also say F00, T00 or T01 when their
+    /// request to the next hop breaks, after that hop may have taken it.
+    pub fn is_refusal(self) -> bool {
+        matches!(
+            &self.0,
+            [b'F', b'0', b'2'..=b'4' | b'6'..=b'8'] | [b'T', b'0', b'2'..=b'5'] | b"F99" | b"R01" | b"R02"
+        )
+    }
+
     /// The same packet may succeed later.
     pub fn is_temporary(self) -> bool {
         self.0[0] == b'T'

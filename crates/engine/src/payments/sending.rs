@@ -341,7 +341,8 @@ impl Sending {
     pub fn halve(&mut self, value: Amount) {
         if value > Amount::ZERO && self.progress.mode() != Mode::Whole {
             self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MAX_NARROWING)));
-            self.window = Amount(value.0.div_ceil(2)).max(self.narrowest);
+            self.window =
+                Amount(value.0.div_ceil(2)).max(self.narrowest).max(self.progress.narrowest_packet());
         }
     }
 

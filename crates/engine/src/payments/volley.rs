@@ -187,11 +187,16 @@ impl Payments {
         }
         let planned = host.plan(cx, &shipment);
         if sending.progress.outside.is_some() {
-            let Some(plan) = host.plan_crumb(cx, sending, &shipment, &planned).transpose()? else {
-                return Ok(host.in_whole_units(cx, &sending.progress, &shipment, planned?));
+            if let Some(plan) = host.plan_crumb(cx, sending, &shipment, &planned).transpose()? {
+                sending.carry_crumb(&plan);
+                return Ok(plan);
+            }
+            let plan = planned?;
+            let Some(last) = host.plan_no_surplus(cx, sending, &shipment, &plan).transpose()? else {
+                return host.in_whole_units(cx, &sending.progress, &shipment, plan);
             };
-            sending.carry_crumb(&plan);
-            return Ok(plan);
+            sending.end_with(&last);
+            return Ok(last);
         }
         let plan = planned?;
         let rest = unsent.saturating_sub(plan.value.total());

@@ -51,9 +51,9 @@ pub(crate) enum Stage {
     Paying,
     /// A hop has rejected a packet. The receiver is asked whether it has it all the same.
     Checking,
-    /// A packet's answer is lost. The question names no stream, so a receiver that gives a total remembers ours.
+    /// A packet's answer is lost. The receiver is asked for its total.
     Asking,
-    /// The receiver gives a total only for a stream that the question names.
+    /// The same. Only versions up to 4 told the two apart.
     AskingByName,
     /// Its total does not show whether the packet arrived.
     Unanswerable,

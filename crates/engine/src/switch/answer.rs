@@ -372,7 +372,7 @@ impl Switch {
         rejection: &Rejection,
     ) {
         if let Upstream::Peer { link, id, has_money: true, .. } = upstream
-            && rejection.may_have_arrived()
+            && (rejection.may_have_arrived() || rejection.distance > 0 && rejection.is_vague_outside())
             && parts.links[link].release != Release::Previous
         {
             let bare = Rejection {

@@ -265,7 +265,7 @@ impl Switch {
         id: BundleId,
         answer: &Answer,
     ) -> Result<(), Refusal> {
-        let flight = self.take_awaited(cx, id)?;
+        let (flight, is_fulfill) = (self.take_awaited(cx, id)?, answer.is_ok());
         let answer = match answer {
             Ok(fulfill) => Ok(vec![Proof { preimage: fulfill.preimage, data: &fulfill.data }]),
             // Whatever its code. Any stranger's receiver can make a connector say R00, and a row takes disk for good.
@@ -275,8 +275,9 @@ impl Switch {
             }
         };
         let answer = self.check_answer(parts, &flight, answer);
+        let counts = answer.is_ok() == is_fulfill;
         self.conclude(cx, parts, id, flight, answer);
-        Ok(())
+        counts.then_some(()).ok_or_else(|| Refusal::Invalid("the preimage does not fit".into()))
     }
 
     fn take_awaited(&mut self, cx: &Context<'_>, id: BundleId) -> Result<Flight, Refusal> {

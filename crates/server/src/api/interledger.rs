@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallow_engine::{Account, Address};
-use tallow_ilp::{decode_answer, encode_answer};
+use tallow_ilp::{Kind, decode_answer, encode_answer};
 use tallow_money::{Name, Total};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -101,13 +101,19 @@ async fn ilp_over_http(
     customer.renew(&api)?;
     customer.check_may_use_ilp(&api)?;
     let Customer { name, account, .. } = customer;
-    if let Some(request_id) = request_id
-        && let Ok(answer) = decode_answer(&packet)
-    {
+    let kind = packet.first().and_then(|byte| Kind::try_from(*byte).ok());
+    if matches!(kind, Some(Kind::Fulfill | Kind::Reject)) {
+        let request_id =
+            request_id.ok_or_else(|| ApiError::invalid("an answer needs its Prepare's Request-Id"))?;
+        let answer = decode_answer(&packet)
+            .map_err(|why| ApiError::invalid(format!("the answer cannot be read: {why}")))?;
         let taken =
             http::take_answer(&api.links, name, request_id, answer).await?.then(|| ().into_response());
-        return taken
-            .ok_or_else(|| ApiError::invalid("no Prepare with this Request-Id is waiting for an answer"));
+        return taken.ok_or_else(|| {
+            ApiError::invalid(
+                "no Prepare with this Request-Id is waiting for an answer, or the preimage does not fit",
+            )
+        });
     }
     if let Some(url) = headers.get(CALLBACK_URL) {
         let callback = Callback::new(&account, url, request_id).map_err(ApiError::invalid)?;

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
-use super::links::Unsent;
+use super::links::{NO_ANSWER, Unsent};
 use super::open_requests::OpenRequests;
 use super::{Intake, Links};
 use crate::Unavailable;
@@ -189,13 +189,12 @@ async fn await_answer(
         Err(error) => {
             // The cause may name the operator's own hosts, so the sender is not told it.
             tracing::debug!(account = %name, "ILP over HTTP failed: {error:#}");
-            let reject = |code| links.reject(code, "the account's ILP client gave no answer");
             match code_if_untaken(&error) {
-                Some(code) => Request::Answer { id, answer: Err(reject(code)) },
+                Some(code) => Request::Answer { id, answer: Err(links.reject(code, NO_ANSWER)) },
                 None if error.downcast_ref().is_some_and(reqwest::Error::is_timeout) => {
-                    Request::BrokenAnswer { id, reject: reject(Code::R00_TRANSFER_TIMED_OUT) }
+                    links.broken_answer(id, Code::R00_TRANSFER_TIMED_OUT)
                 }
-                None => Request::BrokenAnswer { id, reject: reject(Code::T00_INTERNAL_ERROR) },
+                None => links.broken_answer(id, Code::T00_INTERNAL_ERROR),
             }
         }
     };

@@ -30,6 +30,8 @@ pub(super) struct Link {
     pub broadcast: Option<broadcast::Inbox>,
 }
 
+pub(super) const NO_ANSWER: &str = "the account's ILP client gave no answer";
+
 /// Why a packet did not leave.
 pub(super) type Unsent = (Code, &'static str);
 
@@ -68,6 +70,11 @@ impl Links {
     pub(super) fn conclude(&self, account: Name, answers: impl IntoIterator<Item = (BundleId, Answer)>) {
         let answers = answers.into_iter().map(|(id, answer)| Request::Answer { id, answer });
         self.node.insist(Party::Account(account), answers);
+    }
+
+    /// For a packet that the client may have taken. Only its own Reject says that it has not.
+    pub(super) fn broken_answer(&self, id: BundleId, code: Code) -> Request {
+        Request::BrokenAnswer { id, reject: self.reject(code, NO_ANSWER) }
     }
 
     /// Only for an account that exists, since its link is kept.

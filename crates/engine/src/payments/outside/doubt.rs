@@ -1,8 +1,10 @@
 //! Finds out whether a packet has reached an outside receiver, if its answer was lost or is only a hop's word.
 //!
-//! Such a receiver takes a packet as often as it is sent, so no more money leaves until this is known. The
-//! receiver's total for the stream tells, if it keeps one and only this payment moves it. Otherwise the payment is
-//! abandoned with the packet in doubt, for the operator to settle.
+//! Such a receiver takes a packet as often as it is sent, so no more money leaves until this is known. A packet has
+//! *arrived* if it was fulfilled, or if a total that only this payment moves has grown by it. It was *refused* if the
+//! receiver or a hop says that it turned it down, and no total contradicts that. Any other is *in doubt*, and its payment
+//! is abandoned for the operator to settle. Only a Tallow node's own receiver can show that such a packet did not arrive:
+//! another may restart and forget it, or book it after its expiry.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +31,9 @@ use crate::switch::{LONGEST_EXPIRY, MARGIN};
 /// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
 const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);
 
+/// For so long after its expiry, a receiver is asked whether it has booked a packet after all.
+const LATE_BOOKING: Duration = LONGEST_EXPIRY;
+
 /// A packet brings at most one such part more than was expected of it.
 const WINDFALL: u128 = 20;
 
@@ -43,6 +48,7 @@ const RECEIVER_SILENT: &str =
     "the answer to a packet was lost, and the receiver has not said whether it arrived";
 const NEXT_HOP_SILENT: &str =
     "the answer to a packet was lost, and the next hop has not said whether it arrived";
+const NOT_SHOWN: &str = "the answer to a packet was lost, and the receiver's total does not show that it arrived: ask the receiver";
 const FORGOTTEN: &str = "the node was restored while it was pending, and the lost books may have paid it";
 const CLEARED: &str = "the answer to a packet was lost, and the payment stopped while that was in doubt";
 
@@ -84,14 +90,23 @@ impl Outside {
     /// What must be known before more is sent or the payment ends, after a Reject that is not the receiver's own.
     pub(super) fn stage_after(&self, attempt: &Attempt, rejection: &Rejection) -> Stage {
         let is_from_outside = usize::from(rejection.distance) > attempt.route.len();
-        match (rejection.reject.code, self.total) {
-            (Code::R00_TRANSFER_TIMED_OUT, _) | (Code::F05_WRONG_CONDITION, None) => Stage::Asking,
-            // A node of the mesh says this only of a packet that went no further.
-            (Code::T00_INTERNAL_ERROR, total) if is_from_outside || total.is_some() => Stage::Asking,
+        let is_in_doubt = match rejection.reject.code {
+            Code::R00_TRANSFER_TIMED_OUT | Code::F05_WRONG_CONDITION => true,
+            // The last node says these of its client's broken answer.
+            Code::T00_INTERNAL_ERROR | Code::F00_BAD_REQUEST => is_from_outside,
+            _ => is_from_outside && rejection.is_vague_outside(),
+        };
+        match self.total {
+            _ if is_in_doubt => Stage::Asking,
             // Only this node's own refusal is more than hearsay.
-            (_, Some(_)) if rejection.distance > 0 || rejection.may_have_arrived() => Stage::Checking,
+            Some(_) if rejection.distance > 0 => Stage::Checking,
             _ => Stage::Paying,
         }
+    }
+
+    /// A total that has once not added up settles nothing any more.
+    pub(super) fn check_total(&mut self, reply: &Packet) {
+        self.total = self.total.filter(|known| packets::total(reply).is_none_or(|total| total == *known));
     }
 
     fn is_asking(&self) -> bool {
@@ -102,9 +117,12 @@ impl Outside {
 impl Payment {
     /// It ends with nothing in doubt, and must no longer say that something is.
     pub(in crate::payments) fn outlive_doubt(&mut self) {
-        let cleared = Failure { code: Code::R00_TRANSFER_TIMED_OUT.to_string(), message: CLEARED.into() };
-        self.failure = Some(if self.cancelled { Failure::cancelled() } else { cleared });
+        self.failure = Some(if self.cancelled { Failure::cancelled() } else { doubt_for(CLEARED) });
     }
+}
+
+fn doubt_for(cause: &str) -> Failure {
+    Failure { code: Code::R00_TRANSFER_TIMED_OUT.to_string(), message: cause.into() }
 }
 
 /// What the receiver's reply says of the packet in doubt.
@@ -156,35 +174,17 @@ impl Sending {
             (self.progress.least_to_reach(self.progress.reached), self.progress.most_in_doubt());
         // This node's own receiver takes a packet in the round that sends it, or never.
         let has_left = self.progress.payment.hops > 0 || self.outside().has_carrier();
-        let may_yet_arrive = has_left && asked_at < self.packet_expires;
+        let expires = self.packet_expires;
         let outside = self.outside();
-        // Somebody else pays on this connection too.
-        if let (Some(known), Some(total)) = (outside.total, packets::total(reply))
-            && outside.in_billionths(total.saturating_sub(known)) > most
-        {
-            outside.share();
-            return Finding::Unanswerable;
-        }
-        match (outside.total, packets::total(reply), outside.stage) {
-            (Some(known), Some(total), _)
-                if total > known && outside.in_billionths(total - known) >= least =>
-            {
-                // Another payer may have brought just as much.
-                if outside.details.may_be_shared {
-                    Finding::Unanswerable
-                } else {
-                    Finding::Arrived(total - known)
-                }
-            }
-            (_, _, Stage::Checking) => Finding::Lost,
-            (Some(_), None, Stage::Asking) => {
-                outside.stage = Stage::AskingByName;
-                Finding::NotYetKnown
-            }
-            (Some(known), Some(total), _) if total == known && may_yet_arrive => Finding::NotYetKnown,
-            // A receiver that counts nothing, or has restarted, also says zero of a stream that it is told about.
-            (Some(known), Some(total), stage) if total == known && (known > 0 || stage == Stage::Asking) => {
-                Finding::Lost
+        let growth = outside.total.zip(packets::total(reply)).and_then(|(known, now)| now.checked_sub(known));
+        match growth {
+            Some(0) if outside.stage == Stage::Checking || !has_left => Finding::Lost,
+            // Another payer may have brought just as much, or have closed the connection, which begins the total again.
+            _ if outside.details.may_be_shared => Finding::Unanswerable,
+            Some(0) if !outside.has_carrier() && asked_at >= expires => Finding::Lost,
+            Some(0) if asked_at < expires + LATE_BOOKING => Finding::NotYetKnown,
+            Some(grown @ 1..) if (least..=most).contains(&outside.in_billionths(grown)) => {
+                Finding::Arrived(grown)
             }
             _ => Finding::Unanswerable,
         }
@@ -333,6 +333,11 @@ impl Payments {
             Finding::NotYetKnown => sending.setbacks += 1,
             Finding::Unanswerable => {
                 sending.outside().stage = Stage::Unanswerable;
+                self.report_doubt(cx, host, sending.key, sending, NOT_SHOWN);
+                // An earlier report said that the receiver was silent.
+                if sending.outside().has_reported_doubt {
+                    sending.progress.payment.failure = Some(doubt_for(NOT_SHOWN));
+                }
                 sending.record(cx);
             }
         }

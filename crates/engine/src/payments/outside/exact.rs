@@ -16,10 +16,11 @@ use crate::order::Mode;
 use crate::payments::Progress;
 use crate::payments::exact::Exact;
 use crate::payments::host::Host;
-use crate::payments::plan::{Plan, Shipment};
+use crate::payments::plan::{Plan, Shipment, Stuck};
 use crate::payments::progress::Attempt;
 use crate::payments::sending::Sending;
 use crate::payments::totals::less_slippage;
+use crate::routes::MAX_PATH_STEPS;
 
 /// Packets that differ by less than one such part get the same rate.
 const SAME_SIZE: u128 = 1_000_000;
@@ -32,6 +33,8 @@ const MAX_LAST_PROBES: u8 = 8;
 pub(in crate::payments) struct Sample {
     value: Total,
     arrived: Total,
+    /// What it was to bring to the last node, in that node's asset.
+    handed: Total,
     /// How many of the payment's last packets have been probed so far.
     probes: u8,
     /// By how much, in all, those with money were too small.
@@ -94,6 +97,18 @@ impl Progress {
             Some(goal) => self.least(sent, Round::Up).max(at_rate.min(goal)),
             None => self.least(sent, Round::Up),
         }
+    }
+
+    /// How far a lack of room may narrow packets. At the minimum's rate, half of this brings one of the receiver's units.
+    pub(in crate::payments) fn narrowest_packet(&self) -> Amount {
+        // A quote gives the rate itself, and [`Host::in_whole_units`] goes by that.
+        let units = self
+            .outside
+            .as_ref()
+            .filter(|_| !self.is_quoted())
+            .map_or(Total::ZERO, |outside| outside.in_billionths(2));
+        let minimum = self.payment.minimum.unwrap_or_default();
+        self.limit().scale(units, minimum, Round::Up).unwrap_or_default().saturating_amount()
     }
 
     /// Whether it goes to a Tallow node's own receiver, and nobody outside the mesh carries it.
@@ -171,7 +186,7 @@ impl Sending {
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
         let was_last = attempt.end() >= self.progress.expected_cost();
         let Sample { value, arrived, .. } = Sample::of(attempt, reply);
-        let sample = Sample { value, arrived, ..self.sample };
+        let sample = Sample { value, arrived, handed: self.outside().expected.total(), ..self.sample };
         let earlier = std::mem::replace(&mut self.sample, sample);
         self.progress.learn_rate(attempt, reply, earlier);
         let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
@@ -197,6 +212,14 @@ impl Sending {
         self.has_rate = true;
     }
 
+    /// The next packet is that of [`Host::plan_no_surplus`], and the last.
+    pub(in crate::payments) fn end_with(&mut self, plan: &Plan) {
+        self.outside().cost = Some(self.progress.payment.sent + plan.value);
+        // The sample now stands for this route.
+        let value = self.sample.handed.scale(plan.value.total(), plan.delivered.total(), Round::Down);
+        self.sample.value = value.unwrap_or(self.sample.value);
+    }
+
     /// The last packet fell short. A price that keeps falling would leave each try as short as the one before, so the next
     /// also adds what all earlier ones lacked.
     pub(super) fn lead_the_price(&mut self, attempt: &Attempt) {
@@ -217,31 +240,79 @@ impl Sending {
     pub(super) fn probe_if_unsure(&mut self) {
         let is_between_packets = self.progress.attempts.is_empty() && self.progress.doubt() == Total::ZERO;
         let is_unsure = !self.has_rate && self.progress.goal().is_some() && is_between_packets;
+        // After a restart nothing says what the route cost that showed the rate.
+        let has_sample = self.sample.value > Total::ZERO;
         let outside = self.outside();
-        outside.needs_probe |= is_unsure && outside.scale.is_some_and(|scale| scale < SCALE);
+        outside.needs_probe |= is_unsure && outside.scale.is_some_and(|scale| scale < SCALE || !has_sample);
     }
 }
 
 impl Host<'_> {
-    /// A receiver that counts in cents rounds each packet down, so only the last may bring a part of one.
+    /// The rate was learnt on one route, at one price. On a cheaper one the same value would bring too much, so the last
+    /// packet is planned for what must reach the last node.
+    pub(in crate::payments) fn plan_no_surplus(
+        &mut self,
+        cx: &Context<'_>,
+        sending: &Sending,
+        shipment: &Shipment<'_>,
+        plan: &Plan,
+    ) -> Option<Result<Plan, Stuck>> {
+        let (progress, sample) = (&sending.progress, sending.sample);
+        let rest = progress.outside.as_ref()?.cost?.saturating_sub(progress.payment.sent);
+        let wanted = rest.scale(sample.handed, sample.value, Round::Down)?;
+        let packet = plan.first_packet();
+        // Rounding says nothing of a rate.
+        let rounding = Total(rest.0.div_ceil(sample.value.0) * MAX_PATH_STEPS as u128);
+        let is_over =
+            plan.delivered.share(packet, plan.value.max(Amount(1)), Round::Down).total() > wanted + rounding;
+        let is_paying = !progress.needs_rate() && progress.doubt() == Total::ZERO;
+        (is_over && is_paying && wanted > Total::ZERO && !plan.is_dust())
+            .then(|| self.plan_exactly(cx, shipment, plan, Exact { wanted, most: packet.total() }))
+    }
+
+    /// A receiver that counts in cents rounds each packet down, so only the last may bring a part of one. None may bring
+    /// less than one while any is due, since some receivers fulfil a packet of nothing whatever its minimum.
     pub(in crate::payments) fn in_whole_units(
         &mut self,
         cx: &Context<'_>,
         progress: &Progress,
         shipment: &Shipment<'_>,
         plan: Plan,
-    ) -> Plan {
+    ) -> Result<Plan, Stuck> {
         let scale = progress.outside.as_ref().and_then(|it| it.scale).filter(|scale| *scale < SCALE);
-        let packet = Amount(plan.value.0.div_ceil(plan.parts.into()));
-        let is_inner = Amount::ZERO < packet && packet.total() < progress.unsent();
-        let Some(scale) = scale.filter(|_| is_inner && progress.is_quoted()) else { return plan };
+        let packet = plan.first_packet();
+        let Some(scale) = scale.filter(|_| packet > Amount::ZERO && progress.is_quoted()) else {
+            return Ok(plan);
+        };
         let wanted =
             plan.delivered.share(packet, plan.value, Round::Down).total().round_to(scale, Round::Down);
-        if wanted == Total::ZERO {
-            return plan;
+        let is_inner = packet.total() < progress.unsent();
+        if wanted == Total::ZERO && !progress.needs_rate() {
+            let most = progress.unsent().min(shipment.packet.total());
+            if is_inner || progress.least_to_reach(progress.payment.sent + packet) > Total::ZERO {
+                return self.plan_exactly(cx, shipment, &plan, Exact { wanted: Total::unit(scale), most });
+            }
         }
-        let (value, proven) = (packet.total(), Some(&plan.path));
-        let exact = Some(Exact { wanted, most: value });
-        self.plan(cx, &Shipment { value, exact, proven, divisible: false, ..*shipment }).unwrap_or(plan)
+        if !is_inner || wanted == Total::ZERO {
+            return Ok(plan);
+        }
+        Ok(self.plan_exactly(cx, shipment, &plan, Exact { wanted, most: packet.total() }).unwrap_or(plan))
+    }
+
+    fn plan_exactly(
+        &mut self,
+        cx: &Context<'_>,
+        shipment: &Shipment<'_>,
+        like: &Plan,
+        exact: Exact,
+    ) -> Result<Plan, Stuck> {
+        let (value, proven) = (exact.most, Some(&like.path));
+        self.plan(cx, &Shipment { value, exact: Some(exact), proven, divisible: false, ..*shipment })
+    }
+}
+
+impl Plan {
+    fn first_packet(&self) -> Amount {
+        Amount(self.value.0.div_ceil(self.parts.into()))
     }
 }

@@ -1,6 +1,6 @@
 //! Packets that miss what an invoice lacks.
 //!
-//! One that is over is taken only within the account's `overpay`, or if a Tallow payer aimed it at what is due. One that
+//! One that is over is taken only within the account's `overpay`, and a Tallow payer's counts only for what is due. One that
 //! would leave a crumb is declined, then given room to aim higher, and then taken. Only the whole amount pays an invoice.
 
 use std::collections::VecDeque;
@@ -40,6 +40,8 @@ pub(super) struct Offer {
     pub least: Amount,
     /// What a Tallow payer takes to be due.
     pub aim: Option<Amount>,
+    /// A Tallow payer can bring any amount, so it needs no tolerance.
+    pub is_tallows: bool,
     pub dust: Amount,
     pub overpay: Option<Amount>,
 }
@@ -88,13 +90,13 @@ impl Invoice {
     /// The account's part of a packet, on a connection that has brought `delivered`. The node keeps the rest, as of any
     /// exact payment. `None` if the packet is too large.
     pub(super) fn credit_for(&self, offer: Offer, delivered: Total) -> Option<Amount> {
-        let (Offer { arrived, least, aim, dust, overpay }, room) = (offer, self.room());
+        let (Offer { arrived, least, aim, is_tallows, dust, overpay }, room) = (offer, self.room());
         // Its sender counts on its minimum.
         let trimmed = |to: Amount| arrived.min(to.max(least));
-        // A Tallow payer can fit any rest but a crumb. One unit of its asset may be worth more than this node's dust.
+        // One unit of the payer's asset may be worth more than this node's dust.
         let coarse = dust.max(self.tolerance(None));
         let carrier = self.largest_carrier(coarse).unwrap_or(room).total();
-        let most = (room.total() + self.tolerance(overpay)).min(aim.map_or(Total::MAX, |_| carrier));
+        let most = room.total() + if is_tallows { Amount::ZERO } else { self.tolerance(overpay) };
         let credit = match aim {
             None if self.is_exact_share(arrived, least, delivered)
                 && arrived.saturating_sub(least) < dust =>

@@ -48,12 +48,8 @@ impl Outside {
                 },
                 money,
             ],
-            Stage::Checking | Stage::AskingByName => vec![money],
-            Stage::Asking
-            | Stage::Unanswerable
-            | Stage::Reimbursing(_)
-            | Stage::Forgotten
-            | Stage::Undecided => Vec::new(),
+            Stage::Checking | Stage::Asking | Stage::AskingByName => vec![money],
+            Stage::Unanswerable | Stage::Reimbursing(_) | Stage::Forgotten | Stage::Undecided => Vec::new(),
             Stage::Closing | Stage::Closed => {
                 let close = Frame::ConnectionClose { code: ErrorCode::NO_ERROR, message: String::new() };
                 let unpaid = (!self.has_carrier()).then(|| unpaid_frame(progress.undelivered()));

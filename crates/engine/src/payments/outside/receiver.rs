@@ -27,6 +27,8 @@ use crate::upstream::Upstream;
 const MAX_PACKETS: u64 = 1 << 31;
 /// A stream costs this receiver nothing, so a sender may open as many as it likes.
 const MAX_STREAM: u64 = u32::MAX as u64;
+/// Other senders number their packets from 1. A Tallow payer starts at random, even one too old to name its aim.
+const MAX_UNPAID_PACKETS: u64 = 1 << 12;
 const NO_ACCOUNT: &str = "there is no such account";
 
 /// Makes the addresses and secrets that outside senders pay to. The node's key is all the state there is.
@@ -90,7 +92,9 @@ impl Payments {
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
         let mut invoice = self.invoice_of(cx, &to, bundle.destination);
         let (least, dust) = (Amount(request.amount), host.parts.settings.dust_of(to.method.asset()));
-        let offer = Offer { arrived: amount, least, aim: aim_of(&request), dust, overpay };
+        let aim = aim_of(&request);
+        let is_tallows = aim.is_some() || request.sequence > u64::from(receipt.packets) + MAX_UNPAID_PACKETS;
+        let offer = Offer { arrived: amount, least, aim, is_tallows, dust, overpay };
         let credit = match &invoice {
             Some(Ok(invoice)) => invoice.credit_for(offer, receipt.delivered),
             Some(Err(_)) => (amount == Amount::ZERO).then_some(amount),

@@ -84,6 +84,9 @@ impl Payments {
         let was_skimmed = has_money
             && outcome.rejection().is_some()
             && reply.as_ref().is_some_and(|reply| sending.progress.was_skimmed(reply));
+        if let Some(reply) = reply.as_ref().filter(|_| has_money && outcome.rejection().is_some()) {
+            sending.outside().check_total(reply);
+        }
         match (outcome, &reply) {
             _ if stage == Stage::Closing => {}
             _ if let Stage::Reimbursing(arrived) = stage => {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallow_engine::{Order, Payment, PaymentState, Reply, Request, StreamDetails};
+use tallow_money::Total;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::asker::Asker;
@@ -84,13 +85,15 @@ pub async fn resolve_for(
 async fn complete(api: Arc<Api>, mut payment: Payment, opened: Opened, expiry: Instant) {
     let Order { account, key, .. } = payment.order.clone();
     let completion = async {
-        while matches!(payment.state, PaymentState::Pending | PaymentState::Abandoned) {
+        while payment.state == PaymentState::Pending || payment.in_doubt > Total::ZERO {
             sleep(RECHECK).await;
             if let Ok(Some(latest)) = find(&api, &payment.order).await {
                 payment = *latest;
             }
         }
-        if payment.state == PaymentState::Failed {
+        let is_filled =
+            payment.order.exact().is_some_and(|exact| payment.reported.unwrap_or(payment.delivered) >= exact);
+        if payment.state == PaymentState::Failed || is_filled {
             return Ok(());
         }
         api.payer(account).complete(account, opened).await

@@ -29,12 +29,15 @@ pub(super) struct Connection {
 }
 
 /// A response whose request came on a connection that has ended.
+#[derive(Clone)]
 pub(super) struct LateResponse {
     pub request: u32,
     pub message: Message,
     /// When that connection opened. One that is older is another client's.
     pub after: Instant,
     pub ready_at: Instant,
+    /// A Fulfill goes to every later connection, since nothing says which is its client's, or that it was read there.
+    pub is_lasting: bool,
 }
 
 pub struct Link {
@@ -42,7 +45,9 @@ pub struct Link {
     connections: Vec<Arc<Connection>>,
     last_request: u32,
     pub(super) open: OpenRequests<u32>,
-    late: VecDeque<LateResponse>,
+    /// Each with its number among all that were ever kept.
+    late: VecDeque<(u64, LateResponse)>,
+    ever_kept: u64,
     pub(super) unwritten: Meter,
     /// Responses that are kept for another connection.
     pub(super) kept: Meter,
@@ -53,7 +58,7 @@ impl Default for Link {
         // A client may still answer what the node asked before it restarted.
         let last_request = u32::from_le_bytes(random_bytes());
         let (connections, open, late, unwritten, kept) = Default::default();
-        Self { connections, last_request, open, late, unwritten, kept }
+        Self { connections, last_request, open, late, ever_kept: 0, unwritten, kept }
     }
 }
 
@@ -95,20 +100,25 @@ impl Link {
         if self.late.len() == MAX_UNWRITTEN {
             self.late.pop_front();
         }
-        self.late.push_back(response);
-        if let Some(newest) = self.connections.last() {
-            newest.has_late_responses.notify_one();
-        }
+        let later = self.connections.iter().filter(|connection| response.after < connection.opened_at);
+        later.for_each(|connection| connection.has_late_responses.notify_one());
+        self.late.push_back((self.ever_kept, response));
+        self.ever_kept += 1;
     }
 
     pub(super) fn drop_stale_responses(&mut self) {
-        self.late.retain(|late| late.ready_at.elapsed() < MAX_RESPONSE_AGE);
+        self.late.retain(|(_, late)| late.ready_at.elapsed() < MAX_RESPONSE_AGE);
     }
 
-    pub(super) fn take_late_responses(&mut self, connection: &Connection) -> VecDeque<LateResponse> {
-        let fresh = self.late.drain(..).filter(|late| late.ready_at.elapsed() < MAX_RESPONSE_AGE);
-        let (own, others) = fresh.partition(|late| late.after < connection.opened_at);
-        self.late = others;
-        own
+    /// Those that the connection has not been `offered` yet.
+    pub(super) fn late_responses(&mut self, connection: &Connection, offered: &mut u64) -> Vec<LateResponse> {
+        self.drop_stale_responses();
+        let (first, mut responses) = (std::mem::replace(offered, self.ever_kept), Vec::new());
+        self.late.retain(|(number, late)| {
+            let is_due = *number >= first && late.after < connection.opened_at;
+            responses.extend(is_due.then(|| late.clone()));
+            !is_due || late.is_lasting
+        });
+        responses
     }
 }

@@ -15,6 +15,7 @@ use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_
 use axum::response::Response;
 use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use futures_util::{FutureExt, SinkExt, StreamExt};
+use tallow_engine::frame::BundleId;
 use tallow_engine::{Account, Refusal, Reply, Request};
 use tallow_ilp::btp::{Call, Packet};
 use tallow_ilp::{Answer, Code, Fulfill, Reject, decode_answer, encode_answer, timestamp};
@@ -29,6 +30,7 @@ use self::link::{Connection, LateResponse, MAX_RESPONSE_AGE};
 use self::meter::Meter;
 use super::{Intake, Links, broadcast};
 use crate::clock::wall_time;
+use crate::handle::Party;
 use crate::{Labelled, Unavailable};
 
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
@@ -101,6 +103,7 @@ async fn run(
         unconfirmed: VecDeque::new(),
         answered: HashSet::new(),
         checking: None,
+        offered: 0,
         waiting: VecDeque::new(),
         meter,
         kept,
@@ -122,7 +125,11 @@ async fn run(
     reader.hand_on_unconfirmed();
     while let Some((request, reply)) = reader.open.next().await {
         if let Ok(answer) = links.answer_of(reply) {
-            reader.respond_later(request, response(&reader.kept, request, &answer));
+            reader.respond_later(reader.late(
+                request,
+                response(&reader.kept, request, &answer),
+                answer.is_ok(),
+            ));
         }
     }
     let links = links.clone();
@@ -175,6 +182,12 @@ fn message(packet: &Packet<'_>) -> Message {
     Message::binary(packet.encode())
 }
 
+fn answer_in(response: &Packet<'_>) -> Option<Answer> {
+    let answer = decode_answer(response.entry("ilp")?).ok()?;
+    // A preimage proves itself, wherever it stands.
+    (answer.is_ok() || response.call == Call::Response && response.ilp_packet().is_some()).then_some(answer)
+}
+
 /// What says whether money moved always goes.
 fn response(meter: &Meter, request: u32, answer: &Answer) -> Message {
     let encoded = match answer {
@@ -206,6 +219,8 @@ struct Reader<'a> {
     answered: HashSet<u32>,
     /// When the ping left whose pong confirms those before it.
     checking: Option<Instant>,
+    /// How many responses the account had kept when this connection last looked.
+    offered: u64,
     /// For room in the outbox.
     waiting: VecDeque<Message>,
     meter: Meter,
@@ -293,12 +308,10 @@ impl Reader<'_> {
         let bundles: Vec<_> = self.links.with(self.name, |link| {
             responses.iter().map(|packet| (link.btp.open.remove(&packet.request), packet)).collect()
         });
-        self.links.conclude(
-            self.name,
-            bundles.iter().filter_map(|(id, response)| Some(((*id)?, self.answer_in(response)))),
-        );
+        let answers = bundles.iter().filter_map(|(id, response)| Some(self.conclusion((*id)?, response)));
+        self.links.node.insist(Party::Account(self.name), answers);
         let late = bundles.iter().filter(|(id, _)| id.is_none()).filter_map(|(_, response)| {
-            Some(Request::LateFulfill { account: self.name, fulfill: self.answer_in(response).ok()? })
+            Some(Request::LateFulfill { account: self.name, fulfill: answer_in(response)?.ok()? })
         });
         let late: Vec<_> = late.collect();
         if !late.is_empty() {
@@ -309,13 +322,12 @@ impl Reader<'_> {
         burst.into_iter().try_for_each(|message| message.map(drop)).context("the WebSocket failed")
     }
 
-    fn answer_in(&self, response: &Packet<'_>) -> Answer {
-        let packet = response.ilp_packet().filter(|_| response.call == Call::Response);
-        packet.and_then(|packet| decode_answer(packet).ok()).unwrap_or_else(|| {
-            let is_temporary = matches!(response.call, Call::Error { code: [b'T', ..], .. });
-            let code = if is_temporary { Code::T01_PEER_UNREACHABLE } else { Code::F00_BAD_REQUEST };
-            Err(self.links.reject(code, "the account's ILP client took no packet"))
-        })
+    /// A client whose handler throws sends a BTP Error, though it may have taken the money by then.
+    fn conclusion(&self, id: BundleId, response: &Packet<'_>) -> Request {
+        match answer_in(response) {
+            Some(answer) => Request::Answer { id, answer },
+            None => self.links.broken_answer(id, Code::T00_INTERNAL_ERROR),
+        }
     }
 
     async fn take_requests(&mut self, account: &Account, packets: Vec<Packet<'_>>) -> anyhow::Result<()> {
@@ -369,7 +381,7 @@ impl Reader<'_> {
                     self.unconfirmed.pop_front();
                 }
                 self.answered.insert(request);
-                self.unconfirmed.push_back(self.late(request, response(&self.kept, request, &answer)));
+                self.unconfirmed.push_back(self.late(request, response(&self.kept, request, &answer), true));
             }
             self.waiting.push_back(response(&self.meter, request, &answer));
         }
@@ -377,9 +389,10 @@ impl Reader<'_> {
 
     async fn pass_late_responses(&mut self) -> anyhow::Result<()> {
         self.account()?;
-        let mut responses = self.links.with(self.name, |link| link.btp.take_late_responses(self.connection));
+        let mut responses =
+            self.links.with(self.name, |link| link.btp.late_responses(self.connection, &mut self.offered));
         // A client that uses an id again has forgotten its first request, so the latest goes.
-        responses.make_contiguous().sort_by_key(|late| std::cmp::Reverse((late.after, late.ready_at)));
+        responses.sort_by_key(|late| std::cmp::Reverse((late.after, late.ready_at)));
         let mut done: HashSet<_> = self.open.iter().map(Labelled::label).collect();
         for late in responses.into_iter().filter(|late| done.insert(late.request)) {
             self.write(late.message).await?;
@@ -412,18 +425,25 @@ impl Reader<'_> {
         let Message::Binary(bytes) = &message else { return };
         let Ok(Packet { request, call, .. }) = Packet::decode(bytes) else { return };
         if call != Call::Message {
-            return self.respond_later(request, message.clone());
+            // If it is a Fulfill, that is kept besides.
+            return self.respond_later(self.late(request, message.clone(), false));
         }
         let bundle = self.links.with(self.name, |link| link.btp.open.remove(&request));
         let gone = self.links.reject(Code::T01_PEER_UNREACHABLE, "the account's ILP client disconnected");
         self.links.conclude(self.name, bundle.map(|id| (id, Err(gone))));
     }
 
-    fn respond_later(&self, request: u32, message: Message) {
-        self.links.with(self.name, |link| link.btp.keep(self.late(request, message)));
+    fn respond_later(&self, response: LateResponse) {
+        self.links.with(self.name, |link| link.btp.keep(response));
     }
 
-    fn late(&self, request: u32, message: Message) -> LateResponse {
-        LateResponse { request, message, after: self.connection.opened_at, ready_at: Instant::now() }
+    fn late(&self, request: u32, message: Message, is_lasting: bool) -> LateResponse {
+        LateResponse {
+            request,
+            message,
+            after: self.connection.opened_at,
+            ready_at: Instant::now(),
+            is_lasting,
+        }
     }
 }

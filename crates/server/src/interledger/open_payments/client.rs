@@ -35,7 +35,7 @@ pub struct Wish<'a> {
     pub lifetime: Duration,
 }
 
-/// An incoming payment that this node opened without an amount, which does not complete by itself.
+/// An incoming payment that this node opened. It completes by itself only if it has an amount, and all of that arrives.
 pub struct Opened {
     url: Url,
     token: Token,
@@ -99,10 +99,7 @@ impl Payer<'_> {
             *counted == asset_code,
             "it counts in {asset_code:.16?}, and its incoming payment in {counted:.16?}"
         );
-        Ok(Some((
-            details_of(opened, None)?,
-            wish.amount.is_none().then(|| Opened { url, token, from: from.clone(), auth_server }),
-        )))
+        Ok(Some((details_of(opened, None)?, Some(Opened { url, token, from: from.clone(), auth_server }))))
     }
 
     pub async fn read(&self, url: &Url, auth_server: &str) -> anyhow::Result<StreamDetails> {
