@@ -87,7 +87,7 @@ fn a_fulfill_counts_once_and_only_with_the_right_preimage() {
     let mut rig = Rig::line(3).start(1);
     let wrong = send(&mut rig, 0, 2, units(10));
     let (id, _) = delivery(&mut rig);
-    fulfill(&mut rig, 2, id, [8; 32]);
+    assert!(!offer_fulfill(&mut rig, 2, id, [8; 32]), "a wrong preimage was acknowledged");
     assert_eq!(answer(&mut rig, wrong).unwrap_err().code, Code::F05_WRONG_CONDITION);
 
     let right = send(&mut rig, 0, 2, units(10));

@@ -5,6 +5,7 @@ mod clocks;
 mod denials;
 mod offers;
 mod questions;
+mod receivers;
 
 use std::collections::HashSet;
 
@@ -31,6 +32,12 @@ enum Counting {
     /// Zero, whatever it has taken.
     Pretends,
     Never,
+}
+
+/// What a node says for a client that it cannot reach.
+fn unreached(node: usize) -> Answer {
+    let address = format!("{}.{}", tallow_engine::MESH_PREFIX, Rig::address(node).node);
+    Err(Reject::new(Code::T01_PEER_UNREACHABLE, address, ""))
 }
 
 /// A connector that is the client of one node's account, with a receiver behind it.
@@ -234,15 +241,15 @@ fn a_connector_gains_nothing_by_replaying_the_answers_to_an_earlier_payment() {
     world.finish(first);
 
     // A stale total in the greeting would make the earlier 50 look like the packet that is then dropped.
-    let second = world.pay("second");
+    world.pay("second");
     let (id, prepare) = world.carry(|_, delivery| delivery.cloned());
     let stale = answers[0].clone().unwrap().data;
     let answer = world.receive(&prepare).map(|fulfill| Fulfill { data: stale, ..fulfill });
     world.answer(id, answer);
     let (id, _) = world.hold_money();
     world.answer(id, answers[1].clone());
-    assert_eq!(world.finish(second).delivered, units(50).total());
-    assert_eq!(world.received, units(100).0);
+    world.assert_in_doubt("second");
+    assert_eq!((world.received, gain(&mut world.rig, 0)), (units(50).0, 0));
 }
 
 #[test]
@@ -291,7 +298,7 @@ fn a_fulfill_that_waited_at_a_peer_needs_no_total() {
 }
 
 #[test]
-fn a_packet_is_sent_again_only_once_it_can_no_longer_arrive() {
+fn a_packet_that_may_still_arrive_is_not_sent_again() {
     for arrives_late in [true, false] {
         let mut world = World::new(0, Counting::Remembers);
         world.pay("key");
@@ -302,34 +309,38 @@ fn a_packet_is_sent_again_only_once_it_can_no_longer_arrive() {
         assert_eq!(world.received, 0);
         if arrives_late {
             world.receive(&prepare).unwrap();
+            world.assert_paid_once("key");
+        } else {
+            world.assert_in_doubt("key");
+            assert_eq!(world.received, 0);
         }
-        world.assert_paid_once("key");
     }
 }
 
 #[test]
 fn a_cancelled_payment_says_so_once_its_doubt_has_cleared() {
-    let mut world = World::new(2, Counting::Remembers);
-    world.assert_paid_once("first");
-    world.pay("key");
-    world.hold_money();
+    let mut rig = Rig::line(3).start(1);
+    begin(&mut rig, invitation(2));
+    rig.run_until(|rig| rig.tally(1, 0).unanswered > Total::ZERO);
+    pause(&mut rig, 2);
     let cancel = tallow_engine::business::Request::Cancel {
         account: customer(),
         key: "key".into(),
         keeps_cover: false,
         wait: SECOND,
     };
-    world.rig.ask(0, cancel.into()).unwrap();
-    world.rig.kill(Process::Node(2), Disk::Kept);
-    world.rig.run(SECOND * 90);
-    world.rig.heal(Process::Node(2));
-    let mut steps = 0..3_000;
-    world.carry(|_, delivery| (delivery.is_none() && steps.next().is_none()).then_some(()));
-    let ticket = world.pay("key");
-    let payment = world.finish(ticket);
+    rig.ask(0, cancel.into()).unwrap();
+    rig.kill(Process::Node(2), Disk::Kept);
+    rig.run(SECOND * 90);
+    let ticket = begin(&mut rig, invitation(2));
+    assert_eq!(rig.payment(ticket).in_doubt, units(10).total());
+    rig.heal(Process::Node(2));
+    rig.run(SECOND * 30);
+    let ticket = begin(&mut rig, invitation(2));
+    let payment = rig.payment(ticket);
     assert_eq!(
-        (payment.state, code(&payment), world.received),
-        (PaymentState::Failed, "F00", units(50).0),
+        (payment.state, code(&payment), gain(&mut rig, 2)),
+        (PaymentState::Failed, "F00", 0),
         "{payment:?}"
     );
 }
@@ -400,7 +411,7 @@ fn a_plain_reject_is_no_doubt_even_after_a_crash() {
     world.pay("key");
     for _until_it_pauses in 0..8 {
         let (id, _) = world.hold_money();
-        world.answer(id, Err(Reject::new(Code::T01_PEER_UNREACHABLE, "", "")));
+        world.answer(id, unreached(0));
     }
     world.rig.run(SECOND / 50);
     world.restart(SENDER);

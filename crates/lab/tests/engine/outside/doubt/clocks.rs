@@ -124,9 +124,9 @@ fn neither_a_late_packet_nor_one_final_reject_ends_a_payment_that_has_waited() {
     {
         let mut world = World::new(0, Counting::Never);
         world.pay("key");
-        for code in [[Code::T01_PEER_UNREACHABLE].repeat(6), [last].repeat(times)].concat() {
+        for answer in [vec![unreached(0); 6], vec![Err(Reject::new(last, "", "")); times]].concat() {
             let (id, _) = world.hold_money();
-            world.answer(id, Err(Reject::new(code, "", "")));
+            world.answer(id, answer);
         }
         world.assert_paid_once("key");
     }
