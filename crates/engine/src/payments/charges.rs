@@ -1,14 +1,14 @@
 //! The operator's fee on a payment. It is fixed and reserved when the payment is accepted, and taken when it ends.
 
 use tallow_journal::Context;
-use tallow_money::{Name, Total};
+use tallow_money::{Name, Round, Total};
 
 use super::host::Host;
 use super::{Payments, Progress};
 use crate::accounts::Cause;
 use crate::business::{Earnings, QuoteId, Tariff};
 use crate::history::{Credit, Payment};
-use crate::request::Refusal;
+use crate::request::{Minimum, Refusal};
 use crate::store::Side;
 
 impl Payments {
@@ -57,16 +57,28 @@ impl Payments {
 }
 
 impl Progress {
+    /// A stated minimum is a rate on all that the account pays. The fixed part of a fee must not take a payment that
+    /// stopped early under it.
+    fn fee_within_minimum(&self) -> Total {
+        let Payment { order, sent, delivered, minimum, .. } = &self.payment;
+        let stated = minimum.filter(|_| !matches!(order.minimum, Minimum::Slippage(_)));
+        // What the operator has charged is not counted as delivered, but kept the minimum if it arrived.
+        let arrived = self.least(*sent, Round::Down).max(*delivered);
+        let worth = stated.and_then(|minimum| arrived.scale(order.amount, minimum, Round::Down));
+        worth.map_or(Total::MAX, |worth| worth.saturating_sub(*sent))
+    }
+
     /// Ends the payment's account: a payment that sent less than it might pays the fee on that, and one that sent
     /// nothing pays none.
     pub(super) fn collect_fee(self, cx: &mut Context<'_>, host: &mut Host<'_>) -> Payment {
         let is_whole = self.payment.sent == self.principal();
+        let most = self.fee_within_minimum();
         let mut payment = self.payment;
         let Some((tariff, collector)) = self.charge.map(|charge| *charge) else { return payment };
         if payment.sent == Total::ZERO {
             payment.fee = Total::ZERO;
         } else if !is_whole {
-            payment.fee = payment.fee.min(tariff.fee_on_top(payment.sent));
+            payment.fee = payment.fee.min(tariff.fee_on_top(payment.sent)).min(most);
         }
         let (payer, method, amount) = (payment.order.account, payment.order.from, payment.fee);
         if amount > Total::ZERO {

@@ -130,7 +130,9 @@ impl Cache {
             waiting.extend(until);
         }
         let Some(known) = self.makers.get_mut(&offer.maker) else { return false };
-        let Some(held) = known.held.as_mut().filter(|held| held.bytes == bytes) else { return false };
+        // A later one may have been accepted, and still wait for its commit.
+        let is_it = |held: &&mut Held| held.bytes == bytes && held.snapshot.head.sequence == known.sequence;
+        let Some(held) = known.held.as_mut().filter(is_it) else { return false };
         let was_live = held.is_live(now);
         if held.extend(until) {
             known.arrived = now;
@@ -257,6 +259,7 @@ impl Known {
     fn check_sequence(&self, head: &Head, bytes: &[u8]) -> Result<(), Rejection> {
         match &self.held {
             _ if head.sequence > self.sequence => Ok(()),
+            _ if head.sequence < self.sequence => Err(Rejection::Superseded),
             Some(held) if held.bytes == bytes => Err(Rejection::Duplicate),
             Some(held) if head.sequence == held.snapshot.head.sequence => Err(Rejection::Twin),
             _ => Err(Rejection::Superseded),

@@ -138,36 +138,32 @@ impl Risk {
             ));
         }
         let gain = value_of(change, mark) + value_of(against_change, against_mark);
-        let (position, change) = (self.position(asset), change - ahead.0.clamp(change.min(0), change.max(0)));
-        let is_passed =
-            |limit: &&Total| (position + change).unsigned_abs() > limit.0.max(position.unsigned_abs());
-        if let Some(limit) =
-            settings.position_limits.get(&asset).filter(is_passed).filter(|_| !force && !settled)
-        {
-            return Err(format!(
-                "it would take the position from {} to {} {asset}, past its limit of {limit}: correct the side or the amount, or force the hedge",
-                Signed(position),
-                Signed(position + change)
-            ));
-        }
+        let change = change - ahead.0.clamp(change.min(0), change.max(0));
 
-        let positions = &mut self.positions;
+        let mut positions = self.positions.clone();
         let unit = positions.unit.unwrap_or(settings.unit);
         let mut legs = [(asset, change), (against, against_change)];
         legs.sort_by_key(|(asset, _)| *asset == unit);
         for (asset, change) in legs.into_iter().filter(|_| !settled) {
             let change = if asset == unit { positions.still_to_move(unit, change) } else { change };
             // A unit that is not traded has no position.
-            if let Some(held) = positions.assets.get_mut(&asset) {
-                held.shift(change);
-                *positions.desk.undelivered.entry(asset).or_default() += change;
+            let Some(held) = positions.assets.get_mut(&asset) else { continue };
+            let (position, limit) = (self.position(asset), settings.position_limit(asset));
+            if !force && (position + change).unsigned_abs() > limit.0.max(position.unsigned_abs()) {
+                return Err(format!(
+                    "it would take the position from {} to {} {asset}, past its limit of {limit}: correct the side or the amount, or force the hedge",
+                    Signed(position),
+                    Signed(position + change)
+                ));
             }
+            held.shift(change);
+            *positions.desk.undelivered.entry(asset).or_default() += change;
         }
         // The next repricing finds the gain, as it finds a swap's spread, and so the loss budget counts it.
         let valued = if positions.assets.contains_key(&asset) { asset } else { against };
         positions.assets.entry(valued).or_default().value -= gain;
         positions.made().into_iter().for_each(|made| made.hedging += Signed(gain));
-        self.unsaved = true;
+        (self.positions, self.unsaved) = (positions, true);
         Ok(Hedge { key, at, side, amount, asset, price, against, total, settled, gain: Signed(gain), unit })
     }
 

@@ -19,7 +19,7 @@ use super::snapshot::{CLOCK_TOLERANCE, Held, MAX_VALIDITY};
 const SEATS: usize = 5;
 /// When the nearest makers are silent, split or ignorant of a pair, this many are asked.
 const WIDE_SEATS: usize = 16;
-/// With opinions from this many peers in, nobody waits for the rest.
+/// With opinions from this many peers in, a quote waits for the rest only if they could change its verdict.
 const ENOUGH: usize = 3;
 /// While the node is paying, the panel is asked again this often, with nobody waiting. A full panel is asked less
 /// often: among many makers, the ones that the node uses keep each other honest.
@@ -87,6 +87,8 @@ pub(super) struct Panel {
     seats_heard: usize,
     members: Vec<Vec<NodeId>>,
     unanswered: usize,
+    /// How many members may yet add a vote to the opinions in hand.
+    unheard: usize,
     /// The makers whose quotes wait for the panel.
     waiting: BTreeSet<NodeId>,
     renewed: Option<Time>,
@@ -104,7 +106,30 @@ pub(super) struct Panel {
     unbacked: BTreeMap<Vec<NodeId>, Time>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy)]
+enum Count {
+    /// By the operator's own sources.
+    Ruled(Result<(), Refusal>),
+    Voted(Votes),
+}
+
+impl Count {
+    fn verdict(self, quoted: &Quoted<'_>, needs_backing: bool) -> Result<(), Refusal> {
+        // Each step of a chain has its own backers, and no one maker need price both ends.
+        let fewest = usize::from(quoted.conversions == 1);
+        match self {
+            Self::Ruled(verdict) => verdict,
+            // The maker has a vote too.
+            Self::Voted(Votes { backers, against }) if against > backers + 1 => Err(Refusal::OffMarket),
+            Self::Voted(Votes { backers, against }) if needs_backing && backers < against.max(fewest) => {
+                Err(Refusal::Unconfirmed)
+            }
+            Self::Voted(_) => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
 struct Votes {
     backers: usize,
     against: usize,
@@ -288,9 +313,27 @@ impl Panel {
             Gap::Half(last) => last.iter().any(|worth| worth.is_undercut_by(quoted, band)),
         });
         self.earlier.retain(|_, opinions| opinions.iter().all(|opinion| opinion.is_live(now)));
-        let mut verdict = self.judge(now, quoted, band, trusted, (own, lacks_source));
-        if verdict.is_err() && self.earlier.remove(quoted.via).is_some() {
-            verdict = self.judge(now, quoted, band, trusted, (own, lacks_source));
+        let mut count = self.count(now, quoted, band, trusted, (own, lacks_source));
+        if count.verdict(quoted, needs_source).is_err() && self.earlier.remove(quoted.via).is_some() {
+            count = self.count(now, quoted, band, trusted, (own, lacks_source));
+        }
+        let verdict = count.verdict(quoted, needs_source);
+        if let Count::Voted(Votes { backers, against }) = count
+            && needs_source
+        {
+            let unheard = self.unheard_on(quoted);
+            let extremes = [
+                Votes { backers: backers + unheard, against },
+                Votes { backers, against: against + unheard },
+            ];
+            if extremes.iter().any(|votes| Count::Voted(*votes).verdict(quoted, true) != verdict) {
+                return self.wait(quoted, 0);
+            }
+            // The nearest makers may be a minority of the peers, so a split among them settles nothing.
+            if against > 0 && self.seats_heard < WIDE_SEATS && self.members.len() >= SEATS {
+                self.wide_until = now.time + WIDE_FOR;
+                return self.wait(quoted, WIDE_SEATS);
+            }
         }
         let is_unconfirmed = verdict == Err(Refusal::Unconfirmed);
         if is_unconfirmed {
@@ -317,8 +360,9 @@ impl Panel {
     /// What most of those that confirm a quote would give themselves, at least. A slippage counts from no less, or a liar
     /// could take the band on top of it. It takes most, so that one liar cannot put honest routes under the minimum.
     pub fn going_rate(&self, now: Now, quoted: &Quoted<'_>, band: Ppm, trusted: &BTreeSet<NodeId>) -> Amount {
-        let mut worths = self.by_sources(now, quoted, trusted);
+        let (mut worths, mut unheard) = (self.by_sources(now, quoted, trusted), 0);
         if worths.is_empty() {
+            unheard = self.unheard_on(quoted);
             let vote = |behind: &[Opinion]| {
                 let mut voters = behind.iter().filter(|it| it.is_live(now) && it.is_apart_from(quoted));
                 voters.find_map(|it| it.worth(quoted))
@@ -327,7 +371,10 @@ impl Panel {
         }
         worths.retain(|worth| worth.confirms(quoted, band));
         worths.sort_by_key(|worth| std::cmp::Reverse(worth.offered));
-        worths.get(worths.len() / 2).map_or(Amount::ZERO, |it| Total(it.offered).saturating_amount())
+        // Those who are yet to be heard may all give more.
+        worths
+            .get(worths.len().saturating_sub(unheard) / 2)
+            .map_or(Amount::ZERO, |it| Total(it.offered).saturating_amount())
     }
 
     /// The lowest that the operator's sources make of `amount`, or else the lower median of at least two peers' votes.
@@ -353,7 +400,12 @@ impl Panel {
         let mut votes = Vec::from_iter(by_peer(&self.opinions).filter_map(|it| it.iter().find_map(fair)));
         votes.sort_unstable();
         let voted = (votes.len() >= 2).then(|| votes[(votes.len() - 1) / 2]);
-        Ok(sources.filter(|it| it.is_live(now)).filter_map(fair).min().or(voted).map(Total))
+        let by_sources = sources.filter(|it| it.is_live(now)).filter_map(fair).min();
+        if by_sources.is_none() && self.unheard > 0 {
+            self.waiting.insert(waiter);
+            return Err(QuoteError::Missing);
+        }
+        Ok(by_sources.or(voted).map(Total))
     }
 
     /// Opinions that have expired count too, as this only decides whether other routes are worth pricing.
@@ -369,6 +421,10 @@ impl Panel {
 
     fn opinions_on(&self, quoted: &Quoted<'_>) -> &[Opinion] {
         self.earlier.get(quoted.via).unwrap_or(&self.opinions)
+    }
+
+    fn unheard_on(&self, quoted: &Quoted<'_>) -> usize {
+        if self.earlier.contains_key(quoted.via) { 0 } else { self.unheard }
     }
 
     fn opinion_of(&self, maker: NodeId) -> Option<&Opinion> {
@@ -439,14 +495,14 @@ impl Panel {
         !is_seated
     }
 
-    fn judge(
+    fn count(
         &self,
         now: Now,
         quoted: &Quoted<'_>,
         band: Ppm,
         trusted: &BTreeSet<NodeId>,
         (own, lacks_source): (Option<bool>, bool),
-    ) -> Result<(), Refusal> {
+    ) -> Count {
         let agrees = |opinion: &Opinion| Some(opinion.worth(quoted)?.confirms(quoted, band));
         let needs_backing = quoted.needs_backing && !trusted.contains(&quoted.maker);
         if needs_backing {
@@ -458,10 +514,12 @@ impl Panel {
                 .collect()
             {
                 // A peer can silence a trusted maker, and must not get the decision by that.
-                Votes { backers: 0, against: 0 } if lacks_source => return Err(Refusal::Unconfirmed),
+                Votes { backers: 0, against: 0 } if lacks_source => {
+                    return Count::Ruled(Err(Refusal::Unconfirmed));
+                }
                 Votes { backers: 0, against: 0 } => {}
-                Votes { backers, against } if backers >= against => return Ok(()),
-                _ => return Err(Refusal::OffMarket),
+                Votes { backers, against } if backers >= against => return Count::Ruled(Ok(())),
+                _ => return Count::Ruled(Err(Refusal::OffMarket)),
             }
         }
         let vote = |behind: &[Opinion]| {
@@ -473,16 +531,7 @@ impl Panel {
                 behind.iter().filter(|it| it.is_apart_from(quoted)).find_map(&agrees)
             }
         };
-        // Each step of a chain has its own backers, and no one maker need price both ends.
-        let fewest = usize::from(quoted.conversions == 1);
-        // The maker has a vote too.
-        match by_peer(self.opinions_on(quoted)).filter_map(vote).chain(own).collect() {
-            Votes { backers, against } if against > backers + 1 => Err(Refusal::OffMarket),
-            Votes { backers, against } if needs_backing && backers < against.max(fewest) => {
-                Err(Refusal::Unconfirmed)
-            }
-            _ => Ok(()),
-        }
+        Count::Voted(by_peer(self.opinions_on(quoted)).filter_map(vote).chain(own).collect())
     }
 
     /// How many makers to ask now, if it is time to.
@@ -513,6 +562,7 @@ impl Panel {
         if self.unanswered > 0 && by_peer(&opinions).count() < ENOUGH {
             return BTreeSet::new();
         }
+        self.unheard = self.unanswered.min(self.members.len() - opinions.len());
         let last = std::mem::replace(&mut self.opinions, opinions);
         let route = std::mem::replace(&mut self.route_heard, self.route_asked.clone());
         self.earlier.extend((!last.is_empty()).then_some((route, last)));

@@ -24,12 +24,13 @@ enum Stage {
 struct Waiting {
     maker: NodeId,
     held: Held,
-    since: Time,
+    /// Until then asks wait for it. The snapshot itself waits for as long as its commit takes.
+    awaited_until: Option<Time>,
     stage: Stage,
     asks: Vec<Ask>,
 }
 
-/// The end of a wait. There is no snapshot if its commit took too long.
+/// The end of a wait. There is no snapshot yet if its commit is slow.
 pub(super) struct Released {
     pub maker: NodeId,
     pub held: Option<Held>,
@@ -40,9 +41,10 @@ pub(super) struct Released {
 pub(super) struct Unsynced(VecDeque<Waiting>);
 
 impl Unsynced {
-    /// Half of the places are kept for makers that this node wants for itself.
+    /// Half of the places are kept for makers that this node wants for itself. One whose commit is slow gives way.
     pub fn is_full(&self, is_wanted: bool) -> bool {
-        self.0.len() >= if is_wanted { MAX_WAITING } else { MAX_WAITING / 2 }
+        let slow = self.0.partition_point(|waiting| waiting.awaited_until.is_none());
+        self.0.len() - slow >= if is_wanted { MAX_WAITING } else { MAX_WAITING / 2 }
     }
 
     pub fn find(&mut self, bytes: &[u8]) -> Option<&mut Held> {
@@ -54,18 +56,28 @@ impl Unsynced {
     }
 
     pub fn push(&mut self, now: Time, maker: NodeId, held: Held) {
-        self.0.push_back(Waiting { maker, held, since: now, stage: Stage::Unwritten, asks: Vec::new() });
+        self.0.drain(..self.0.len().saturating_sub(MAX_WAITING - 1));
+        self.0.push_back(Waiting {
+            maker,
+            held,
+            awaited_until: Some(now + MAX_WAIT),
+            stage: Stage::Unwritten,
+            asks: Vec::new(),
+        });
     }
 
     /// The asks that end when this maker's latest snapshot is released, if one waits.
     pub fn asks_for(&mut self, maker: NodeId) -> Option<&mut Vec<Ask>> {
-        self.0.iter_mut().rfind(|waiting| waiting.maker == maker).map(|waiting| &mut waiting.asks)
+        self.0
+            .iter_mut()
+            .rfind(|it| it.maker == maker && it.awaited_until.is_some())
+            .map(|waiting| &mut waiting.asks)
     }
 
     pub fn deadline(&self) -> Option<Time> {
         let (first, last) = (self.0.front()?, self.0.back()?);
         let has_work = first.stage == Stage::Durable || last.stage == Stage::Unwritten;
-        Some(if has_work { Time(0) } else { first.since + MAX_WAIT })
+        if has_work { Some(Time(0)) } else { self.0.iter().find_map(|waiting| waiting.awaited_until) }
     }
 
     pub fn write(&mut self, port: &mut impl Port) {
@@ -83,12 +95,12 @@ impl Unsynced {
     }
 
     pub fn release(&mut self, now: Time) -> Option<Released> {
-        let first = self.0.front()?;
-        let is_durable = first.stage == Stage::Durable;
-        if !is_durable && now < first.since + MAX_WAIT {
-            return None;
+        if let Some(Waiting { maker, held, asks, .. }) = self.0.pop_front_if(|it| it.stage == Stage::Durable)
+        {
+            return Some(Released { maker, held: Some(held), asks });
         }
-        let Waiting { maker, held, asks, .. } = self.0.pop_front()?;
-        Some(Released { maker, held: is_durable.then_some(held), asks })
+        let slow = self.0.iter_mut().find(|waiting| waiting.awaited_until.is_some())?;
+        slow.awaited_until.take_if(|until| *until <= now)?;
+        Some(Released { maker: slow.maker, held: None, asks: std::mem::take(&mut slow.asks) })
     }
 }

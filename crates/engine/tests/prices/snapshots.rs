@@ -173,6 +173,25 @@ fn a_stuck_disk_neither_gathers_snapshots_nor_lets_them_be_used() {
 }
 
 #[test]
+fn a_slow_commit_lets_no_older_snapshot_back() {
+    let mut mesh = subscribed();
+    let older = sealed(&mesh, 1);
+    mesh.deliver(MAKER, READER, &encode(&Message::Push(Parcel { bytes: &older, left_ms: 50 })));
+    mesh.run(100);
+    mesh.nodes[READER].wiring.disk_is_stuck = true;
+    assert_eq!(issue(&mut mesh, 2), Ok(()));
+    for _while_it_is_awaited_and_after in 0..2 {
+        assert_eq!(mesh.push(MAKER, READER, &older), Err(Rejection::Superseded));
+        assert_eq!(mesh.quote(READER, MAKER), Err(QuoteError::Missing));
+        mesh.run(1010);
+    }
+    mesh.nodes[READER].wiring.sync();
+    mesh.poll(READER);
+    mesh.settle_down();
+    assert!(mesh.quote(READER, MAKER).is_ok());
+}
+
+#[test]
 fn a_makers_sequence_rises_through_any_restart() {
     let mut mesh = Mesh::lone(settings(), "2");
     let mut last = mesh.view(0).snapshots[0].sequence;

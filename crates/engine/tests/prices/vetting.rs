@@ -72,6 +72,17 @@ fn vet(mesh: &mut Mesh, usd_given: u32) -> Result<(), QuoteError> {
 }
 
 #[test]
+fn a_verdict_waits_only_for_votes_that_could_change_it() {
+    for (third, verdict) in [("2", Err(QuoteError::Missing)), ("1", Ok(()))] {
+        let mut mesh = panel(&["1", "1", third, "2", "2"]);
+        (mesh.nodes[4].is_puppet, mesh.nodes[5].is_puppet) = (true, true);
+        assert_eq!(vet_at_once(&mut mesh, offer(100)), Err(QuoteError::Missing));
+        mesh.settle_down();
+        assert_eq!(vet_at_once(&mut mesh, offer(100)), verdict);
+    }
+}
+
+#[test]
 fn a_quote_far_from_the_others_is_refused_even_with_an_accomplice() {
     let mut mesh = panel(&["1", "1", "2", "2", "2"]);
     assert_eq!(vet(&mut mesh, 100), OFF_MARKET);
