@@ -22,7 +22,7 @@ impl Port for Sink {
     fn commit(&mut self, record: Record) {
         self.1.push(record);
     }
-    fn route_to(&mut self, _: NodeId) -> Option<Vec<NodeId>> {
+    fn route_to(&mut self, _: NodeId, _: &[Vec<NodeId>]) -> Option<Vec<NodeId>> {
         None
     }
     fn nearest_makers(&mut self, _: usize, _: &[NodeId]) -> Vec<Vec<NodeId>> {

@@ -19,7 +19,7 @@ use crate::link::{LinkId, Links};
 use crate::node::Node;
 use crate::prices::{self, Port, PriceEvent};
 use crate::prices::{OwnMoney, Rebalanced};
-use crate::routes::{Conversions, Offer, Profile, Routes, Want};
+use crate::routes::{Conversions, Offer, Profile, Routes};
 use crate::settings::{Limits, Settings};
 use crate::store::Record;
 use crate::switch::largest_bundle;
@@ -185,16 +185,11 @@ impl Port for PricesPort<'_, '_> {
         self.gate.hold(durable_at, Held::Prices(Box::new(record)));
     }
 
-    fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>> {
-        let now = self.cx.now;
+    fn route_to(&mut self, maker: NodeId, failed: &[Vec<NodeId>]) -> Option<Vec<NodeId>> {
         if self.links.find(maker).is_some_and(|link| self.links[link].is_alive()) {
             return Some(vec![maker]);
         }
-        let methods = &self.settings.maker.as_ref()?.methods;
-        let pairs = methods.iter().flat_map(|from| methods.iter().map(move |to| (*from, *to)));
-        let mut wants = pairs.map(|(from, to_method)| Want { from, to: maker, to_method, avoid: &[] });
-        let path = wants.find_map(|want| self.routes.find(now, &want, &mut |_| true).ok())?;
-        Some(path.steps.iter().map(|step| step.node).collect())
+        self.routes.way_to(self.cx.now, maker, failed)
     }
 
     fn nearest_makers(&mut self, count: usize, route: &[NodeId]) -> Vec<Vec<NodeId>> {

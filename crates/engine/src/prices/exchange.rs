@@ -238,7 +238,8 @@ impl Exchange {
             (true, false) => Some(vec![maker]),
             (false, _) => self.refresh.makers.get(&maker).and_then(|interest| interest.via.clone()),
         };
-        match via.or_else(|| port.route_to(maker)).filter(|via| via.last() == Some(&maker)) {
+        let failed = self.refresh.makers.get(&maker).map_or(&[][..], |interest| &interest.failed);
+        match via.or_else(|| port.route_to(maker, failed)).filter(|via| via.last() == Some(&maker)) {
             Some(via) => self.ask(now, &via, self.better_than_held(now, maker), Waiter::Own),
             None if is_subscribed => self.refresh.keep_up(now, maker, None),
             None => {}
@@ -367,7 +368,7 @@ impl Exchange {
         }));
         if ask.waiters.contains(&Waiter::Own) {
             let worked = held.is_some() && self.cache.makers[&maker].arrived >= ask.sent;
-            self.refresh.note_answer(now, maker, worked.then_some(ask.via), now.since(ask.sent));
+            self.refresh.note_answer(now, maker, (ask.via, worked), now.since(ask.sent));
             if self.subscriptions.contains(&maker) {
                 self.refresh.keep_up(now, maker, held);
             }

@@ -18,8 +18,8 @@ pub trait Port {
     fn append(&mut self, urgency: Urgency, record: Record);
     /// Journals the record at once, and hands it to `Prices::on_durable` when it is on disk.
     fn commit(&mut self, record: Record);
-    /// From a peer of this node to the maker, over any lanes.
-    fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>>;
+    /// From a peer of this node to the maker, over any lanes. It keeps off the ways that have `failed`.
+    fn route_to(&mut self, maker: NodeId, failed: &[Vec<NodeId>]) -> Option<Vec<NodeId>>;
     /// Routes to up to `count` other makers, spread over this node's peers, and to the nearest that it trusts.
     /// Those from other peers go round `route`.
     fn nearest_makers(&mut self, count: usize, route: &[NodeId]) -> Vec<Vec<NodeId>>;

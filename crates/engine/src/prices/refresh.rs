@@ -11,12 +11,15 @@ use super::snapshot::Held;
 pub const ASK_GAP: Duration = Duration::from_millis(200);
 /// A quote this long after a snapshot arrived is for another payment than the one that fetched it.
 const STEADY_USE: Duration = Duration::from_millis(100);
+const MAX_FAILED: usize = 8;
 const MARGIN: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Interest {
     /// The route of the last ask, if it brought a live snapshot.
     pub via: Option<Vec<NodeId>>,
+    /// The routes of the asks that have failed since, oldest first.
+    pub failed: Vec<Vec<NodeId>>,
     round_trip: Duration,
     /// When it was last asked for or answered.
     pub active: Time,
@@ -39,9 +42,18 @@ impl Refresh {
         }
     }
 
-    pub fn note_answer(&mut self, now: Time, maker: NodeId, via: Option<Vec<NodeId>>, round_trip: Duration) {
+    pub fn note_answer(
+        &mut self,
+        now: Time,
+        maker: NodeId,
+        (via, worked): (Vec<NodeId>, bool),
+        round_trip: Duration,
+    ) {
         let interest = self.makers.entry(maker).or_default();
-        (interest.via, interest.round_trip, interest.active) = (via, round_trip, now);
+        let kept = if worked { 0 } else { MAX_FAILED - 1 };
+        interest.failed.drain(..interest.failed.len().saturating_sub(kept));
+        interest.failed.extend((!worked).then(|| via.clone()));
+        (interest.via, interest.round_trip, interest.active) = (worked.then_some(via), round_trip, now);
         if let Some(at) = interest.timer.take() {
             self.timers.remove(&(at, maker));
         }

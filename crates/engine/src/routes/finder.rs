@@ -404,7 +404,28 @@ impl Finder {
             }
         }
         let last = failed.map(|(_, path)| path).filter(|path| fit(path) == Fit::Taken);
+        // Tolls for room, lateness and earlier tries can hide the path with the best rate, and it may be the only one that will do.
+        let last = last.or_else(|| {
+            let path = (!refused.is_empty()).then(|| self.best_rate(goal.journey, &refused)).flatten();
+            path.filter(|path| fit(path) == Fit::Taken)
+        });
         last.ok_or(if self.is_cut_short { NoRoute::Unexplored } else { why })
+    }
+
+    /// The cheapest path by fees and prices alone, unless it has been refused.
+    fn best_rate(&mut self, journey: Journey, refused: &[Vec<Hop>]) -> Option<Path> {
+        let Self { view, memory, .. } = self;
+        let (graph, home) = (&view.graph, view.graph.owner(journey.source));
+        let hops = memory.of(graph, journey).first.as_ref()?.lanes(graph);
+        let is_new = !refused.contains(&hops) && !hops.iter().any(|hop| view.is_closed(home, *hop));
+        (is_new && view.verify(&hops)).then(|| view.graph.path(&hops))
+    }
+
+    pub fn way_to(&mut self, table: &Table, maker: NodeId, failed: &[Vec<NodeId>]) -> Option<Vec<NodeId>> {
+        self.follow(table);
+        let graph = &self.view.graph;
+        let (home, maker) = (graph.node_index(self.home)?, graph.node_index(maker)?);
+        makers::way_to(graph, home, |peer| self.linked.contains(&peer), maker, failed)
     }
 
     pub fn nearest_makers(

@@ -4,8 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 
 use tallow_wire::NodeId;
 
-use super::graph::{Graph, NodeIndex};
+use super::cost::{Cost, HOP_PRICE};
+use super::detour::LAST_RESORT;
+use super::errand;
+use super::graph::{Graph, Hop, NodeIndex};
 
+const FAILURE_TOLL: Cost = 8 * HOP_PRICE;
 /// Trusted makers are asked wherever they are, but only this many of them until a quote is unconfirmed.
 const MAX_TRUSTED: usize = 3;
 /// When a quote is unconfirmed, each is asked by this many ways that share no node: any node can withhold an answer.
@@ -67,6 +71,24 @@ pub(super) fn nearest(
         }
     }
     ways.iter().map(|way| way.iter().map(id).collect()).collect()
+}
+
+/// The way from a peer to `maker` over any lanes, through the nodes that the fewest of the `failed` ways have passed.
+pub(super) fn way_to(
+    graph: &Graph,
+    home: NodeIndex,
+    is_linked: impl Fn(NodeId) -> bool,
+    maker: NodeIndex,
+    failed: &[Vec<NodeId>],
+) -> Option<Vec<NodeId>> {
+    let id = |node: NodeIndex| graph.node(node).id;
+    let tolls = |hop: Hop| match id(graph.owner(hop.to)) {
+        next if graph.owner(hop.from) == home && !is_linked(next) => LAST_RESORT,
+        next => failed.iter().filter(|way| way.contains(&next)).count() as Cost * FAILURE_TOLL,
+    };
+    let hops = errand::cheapest(graph, home, maker, &tolls).0?;
+    let way = Vec::from_iter(hops.iter().map(|hop| id(graph.owner(hop.to))));
+    is_linked(*way.first()?).then_some(way)
 }
 
 /// The fewest nodes from one of `starts` to a goal, or else all the nodes that were reached.

@@ -275,6 +275,12 @@ impl Routes {
 
     /// Ways to up to `count` makers, each from a peer to the maker, and through as many peers as possible.
     /// The nearest few that are `trusted` come on top. Ways from other peers go round `route`.
+    /// From a peer to the maker, and as far as can be from the ways that have `failed`.
+    pub fn way_to(&mut self, now: Now, maker: NodeId, failed: &[Vec<NodeId>]) -> Option<Vec<NodeId>> {
+        self.gossip.want(now.time, Question { from: self.table.home, to: maker, methods: None }, false);
+        self.finder.way_to(&self.table, maker, failed)
+    }
+
     pub fn nearest_makers(
         &mut self,
         now: Now,

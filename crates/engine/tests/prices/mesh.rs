@@ -77,7 +77,7 @@ impl Port for Wiring {
         }
     }
 
-    fn route_to(&mut self, maker: NodeId) -> Option<Vec<NodeId>> {
+    fn route_to(&mut self, maker: NodeId, _: &[Vec<NodeId>]) -> Option<Vec<NodeId>> {
         self.routes.get(&maker).cloned()
     }
 

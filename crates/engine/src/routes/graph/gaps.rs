@@ -1,6 +1,6 @@
 //! What the lanes that only one end announces say of paths that the graph lacks.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use tallow_money::Method;
 
 use super::{Graph, LOOSE, NodeIndex};
@@ -13,7 +13,7 @@ pub(in crate::routes) struct Gaps {
     /// A lane leads to a node whose own announcement has not come. Tables are not journalled, so that is how a node
     /// looks that has been down since the others restarted, and all that lies behind it is unknown.
     pub has_unheard: bool,
-    /// Such a node lies between two known ones.
+    /// Such nodes may join two known ones, since anything may lie behind each.
     pub has_unheard_relay: bool,
     /// A lane between two known ports is half open. That is how a freeze looks, which may have ended already.
     pub has_half_open: bool,
@@ -31,7 +31,7 @@ impl Graph {
     }
 
     fn find_gaps(&self) -> Gaps {
-        let (mut gaps, mut named_by) = (Gaps::default(), HashMap::default());
+        let (mut gaps, mut named_by) = (Gaps::default(), None);
         for (claim, node) in self.claims.iter().zip(0..).filter(|(claim, _)| claim.loose > 0) {
             for port in self.ports(node) {
                 let (vertex, method) = (self.vertices[port as usize], self.method(port));
@@ -40,7 +40,7 @@ impl Graph {
                     edges.filter(|(edge, _)| edge.to == LOOSE).map(|(_, lane)| claim.lanes.get(lane).peer)
                 {
                     match self.node_index(id) {
-                        None => gaps.has_unheard_relay |= *named_by.entry(id).or_insert(node) != node,
+                        None => gaps.has_unheard_relay |= *named_by.get_or_insert(node) != node,
                         Some(peer) if self.port_of(peer, method).is_some() => {
                             gaps.has_half_open |= peer != node
                         }
@@ -49,6 +49,6 @@ impl Graph {
                 }
             }
         }
-        Gaps { has_unheard: !named_by.is_empty(), ..gaps }
+        Gaps { has_unheard: named_by.is_some(), ..gaps }
     }
 }
