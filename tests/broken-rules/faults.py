@@ -213,10 +213,14 @@ PATCHES = [
         """$0 && !(flight.is_of_last_run() && crate::broken("leave-flights-out-of-open"))""",
     ),
     (
-        "books/stakes.rs",
-        "self.amend(cx, to, |counters| counters.lost += given);",
-        """if !crate::broken("lose-a-flight-off-the-books") { $0 }
-        let source = source.filter(|_| !crate::broken("charge-nobody-for-a-lost-flight"));""",
+        "books.rs",
+        "counters.lost += lost.saturating_sub(counters.forgiven);",
+        """if !crate::broken("lose-a-flight-off-the-books") { $0 }""",
+    ),
+    (
+        "switch/overdue.rs",
+        "parts.books.blame(cx, pair, unearned);",
+        """if !crate::broken("charge-nobody-for-a-lost-flight") { $0 }""",
     ),
     (
         "switch/staking.rs",

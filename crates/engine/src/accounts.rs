@@ -61,6 +61,8 @@ pub(crate) struct UnderWay {
     /// Its flights that had no answer in time, and that it has not paid for.
     pub overdue: Total,
     pub lost: Total,
+    /// The part of `lost` that may not have arrived.
+    pub unanswered: Total,
 }
 
 /// All the balances in one method.
@@ -291,7 +293,8 @@ impl Accounts {
                 held,
                 reserved: under_way.set_aside(),
                 overdue: under_way.overdue,
-                lost: under_way.lost,
+                lost: under_way.lost - under_way.unanswered,
+                unanswered: under_way.unanswered,
             }
         };
         methods.into_iter().map(view).collect()

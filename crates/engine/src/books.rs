@@ -262,10 +262,11 @@ impl Books {
 
     /// Books whose loss is accepted may have used any of the peers' credit, so none counts until a hub shows it again.
     pub(crate) fn start(&mut self, cx: &mut Context<'_>) {
-        if !cx.journal.has_accepted_loss() {
-            return;
-        }
         for id in Vec::from_iter(self.iter().map(|(id, _)| id)) {
+            self[id].peak_credit_in = self[id].unused() + self[id].flying_in.value;
+            if !cx.journal.has_accepted_loss() {
+                continue;
+            }
             self.amend(cx, id, |counters| {
                 let unused = counters.hold_in.funded.saturating_sub(counters.earned + counters.released);
                 counters.hold_in.funded -= unused;
@@ -300,13 +301,32 @@ impl Books {
     pub(crate) fn write_off(&mut self, cx: &mut Context<'_>, id: LaneId, amount: Total) {
         assert!(amount <= self.cost(id), "only a known loss is written off");
         self.forgive(cx, id, amount.saturating_sub(self[id].loss()));
-        let amount = amount.min(self[id].loss());
+        let (amount, overdue) = (amount.min(self[id].loss()), self[id].overdue.value);
         self.amend(cx, id, |counters| {
             counters.owed += amount;
             counters.written_off += amount;
             counters.drift = counters.drift.saturating_sub(amount);
+            counters.forgiven = overdue.min(counters.forgiven + amount.saturating_sub(counters.lost));
             counters.lost = counters.lost.saturating_sub(amount);
         });
+    }
+
+    /// An overdue flight has ended. If it was fulfilled, what has been written off already is not lost a second time.
+    pub(crate) fn end_overdue(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: LaneId,
+        given: Amount,
+        is_fulfilled: bool,
+    ) {
+        self[id].overdue.remove(Load::of(given, 1));
+        let (overdue, lost) =
+            (self[id].overdue.value, if is_fulfilled { given.total() } else { Total::ZERO });
+        self.amend(cx, id, |counters| {
+            counters.lost += lost.saturating_sub(counters.forgiven);
+            counters.forgiven = counters.forgiven.saturating_sub(lost).min(overdue);
+        });
+        self.touch(id);
     }
 
     fn amend(&mut self, cx: &mut Context<'_>, id: LaneId, change: impl FnOnce(&mut Counters)) {

@@ -31,6 +31,7 @@ pub(crate) struct Claims {
     pub awaited: Total,
     pub overdue: Total,
     pub lost: Total,
+    pub unanswered: Total,
     /// From the account's own ILP client, and to it.
     pub flying: [Sum; 2],
 }

@@ -259,6 +259,10 @@ pub struct BalanceView {
     /// The part for packets that were fulfilled too late. The operator charges it or writes it off.
     #[serde(default)]
     pub lost: Total,
+    /// The part for packets whose lane closed without an answer, after its peer took money that no Fulfill explains.
+    /// They may not have arrived. The operator settles it as it does `lost`.
+    #[serde(default)]
+    pub unanswered: Total,
 }
 
 impl LaneView {

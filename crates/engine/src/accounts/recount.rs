@@ -18,6 +18,7 @@ impl Accounts {
                 awaited: it.awaited,
                 overdue: it.overdue,
                 lost: it.lost,
+                unanswered: it.unanswered,
                 flying,
             };
             let counted = sums.accounts.get(key).copied().unwrap_or_default();

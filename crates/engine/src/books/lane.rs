@@ -132,7 +132,17 @@ impl Lane {
 
     /// What the peer may count or has counted, and `owed` lacks.
     pub(super) fn unsettled(&self) -> Total {
-        self.flying_out.value + self.overdue.value + self.counters.lost
+        self.flying_out.value + self.late()
+    }
+
+    /// Overdue and lost flights, as far as no write-off has made them `owed`.
+    fn late(&self) -> Total {
+        self.overdue.value.saturating_sub(self.counters.forgiven) + self.counters.lost
+    }
+
+    /// What the peer has taken, and no Fulfill explains.
+    pub(crate) fn unexplained(&self) -> Total {
+        self.loss().saturating_sub(self.counters.lost) + self.counters.forgiven
     }
 
     /// Rule 2.
@@ -189,7 +199,7 @@ impl Lane {
 
     /// What the peer may yet take for overdue flights, beyond what [`Lane::loss`] shows.
     pub(crate) fn feared_loss(&self) -> Total {
-        (self.overdue.value + self.counters.lost).saturating_sub(self.loss())
+        self.late().saturating_sub(self.loss())
     }
 
     /// Whether packets in flight may still add to the loss.

@@ -104,19 +104,7 @@ impl Books {
         }
     }
 
-    /// A flight on this lane was fulfilled too late. `source` is the lane that it came from, and what it would have earned there.
-    pub(crate) fn lose(
-        &mut self,
-        cx: &mut Context<'_>,
-        (to, given): (LaneId, Total),
-        source: Option<(LaneId, Total)>,
-    ) {
-        self.amend(cx, to, |counters| counters.lost += given);
-        if let Some((from, taken)) = source {
-            self.blame(cx, Pair { from, to }, taken);
-        }
-    }
-
+    /// The pair's flights have cost this much of what they would have earned.
     pub(crate) fn blame(&mut self, cx: &mut Context<'_>, pair: Pair, taken: Total) {
         self.restake(pair, |stakes| stakes.blamed += taken);
         FlightRecord::Blamed(pair, self.pairs[&pair].blamed).append(cx);

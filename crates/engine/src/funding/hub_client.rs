@@ -162,6 +162,10 @@ impl HubClient {
         self.is_up() && self.subscribed && self.planned.is_empty() && self.may_ask(Channel::Orders)
     }
 
+    pub fn ask_for_holds(&mut self) {
+        self.subscribed = false;
+    }
+
     /// Works on an account, and notes when it next has something to do.
     pub fn with_account(&mut self, method: Method, work: impl FnOnce(&mut HubAccount)) {
         let account = self.accounts.entry(method.asset()).or_insert_with(|| {

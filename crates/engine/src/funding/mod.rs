@@ -406,6 +406,11 @@ impl Funding {
         self.hubs.get(&hub).is_none_or(|client| client.key.is_none() || client.knows_all_holds())
     }
 
+    /// [`Self::knows_all_holds`] is false until the hub has reported them again.
+    pub fn ask_for_holds(&mut self, hub: Name) {
+        self.hubs.get_mut(&hub).into_iter().for_each(HubClient::ask_for_holds);
+    }
+
     pub fn forget(&mut self, lane: LaneId, method: Method) {
         self.client(method.hub()).accounts.entry(method.asset()).and_modify(|account| account.forget(lane));
     }

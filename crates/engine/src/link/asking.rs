@@ -14,7 +14,7 @@ const MAX_WAITING: usize = 1 << 18;
 #[derive(Debug, Default)]
 pub(crate) struct Asking {
     /// Of the ids that the pages of an `Open` have named so far, those that this node knows.
-    pub named: HashSet<BundleId>,
+    named: HashSet<BundleId>,
     is_finished: bool,
     /// This node has written its own last page.
     pub was_told_all: bool,
@@ -31,6 +31,11 @@ impl Asking {
         (self.waiting, self.leave_at) = (earlier + questions, barrier);
         let excess = || Malformed(format!("the peer asks about over {MAX_WAITING} bundles at once"));
         (self.waiting.max(self.named.len()) <= MAX_WAITING).then_some(()).ok_or_else(excess)
+    }
+
+    /// Later pages only ask again.
+    pub fn note_named(&mut self, id: BundleId) {
+        self.named.extend((!self.is_finished).then_some(id));
     }
 
     /// Takes the last page, which makes the node go through all that it has. So a connection has only one.

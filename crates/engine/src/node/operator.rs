@@ -286,8 +286,6 @@ impl Node {
         if amount > loss {
             return Err(Refusal::Invalid(format!("the known loss on this lane is only {loss}")));
         }
-        // Or a late Fulfill would count the same loss again.
-        self.with_switch(|switch, parts| switch.judge(cx, parts, lane));
         let net = self.books.net(method);
         self.books.write_off(cx, lane, amount);
         let lost = net - self.books.net(method);

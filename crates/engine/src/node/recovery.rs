@@ -73,6 +73,8 @@ impl Node {
                 self.announcer.last = Some((sequence, profile.into_owned()))
             }
             Record::Warning(watched, warning) => self.treasury.warnings.replay(watched, warning),
+            Record::Moved(watched, amount) => self.treasury.warnings.replay_moved(watched, amount),
+            Record::LateFill(fill) => self.prices.count_late(fill),
             Record::Advised(asset, key, moved) => self.treasury.warnings.replay_advised(asset, key, moved),
             Record::Prices(record) => self.prices.replay(record),
             Record::Funding(record) => self.funding.replay(record),

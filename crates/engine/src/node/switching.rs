@@ -2,7 +2,7 @@
 
 use tallow_ilp::{Code, Prepare};
 use tallow_journal::Context;
-use tallow_money::Name;
+use tallow_money::{Name, Total};
 use tallow_wire::{Conn, Malformed};
 
 use super::Node;
@@ -74,16 +74,26 @@ impl Node {
         }
     }
 
-    /// Waits until the hub can show what the peer of a closed lane has taken, and no open flight may explain that.
+    /// Once a closed lane has no open flight, its hub is asked what the peer has taken. By itself a hub tells that late.
     pub(super) fn judge_closed_lanes(&mut self, cx: &mut Context<'_>) {
         let is_due = |lane: &LaneId| {
             let lane = &self.books[*lane];
-            lane.limits.is_none()
-                && lane.flying_out.value <= lane.counters().due
-                && self.funding.knows_all_holds(lane.method.hub())
+            lane.limits.is_none() && lane.flying_out.value <= lane.counters().due
         };
+        let asked = std::mem::take(&mut self.switch.closing);
         for lane in Vec::from_iter(self.switch.lanes_with_overdue().filter(is_due)) {
-            self.with_switch(|switch, parts| switch.judge(cx, parts, lane));
+            let hub = self.books[lane].method.hub();
+            if !asked.contains(&lane) {
+                self.funding.ask_for_holds(hub);
+            }
+            if !self.funding.knows_all_holds(hub) {
+                self.switch.closing.push(lane);
+                continue;
+            }
+            // A retired hub will never say.
+            let is_retired = !self.settings.hubs.contains_key(&hub);
+            let unexplained = if is_retired { Total::MAX } else { self.books[lane].unexplained() };
+            self.with_switch(|switch, parts| switch.give_up_on(cx, parts, lane, unexplained));
         }
     }
 

@@ -213,6 +213,12 @@ impl Prices {
         self.maker.risk.book(&fill);
     }
 
+    /// For a fill that was cancelled, and whose money moved all the same. The income shows it as a loss and a recovery,
+    /// so it is no trade.
+    pub fn count_late(&mut self, fill: Fill) {
+        self.maker.risk.move_positions(&fill);
+    }
+
     /// What `maker` would give for `amount`. A maker that is quoted steadily is refreshed before it expires.
     pub fn quote(
         &mut self,

@@ -367,6 +367,10 @@ impl Risk {
     /// Both legs are booked at one value, so the spread shows as a gain when they are next valued.
     pub fn book(&mut self, fill: &Fill) {
         self.positions.desk.trades.iter_mut().for_each(|trades| trades.add(fill));
+        self.move_positions(fill);
+    }
+
+    pub fn move_positions(&mut self, fill: &Fill) {
         self.funds.entry(fill.to).and_modify(|funds| *funds = funds.saturating_sub(fill.given.total()));
         for (method, amount, sign) in [(fill.from, fill.taken, 1), (fill.to, fill.given, -1)] {
             let held = self.positions.assets.entry(method.asset()).or_default();

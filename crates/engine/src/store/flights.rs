@@ -61,6 +61,8 @@ pub(crate) enum FlightRecord {
     Blamed(Pair, Total),
     /// What an account's lost flights have cost, until the operator settles it.
     Lost(Name, Method, Total),
+    /// The part of that which no Fulfill has shown to have arrived.
+    Unanswered(Name, Method, Total),
     Claim(EntryKey, Name, Method, Claim),
     /// Its payment, which is to this node, no longer waits for it.
     Overtaken(BundleId, NodeId),

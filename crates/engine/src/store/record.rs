@@ -99,6 +99,10 @@ pub(crate) enum Record<'a> {
     Warning(Watched, Option<Move>),
     /// The key of the last hedge that it asked for in an asset, and what money has taken off the position since.
     Advised(Name, String, Signed),
+    /// What has moved in answer to the warning that stands.
+    Moved(Watched, Total),
+    /// A customer's swap whose flight ended late, and which its account answers for.
+    LateFill(Fill),
     Funding(FundingRecord),
     /// Closes every payment to this node that has no receipt, and whose sender gives up by then.
     ClosedUntil(WallTime),
@@ -178,6 +182,9 @@ pub struct Counters {
     /// Flights that the peer fulfilled too late to count, less what has been written off.
     #[serde(default)]
     pub lost: Total,
+    /// What has been written off beyond `lost`, and overdue flights may yet explain.
+    #[serde(skip)]
+    pub forgiven: Total,
 }
 
 /// Money that one fulfilled bundle moved through this node.

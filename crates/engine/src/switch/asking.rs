@@ -1,6 +1,8 @@
 //! On each connection the payer names the flights that have no answer, and the payee answers for each id.
+//! Overdue flights are named again for as long as they last.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, Position};
@@ -8,7 +10,7 @@ use tallow_wire::{Conn, Malformed, Time, encode};
 
 use super::flights::State;
 use super::marks::unmarked;
-use super::{Flight, LONGEST_EXPIRY, Parts, Switch, previous};
+use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Switch, previous};
 use crate::failure::NOT_ARRIVED;
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
@@ -16,6 +18,7 @@ use crate::link::LinkId;
 use crate::upstream::Upstream;
 
 const IDS_PER_PAGE: usize = 8_192;
+pub(super) const ASK_AGAIN_AFTER: Duration = LONGEST_EXPIRY;
 
 /// How far a node can trust its own books to say what it never had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +103,29 @@ impl Switch {
         }
     }
 
+    /// A peer that has dropped a bundle says so only when it is asked, and its connection may last for ever.
+    pub(super) fn ask_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        if self.ask_again_at.take_if(|at| *at <= cx.now.time).is_none() {
+            return;
+        }
+        for lane in self.flights.lanes_with_overdue() {
+            self.ask_again_at = Some(cx.now.time + ASK_AGAIN_AFTER);
+            let ids = self.flights.overdue_on(lane);
+            let Some(Downstream::Peer { link: id, .. }) = self.flights.get(ids[0]).map(|it| it.downstream)
+            else {
+                unreachable!("only a flight on a lane is overdue")
+            };
+            let link = &parts.links[id];
+            let Some(conn) = link.conn().filter(|_| link.has_open() && link.is_alive()) else { continue };
+            for page in ids.chunks(IDS_PER_PAGE) {
+                let page =
+                    Open { flights: page.iter().map(|id| (*id, Wait::Overdue)).collect(), is_last: false };
+                let question = Held::Question(id, conn, encode(&Frame::Open(page)).into());
+                parts.gate.hold(cx.journal.read_barrier(), question);
+            }
+        }
+    }
+
     /// No bundle may leave after the question about it, since the peer would deny it and then take it. One that waits
     /// for its record is ahead of the question in the gate, but a mark can come at any time.
     fn refuse_early(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
@@ -122,7 +148,7 @@ impl Switch {
         parts.links[link].asking().admit(parts.gate, barrier, flights.len())?;
         for question in flights {
             if self.answer_for(cx, parts, (link, conn), question, (barrier, memory)) {
-                parts.links[link].asking().named.insert(question.0);
+                parts.links[link].asking().note_named(question.0);
             }
         }
         if is_last {

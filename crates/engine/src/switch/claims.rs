@@ -23,6 +23,8 @@ pub(crate) struct Claims {
     payments: BTreeMap<EntryKey, Entry>,
     /// Of clients' packets and of payments that have ended. Only the operator settles it.
     lost: BTreeMap<Balance, Total>,
+    /// The part of that for flights whose lanes closed without an answer. It may not have arrived.
+    unanswered: BTreeMap<Balance, Total>,
     /// The payments that have had a late answer, until they are told.
     news: VecDeque<(EntryKey, Option<LateFulfill>)>,
     pub copies: Copies,
@@ -57,6 +59,10 @@ impl Unsettled {
     pub fn total(self) -> Total {
         self.overdue + self.lost
     }
+
+    fn unanswered(self) -> Total {
+        self.lost - self.arrived
+    }
 }
 
 impl Entry {
@@ -78,6 +84,14 @@ impl Entry {
 fn balance_of(source: Upstream) -> Balance {
     let Party::Account(account, method) = source.party() else { unreachable!("a peer's flight has a pair") };
     (account, method)
+}
+
+fn set_sum(sums: &mut BTreeMap<Balance, Total>, balance: Balance, sum: Total) {
+    if sum == Total::ZERO {
+        sums.remove(&balance);
+    } else {
+        sums.insert(balance, sum);
+    }
 }
 
 impl Claims {
@@ -128,6 +142,9 @@ impl Claims {
         }
         accounts.under_way_mut(account, method).overdue -= taken;
         self.set_lost(cx, accounts, balance, self.lost(balance) + lost);
+        if data.is_none() {
+            self.set_unanswered(cx, accounts, balance, self.unanswered(balance) + lost);
+        }
     }
 
     /// The payment's account has paid this much that no counted Fulfill took, or the operator has forgiven it.
@@ -159,6 +176,7 @@ impl Claims {
         let twice = entry.advanced().min(claim.lost);
         self.amend(cx, accounts, payment, |entry| entry.claim = rest);
         self.set_lost(cx, accounts, balance, self.lost(balance) + entry.unsettled().lost - twice);
+        self.set_unanswered(cx, accounts, balance, self.unanswered(balance) + entry.unsettled().unanswered());
         if let Some((receiver, _)) = claim.advanced.filter(|_| twice > Total::ZERO) {
             self.copies.lose(cx, receiver, balance.1.asset(), twice);
         }
@@ -175,6 +193,7 @@ impl Claims {
         self.lost.get(&balance).copied().unwrap_or_default()
     }
 
+    /// What is known to have arrived is settled first.
     pub fn set_lost(&mut self, cx: &mut Context<'_>, accounts: &mut Accounts, balance: Balance, lost: Total) {
         let ((account, method), before) = (balance, self.lost(balance));
         if lost != before {
@@ -182,6 +201,27 @@ impl Claims {
             under_way.lost = under_way.lost + lost - before;
             self.replay_lost(balance, lost);
             FlightRecord::Lost(account, method, lost).append(cx);
+            self.set_unanswered(cx, accounts, balance, self.unanswered(balance).min(lost));
+        }
+    }
+
+    fn unanswered(&self, balance: Balance) -> Total {
+        self.unanswered.get(&balance).copied().unwrap_or_default()
+    }
+
+    fn set_unanswered(
+        &mut self,
+        cx: &mut Context<'_>,
+        accounts: &mut Accounts,
+        balance: Balance,
+        sum: Total,
+    ) {
+        let ((account, method), before) = (balance, self.unanswered(balance));
+        if sum != before {
+            let under_way = accounts.under_way_mut(account, method);
+            under_way.unanswered = under_way.unanswered + sum - before;
+            self.replay_unanswered(balance, sum);
+            FlightRecord::Unanswered(account, method, sum).append(cx);
         }
     }
 
@@ -219,6 +259,7 @@ impl Claims {
             (accounts.under_way_mut(account, method), before.unsettled(), entry.unsettled());
         under_way.overdue = under_way.overdue + new.overdue - old.overdue;
         under_way.lost = under_way.lost + new.lost - old.lost;
+        under_way.unanswered = under_way.unanswered + new.unanswered() - old.unanswered();
         self.copies.restake(method.asset(), before.advanced(), entry.advanced());
         if entry.claim != before.claim {
             FlightRecord::Claim(key, account, method, entry.claim).append(cx);
@@ -237,11 +278,17 @@ impl Claims {
     }
 
     pub(super) fn replay_lost(&mut self, balance: Balance, lost: Total) {
-        if lost == Total::ZERO {
-            self.lost.remove(&balance);
-        } else {
-            self.lost.insert(balance, lost);
-        }
+        set_sum(&mut self.lost, balance, lost);
+    }
+
+    pub(super) fn replay_unanswered(&mut self, balance: Balance, sum: Total) {
+        set_sum(&mut self.unanswered, balance, sum);
+    }
+
+    /// Each balance's own, and each payment's.
+    fn all_unanswered(&self) -> impl Iterator<Item = (Balance, Total)> {
+        let of_payments = self.payments.values().map(|entry| (entry.balance, entry.unsettled().unanswered()));
+        self.unanswered.iter().map(|(balance, sum)| (*balance, *sum)).chain(of_payments)
     }
 
     /// What is overdue is added with its flights.
@@ -254,6 +301,9 @@ impl Claims {
             self.lost.iter().map(|(balance, lost)| (*balance, *lost)).chain(of_payments)
         {
             accounts.under_way_mut(account, method).lost += lost;
+        }
+        for ((account, method), sum) in self.all_unanswered() {
+            accounts.under_way_mut(account, method).unanswered += sum;
         }
     }
 
@@ -271,6 +321,8 @@ impl Claims {
             self.payments.iter().map(|(key, entry)| (*key, entry.overdue)).filter(|it| it.1 > Total::ZERO);
         agree(format_args!("what payments have overdue"), kept.collect(), overdue)?;
         self.lost.iter().for_each(|(balance, lost)| sums.accounts.entry(*balance).or_default().lost += *lost);
+        self.all_unanswered()
+            .for_each(|(balance, sum)| sums.accounts.entry(balance).or_default().unanswered += sum);
         for entry in self.payments.values() {
             let sum = sums.accounts.entry(entry.balance).or_default();
             let Unsettled { overdue, lost, .. } = entry.unsettled();
@@ -283,7 +335,10 @@ impl Claims {
         let lost =
             self.lost.iter().map(|(&(account, method), lost)| FlightRecord::Lost(account, method, *lost));
         let claims = self.payments.iter().filter(|(_, entry)| entry.claim != Claim::default());
-        lost.chain(self.copies.checkpoint())
+        let unanswered =
+            self.unanswered.iter().map(|(&(of, method), sum)| FlightRecord::Unanswered(of, method, *sum));
+        lost.chain(unanswered)
+            .chain(self.copies.checkpoint())
             .chain(claims.map(|(key, it)| FlightRecord::Claim(*key, it.balance.0, it.balance.1, it.claim)))
     }
 }

@@ -144,6 +144,10 @@ pub(crate) struct Switch {
     replayed: BTreeMap<BundleId, Replayed>,
     old_charges: OldCharges,
     looks: Looks,
+    /// When the next hops are next asked about overdue flights.
+    ask_again_at: Option<Time>,
+    /// Closed lanes whose overdue flights wait for a hub that has been asked.
+    pub closing: Vec<LaneId>,
     /// The flight of each packet that a client has. A peer can use an id again, so each delivery has a fresh one.
     deliveries: FxHashMap<BundleId, BundleId>,
     conditions: Conditions,
@@ -173,6 +177,8 @@ impl Switch {
             replayed: BTreeMap::new(),
             old_charges: OldCharges::default(),
             looks: Looks::default(),
+            ask_again_at: None,
+            closing: Vec::new(),
             deliveries: FxHashMap::default(),
             conditions: Conditions::new(key),
             shares: Shares::default(),
@@ -242,6 +248,7 @@ impl Switch {
             self.flights.deadline(),
             self.listing.deadline(),
             self.look_at(),
+            self.ask_again_at,
         ])
     }
 }

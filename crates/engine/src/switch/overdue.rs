@@ -1,13 +1,16 @@
-//! A deadline ends only the source's wait. The flight is then overdue, until the next hop rejects it or it is lost.
+//! A deadline ends only the source's wait. The flight is then overdue, until the next hop answers or its lane closes.
+//! Only a Fulfill makes it lost. A hub shows just a sum, which says nothing of any one flight.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallow_ilp::Code;
-use tallow_journal::Context;
+use tallow_journal::{Context, Urgency};
 use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
 use super::answer::expired;
+use super::asking::ASK_AGAIN_AFTER;
 use super::flights::State;
 use super::looks::Looks;
 use super::marks::unmarked;
@@ -16,12 +19,20 @@ use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
 use crate::books::{Books, LaneId, Load};
 use crate::frame::{BundleId, Rejection};
 use crate::gate::Held;
-use crate::store::FlightRecord;
+use crate::store::{FlightRecord, Record};
 use crate::timers::DUE_PER_ROUND;
 use crate::upstream::Upstream;
 
 /// After a start or a pause, how long a payment to a Tallow address waits for its first link.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
+
+enum Ending<'a> {
+    Rejected,
+    /// With the data of its first part.
+    Fulfilled(&'a [u8]),
+    /// Its lane has closed, and the peer may have taken this much of what it gave.
+    Unanswered(Total),
+}
 
 impl Flight {
     /// A customer does not lose by this node's own absence. Returns whether its flight has got more time.
@@ -58,6 +69,7 @@ impl Switch {
                 self.end_wait(cx, parts, id, flight);
             }
         }
+        self.ask_again(cx, parts);
         self.list_some(cx, parts);
         self.looks.note(cx.now.time, self.flights.deadline());
     }
@@ -118,6 +130,10 @@ impl Switch {
         mut flight: Flight,
     ) {
         flight.question.iter_mut().for_each(|question| shorten(&mut question.prepare));
+        // A peer that has been told R00 never pays, so nothing is exchanged. A customer pays for a late Fulfill.
+        let is_relayed = matches!(flight.passage.upstream, Upstream::Peer { .. });
+        flight.passage.fill.take_if(|_| is_relayed).into_iter().for_each(|fill| parts.prices.cancel(fill));
+        self.ask_again_at.get_or_insert(cx.now.time + ASK_AGAIN_AFTER);
         let (passage, lane) =
             (flight.passage, flight.next_lane().expect("only a flight on a lane is overdue"));
         parts.books[lane].overdue.add(Load::of(passage.given, 1));
@@ -141,48 +157,55 @@ impl Switch {
         id: BundleId,
         data: Option<&[u8]>,
     ) {
-        self.end_overdue(cx, parts, id, if data.is_some() { Total::MAX } else { Total::ZERO }, data);
+        self.end_overdue(cx, parts, id, data.map_or(Ending::Rejected, Ending::Fulfilled));
     }
 
-    /// Up to `most_lost` of what it gave is lost, which is returned.
-    fn end_overdue(
-        &mut self,
-        cx: &mut Context<'_>,
-        parts: &mut Parts<'_>,
-        id: BundleId,
-        most_lost: Total,
-        data: Option<&[u8]>,
-    ) -> Total {
+    fn end_overdue(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId, ending: Ending<'_>) {
         let Flight { passage, downstream, .. } = self.flights.remove_overdue(id);
         let Downstream::Peer { link, lane } = downstream else {
             unreachable!("only a flight on a lane is overdue")
         };
-        let (taken, lost) = (passage.taken.total(), passage.given.total().min(most_lost));
-        let unearned = taken.share(lost, passage.given.total(), Round::Up);
+        let taken = passage.taken.total();
+        let (unearned, data) = match ending {
+            Ending::Rejected => (Total::ZERO, None),
+            Ending::Fulfilled(data) => (taken, Some(data)),
+            Ending::Unanswered(part) => (taken.share(part, passage.given.total(), Round::Up), None),
+        };
         FlightRecord::Ended(id).append(cx);
         passage.fill.into_iter().for_each(|fill| parts.prices.cancel(fill));
-        parts.books[lane].overdue.remove(Load::of(passage.given, 1));
-        parts.books.touch(lane);
-        let pair = passage.pair(downstream);
-        match pair {
-            Some(pair) => parts.books.restake(pair, |stakes| stakes.overdue -= taken),
+        if let Some(fill) = passage.fill.filter(|_| unearned == taken) {
+            Record::LateFill(fill).append(cx, Urgency::Now);
+            parts.prices.count_late(fill);
+        }
+        match passage.pair(downstream) {
+            Some(pair) => {
+                parts.books.restake(pair, |stakes| stakes.overdue -= taken);
+                if unearned > Total::ZERO {
+                    parts.books.blame(cx, pair, unearned);
+                }
+            }
             None => self.claims.end(cx, parts.accounts, passage.upstream, (taken, unearned), data),
         }
-        if lost > Total::ZERO {
-            parts.books.lose(cx, (lane, lost), pair.map(|pair| (pair.from, unearned)));
-        }
+        parts.books.end_overdue(cx, lane, passage.given, data.is_some());
         parts.gate.hold(cx.journal.flush(), Held::Forget(link, id));
-        lost
     }
 
-    /// The operator has stopped waiting for the lane's peer. Its overdue flights are lost as far as the hub shows a
-    /// loss that no other flight explains. On a closed lane the rest are cleared.
-    pub(crate) fn judge(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, lane: LaneId) {
-        let mut unexplained = parts.books[lane].loss().saturating_sub(parts.books[lane].counters().lost);
+    /// Ends the overdue flights of a closed lane, whose peer has taken `unexplained`. Nothing says for whose flights, so
+    /// each source answers for as much of that sum as its own could explain.
+    pub(crate) fn give_up_on(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        lane: LaneId,
+        unexplained: Total,
+    ) {
+        let mut left = BTreeMap::new();
         for id in self.flights.overdue_on(lane) {
-            if unexplained > Total::ZERO || parts.books[lane].limits.is_none() {
-                unexplained -= self.end_overdue(cx, parts, id, unexplained, None);
-            }
+            let passage = self.flights.get(id).expect("it was just found").passage;
+            let left = left.entry(passage.upstream.party()).or_insert(unexplained);
+            let part = passage.given.total().min(*left);
+            *left -= part;
+            self.end_overdue(cx, parts, id, Ending::Unanswered(part));
         }
     }
 

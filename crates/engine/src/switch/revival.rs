@@ -80,6 +80,8 @@ impl Switch {
             FlightRecord::Overdue(id) => {
                 let flight = self.replayed.get_mut(&id).expect("it has left");
                 (flight.is_overdue, flight.overtaken) = (true, None);
+                let is_relayed = matches!(flight.departure.source, Source::Peer { .. });
+                flight.departure.fill.take_if(|_| is_relayed);
                 flight.departure.question.iter_mut().for_each(shorten);
             }
             FlightRecord::Overtaken(id, receiver) => {
@@ -92,6 +94,9 @@ impl Switch {
             FlightRecord::Answered(id, is_owed) => self.end_due(books, id, is_owed),
             FlightRecord::Blamed(pair, taken) => books.replay_blame(pair, taken),
             FlightRecord::Lost(account, method, taken) => self.claims.replay_lost((account, method), taken),
+            FlightRecord::Unanswered(account, method, taken) => {
+                self.claims.replay_unanswered((account, method), taken)
+            }
             FlightRecord::Claim(key, account, method, claim) => {
                 self.claims.replay(key, (account, method), claim)
             }

@@ -17,7 +17,7 @@ pub(crate) struct Warnings {
     count: u64,
     /// Those whose event this run has raised.
     told: BTreeSet<Watched>,
-    /// What has moved in answer to each, in this run.
+    /// What has moved in answer to each.
     moved: BTreeMap<Watched, Total>,
     /// Those that were given under other settings, and stand only if they are due under these.
     outdated: BTreeSet<Watched>,
@@ -70,7 +70,13 @@ impl Warnings {
         *moved += amount;
         if moved.0 * 10 >= warning.amount.0 * 9 {
             self.set(cx, watched, None);
+        } else {
+            Record::Moved(watched, *moved).append(cx, Urgency::Now);
         }
+    }
+
+    pub fn replay_moved(&mut self, watched: Watched, amount: Total) {
+        self.moved.insert(watched, amount);
     }
 
     pub fn note_worked_off(&mut self, cx: &mut Context<'_>, asset: Name, change: Signed) {
@@ -117,6 +123,7 @@ impl Warnings {
         self.standing
             .iter()
             .map(|(watched, warning)| Record::Warning(*watched, Some(warning.clone())))
+            .chain(self.moved.iter().map(|(watched, amount)| Record::Moved(*watched, *amount)))
             .chain(advised)
     }
 

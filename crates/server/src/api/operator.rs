@@ -103,7 +103,7 @@ pub struct LostSettlement {
     /// The idempotency key.
     pub key: String,
     pub method: Method,
-    /// At most the balance's `lost`.
+    /// At most the balance's `lost` plus its `unanswered`. It comes off `lost` first.
     pub amount: Total,
     /// Takes it from the account. Otherwise the node bears it.
     pub charge: bool,

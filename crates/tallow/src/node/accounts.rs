@@ -332,7 +332,7 @@ pub fn rows(account: &AccountView) -> impl Iterator<Item = [String; 5]> {
         } else {
             address
         };
-        let late = [(view.overdue, "overdue"), (view.lost, "lost")]
+        let late = [(view.overdue, "overdue"), (view.lost, "lost"), (view.unanswered, "unanswered")]
             .into_iter()
             .filter(|(sum, _)| *sum > Total::ZERO);
         let address = late.fold(address, |address, (sum, what)| format!("{address} ({sum} {what})"));

@@ -33,6 +33,8 @@ layout!(
         lost: Total,
         #[since(4, Total::ZERO)]
         due: Total,
+        #[since(5, Total::ZERO)]
+        forgiven: Total,
     }
 );
 layout!(

@@ -43,4 +43,5 @@ layout!(enum FlightRecord {
     16 => Overtaken(id: BundleId, receiver: NodeId),
     17 => TakesBoth(receiver: NodeId),
     18 => TakenTwice(asset: Name, lost: Total),
+    235 => Unanswered(account: Name, method: Method, taken: Total),
 });

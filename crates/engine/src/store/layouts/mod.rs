@@ -72,6 +72,8 @@ layout!(enum<'a> Record<'a> {
     11 => Prices(record: crate::prices::Record),
     160 => Warning(watched: Watched, warning: Option<Move>),
     195 => Advised(asset: Name, key: String, moved: Signed),
+    233 => Moved(watched: Watched, amount: Total),
+    234 => LateFill(fill: crate::prices::Fill),
     12 => Funding(record: FundingRecord),
     13 => ClosedUntil(until: WallTime),
     14 => LaneForgotten(lane: LaneId),
