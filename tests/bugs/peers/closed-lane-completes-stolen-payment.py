@@ -1,8 +1,8 @@
 """A payment is told `complete`, and its customer is charged, though nothing has arrived and nobody has fulfilled it.
 
 The line is a, b, c. b passes on only bundles of nothing, never answers the one with money, and captures its whole hold.
-a's operator then removes b, as the manual advises, which makes the overdue flight lost. By then c has said that it took nothing.
-With --write-off the operator writes off b's loss instead. With --control b captures nothing.
+a's operator then removes b, as the manual advises, which ends the overdue flight. By then c has said that it took nothing.
+With --write-off the operator writes off b's loss first. With --control b captures nothing.
 """
 
 import sys
@@ -34,16 +34,15 @@ def case(net: Network) -> tuple[bool, str, str]:
         need("the loss", lambda: lane(a, "b")["loss"] == 1000)
     if "--write-off" in sys.argv and not CONTROL:
         a.must("peer", "write-off", "b", "1000", "USD")
-    else:
-        a.must("peer", "remove", "b")
+    a.must("peer", "remove", "b")
     within(10, lambda: payment()["state"] != "abandoned")
     a.restart()
     time.sleep(1)
-    arrived, balance, lost = c.balance("shop"), a.balance("honest"), a.balance("honest", field="lost")
+    arrived, balance, held = c.balance("shop"), a.balance("honest"), a.balance("honest", field="unanswered")
     return (
-        (payment()["state"], arrived, balance, lost) == ("failed", 0, 100, 0 if CONTROL else 100),
+        (payment()["state"], arrived, balance, held) == ("failed", 0, 100, 0 if CONTROL else 100),
         "the payment fails, and its amount is the customer's until the operator charges it",
-        f"it is {told(payment())}; the receiver has {arrived}; the customer has {balance}, of which {lost} is lost",
+        f"it is {told(payment())}; the receiver has {arrived}; the customer has {balance}, of which {held} is unanswered",
     )
 
 

@@ -665,7 +665,15 @@ fn a_sender_that_never_closes_a_return_keeps_its_place_for_an_hour() {
 
 #[test]
 fn a_return_keeps_the_money_of_a_flight_that_is_rejected_after_an_hour() {
-    let swallows = || Tamper(|frame| !matches!(frame, Frame::Prepare(it) if it.value() != Ok(units(0))));
+    thread_local!(static IS_HEARD: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    let swallows = || {
+        // Its questions are lost too, until the crash.
+        Tamper(|frame| match frame {
+            Frame::Prepare(bundle) => bundle.value() == Ok(units(0)),
+            Frame::Open(page) => page.is_last || IS_HEARD.get(),
+            _ => true,
+        })
+    };
     let mut corridor = Corridor::with(18, 0, |layout| layout.layer(RECEIVER, swallows));
     corridor.stop_at(&Order { timeout_s: 3, ..atomic("big", 10_000) }, 1_000);
     let pieces = corridor.balance(RECEIVER, own_account(), euros());
@@ -674,6 +682,7 @@ fn a_return_keeps_the_money_of_a_flight_that_is_rejected_after_an_hour() {
     assert!(corridor.view(RECEIVER, own_account(), euros()).unwrap().overdue > Total::ZERO);
     corridor.rig.mesh.jump(3_600 * SECOND);
     corridor.run(1);
+    IS_HEARD.set(true);
     corridor.crash(RECEIVER);
     corridor.run(5);
     let own = corridor.view(RECEIVER, own_account(), euros()).unwrap();

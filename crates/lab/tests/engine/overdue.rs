@@ -5,10 +5,12 @@ use tallow_engine::{
     Account, BalanceView, Change, Limits, Mode, Order, PaymentState, Refusal, Reply, Request,
 };
 use tallow_ilp::Code;
+use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::{Amount, Ppm, Total};
+use tallow_wire::{Conn, Time};
 
 use crate::packets::{PREIMAGE, answer, delivery, fulfill, send};
 use crate::support::*;
@@ -49,6 +51,18 @@ fn outlast(rig: &mut Rig, (silent, to): (usize, usize), is_fulfilled: bool) {
     assert_eq!(answer(rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
 }
 
+/// Answers no bundle in its first 100 s, though it captures what it has earned.
+struct SlowToAnswer;
+
+impl Layer for SlowToAnswer {
+    fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
+        if wire.now.time > Time(0) + SECOND * 100 {
+            return Verdict::Pass;
+        }
+        Tamper(|frame| !matches!(frame, Frame::Fulfill(..) | Frame::Reject(..))).outbound(wire, conn, bytes)
+    }
+}
+
 #[test]
 fn an_overdue_flight_counts_on_both_lanes_across_restarts_until_it_is_answered() {
     for is_fulfilled in [false, true] {
@@ -74,18 +88,23 @@ fn an_overdue_flight_counts_on_both_lanes_across_restarts_until_it_is_answered()
 
 #[test]
 fn a_loss_that_is_written_off_is_not_counted_again_by_its_late_fulfill() {
-    let keeps_fulfills = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..)));
-    let mut rig = Rig::line(3).layer(2, keeps_fulfills).start(2);
+    let mut rig = Rig::line(3).layer(2, || SlowToAnswer).start(2);
     let ticket = send(&mut rig, 0, 2, units(50));
     let (id, _) = delivery(&mut rig);
     fulfill(&mut rig, 2, id, PREIMAGE);
     answer(&mut rig, ticket).unwrap_err();
     rig.run(SECOND * 40);
     let (peer, method, amount) = (Process::Node(2).name(), Rig::method(), rig.lane(1, 2).loss);
+    let sendable = rig.lane(1, 2).sendable;
     rig.ask(1, Request::WriteOff { key: None, peer, method, amount }).unwrap();
+    assert!(amount > Total::ZERO && rig.lane(1, 2).sendable >= sendable);
+    restart(&mut rig, 1);
+    rig.run(SECOND * 90);
     let lane = rig.lane(1, 2);
-    assert_eq!((lane.loss, lane.overdue.count, lane.counters.lost), (Total::ZERO, 0, Total::ZERO));
-    assert!(rig.lane(1, 0).loss >= amount);
+    // The hub shows only whole cents.
+    let rest = drift(&mut rig, 1, 2);
+    assert_eq!((lane.loss, lane.overdue.count, lane.counters.lost), (rest, 0, rest));
+    assert!(rest < Total::unit(2) && rig.lane(1, 0).loss >= amount);
 }
 
 #[test]
@@ -281,5 +300,27 @@ fn a_flight_that_is_still_open_hides_no_loss_when_its_lane_is_closed() {
     assert_eq!(reserved(&mut rig), [70, 50, 0]);
     rig.ask(0, Request::Change(Change::Lane(Process::Node(1).name(), Rig::method(), None))).unwrap();
     rig.run(SECOND * 30);
-    assert_eq!(reserved(&mut rig), [50, 0, 50]);
+    assert_eq!((reserved(&mut rig), balance(&mut rig).unanswered), ([50, 0, 0], Total::whole(50)));
+    restart(&mut rig, 0);
+    assert_eq!(balance(&mut rig).unanswered, Total::whole(50));
+    let (account, method, amount) = (customer(), Rig::method(), Total::whole(50));
+    rig.ask(0, Request::SettleLost { key: "all".into(), account, method, amount, charges: true }).unwrap();
+    assert_eq!((reserved(&mut rig), balance(&mut rig).unanswered), ([0; 3], Total::ZERO));
+}
+
+#[test]
+fn a_write_off_ends_no_flight_and_only_the_fulfilled_one_is_lost() {
+    for seed in 0..8 {
+        let mut rig = Rig::line(2).layer(1, || SlowToAnswer).start(seed);
+        send(&mut rig, 0, 1, units(30));
+        let (id, _) = delivery(&mut rig);
+        fulfill(&mut rig, 1, id, PREIMAGE);
+        send(&mut rig, 0, 1, units(50));
+        rig.run(SECOND * 50);
+        let (peer, method) = (Process::Node(1).name(), Rig::method());
+        rig.ask(0, Request::WriteOff { key: None, peer, method, amount: Total::whole(30) }).unwrap();
+        assert_eq!(reserved(&mut rig), [80, 80, 0]);
+        rig.run(SECOND * 90);
+        assert_eq!((reserved(&mut rig), rig.lane(0, 1).loss), ([30, 0, 30], Total::ZERO));
+    }
 }
