@@ -21,6 +21,10 @@ def a_fee_is_as_set_and_paid_once(evidence: Evidence) -> Iterator[str]:
     for case, result in evidence.payments():
         fee, sent = Decimal(result.get("fee", 0)), Decimal(result["sent"])
         due = case.fee_on(sent) if sent and case.order["account"] == SECOND else ZERO
+        stated = Decimal(case.body.get("minimum") or case.body.get("deliver") or 0)
+        is_old = case.order["t"] < evidence.upgraded_at and abs(fee - due) <= ROUNDING
+        if due and stated and result["state"] != "complete" and not is_old:
+            due = min(due, Decimal(result["delivered"]) * Decimal(case.body["amount"]) / stated - (sent - fee))
         free = not fee and (not due or case.order["t"] < set_at[case.node.name])
         if not free and (not due or abs(fee - due) > ROUNDING):
             yield f"{case.label} paid a fee of {fee} on {sent}, where {due} is due"

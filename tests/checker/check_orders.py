@@ -133,6 +133,7 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
         sound = {
             "complete": sent <= amount if exact else sent == amount and "deliver" not in case.body,
             "partial": 0 < sent < amount and "mode" in case.body,
+            "abandoned": case.order["payee"] == WALLET and sent + Decimal(result.get("written_off", 0)) <= amount,
             "failed": sent == 0 == Decimal(result["delivered"]),
         }
         explained = (result["state"] == "complete") == (result["failure"] is None)
@@ -142,12 +143,14 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
 
 
 def the_minimum_holds(evidence: Evidence) -> Iterator[str]:
-    """A payment that stopped partway is held to the same rate, on what its fee left."""
+    """A payment that stopped partway is held to the same rate. Only a slippage counts on what the fee left."""
     for case, result in evidence.payments():
         if sent := Decimal(result["sent"]):
             minimum = Decimal(case.body.get("minimum") or case.body.get("deliver") or result["minimum"])
             if result["state"] != "complete":
                 amount, fee = Decimal(case.body["amount"]), Decimal(result.get("fee", 0))
+                if case.order["t"] > evidence.upgraded_at and case.body.keys() & {"minimum", "deliver"}:
+                    fee = Decimal(0)
                 minimum = minimum * (sent - fee) / (amount - (case.fee_on(amount) if fee else 0)) - BILLIONTH
             if Decimal(result["delivered"]) < minimum:
                 yield f"{case.label} delivered {result['delivered']}, under {minimum}"

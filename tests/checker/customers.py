@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from machine import Machine
 from orders import Orders
-from plan import CENT, STEADY
+from plan import CENT, STEADY, WALLET
 from record import Event
 from web import NO_ANSWER, PATIENCE_S, RETRY_S, call, json_line, path_of
 
@@ -19,6 +19,7 @@ POINTER_S = 10
 ROUTES = {"payment": "payments?wait_s=2", "payout": "payouts"}
 # What an account that is closed or frozen is told. Its customer asks until it may pay again.
 SHUT = ("unauthorized", "not_found", "account_frozen")
+NOT_SHOWN = "the receiver's total does not show that it arrived"
 UNKNOWN = {"error": {"code": "unavailable"}}
 
 
@@ -53,8 +54,9 @@ def is_unknown(answer: Event) -> bool:
 
 
 def is_final(answer: Event) -> bool:
-    """Nobody abandons a payment here, and every receiver keeps a total, so any doubt must clear."""
-    return error_code(answer) not in ("unavailable", *SHUT) and answer.get("state") not in ("pending", "abandoned")
+    """Every receiver keeps a total, so a doubt must clear, unless a wallet's total lacks the packet."""
+    is_open = answer.get("state") in ("pending", "abandoned") and not Decimal(answer.get("written_off", 0))
+    return error_code(answer) not in ("unavailable", *SHUT) and not is_open
 
 
 def _request(order: Event) -> str:
@@ -134,10 +136,17 @@ class Customers:
     async def until_final(self, order: Event) -> Event:
         pause = RETRY_S
         while not is_final(answer := await self._ask(order)):
+            if order.get("payee") == WALLET and NOT_SHOWN in (answer.get("failure") or {}).get("message", ""):
+                await self._write_off(order)
             # At a fixed pace, retries would starve the proxies that share this loop.
             pause = min(pause * 2, MAX_PAUSE_S)
             await asyncio.sleep(pause * self._rng.uniform(0.5, 1))
         return answer
+
+    async def _write_off(self, order: Event) -> None:
+        """This wallet forgets nothing, so the packet has not arrived. If it has, the check of wallets fails."""
+        request = f"POST {path_of(order['account'])}/payments/{order['body']['key']}/abandon?doubt=write_off"
+        await call(self._nodes[order["node"]], request)
 
     async def _ask(self, order: Event, patience: float | None = None) -> Event:
         asked, node, body = time.time(), self._nodes[order["node"]], order["body"]

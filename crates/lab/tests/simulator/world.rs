@@ -19,6 +19,7 @@ const MUST_HAPPEN: &[&str] = &[
     "packets dismissed",
     "packets paid by the operator",
     "doubts charged",
+    "receivers that restarted or booked late",
     "lost packets charged",
     "payments in crowds",
     "second copies",

@@ -19,7 +19,7 @@ pub fn run_world(world: &World) -> Result<Outcome, String> {
 
     let act = world.first_act();
     run.begin(&act, &world.scripts(&act));
-    run.chores.add(origin + act.until + LONG_SILENCE, Chore::AskSwallowers(act.clone()));
+    run.chores.add(origin + act.until + LONG_SILENCE, Chore::CheckSwallowed(act.clone()));
     let cores_busy = run.play(origin);
     let findings = run.finish(&act);
     run.clients.evidence.others = findings.flows;

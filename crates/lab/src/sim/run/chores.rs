@@ -13,7 +13,7 @@ use crate::plan::{Churn, Condition, Process, Target, WARM_UP};
 use crate::scenario::{Disk, Fault};
 use crate::sim::Notice;
 use crate::sim::shadow::BROKEN;
-use crate::sim::world::{ASK_SWALLOWERS, Act, Troupe};
+use crate::sim::world::{Act, CHECK_SWALLOWED, Troupe};
 use crate::treasury::READING_PERIOD;
 
 /// The age of an old disk.
@@ -28,7 +28,7 @@ pub(super) enum Chore {
     CopyDisk(Process),
     Reset,
     Tinker,
-    AskSwallowers(Act),
+    CheckSwallowed(Act),
     Operate(usize, Box<Request>),
     /// The next stop or go of a process that limps.
     Limp(Process),
@@ -196,10 +196,10 @@ impl Run<'_> {
                 self.tinker();
                 self.repeat(Chore::Tinker, self.options.changes_per_s);
             }
-            Chore::AskSwallowers(act) if self.troupe.as_ref().is_some_and(|it| !it.is_done()) => {
-                self.begin(&act, &[ASK_SWALLOWERS])
+            Chore::CheckSwallowed(act) if self.troupe.as_ref().is_some_and(|it| !it.is_done()) => {
+                self.begin(&act, &[CHECK_SWALLOWED])
             }
-            Chore::AskSwallowers(_) | Chore::Check | Chore::Reset | Chore::Tinker => {}
+            Chore::CheckSwallowed(_) | Chore::Check | Chore::Reset | Chore::Tinker => {}
             Chore::Operate(node, request) => self.clients.operate(&mut self.mesh, node, request),
         }
     }

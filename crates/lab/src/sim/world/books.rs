@@ -116,7 +116,7 @@ fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerVi
 /// No customer's money is held for a flight that no lane has.
 fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers: &[PeerView]) -> Result<()> {
     let (plan, brief) = (stage.plan(), Brief::new(stage.plan(), node));
-    let (mut overdue, mut lost) = (0.0, 0.0);
+    let (mut overdue, mut lost, mut taken) = (0.0, 0.0, 0.0);
     for (peer, lane) in peers.iter().flat_map(|peer| peer.lanes.iter().map(move |lane| (peer.key, lane))) {
         ensure!(
             lane.overdue.count == 0 || !brief.is_honest(peer),
@@ -124,12 +124,19 @@ fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers:
         );
         overdue += plan.most_paid_usd(lane.method, lane.overdue.value);
         lost += plan.most_paid_usd(lane.method, lane.counters.lost + lane.counters.written_off);
+        if lane.limits.is_none() {
+            taken += plan.most_paid_usd(lane.method, lane.loss + lane.counters.written_off);
+        }
     }
     for (name, it) in accounts.iter().flat_map(|account| account.balances.iter().map(|it| (account.name, it)))
     {
         overdue -= plan.method(it.method).in_usd(it.overdue);
         lost -= plan.method(it.method).in_usd(it.lost);
-        ensure!(overdue >= 0.0 && lost >= 0.0, "{name} at node{node} has {it:?}, beside {peers:?}");
+        let is_explained = plan.method(it.method).in_usd(it.unanswered) <= taken;
+        ensure!(
+            overdue >= 0.0 && lost >= 0.0 && is_explained,
+            "{name} at node{node} has {it:?}, beside {peers:?}"
+        );
     }
     Ok(())
 }

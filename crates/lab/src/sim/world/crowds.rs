@@ -30,7 +30,8 @@ pub async fn play(stage: Stage) -> Result<()> {
         [|it: &Payment| it.sent, |it: &Payment| it.delivered].map(|of| ended.iter().map(of).sum::<Total>());
     let (left, got) = (stage.balance(from).await?, stage.balance(to).await?);
     ensure!(
-        (left.balance + sent, left.reserved) == (stage.of_hold(from.0, FUNDS), left.overdue + left.lost),
+        (left.balance + sent, left.reserved)
+            == (stage.of_hold(from.0, FUNDS), left.overdue + left.lost + left.unanswered),
         "{sent} left {left:?}"
     );
     if stage.act.nodes.len() == stage.plan().nodes.len() {

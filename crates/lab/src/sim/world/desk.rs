@@ -69,24 +69,35 @@ impl Stage {
             Err(Refusal::NotFound(_)) => Vec::new(),
             answer => reply!(Account, answer?).balances,
         };
-        let none = BalanceView { method, balance, overdrawn, held, reserved, overdue, lost };
+        let none = BalanceView {
+            method,
+            balance,
+            overdrawn,
+            held,
+            reserved,
+            overdue,
+            lost,
+            unanswered: Total::ZERO,
+        };
         Ok(balances.into_iter().find(|it| it.method == method).unwrap_or(none))
     }
 
-    /// Waits until the account has nothing overdue, and has the operator charge what is lost. Gives that.
-    pub async fn charge_lost(&self, who @ (node, account): Who) -> Result<Total> {
+    /// Waits until the account has nothing overdue, and has the operator charge what is lost and what is unanswered.
+    /// Gives those two.
+    pub async fn charge_lost(&self, who @ (node, account): Who) -> Result<(Total, Total)> {
         let look = async || Ok(Some(self.balance(who).await?).filter(|it| it.overdue == Total::ZERO));
-        let BalanceView { method, lost, .. } =
+        let BalanceView { method, lost, unanswered, .. } =
             self.until(&format!("{who:?} had nothing overdue"), look).await?;
-        if lost > Total::ZERO {
+        let amount = lost + unanswered;
+        if amount > Total::ZERO {
             self.count("lost packets charged");
             self.must(
                 node,
-                Request::SettleLost { key: "lost".into(), account, method, amount: lost, charges: true },
+                Request::SettleLost { key: "lost".into(), account, method, amount, charges: true },
             )
             .await?;
         }
-        Ok(lost)
+        Ok((lost, unanswered))
     }
 
     /// Whether nothing would excuse a payment between these nodes for failing.

@@ -75,7 +75,7 @@ const ROLLBACKS: [Script; 2] = [
 ];
 
 /// Only if a script of the first act still waits, long after the work.
-pub(super) const ASK_SWALLOWERS: Script = ("swallowed", |stage| Box::pin(swallowed::play(stage)));
+pub(super) const CHECK_SWALLOWED: Script = ("swallowed", |stage| Box::pin(swallowed::play(stage)));
 
 /// They run one after another, once those have ended.
 pub(super) const AT_REST: [Script; 4] = [

@@ -1,11 +1,10 @@
-//! Peers that swallowed bundles have long stopped, but only a new connection asks them again.
+//! Peers that swallowed bundles have long stopped, so no payment may still wait for them.
 
 use anyhow::{Result, ensure};
 use tallow_engine::{PaymentState, Reply, Request};
 use tallow_money::Total;
 
 use super::stage::{SECOND, Stage};
-use crate::plan::Process;
 use crate::scenario::Act;
 
 pub async fn play(stage: Stage) -> Result<()> {
@@ -21,14 +20,10 @@ pub async fn play(stage: Stage) -> Result<()> {
     for &node in stage.act.nodes.iter().filter(|_| !waiting.is_empty()) {
         check_pending(&stage, node).await?;
     }
-    for (node, peer, _) in waiting {
-        stage.count("swallowers asked again");
-        stage.mesh().reset_between(Process::Node(node), Process::Node(peer));
-    }
     Ok(())
 }
 
-/// No payment to an honest node may need the new connection to end.
+/// A payment to an honest node ends by its timeout.
 async fn check_pending(stage: &Stage, node: usize) -> Result<()> {
     let request = Request::Pending { account: None, after: None, limit: usize::MAX };
     let Reply::Pending(payments, _) = stage.must(node, request).await? else {

@@ -110,7 +110,8 @@ async fn check_account(stage: &Stage, firm: Firm<'_>, keys: &[Option<String>], f
     }
     let balance = stage.balance(firm.from).await?;
     ensure!(
-        (left, balance.reserved) == (balance.balance.into(), balance.overdue + balance.lost),
+        (left, balance.reserved)
+            == (balance.balance.into(), balance.overdue + balance.lost + balance.unanswered),
         "{left} is left: {balance:?}"
     );
     if !firm.is_to_liar {

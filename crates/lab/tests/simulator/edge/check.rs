@@ -89,19 +89,22 @@ impl Check {
         let mut spent = Total::ZERO;
         for number in 0..self.world.bought.len() {
             let receiver = self.world.receivers.get(&self.world.bought[number].details.destination);
-            let counting = receiver.map_or(Counting::Always, |it| it.counting);
-            // A receiver that always gives its total needs no operator.
+            // Tallow's own receiver needs no operator. Nor does one whose total shows that the packet has arrived.
+            let counting = receiver.map(|it| it.counting);
+            let shows_it = |it: &Payment, received| {
+                counting.is_none_or(|counting| counting == Counting::Always && received > it.delivered)
+            };
             self.wait(|check| {
+                let received = check.received(number);
                 let is_open = |it: &Payment| {
-                    it.state == PaymentState::Pending
-                        || (it.in_doubt > Total::ZERO && counting == Counting::Always)
+                    it.state == PaymentState::Pending || (it.in_doubt > Total::ZERO && shows_it(it, received))
                 };
                 check.payment(number).is_some_and(|it| !is_open(&it))
             });
             let (before, received) =
                 (self.payment(number).expect("it is taken in the end"), self.received(number));
             let is_known = before.in_doubt == Total::ZERO;
-            demand!(self, is_known || counting != Counting::Always, "a total settled no doubt: {before:?}");
+            demand!(self, is_known || !shows_it(&before, received), "a total settled no doubt: {before:?}");
             let payment = if is_known { before } else { self.settle_doubt(number, before) };
             let received = if is_known { received } else { self.received(number) };
             let Payment { state, sent, delivered, in_doubt, ref order, .. } = payment;

@@ -10,6 +10,7 @@ use tallow_engine::{Doubt, LONGEST_EXPIRY, Payment, PaymentState, Reply, Request
 use tallow_ilp::{Code, Prepare};
 use tallow_money::{Amount, Total};
 
+use super::connectors::LATE_BOOKING;
 use super::outsiders::Counting;
 use super::{Bought, Edge, FUNDS, Given};
 use crate::audit::least_share;
@@ -31,8 +32,8 @@ impl Edge<'_> {
             .await?;
         stage.sleep(LONGEST_EXPIRY + SECOND).await;
         let left = stage.balance(self.payer).await?;
-        let is_right =
-            (left.balance, left.reserved) == (stage.of_hold(entry, FUNDS) - spent, left.overdue + left.lost);
+        let is_right = (left.balance, left.reserved)
+            == (stage.of_hold(entry, FUNDS) - spent, left.overdue + left.lost + left.unanswered);
         ensure!(is_right, "the payer has {left:?}, and sent {spent}");
         self.check_client(sent).await?;
         self.check_connectors().await
@@ -70,10 +71,16 @@ impl Edge<'_> {
             .borrow()
             .get(&bought.details.destination)
             .map_or(Counting::Always, |it| it.counting);
-        // A receiver that always gives its total needs no operator.
-        let is_open = |it: &Payment| {
-            it.state == PaymentState::Pending || (it.in_doubt > Total::ZERO && counting == Counting::Always)
+        // Tallow's own receiver needs no operator. Nor does one whose total shows that the packet has arrived.
+        let shows_it = |payment: &Payment| {
+            self.receivers.borrow().get(&bought.details.destination).is_none_or(|it| {
+                counting == Counting::Always
+                    && it.forgotten == 0
+                    && Amount(it.total).total() > payment.delivered
+            })
         };
+        let is_open =
+            |it: &Payment| it.state == PaymentState::Pending || (it.in_doubt > Total::ZERO && shows_it(it));
         let (mut payment, limit) =
             (self.payment(bought).await?, stage.now() + SECOND * bought.order.timeout_s);
         while payment.state == PaymentState::Pending && stage.now() < limit {
@@ -122,7 +129,7 @@ impl Edge<'_> {
     async fn settle_doubt(&self, bought: &Bought) -> Result<Payment> {
         let stage = self.stage;
         // Its packet may still be on its way.
-        stage.sleep(LONGEST_EXPIRY + SECOND).await;
+        stage.sleep(LONGEST_EXPIRY + LATE_BOOKING + SECOND).await;
         let has_arrived = self.received(bought).await? > self.payment(bought).await?.delivered;
         stage.count(if has_arrived { "doubts charged" } else { "doubts written off" });
         let doubt = if has_arrived { Doubt::Charge } else { Doubt::WriteOff };
@@ -192,19 +199,20 @@ impl Edge<'_> {
                 _ => {}
             }
         }
-        let lost = stage.charge_lost(self.client).await?;
-        let most = lost + self.unseen_loss();
+        let (lost, unanswered) = stage.charge_lost(self.client).await?;
         let open = sent.iter().filter(|(_, answer)| match answer {
             Some(Ok(Reply::Packet(answer))) => answer.as_ref().is_err_and(|it| leaves_open(it.code)),
             _ => true,
         });
-        // The hub shows only the sum that a peer took, so the client may be allotted any of what it had among others' flights.
-        let judged: u32 = stage.mesh().node(self.client.0).layer.tallies().map(|(.., it)| it.judged).sum();
-        let is_allotted = judged > open.clone().count() as u32
-            && lost <= open.map(|(prepare, _)| Amount(prepare.amount).total()).sum::<Total>();
         ensure!(
-            is_allotted || losses.iter().any(|sum| (lost..=most).contains(&Amount(*sum).total())),
+            losses.contains(&lost.saturating_amount().0),
             "the client has lost {lost}, and not one of {losses:?}"
+        );
+        let (lost, open) = (lost + unanswered, open.map(|(prepare, _)| Amount(prepare.amount).total()).sum());
+        let was_closed = stage.mesh().node(self.client.0).layer.tallies().any(|(.., it)| it.judged > 0);
+        ensure!(
+            unanswered == Total::ZERO || (was_closed && lost <= open),
+            "{unanswered} of {open} is unanswered"
         );
         let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance - lost;
         stage.book(self.client.0, charged + lost, Total::ZERO);
@@ -213,15 +221,6 @@ impl Edge<'_> {
             "the client was charged {charged}, and not one of {charges:?}"
         );
         Ok(())
-    }
-
-    /// A closing or a write-off judges a lane's overdue flights by its hub, which shows only whole units.
-    fn unseen_loss(&self) -> Total {
-        let (plan, node, mesh) = (self.stage.plan(), self.client.0, self.stage.mesh());
-        let judged = mesh.node(node).layer.tallies().filter(|(.., tally)| tally.judged > 0);
-        let methods = judged.map(|(_, name, _)| plan.method(name));
-        let usd: f64 = methods.map(|method| method.in_usd(method.unit())).sum();
-        Total((usd * (1.0 + MARKET_PLAY) / plan.home(node).usd * Total::whole(1).0 as f64) as u128)
     }
 
     async fn unpaid(&self) -> Result<Vec<UnpaidPacket>> {

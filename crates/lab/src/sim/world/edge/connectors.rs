@@ -1,5 +1,7 @@
 //! The connectors: what they do with a packet, and the faults that strike while they have it.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::future::{join_all, join3};
@@ -7,12 +9,14 @@ use tallow_engine::frame::BundleId;
 use tallow_engine::{Change, Gateway, LONGEST_EXPIRY, Output, Request};
 use tallow_ilp::{Answer, Code, Prepare, Reject};
 use tallow_money::Name;
+use tallow_wire::WallTime;
 
-use super::outsiders::{UNREADABLE, take_plain};
+use super::outsiders::{Receiver, UNREADABLE, take_plain};
 use super::{Edge, Given};
 use crate::plan::Process;
 use crate::scenario::{Disk, Fault};
 
+pub(super) const LATE_BOOKING: Duration = Duration::from_secs(4);
 const OUTAGES_MS: [u64; 12] =
     [1, 100, 1_000, 3_000, 6_000, 9_000, 13_500, 14_500, 17_000, 45_000, 70_000, 120_000];
 
@@ -54,7 +58,11 @@ impl Edge<'_> {
             });
         }
         let refusal = |code| Err(Reject::new(code, "", ""));
+        // Half of the silences are the receiver's own.
+        let is_receivers =
+            prepare.condition[0] & 1 == 1 && self.receivers.borrow().contains_key(&prepare.destination);
         let (delays_ms, answer): (&[u64], _) = match self.mishap(8) {
+            Some(0) if is_receivers => return self.book_late(&prepare, place).await,
             Some(0) => return,
             Some(1) => (&[0], refusal(Code::T00_INTERNAL_ERROR)),
             Some(2) => (&[0, 3_000], refusal(Code::T01_PEER_UNREACHABLE)),
@@ -65,6 +73,9 @@ impl Edge<'_> {
                 let answer = self.deliver(&prepare);
                 place.inspect(|place| self.given.borrow_mut()[*place].is_taken = answer.is_ok());
                 match self.mishap(if place.is_some() { 3 } else { 12 }) {
+                    Some(0) if is_receivers => {
+                        return self.with_receiver(&prepare, |it| it.forgotten = it.total);
+                    }
                     Some(0) => return,
                     Some(1) => (&[0, 1_000], refusal(Code::T00_INTERNAL_ERROR)),
                     Some(_) => (&[1_500, 4_000, 13_000, 14_000, 20_000], answer),
@@ -83,6 +94,19 @@ impl Edge<'_> {
         };
         let is_heard = matches!(stage.ask_once(self.exit, request).await, Some(Ok(_)));
         place.inspect(|place| self.given.borrow_mut()[*place].is_answered = is_heard && is_in_time);
+    }
+
+    /// The receiver has the packet in time, and takes it only after the expiry. Its answer is then of no use.
+    async fn book_late(&self, prepare: &Prepare, place: Option<usize>) {
+        let left = WallTime(prepare.expires_at_ms).since(self.stage.wall(self.exit));
+        self.stage.sleep(left + LATE_BOOKING).await;
+        let is_taken = self.with_receiver(prepare, |it| it.take(prepare).is_ok());
+        place.inspect(|place| self.given.borrow_mut()[*place].is_taken = is_taken);
+    }
+
+    fn with_receiver<T>(&self, prepare: &Prepare, act: impl FnOnce(&mut Receiver) -> T) -> T {
+        self.stage.count("receivers that restarted or booked late");
+        act(self.receivers.borrow_mut().get_mut(&prepare.destination).expect("the caller found it"))
     }
 
     /// A connector honours the expiry, and never says that it has not delivered what it has.

@@ -139,7 +139,9 @@ impl<'a> Edge<'a> {
         let (details, shop) = if let Some(counting) = stage.one_of(&counting) {
             let (destination, asset) =
                 (format!("{}.r{number}", self.prefix), stage.plan().home(self.exit).name.asset());
-            self.receivers.borrow_mut().insert(destination.clone(), Receiver { counting, asset, total: 0 });
+            self.receivers
+                .borrow_mut()
+                .insert(destination.clone(), Receiver { counting, asset, total: 0, forgotten: 0 });
             (StreamDetails::new(destination.clone(), secret_of(&destination)), None)
         } else {
             let shop = stage.open_account(self.exit, &format!("shop{number}-")).await?;

@@ -19,6 +19,8 @@ pub struct Receiver {
     pub counting: Counting,
     pub asset: Name,
     pub total: u64,
+    /// What it had when it last restarted. It counts from there.
+    pub forgotten: u64,
 }
 
 pub fn secret_of(destination: &str) -> [u8; 32] {
@@ -47,7 +49,11 @@ impl Receiver {
 
         let is_named = request.frames.iter().any(|frame| matches!(frame, Frame::StreamMoney { .. }));
         let tells = self.counting == Counting::Always || (self.counting == Counting::WhenAsked && is_named);
-        let total = Frame::StreamMaxMoney { stream: 1, receive_max: u64::MAX, total_received: self.total };
+        let total = Frame::StreamMaxMoney {
+            stream: 1,
+            receive_max: u64::MAX,
+            total_received: self.total - self.forgotten,
+        };
         let asset = Frame::ConnectionAssetDetails { code: self.asset.as_str().into(), scale: SCALE };
         let frames = tells.then_some(total).into_iter().chain([asset]).collect();
         let kind = if is_taken { Kind::Fulfill } else { Kind::Reject };

@@ -13,7 +13,7 @@ impl Day<'_> {
     pub(super) async fn check_balances(&self, is_read: impl Fn(&Who) -> bool) -> Result<()> {
         let check = async |who: Who| {
             let shown = self.stage.balance(who).await?;
-            let unanswered = shown.overdue + shown.lost;
+            let unanswered = shown.overdue + shown.lost + shown.unanswered;
             let expected = [self.model.customers[&who].balance, self.model.held_for(who), unanswered];
             ensure!(
                 [shown.balance, shown.held, shown.reserved] == expected,
@@ -79,7 +79,7 @@ impl Day<'_> {
         let pay_out = async |(who @ (node, account), balance): (Who, Total)| {
             let (home, key) = (stage.plan().home(node), stage.plan().nodes[node].key);
             let shown = stage.balance(who).await?;
-            let free = balance.saturating_sub(shown.overdue + shown.lost);
+            let free = balance.saturating_sub(shown.overdue + shown.lost + shown.unanswered);
             let (method, amount) = (home.name, free.round_to(home.decimals, Round::Down));
             let request =
                 Request::Payout { account, key: "all".into(), method, amount, to: None, memo: None };
