@@ -73,6 +73,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Search by amount](search-by-amount.md) | Choosing routes by what arrives and by room, and what each part gains |
 | [Stripes](stripes.md) | Sending the pieces of a payment side by side |
 | [Prices](prices.md) | How snapshots travel and survive restarts, and what limits a maker's risk |
+| [Doubt](doubt.md) | Why silence and sums settle no single packet, and how many more payments wait for that |
 | [Plain STREAM](outside-stream.md) | Paying and being paid by other Interledger software |
 | [Open Payments](open-payments.md) | Grants and incoming payments that store nothing, and a trial with a real Rafiki |
 | [API load](api-load.md) | The shape of a batch, and what profiling the API showed |

@@ -1,0 +1,9 @@
+# A withdrawal that comes back takes a maker past its limit
+
+**Open.**
+
+- **Found by:** Independent testing of the bound, prices and routes.
+- **Shows as:** Long 1,799.82 USD on a limit of 1,000.
+- **Cause:** A withdrawal opens the limit once the hub has paid it.
+- **Why it is not fixed:** [Nothing shows that a transfer will stay](late-return-passes-position-limit.md). Only an operator's confirmation of each would do, and until it came, a maker that rebalances as the manual says would stop buying.
+- **Test:** `flights/returned-withdrawal-passes-position-limit`, which is expected to fail.
