@@ -79,7 +79,7 @@ test("a packet that cannot pass gets the code that clients act on, and costs not
   assert.equal((await send()).code, "T01", "the receiver is not connected");
 
   const receiver = await overBtp(t, erin.btp);
-  assert.equal((await send()).code, "F00", "the receiver has no handler");
+  assert.equal((await send()).code, "T00", "the receiver has no handler");
   const wrong = Packet.serializeIlpFulfill({ fulfillment: Buffer.alloc(32, 1), data: Buffer.alloc(0) });
   receiver.registerDataHandler(async () => wrong);
   assert.equal((await send()).code, "F05");
