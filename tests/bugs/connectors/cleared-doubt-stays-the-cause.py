@@ -29,7 +29,10 @@ def case(net: Network) -> tuple[bool, str, str]:
     if not CONTROL:
         need("the doubt", lambda: pay(a, order, 1)["state"] == "abandoned", 90)
     b.start()
-    need("the end", lambda: pay(a, order, 1)["state"] not in ("pending", "abandoned"), 90)
+    if ARRIVES:
+        need("the end", lambda: pay(a, order, 1)["state"] not in ("pending", "abandoned"), 90)
+    else:
+        need("the receiver's word", lambda: "does not show" in told(pay(a, order, 1)), 90)
     end = told(pay(a, order, 0))
     return "has not said" not in end, "a cause that is still true", end
 
