@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use tallow_lab::sim::{Counts, World, sweep};
 
-const SEEDS: u64 = 140;
+const SEEDS: u64 = 350;
 
 /// A check proves nothing about what never happens.
 const MUST_HAPPEN: &[&str] = &[
