@@ -382,13 +382,10 @@ PATCHES = [
     ),
     (
         "prices/panel.rs",
-        "match by_peer(self.opinions_on(quoted)).filter_map(vote).chain(own).collect() {",
-        """let others = self.opinions.iter().filter(|opinion| opinion.maker() != quoted.maker);
-        match if crate::broken("a-vote-for-every-key") {
-            others.filter_map(&agrees).collect()
-        } else {
-            by_peer(&self.opinions).filter_map(vote).chain(own).collect()
-        } {""",
+        "by_peer(self.opinions_on(quoted)).filter_map(vote).chain(own).collect()",
+        """if crate::broken("a-vote-for-every-key") {
+            self.opinions.iter().filter(|opinion| opinion.maker() != quoted.maker).filter_map(&agrees).collect()
+        } else { $0 }""",
     ),
     (
         "crates/ledger/src/orders.rs",
