@@ -7,6 +7,7 @@ use tallow_wire::{Malformed, PublicKey};
 use crate::FileId;
 
 const FENCED: &str = "fenced";
+const TWIN: &str = "this instance number is in use";
 const OUTGROWN: &str = "outgrown";
 /// EIO from a bad sector, and EBADMSG and EUCLEAN from a file system's own checks.
 const DAMAGE_ERRNOS: [i32; 3] = [5, 74, 117];
@@ -14,6 +15,11 @@ const DAMAGE_ERRNOS: [i32; 3] = [5, 74, 117];
 /// Whether a process halted because a newer copy of it runs.
 pub fn is_fenced(cause: &str) -> bool {
     cause.starts_with(FENCED)
+}
+
+/// Whether a process halted because an earlier one still runs with its instance number.
+pub fn is_twin(cause: &str) -> bool {
+    cause.starts_with(TWIN)
 }
 
 /// Whether a standby halted because the journal has come to need a newer config or program than it started with.
@@ -69,6 +75,11 @@ pub enum Failure {
     Fenced(PublicKey),
     #[error("{FENCED}: the backup is written by a newer copy of this process; do not restart this one")]
     FencedByBackup,
+    #[error(
+        "{TWIN}: another process runs with `process.instance = {0}`. If this machine replaces another instance's, give \
+         it that one's number, which is its place in `public_address`"
+    )]
+    Twin(u8),
     #[error(
         "these books are old: the backup holds confirmed records that they lack; bring back the latest data, or \
          stop the other copy of this process, or run `tallow restore`"

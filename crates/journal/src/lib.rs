@@ -26,7 +26,7 @@ mod watch;
 
 pub use day_keys::DayKeys;
 pub use disk::{Completion, Disk, FileId, Write};
-pub use failure::{is_damage, is_fenced, is_outgrown};
+pub use failure::{is_damage, is_fenced, is_outgrown, is_twin};
 pub use gate::Gate;
 pub use history::History;
 pub use machine::{

@@ -110,8 +110,8 @@ pub trait Journal {
     /// Makes all that was appended urgent, and returns the position that covers it.
     fn flush(&mut self) -> Position;
 
-    /// The same, for an answer that must not be stale. Where a standby may have taken over unnoticed, the position
-    /// is that of a commit which has yet to begin, and which a replaced process can never make.
+    /// The same, for an answer that must not be stale. A process with mirrors may have been replaced unnoticed, so
+    /// the position is passed only once they have been heard again.
     fn read_barrier(&mut self) -> Position {
         self.flush()
     }

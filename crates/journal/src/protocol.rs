@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
-use tallow_wire::{Malformed, Time};
+use tallow_wire::{Malformed, Time, WallTime};
 
 use crate::epoch::Epoch;
 use crate::log::{Mark, Tail};
@@ -76,6 +76,13 @@ impl Features {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MachineId(pub u64);
 
+/// Tells apart the processes that have had one instance number. The earlier is the less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Run {
+    pub began: WallTime,
+    pub entropy: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request<'a> {
     /// Asks for a [`Report`] that carries this token. A connection begins with one.
@@ -132,6 +139,8 @@ pub enum Request<'a> {
     },
     /// Asks for [`Reply::ArchiveSynced`]. A write within the archive changes no [`Report`].
     SyncArchive,
+    /// From one of several instances, on each connection.
+    Introduce(Run),
     #[serde(other)]
     Unknown,
 }
@@ -242,6 +251,8 @@ pub enum Reply<'a> {
     Told(Word),
     /// All that was written before the [`Request::SyncArchive`] is durable.
     ArchiveSynced,
+    /// That run has had this instance number in between two of the client's connections.
+    Twin(Run),
     #[serde(other)]
     Unknown,
 }

@@ -306,7 +306,7 @@ impl Hub {
             }
             Request::HandOver { instance } => {
                 self.is_handing_over =
-                    self.journal.standby.is_some_and(|it| it.instance == instance && it.can_take_over);
+                    self.journal.standby.is_some_and(|it| it.instance == instance && it.can_hand_over());
                 Reply::Done
             }
             Request::Status => {

@@ -28,4 +28,4 @@ pub use runtime::{
     Direct, Harness, Permit, defer_reloads, raise_open_file_limit, run_hub, run_mirror, run_node,
 };
 pub(crate) use runtime::{NodeAccess, NodeHandle, Round, Signs};
-pub use tallow_journal::is_fenced;
+pub use tallow_journal::{is_fenced, is_twin};

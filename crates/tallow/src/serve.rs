@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use clap::Args;
-use tallow_server::is_fenced;
+use tallow_server::{is_fenced, is_twin};
 use tracing::Level;
 
 use crate::exit::Exit;
@@ -24,7 +24,9 @@ pub struct Serve {
 impl Serve {
     pub fn run(self, process: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
         tallow_server::start_logs(self.log, self.log_json, tallow_server::queued_stderr);
-        process(&self.file.config)
-            .map_err(|error| if is_fenced(&error.to_string()) { Exit::Fenced.because(error) } else { error })
+        process(&self.file.config).map_err(|error| match error.to_string() {
+            cause if is_fenced(&cause) || is_twin(&cause) => Exit::Fenced.because(error),
+            _ => error,
+        })
     }
 }

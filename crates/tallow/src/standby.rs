@@ -28,7 +28,7 @@ pub fn rows(journal: &JournalStatus) -> Vec<[String; 2]> {
 pub fn check_handover(journal: &JournalStatus) -> anyhow::Result<u8> {
     let standby = journal.standby.context("there is no standby: add one with `tallow init-standby`");
     match standby.map_err(|cause| Exit::Refused.because(cause))? {
-        standby if standby.can_take_over => Ok(standby.instance),
+        standby if standby.can_hand_over() => Ok(standby.instance),
         _ => Err(Exit::Refused.because("no standby is ready to take over: see `tallow status`")),
     }
 }

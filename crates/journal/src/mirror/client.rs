@@ -19,7 +19,7 @@ use crate::log::{Mark, Tail};
 use crate::parcel::{Head, Parcel, Secret};
 use crate::protocol::{
     Check, Condition, Features, MAX_WINDOW_BYTES, MachineId, PIECE_BYTES, Presence, Reply, Report, Request,
-    STANDBY_SILENCE, Source, Word,
+    Run, STANDBY_SILENCE, Source, Word,
 };
 use crate::store::{Replica, Store, Summary, read_archive};
 
@@ -47,6 +47,7 @@ pub struct Client {
     told_sync_time: Duration,
     /// For the journal's other instances.
     pub said: Option<Word>,
+    pub introduced: Option<Run>,
     secret: Option<Secret>,
     /// The gateway that brought the latest batches, and its name for this client.
     via: Option<(Conn, PublicKey)>,
@@ -112,6 +113,7 @@ impl Client {
             sync_time: Duration::ZERO,
             told_sync_time: Duration::ZERO,
             said: None,
+            introduced: None,
             secret,
             via,
             presence,
@@ -178,6 +180,10 @@ impl Client {
         warns
     }
 
+    pub fn tell_of_twin(&mut self, other: Run) {
+        self.channel.queue(&Reply::Twin(other));
+    }
+
     pub fn conn(&self) -> Conn {
         self.channel.conn
     }
@@ -210,6 +216,7 @@ impl Client {
             }
             Request::Ping(sent_at) => self.ping = Some(sent_at),
             Request::Tell(word) => self.said = Some(word),
+            Request::Introduce(run) => self.introduced = self.introduced.or(Some(run)),
             Request::Heartbeat => self.role = Role::Primary,
             Request::StandBy { is_warm } => {
                 let until = if is_warm { liveness.clock + STANDBY_SILENCE } else { Time(0) };

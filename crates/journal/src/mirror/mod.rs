@@ -17,7 +17,7 @@ use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::pacing::Heard;
 use crate::parcel::Parcel;
-use crate::protocol::{MachineId, Presence};
+use crate::protocol::{MachineId, Presence, Run};
 use crate::store::{Replica, Store};
 use crate::{Io, Service, Sizes};
 use client::Client;
@@ -39,9 +39,11 @@ pub struct Mirror {
     space: Space,
     liveness: Liveness,
     syncs: Syncs,
-    /// By [`PublicKey::of_instance`], as are the two below.
+    /// By [`PublicKey::of_instance`], as are the three below.
     clients: BTreeMap<PublicKey, Client>,
     keys: BTreeMap<Conn, PublicKey>,
+    /// The last two to introduce themselves, which outlast their connections.
+    runs: BTreeMap<PublicKey, [Run; 2]>,
     /// The clients with something to be told or to wait for, so that a round costs nothing for the idle ones.
     owed: BTreeSet<PublicKey>,
     gateway: Gateway,
@@ -84,6 +86,7 @@ impl Mirror {
             syncs: Syncs::default(),
             clients,
             keys,
+            runs: BTreeMap::new(),
             owed,
             gateway,
             carried: Heard::default(),
@@ -206,7 +209,7 @@ impl Mirror {
 
     fn on_input(&mut self, io: &mut Io<'_>, name: PublicKey, input: Input<'_>) {
         let (Some(client), Some(store)) = (self.clients.get_mut(&name), &mut self.store) else { return };
-        let (key, conn) = (client.key, client.conn());
+        let (key, conn, was_introduced) = (client.key, client.conn(), client.introduced.is_some());
         let taken = match input {
             Input::Frame(frame) => client.on_frame(io, store, &mut self.space, &self.liveness, frame),
             Input::Parcel(via, parcel)
@@ -224,6 +227,13 @@ impl Mirror {
             Input::Parcel(..) => return,
         };
         self.owed.insert(name);
+        if let Some(run) = client.introduced.filter(|_| !was_introduced) {
+            let [earlier, last] = self.runs.entry(name).or_insert([run; 2]);
+            if *earlier == run && *last != run {
+                client.tell_of_twin(*last);
+            }
+            *earlier = std::mem::replace(last, run);
+        }
         let said = client.said.take();
         if let Err(error) = taken {
             tracing::warn!(%key, %error, "closed a client's connection");

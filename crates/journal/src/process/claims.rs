@@ -47,6 +47,15 @@ impl Mirrors {
         Ok(())
     }
 
+    /// A mirror has one connection for each instance number, so two processes with the same would push each other off
+    /// without end. The later gives way, unless it has claimed the journal. It has then fenced the other, which starts
+    /// again, and is the later in its turn.
+    pub fn check_for_twin(&self, instance: u8) -> Result<(), Failure> {
+        let mut twins = self.links.iter().filter_map(|link| link.connection.as_ref()?.twin);
+        let gives_way = self.epoch.is_none() && twins.any(|twin| Some(twin) < self.run);
+        if gives_way { Err(Failure::Twin(instance)) } else { Ok(()) }
+    }
+
     fn doubt(&mut self, index: usize) {
         let token = self.ask_again();
         self.links[index].connection.iter_mut().for_each(|to| to.standing = Standing::Doubted(token));

@@ -14,7 +14,7 @@ use crate::clock::{Clock, LOST_TIME};
 use crate::epoch::Epoch;
 use crate::log::{Log, Mark, Tail};
 use crate::parcel::Parcel;
-use crate::protocol::{Condition, Features, Reply, Report, Request, Word};
+use crate::protocol::{Condition, Features, Reply, Report, Request, Run, Word};
 use crate::store::Summary;
 
 /// The longest reply is one batch.
@@ -54,6 +54,7 @@ pub struct Connection {
     archive_reads: BTreeMap<u64, Option<Vec<u8>>>,
     /// What other instances have said in this round.
     pub words: Vec<Word>,
+    pub twin: Option<Run>,
     pub standing: Standing,
     pub vetting: Vetting,
     pub heard_at: Time,
@@ -76,7 +77,7 @@ pub enum Standing {
 }
 
 impl Connection {
-    pub fn new(now: Time, conn: Conn, mirror: PublicKey, token: u64) -> Self {
+    pub fn new(now: Time, conn: Conn, mirror: PublicKey, token: u64, run: Option<Run>) -> Self {
         let mut connection = Self {
             mirror,
             channel: Channel::new(conn),
@@ -97,6 +98,7 @@ impl Connection {
             log_pieces: VecDeque::new(),
             archive_reads: BTreeMap::new(),
             words: Vec::new(),
+            twin: None,
             standing: Standing::Unclaimed,
             vetting: Vetting::Due,
             heard_at: now,
@@ -105,6 +107,7 @@ impl Connection {
             beat_at: None,
         };
         connection.ask(token);
+        run.into_iter().for_each(|run| connection.channel.queue(&Request::Introduce(run)));
         connection.channel.queue(&Request::Ping(now));
         connection
     }
@@ -327,6 +330,7 @@ impl Connection {
             Some(Reply::Damaged { group }) => self.note_damage(group),
             Some(Reply::ArchiveSynced) => self.awaits_sync = false,
             Some(Reply::SlowSyncs(time)) => self.pace.sync_time = time,
+            Some(Reply::Twin(other)) => self.twin = Some(other),
             Some(Reply::Told(word)) => self.words.push(word),
             Some(Reply::Pong(sent_at)) => self.pace.measured(now.since(sent_at)),
             Some(Reply::Unheard) => {

@@ -12,6 +12,8 @@ use crate::failure::Failure;
 
 const MOST_MIRRORS: usize = 5;
 const MOST_SPARES: usize = 16;
+/// The oldest are forgotten beyond this.
+const MOST_VACATED: usize = 64;
 
 /// Its layout is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,19 +97,35 @@ impl Mirrors {
         if !counts.contains(&lists.mirrors.len()) {
             return Err(Failure::MirrorCount);
         }
-        // An address that the command gives is the one to use.
-        let moved =
-            lists.iter().filter(|(new, _)| self.wanted.find(new.key).is_none_or(|(old, _)| old != *new));
-        moved.for_each(|(new, _)| self.config.remove(new.key));
+        lists.iter().for_each(|(new, _)| self.note_address(new));
         let is_news = std::mem::replace(&mut self.wanted, lists) != self.wanted;
         self.relist(net);
         Ok(is_news)
     }
 
+    /// An address that a command changes is the one to use, at every instance.
+    fn note_address(&mut self, new: &Endpoint) {
+        let [recorded, configured] = [&self.wanted, &self.config].map(|it| Some(it.find(new.key)?.0.clone()));
+        if recorded.as_ref() != Some(new) {
+            let vacated = &mut self.roster.vacated;
+            vacated.extend(recorded.into_iter().chain(configured));
+            vacated.retain(|old| old != new);
+            vacated.dedup();
+            vacated.drain(..vacated.len().saturating_sub(MOST_VACATED));
+            self.config.remove(new.key);
+        }
+    }
+
+    /// This machine may know a mirror by an address of its own.
+    fn dialled(&self, key: PublicKey) -> Option<&Endpoint> {
+        let own = self.config.find(key).filter(|(it, _)| !self.roster.vacated.contains(it));
+        Some(own.or(self.wanted.find(key))?.0)
+    }
+
     /// What the config is to say from now on: the journal's lists, at the addresses that this machine dials.
     pub fn lists_for_config(&mut self) -> MirrorLists {
         let dialled = |list: &[Endpoint]| {
-            Vec::from_iter(list.iter().map(|it| self.config.find(it.key).map_or(it, |(own, _)| own).clone()))
+            Vec::from_iter(list.iter().map(|it| self.dialled(it.key).unwrap_or(it).clone()))
         };
         self.config =
             MirrorLists { mirrors: dialled(&self.wanted.mirrors), spares: dialled(&self.wanted.spares) };
@@ -118,7 +136,10 @@ impl Mirrors {
         let has_all = |one: &MirrorLists, other: &MirrorLists| {
             other.iter().all(|(it, listing)| one.find(it.key).is_some_and(|(_, found)| found == listing))
         };
-        !has_all(&self.config, &self.wanted) || !has_all(&self.wanted, &self.config)
+        let has_moved = |(it, _): (&Endpoint, _)| self.dialled(it.key) != Some(it);
+        !has_all(&self.config, &self.wanted)
+            || !has_all(&self.wanted, &self.config)
+            || self.config.iter().any(has_moved)
     }
 
     pub fn is_configured(&self, link: &Link) -> bool {
@@ -134,11 +155,12 @@ impl Mirrors {
                 self.links.push(Link::new(endpoint.clone(), Seat::Spare));
             }
         }
-        for link in &mut self.links {
-            let wanted = self.wanted.find(link.endpoint.key);
-            link.listing = wanted.map(|(_, listing)| listing);
-            if let Some((endpoint, _)) = self.config.find(link.endpoint.key).or(wanted) {
-                link.endpoint.clone_from(endpoint);
+        for index in 0..self.links.len() {
+            let (dialled, link) =
+                (self.dialled(self.links[index].endpoint.key).cloned(), &mut self.links[index]);
+            link.listing = self.wanted.find(link.endpoint.key).map(|(_, listing)| listing);
+            if let Some(endpoint) = dialled {
+                link.endpoint = endpoint;
             }
             if !self.has_list {
                 link.seat = if link.listing == Some(Listing::Mirror) { Seat::Member } else { Seat::Spare };

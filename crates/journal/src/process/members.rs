@@ -11,6 +11,7 @@ use tallow_wire::{Network, Time, earliest};
 use super::connection::Connection;
 use super::folder::LEAST_WITHOUT_FOLDER;
 use super::mirrors::{Link, Listing, Mirrors, Seat};
+use super::quorum::majority_of;
 use crate::clock::LOST_TIME;
 use crate::store::Summary;
 
@@ -65,7 +66,10 @@ impl Swaps {
         let (members, wanted) = (mirrors.voters().count(), mirrors.wanted.mirrors.len());
         // It waits for a mirror that is to take its place.
         let folder_leaves = mirrors.has_standbys && mirrors.folder == Seat::Member;
-        if folder_leaves && members >= wanted.max(LEAST_WITHOUT_FOLDER) {
+        if folder_leaves
+            && members >= wanted.max(LEAST_WITHOUT_FOLDER)
+            && could_commit(mirrors.voters(), false)
+        {
             (mirrors.folder, self.is_unrecorded) = (Seat::Leaving, true);
             return;
         }
@@ -77,7 +81,12 @@ impl Swaps {
             link.listing.is_none() || members > wanted && link.listing != Some(Listing::Mirror)
         });
         let (is_urgent, unwanted) = (lost.is_some(), lost.or(dropped).map(|(index, _)| index));
-        if let Some((old, _)) = dropped.filter(|_| members > wanted) {
+        if let Some((old, _)) = dropped.filter(|_| members > wanted)
+            && could_commit(
+                seated().filter(|(index, _)| *index != old).map(|(_, link)| link),
+                mirrors.folder.votes(),
+            )
+        {
             links[old].seat = Seat::Leaving;
             self.is_unrecorded = true;
             return;
@@ -117,6 +126,12 @@ impl Swaps {
             None => {}
         }
     }
+}
+
+/// A swap whose new list cannot commit would stop the journal, and could not be taken back.
+fn could_commit<'a>(mirrors: impl Iterator<Item = &'a Link> + Clone, has_folder: bool) -> bool {
+    let working = mirrors.clone().flat_map(|link| &link.connection).filter(|to| to.takes_writes());
+    working.count() + usize::from(has_folder) >= majority_of(mirrors.count() + usize::from(has_folder))
 }
 
 impl Link {

@@ -14,7 +14,7 @@ use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::Mark;
 use crate::parcel::{Parcel, Secret};
-use crate::protocol::{HEARTBEAT, Report};
+use crate::protocol::{HEARTBEAT, Report, Run};
 use crate::store::Summary;
 
 /// A mirror is asked for a report after this much silence, and dialled again after as much more.
@@ -32,6 +32,8 @@ pub struct Mirrors {
     /// As the log last recorded it.
     pub roster: Roster,
     pub has_standbys: bool,
+    /// Only with standbys. A lone process that is started again elsewhere is meant to replace the old one.
+    pub run: Option<Run>,
     /// The data folder's part in commits: it is a member, is leaving, or has left.
     pub folder: Seat,
     /// The operator has said that no disk went back. That ends with the poll, or when another mirror connects.
@@ -237,7 +239,7 @@ impl Mirrors {
     fn on_up(&mut self, now: Time, net: &mut dyn Network, conn: Conn, key: PublicKey) -> Option<()> {
         match self.links.iter_mut().find(|link| link.endpoint.key == key) {
             Some(link) => {
-                link.connection = Some(Connection::new(now, conn, key, self.token));
+                link.connection = Some(Connection::new(now, conn, key, self.token, self.run));
                 self.end_polls();
             }
             None => self.gateway.as_mut().filter(|gateway| gateway.key == key)?.conn = Some(conn),

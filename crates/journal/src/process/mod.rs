@@ -22,6 +22,7 @@ mod offsite;
 mod pace;
 mod preview;
 mod quorum;
+mod reads;
 mod recovery;
 mod rehearsal;
 mod relief;
@@ -39,6 +40,7 @@ use tallow_wire::{Instance, NetEvent, Network, Time, earliest};
 
 use crate::epoch::Epoch;
 use crate::failure::Failure;
+use crate::protocol::Run;
 use crate::seal::Sealer;
 use crate::store::Store;
 use crate::{Context, History, Io, JournalSettings, Machine, Service};
@@ -86,7 +88,7 @@ struct Live {
 impl<M: Machine> Process<M> {
     pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History>) -> Self {
         let mut writer = Writer::new(history);
-        (writer.has_standbys, writer.has_accepted_loss) = (settings.standby.is_some(), settings.accept_loss);
+        writer.has_accepted_loss = settings.accept_loss;
         let (lobby, lack_log) = Default::default();
         Self {
             settings,
@@ -209,7 +211,7 @@ impl<M: Machine> Process<M> {
             self.relief.stand_by(now, &mut copies.mirrors, watch, own.instance);
         }
         matches!(stage, Stage::Ready(_))
-            && self.relief.serve(now, &mut copies.mirrors, watch, (own.instance, self.writer.commits))
+            && self.relief.serve(now, &mut copies.mirrors, watch, self.writer.commits)
     }
 
     fn open(&self, io: &mut Io<'_>) -> Result<Live, Failure> {
@@ -218,6 +220,8 @@ impl<M: Machine> Process<M> {
         let JournalSettings { mirrors: listed, spares, .. } = &self.settings;
         mirrors.look_at(io.net, MirrorLists { mirrors: listed.clone(), spares: spares.clone() })?;
         mirrors.has_standbys = self.settings.standby.is_some();
+        mirrors.run =
+            mirrors.has_standbys.then_some(Run { began: io.now.wall, entropy: self.settings.entropy });
         mirrors.folder = mirrors.seat_of_folder();
         if let Some(endpoint) = &self.settings.gateway {
             mirrors.use_gateway(io.net, endpoint, self.settings.key.derive("gateway"))?;
@@ -255,6 +259,7 @@ impl<M: Machine> Process<M> {
 
     fn round(&mut self, io: &mut Io<'_>, Live { mut copies, mut stage }: Live) -> Result<Live, Failure> {
         copies.store.complete(io.disk)?.failed.pop().map_or(Ok(()), |(_, failure)| Err(failure))?;
+        copies.mirrors.check_for_twin(self.settings.instance())?;
         copies.mirrors.claim(io.now.time)?;
         self.relief.hear(io.now.time, &mut copies.mirrors);
         if !matches!(stage, Stage::Ready(_)) {

@@ -32,7 +32,7 @@ impl Poll {
     }
 }
 
-fn majority_of(voters: usize) -> usize {
+pub fn majority_of(voters: usize) -> usize {
     voters / 2 + 1
 }
 
@@ -89,6 +89,14 @@ impl Mirrors {
         let lost =
             to.clock.zip(self.clock.or_else(|| self.witnesses_clock())).map(|(its, own)| its.gap_to(own));
         link.seat.votes() && lost.is_none_or(|lost| lost < LOST_TIME)
+    }
+
+    /// The token of the latest question that a majority have answered under this run's epoch.
+    pub fn answered(&self) -> Option<u64> {
+        let token = |link: &Link| {
+            Some(link.granted().and(link.report()).filter(|it| Some(it.claimed) == self.epoch)?.token)
+        };
+        self.lists().map(|list| list.reached(Some(self.token), token)).min()?
     }
 
     /// Whether those that were heard hold all that was ever committed. A data folder is no witness at a start.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallow_wire::Time;
 
 use super::mirrors::Mirrors;
-use super::status::StandbyStatus;
+use super::status::warm_standbys;
 use crate::protocol::{HEARTBEAT, Request, Word};
 use crate::watch::{Attention, Spell, Watch};
 
@@ -70,13 +70,7 @@ impl Relief {
     }
 
     /// Returns whether the primary is to hand over.
-    pub fn serve(
-        &mut self,
-        now: Time,
-        mirrors: &mut Mirrors,
-        watch: &mut Watch,
-        (instance, commits): (u8, usize),
-    ) -> bool {
+    pub fn serve(&mut self, now: Time, mirrors: &mut Mirrors, watch: &mut Watch, commits: usize) -> bool {
         let has_settled = now >= *self.serves_since.get_or_insert(now) + SETTLING;
         let is_busy = commits >= self.counted.1 + BUSY_COMMITS;
         if is_busy {
@@ -100,7 +94,7 @@ impl Relief {
                 && spell.lost.div_duration_f64(spell.span) * BETTER <= own
         };
         // Any of them may be the one that takes over.
-        let warm = StandbyStatus::of(instance, false, mirrors, now).warm_standbys;
+        let warm = warm_standbys(mirrors, false, now, None);
         (1..=self.answers.values().filter(is_fit).count()).contains(&warm.into())
     }
 
@@ -123,7 +117,7 @@ mod tests {
             let mut watch = Watch::default();
             watch.spell = Some(Spell { span: 3 * SECOND, lost: SECOND, longest: Duration::ZERO });
             (0..).find(|second| {
-                relief.serve(Time(0) + SECOND * *second, &mut Mirrors::default(), &mut watch, (1, 0));
+                relief.serve(Time(0) + SECOND * *second, &mut Mirrors::default(), &mut watch, 0);
                 relief.speaks_at > Time(0)
             })
         };

@@ -40,6 +40,8 @@ pub struct Roster {
     pub began_in: Option<Epoch>,
     pub retention: Retention,
     pub day_key: Option<FirstKey>,
+    /// Addresses that a command has moved a mirror from. A config that has one is older than the move.
+    pub vacated: Vec<Endpoint>,
 }
 
 /// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
@@ -79,7 +81,8 @@ impl Roster {
         let (folder, lists) = if bytes.is_empty() { (None, None) } else { take(&mut bytes)? };
         let (restore, is_backed_up) = if bytes.is_empty() { (None, false) } else { take(&mut bytes)? };
         let began_in = if bytes.is_empty() { None } else { take(&mut bytes)? };
-        let (retention, day_key) = if bytes.is_empty() { Default::default() } else { decode(bytes)? };
+        let (retention, day_key) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
+        let vacated = if bytes.is_empty() { Vec::new() } else { decode(bytes)? };
         Ok(Self {
             members,
             cuts,
@@ -92,6 +95,7 @@ impl Roster {
             began_in,
             retention,
             day_key,
+            vacated,
         })
     }
 
@@ -101,6 +105,10 @@ impl Roster {
             out,
         );
         encode_into(&(self.restore, self.is_backed_up, self.began_in, self.retention, self.day_key), out);
+        // Release 7ee4699c reads nothing after that, and its standby follows this primary until a mirror moves.
+        if !self.vacated.is_empty() {
+            encode_into(&self.vacated, out);
+        }
     }
 
     pub fn doubts(&self) -> &[Doubt] {

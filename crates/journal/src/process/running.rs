@@ -110,6 +110,7 @@ impl Running {
                 self.archive.committed = archive_end;
             }
         }
+        writer.end_reads(|| copies.mirrors.answered());
         if self.archive.retention != copies.mirrors.roster.retention
             && !self.swaps.is_unrecorded
             && self.safe_tip(copies) >= self.swaps.recorded_in
@@ -149,6 +150,9 @@ impl Running {
         self.plan_checkpoint(now, copies, writer, machine);
         copies.mirrors.gives_way = writer.waited(now) >= STUCK && copies.mirrors.hear_warm_standby();
         if !copies.mirrors.gives_way {
+            if writer.wants_question() {
+                writer.reads.note_question(copies.mirrors.ask_again());
+            }
             self.upkeep.step(io, copies, &self.archive, &self.sealer)?;
         }
         copies.write_log(io, writer.is_committing());
@@ -286,6 +290,7 @@ impl Running {
         let upkeep = match copies.mirrors.gives_way {
             // The driver speaks for a primary whose rounds are further apart, since it takes that one for busy.
             true => Some(writer.now + HEARTBEAT),
+            false if writer.wants_question() => Some(Time(0)),
             false => self.upkeep.deadline(copies, &self.archive),
         };
         let (commit, marking) = (self.commit_at(copies, writer), self.marking.map(|(_, until)| until));

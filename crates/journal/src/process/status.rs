@@ -8,12 +8,14 @@ use tallow_wire::{PublicKey, Time, Timings};
 use super::backup::{BackupStatus, LostWindow};
 use super::connection::Connection;
 use super::copies::Copies;
+use super::folder::host_of;
 use super::growth::DiskStatus;
 use super::mirrors::{Link, Mirrors, Seat};
+use super::recovery::latest_claim;
 use super::startup::Stage;
 use super::verdict::Lack;
 use super::writer::Writer;
-use crate::{Journal, JournalSettings};
+use crate::{Journal, JournalSettings, StandbySettings};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JournalStatus {
@@ -75,6 +77,19 @@ pub struct JournalStatus {
 }
 
 impl JournalStatus {
+    /// What would keep the journal from surviving a loss that its operator has provided for, in sentences.
+    pub fn copy_problems(&self) -> impl Iterator<Item = String> {
+        let mirrors = self.mirrors.iter().filter(|it| !it.connected || !it.caught_up).map(|mirror| {
+            let state = if mirror.connected { "behind" } else { "down" };
+            let note = if mirror.is_awaited { ", and the journal cannot count on it yet" } else { "" };
+            format!("mirror {} is {state}{note}: it is at {}", mirror.key, mirror.address)
+        });
+        let spares = (self.spares.iter().filter(|it| !it.connected)).map(|it| {
+            format!("spare {} is down, and could replace no mirror: it is at {}", it.key, it.address)
+        });
+        mirrors.chain(spares).chain(self.standby.and_then(|it| it.problem()).map(String::from))
+    }
+
     /// What makes commits slow, though they go on.
     pub fn slowness(&self) -> impl Iterator<Item = String> {
         self.mirrors
@@ -141,7 +156,7 @@ impl JournalStatus {
             epoch: mirrors.epoch.map_or(0, |epoch| epoch.number),
             commits: writer.commits as u64,
             commit_times: Box::new(writer.commit_times.clone()),
-            lag: writer.waited(now),
+            lag: writer.waited(now).max(writer.reads.waited(now)),
             stalled: writer.is_stalled(now),
             is_witnessed: mirrors.is_witnessed || mirrors.was_vouched,
             poll_awaits: mirrors.awaited_by_poll().map(|link| Lack::Proof(link.endpoint.key).to_string()),
@@ -164,12 +179,20 @@ impl JournalStatus {
             },
             has_unknown_standby: settings.standby.is_none()
                 && mirrors.links.iter().filter_map(Link::report).any(|it| it.presence.warm_standbys > 0),
-            standby: settings
-                .standby
-                .as_ref()
-                .map(|it| StandbyStatus::of(it.instance, is_standby, mirrors, now)),
+            standby: settings.standby.as_ref().map(|it| StandbyStatus::of(it, is_standby, mirrors, now)),
         }
     }
+}
+
+/// How many a majority of the voters hear, without the mirrors on the host that is `lost`.
+pub(super) fn warm_standbys(mirrors: &Mirrors, is_standby: bool, now: Time, lost: Option<&str>) -> u8 {
+    // A standby may not have read of a change of mirrors yet, but only those in use hear the primary.
+    let left = mirrors.links.iter().filter(|link| Some(host_of(&link.endpoint.address)) != lost);
+    let sound = left.filter(|link| is_standby || link.seat.votes());
+    let sound = sound.flat_map(|link| &link.connection).filter(|to| is_sound(to, is_standby, now));
+    let mut counts: Vec<_> = sound.filter_map(|to| Some(to.report?.presence.warm_standbys)).collect();
+    counts.sort_unstable();
+    counts.iter().nth_back(mirrors.voters().count() / 2).copied().unwrap_or(0)
 }
 
 /// A standby writes to no mirror, and goes by what the mirror says of the primary.
@@ -189,21 +212,39 @@ pub struct StandbyStatus {
     pub has_primary: bool,
     /// Those that most mirrors hear, that hold nearly all of the history, and that have just rehearsed a start.
     pub warm_standbys: u8,
-    /// Whether a standby would take over if the primary were lost now.
+    /// Whether a standby would take over if the primary were lost now, with its machine unless all instances share that.
     pub can_take_over: bool,
 }
 
 impl StandbyStatus {
-    pub(super) fn of(instance: u8, is_standby: bool, mirrors: &Mirrors, now: Time) -> Self {
-        // A standby may not have read of a change of mirrors yet, but only those in use hear the primary.
-        let sound = mirrors.links.iter().filter(|link| is_standby || link.seat.votes());
-        let sound = sound.flat_map(|link| &link.connection).filter(|to| is_sound(to, is_standby, now));
-        let mut counts: Vec<_> = sound.filter_map(|to| Some(to.report?.presence.warm_standbys)).collect();
-        counts.sort_unstable();
-        let warm_standbys = counts.iter().nth_back(mirrors.voters().count() / 2).copied().unwrap_or(0);
+    pub(super) fn of(settings: &StandbySettings, is_standby: bool, mirrors: &Mirrors, now: Time) -> Self {
+        let primarys_host = latest_claim(mirrors).writer().and_then(|it| settings.address(it)).map(host_of);
+        let has_other = |host: &&str| settings.addresses.split(',').any(|it| host_of(it.trim()) != *host);
+        let can_take_over = warm_standbys(mirrors, is_standby, now, primarys_host.filter(has_other)) > 0;
         let has_primary =
             mirrors.links.iter().filter_map(|link| link.report()).any(|it| it.presence.is_served);
-        Self { instance, is_standby, has_primary, warm_standbys, can_take_over: warm_standbys > 0 }
+        Self {
+            instance: settings.instance,
+            is_standby,
+            has_primary,
+            warm_standbys: warm_standbys(mirrors, is_standby, now, None),
+            can_take_over,
+        }
+    }
+
+    /// A handover loses no machine.
+    pub fn can_hand_over(&self) -> bool {
+        self.warm_standbys > 0
+    }
+
+    fn problem(&self) -> Option<&'static str> {
+        match (self.can_take_over, self.can_hand_over()) {
+            (true, _) => None,
+            (_, true) => Some(
+                "no standby could take over if the primary's machine were lost: too few mirrors elsewhere hear one",
+            ),
+            _ => Some("no standby could take over now"),
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use tallow_wire::{Time, Timings};
 use super::backup::LostWindow;
 use super::batch::Records;
 use super::offsite::Offsite;
+use super::reads::Reads;
 use crate::failure::Failure;
 use crate::{BackedUp, DayKeys, Entry, EntryKey, History, Journal, Position, Urgency, Whereabouts};
 
@@ -30,8 +31,7 @@ pub struct Writer {
     pub lacks_copies: bool,
     /// See [`Journal::round_trip`].
     pub distance: Duration,
-    /// Another instance may take over without this one's noticing.
-    pub has_standbys: bool,
+    pub reads: Reads,
     pub has_accepted_loss: bool,
     pub restore: Option<LostWindow>,
     pub restored_in: u64,
@@ -56,6 +56,8 @@ pub struct Writer {
     pub commits: usize,
     pub commit_times: Timings,
     appended: Position,
+    /// The same, without the barriers of reads, which no batch has.
+    recorded: Position,
     pub history_height: u64,
     committed: Position,
 }
@@ -85,7 +87,7 @@ impl Writer {
             failure: None,
             lacks_copies: false,
             distance: Duration::ZERO,
-            has_standbys: false,
+            reads: Reads::default(),
             has_accepted_loss: false,
             restore: None,
             restored_in: 0,
@@ -104,6 +106,7 @@ impl Writer {
             commits: 0,
             commit_times: Timings::default(),
             appended,
+            recorded: appended,
             history_height: 0,
             committed,
         }
@@ -174,6 +177,19 @@ impl Writer {
         Ok(Some(commit.archive_end))
     }
 
+    pub fn wants_question(&self) -> bool {
+        self.reads.wants_question(self.in_flight.back().map_or(self.committed, |commit| commit.last))
+    }
+
+    /// Passes the barriers that the answers with this token prove, once all before them is committed.
+    pub fn end_reads(&mut self, answered: impl Fn() -> Option<u64>) {
+        let proven = self.reads.hear(answered);
+        if self.in_flight.front().is_none_or(|commit| commit.last > proven) {
+            self.committed = self.committed.max(proven);
+        }
+        self.reads.forget_up_to(self.committed);
+    }
+
     /// Makes a batch due, even one with no records.
     pub fn demand_commit(&mut self) -> Position {
         if self.is_all_sealed() { self.advance(Urgency::Now) } else { self.flush() }
@@ -181,6 +197,7 @@ impl Writer {
 
     fn advance(&mut self, urgency: Urgency) -> Position {
         self.appended.0 += 1;
+        self.recorded = self.appended;
         self.gathering.begun_at.get_or_insert(self.now);
         if urgency == Urgency::Now { self.flush() } else { self.appended }
     }
@@ -264,7 +281,11 @@ impl Journal for Writer {
     }
 
     fn read_barrier(&mut self) -> Position {
-        if self.has_standbys { self.demand_commit() } else { self.flush() }
+        if self.has_mirrors && self.is_all_sealed() {
+            self.appended.0 += 1;
+            self.reads.add(self.now, self.appended);
+        }
+        self.flush()
     }
 
     fn committed(&self) -> Position {
@@ -300,7 +321,9 @@ impl Journal for Writer {
     }
 
     fn backed_up(&mut self, position: Position) -> BackedUp {
-        self.offsite.as_mut().map_or(BackedUp::Yes, |offsite| offsite.has(self.now, position))
+        self.offsite
+            .as_mut()
+            .map_or(BackedUp::Yes, |offsite| offsite.has(self.now, position.min(self.recorded)))
     }
 
     fn mark_as_old(&mut self) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tallow_journal::{Eager, FileId, is_fenced, is_outgrown};
+use tallow_journal::{Eager, FileId, is_fenced, is_outgrown, is_twin};
 use tallow_wire::Time;
 
 use crate::random::{seeds, spoil};
@@ -173,6 +173,45 @@ fn a_primary_that_was_replaced_unawares_passes_no_read_barrier() {
     (0..3).for_each(|mirror| world.cut(0, mirror));
     time_until_ready(&mut world, 1);
     assert!(!passes(&mut world));
+}
+
+#[test]
+fn a_read_that_a_later_commit_has_proven_leaves_no_lag() {
+    let mut world = World::new(7, 1, 2, Eager::Mirrors);
+    world.load = 0.0;
+    world.run(3 * SECOND);
+    let now = world.now;
+    world.hosts[0].with(now, |process, io| {
+        process.call(io, |chain, cx| {
+            cx.journal.read_barrier();
+            chain.extend(cx, 1, 0)
+        })
+    });
+    world.run(3 * SECOND);
+    assert_eq!((world.confirmed(), world.status(0).lag), (1, Duration::ZERO));
+}
+
+#[test]
+fn of_two_processes_with_one_instance_number_one_stops_and_the_journal_goes_on() {
+    for (seed, number) in (0..20).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut world = pair(seed, 3);
+        let twin = world.add_host(0);
+        world.instances.insert(twin, number);
+        world.boot(twin);
+        for _ in 0..10 {
+            world.run(SECOND);
+            for host in 0..3 {
+                if world.hosts[host].halted.as_deref().is_some_and(is_fenced) {
+                    world.boot(host);
+                }
+            }
+        }
+        let causes = Vec::from_iter(world.hosts.iter().filter_map(|host| host.halted.as_deref()));
+        assert!(matches!(causes[..], [cause] if is_twin(cause)), "seed {seed}, number {number}: {causes:?}");
+        let confirmed = world.confirmed();
+        world.run(SECOND);
+        assert!(world.confirmed() > confirmed);
+    }
 }
 
 #[test]

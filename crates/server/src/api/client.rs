@@ -107,9 +107,17 @@ impl Client {
 
     /// For a node whose certificate is its own, or comes from its operator's own authority.
     pub fn trusting(base: &str, token: &str, pem: &[u8]) -> Result<Self, ClientError> {
+        Self::with_trust(base, token, Self::trust_in(pem)?)
+    }
+
+    /// For one instance's certificate. The others may each have their own, from an authority that the system trusts.
+    pub fn also_trusting(base: &str, token: &str, pem: &[u8]) -> Result<Self, ClientError> {
+        Self::with_trust(base, token, Self::trust_in(pem)?.and_system())
+    }
+
+    fn trust_in(pem: &[u8]) -> Result<Trust, ClientError> {
         let listed = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok();
-        let listed = listed.filter(|listed| !listed.is_empty()).ok_or(ClientError::NoCertificate)?;
-        Self::with_trust(base, token, Trust::only(listed))
+        listed.filter(|listed| !listed.is_empty()).map(Trust::only).ok_or(ClientError::NoCertificate)
     }
 
     fn with_trust(base: &str, token: &str, trust: Trust) -> Result<Self, ClientError> {

@@ -90,7 +90,7 @@ impl Api {
             Refusal::Busy(_) if self.signs.is_handing_over.load(Relaxed) => handing_over(),
             // `busy` says that the key is free, which a primary that may have been replaced cannot know.
             Refusal::Busy(_) | Refusal::HubDown(_)
-                if self.signs.has_standbys && self.signs.is_stalled.load(Relaxed) =>
+                if self.signs.has_mirrors && self.signs.is_stalled.load(Relaxed) =>
             {
                 ApiError::new(Cause::Unavailable, MAY_BE_REPLACED)
             }
@@ -141,7 +141,7 @@ impl Api {
 
     /// For an answer that does not come from the engine. It fails at a primary that has been replaced unawares.
     pub(super) async fn check_current(&self) -> Result<(), ApiError> {
-        if !self.signs.has_standbys {
+        if !self.signs.has_mirrors {
             return Ok(());
         }
         // One question at a time answers all who came before it was put, so strangers cannot multiply them.
@@ -163,7 +163,7 @@ impl Api {
         if standby.is_some_and(|it| it.instance != instance || it.is_standby) {
             return Ok(());
         }
-        if !standby.is_some_and(|it| it.can_take_over) {
+        if !standby.is_some_and(|it| it.can_hand_over()) {
             return Err(ApiError::invalid("no standby is ready to take over: see `tallow status`"));
         }
         self.signs.is_handing_over.store(true, Relaxed);
@@ -183,26 +183,18 @@ impl Api {
             Err(error) => (self.status.ask(()).await?.ok_or(error)?, false),
         };
         let journal = self.journal.ask(()).await?;
-        let mirrors = journal.mirrors.iter().filter(|mirror| !mirror.connected || !mirror.caught_up);
-        let mirrors = mirrors.map(|mirror| {
-            let state = if mirror.connected { "behind" } else { "down" };
-            let note = if mirror.is_awaited { ", and the journal cannot count on it yet" } else { "" };
-            format!("mirror {} is {state}{note}: it is at {}", mirror.key, mirror.address)
-        });
         let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
         let hubs = status.down_hubs.iter().map(|hub| match journal.has_accepted_loss {
             true => format!("hub {hub} is down, and after a restore no lane there takes anything in until hub {hub} answers once"),
             false => format!("hub {hub} is down"),
         });
-        let standby =
-            journal.standby.filter(|it| !it.can_take_over).map(|_| "no standby could take over now");
-        let standby = standby.or(journal.config_problem()).map(String::from);
+        let copies = journal.copy_problems().chain(journal.config_problem().map(String::from));
         let hung = [("hub", &status.hung_hubs), ("peer", &status.hung_peers)].into_iter().flat_map(
             |(kind, names)| names.iter().map(move |name| format!("{kind} {name} is not answering")),
         );
         let feed =
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
-        let problems = obstacle(&journal).into_iter().chain(disk).chain(mirrors).chain(standby).chain(hubs);
+        let problems = obstacle(&journal).into_iter().chain(disk).chain(copies).chain(hubs);
         let losses = status.hub_accounts.iter().filter_map(|account| account.loss());
         let mut problems: Vec<_> = problems
             .chain(journal.slowness())

@@ -10,8 +10,9 @@ use tokio::sync::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
 
+use super::settings::acceptor;
 use super::{Api, ApiError};
-use crate::config::{ApiConfig, Config, Fixed, NodeConfig, Token, modified, random_bytes};
+use crate::config::{ApiConfig, Config, Fixed, NodeConfig, Token, modified, random_bytes, read_key};
 use crate::signed::{Caller, Order};
 
 pub(super) const MEND_TOKENS: &str = "an edit there revokes nothing. Run `tallow token reset --from-config` at the \
@@ -44,8 +45,7 @@ impl OwnConfig {
         last.take_if(|last| last.modified != now);
         if last.is_none() {
             let config = off_thread(move || NodeConfig::read(&path)).await;
-            let config =
-                config.map(Arc::new).map_err(|error| format!("the config would stop a start: {error:#}"));
+            let config = config.map(Arc::new).map_err(stops_start);
             *last = Some(Reading { modified: now, config, compared: None });
         }
         let Reading { config, compared, .. } = last.as_mut().expect("it has just been read");
@@ -55,6 +55,8 @@ impl OwnConfig {
         };
         let tokens = tokens.and_then(|tokens| token_problem(&config.api, tokens));
         let fixed = self.fixed.problem_in(&config.fixed());
+        let tls = config.api.tls.as_ref().and_then(|files| acceptor(files).err());
+        let files = tls.into_iter().chain(read_key(&config.process.key_file).err()).map(stops_start);
         let settings = match in_force {
             _ if !config.has_settings() => None,
             None => Some(format!("the config has [node] or [webhooks], and {MEND_SETTINGS}")),
@@ -70,8 +72,12 @@ impl OwnConfig {
                 })
             }
         };
-        tokens.into_iter().chain(settings).chain(fixed).collect()
+        tokens.into_iter().chain(settings).chain(fixed).chain(files).collect()
     }
+}
+
+fn stops_start(error: anyhow::Error) -> String {
+    format!("the config would stop a start: {error:#}")
 }
 
 /// A large file takes seconds, and this thread serves the API.

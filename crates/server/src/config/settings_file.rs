@@ -31,6 +31,18 @@ pub struct SettingsFile {
     pub webhooks: BTreeMap<Name, Webhook>,
 }
 
+impl SettingsFile {
+    pub fn has_secret(&self) -> bool {
+        let tokens =
+            self.node.accounts.iter().filter_map(|(_, account)| account.interledger.token.as_deref());
+        self.webhooks
+            .values()
+            .map(|hook| &*hook.secret)
+            .chain(tokens)
+            .any(|secret| secret != tallow_engine::HIDDEN)
+    }
+}
+
 impl From<Settings> for SettingsFile {
     fn from(mut node: Settings) -> Self {
         Self { webhooks: std::mem::take(&mut node.webhooks), node, ..Self::default() }

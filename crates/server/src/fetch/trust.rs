@@ -20,6 +20,8 @@ pub struct Trust {
     chains: OnceLock<Option<Arc<WebPkiServerVerifier>>>,
     /// What to do about a certificate that is refused.
     cure: &'static str,
+    /// Asked about a certificate that this one refuses.
+    beside: Option<Box<Self>>,
 }
 
 impl Trust {
@@ -35,8 +37,18 @@ impl Trust {
         Self::new(certificates.into(), cure)
     }
 
+    pub fn and_system(self) -> Self {
+        Self { beside: Some(Box::new(Self::system())), ..self }
+    }
+
     fn new(listed: OnceLock<Vec<CertificateDer<'static>>>, cure: &'static str) -> Self {
-        Self { provider: Arc::new(aws_lc_rs::default_provider()), listed, chains: OnceLock::new(), cure }
+        Self {
+            provider: Arc::new(aws_lc_rs::default_provider()),
+            listed,
+            chains: OnceLock::new(),
+            cure,
+            beside: None,
+        }
     }
 
     pub fn into_config(self) -> ClientConfig {
@@ -82,7 +94,10 @@ impl ServerCertVerifier for Trust {
         }
         let chains = self.chains().ok_or_else(|| refusal(anyhow!(NO_AUTHORITIES)))?;
         let verified = chains.verify_server_cert(own, intermediates, name, ocsp, now);
-        verified.map_err(|error| refusal(anyhow!("{error}: {}", self.cure)))
+        let beside = || self.beside.as_ref()?.verify_server_cert(own, intermediates, name, ocsp, now).ok();
+        verified
+            .or_else(|error| beside().ok_or(error))
+            .map_err(|error| refusal(anyhow!("{error}: {}", self.cure)))
     }
 
     fn verify_tls12_signature(

@@ -14,6 +14,7 @@ use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 
 use super::driver::Driver;
+use crate::config::ProcessConfig;
 use crate::events::{Events, Notices};
 use crate::handle::{Handle, Inbox, Letter};
 use crate::inline::{Host, Inline};
@@ -48,6 +49,8 @@ pub struct NodeAccess {
 #[derive(Default)]
 pub struct Signs {
     pub has_standbys: bool,
+    /// So a copy that is started elsewhere can replace it unawares.
+    pub has_mirrors: bool,
     /// The node has been told to drain, by anyone.
     pub is_draining: AtomicBool,
     pub is_handing_over: AtomicBool,
@@ -111,7 +114,7 @@ impl Dispatcher {
         inline: Inline,
         history: HistoryReader,
         key: &SecretKey,
-        has_standbys: bool,
+        config: &ProcessConfig,
     ) -> (Self, NodeAccess) {
         let (requests, journal) = (Inbox::new(inline.requests_waker()), Inbox::new(driver.waker()));
         let (status, handover) = (Inbox::new(driver.waker()), Inbox::new(driver.waker()));
@@ -126,7 +129,11 @@ impl Dispatcher {
             journal: journal.handle(),
             status: status.handle(),
             handover: handover.handle(),
-            signs: Arc::new(Signs { has_standbys, ..Signs::default() }),
+            signs: Arc::new(Signs {
+                has_standbys: config.instance.is_some(),
+                has_mirrors: !config.mirrors.is_empty(),
+                ..Signs::default()
+            }),
             events,
             history,
             rounds,

@@ -75,8 +75,7 @@ fn serve_node<E: Engine>(
     let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
     let (library, waker) = (keeping.library.clone(), driver.waker());
     let history = data.history(Surroundings { library, waker, stays: tallow_engine::stays_on_disk })?;
-    let (mut dispatcher, access) =
-        Dispatcher::new(&driver, inline, history.reader(), &key, config.instance.is_some());
+    let (mut dispatcher, access) = Dispatcher::new(&driver, inline, history.reader(), &key, &config);
     let webhooks = Webhooks::open(data.webhooks(), access.events.clone(), access.node.clone());
     let mut process = journalled(engine, key.clone(), &config, history, harness)?;
     let handle = access.node.clone();

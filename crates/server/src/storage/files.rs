@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -54,6 +54,16 @@ impl Files {
         }?;
         Ok(kept.get_or_init(|| opened))
     }
+
+    /// A write to a file that has lost its name succeeds, and no start would find it.
+    fn check_named(&self, file: FileId, open: &File) -> io::Result<()> {
+        let (named, open) = (fs::metadata(self.folder.join(file.to_string()))?, open.metadata()?);
+        if (named.dev(), named.ino()) == (open.dev(), open.ino()) {
+            Ok(())
+        } else {
+            Err(io::Error::other("the file was replaced while this process ran"))
+        }
+    }
 }
 
 impl Device for Files {
@@ -80,7 +90,7 @@ impl Device for Files {
             aligned.extend_from_slice(part);
             log.write_all_at(&aligned[start..], offset)?;
         }
-        Ok(())
+        self.check_named(write.file, log)
     }
 
     fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -248,7 +248,7 @@ impl Operator {
         };
         problems.extend(journal.config_problem().map(String::from));
         problems.extend(journal.backup_problems());
-        problems.extend(journal.slowness());
+        problems.extend(journal.copy_problems().chain(journal.slowness()));
         let caught_up = journal.mirrors.iter().filter(|mirror| mirror.caught_up).count();
         let totals = [
             row!["Hub", or_dash(self.name)],

@@ -186,6 +186,7 @@ impl Remote {
             self.token.take_if(|_| self.inherited.token);
             self.ca.take_if(|_| self.inherited.ca);
         }
+        let trusting = if self.ca.is_some() { Client::trusting } else { Client::also_trusting };
         let (url, token, authority) = match (self.api, self.token) {
             (Some(url), Some(token)) => (url, token, self.ca),
             (_, token) => {
@@ -201,7 +202,7 @@ impl Remote {
         let client = match authority {
             Some(file) => {
                 let pem = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-                Client::trusting(&url, &token, &pem)?
+                trusting(&url, &token, &pem)?
             }
             None => Client::new(&url, &token)?,
         };

@@ -1,12 +1,13 @@
 //! All of a node's settings as one file, out of the journal and back into it.
 
-use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
 use serde_json::Value;
-use tallow_engine::Settings;
+use tallow_engine::{HIDDEN, Settings};
 use tallow_server::api::{Difference, DifferingEntry, SETTINGS_FILE_PATH};
 use tallow_server::config::{Config, NodeConfig, SettingsFile, read_text, write_private};
 
@@ -58,8 +59,26 @@ fn to_text(file: &SettingsFile) -> anyhow::Result<String> {
     Ok(format!("{HEADING}{}", toml::to_string(file)?))
 }
 
+fn keep_private(path: &Path) -> io::Result<()> {
+    let about = fs::metadata(path)?;
+    if about.is_file() && about.mode() & 0o077 != 0 {
+        fs::set_permissions(path, fs::Permissions::from_mode(about.mode() & 0o700))?;
+        remark(format!(
+            "The file holds a secret, so only you may now read it. `{HIDDEN}` keeps one that is in force."
+        ));
+    }
+    Ok(())
+}
+
 async fn apply(node: &Node, path: &Path, dry_run: bool, force: bool) -> anyhow::Result<()> {
     let file = SettingsFile::read(path)?;
+    if file.has_secret()
+        && let Err(error) = keep_private(path)
+    {
+        remark(format!(
+            "The file holds a secret, and other users may read it. Change its mode yourself: {error}"
+        ));
+    }
     let route = format!("{SETTINGS_FILE_PATH}?dry_run={dry_run}&force={force}");
     let difference: Difference = node.client.put(&route, &file).await.map_err(explain)?;
     // Otherwise its next edit of the same entry would conflict with this one.
