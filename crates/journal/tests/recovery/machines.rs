@@ -119,6 +119,12 @@ fn if_one_restarts_sooner_three_mirrors_wait_until_the_machine_is_back_even_empt
         let mut world = pair_with_spares(1, mirrors, 1);
         let host = lose(&mut world, machine);
         restart_mirror(&mut world, 1);
+        // The mirror gives a primary 3 s from when an instance first calls, and so does this test.
+        for is_connected in [false, true] {
+            while world.status(host).mirrors[1].connected != is_connected {
+                world.step();
+            }
+        }
         world.run(SECOND);
         assert_eq!(
             (commits(&mut world), world.waits_for(host, "tallow vouch")),
