@@ -78,6 +78,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Mirror {{ $labels.mirror }} is down or behind, so the journal has one copy fewer"
+      - alert: TallowSpareDown
+        expr: tallow_spares_down > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A spare mirror is down, so it could replace no other"
       - alert: TallowNoStandby
         expr: tallow_takeover_possible < tallow_has_standby
         for: 2m

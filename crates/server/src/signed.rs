@@ -166,6 +166,10 @@ impl Caller {
     pub fn answer<T: Serialize>(self, answer: Result<T, String>) {
         self.0.send(answer.map(|value| serde_json::json!(value)).map_err(Refused)).ok();
     }
+
+    pub fn has_left(&self) -> bool {
+        self.0.is_closed()
+    }
 }
 
 impl Orders {

@@ -123,6 +123,7 @@ pub(super) fn journal(out: &mut Out, journal: &JournalStatus) -> fmt::Result {
     backup(out, journal)?;
     let connected = journal.spares.iter().filter(|spare| spare.connected).count();
     out.one(Gauge, "spares_up", "Spare mirrors that are connected", connected as f64)?;
+    out.one(Gauge, "spares_down", "Spare mirrors that are not", (journal.spares.len() - connected) as f64)?;
     let standby = journal.standby;
     out.one(Gauge, "has_standby", "Whether the config names other instances", flag(standby.is_some()))?;
     out.one(

@@ -3,6 +3,7 @@
 //! The calling thread runs the logic and its sockets, in rounds. Disk writes have threads of their own, and one
 //! side thread takes signals and serves HTTP.
 
+mod changes;
 mod cpus;
 mod dispatcher;
 mod driver;
@@ -31,6 +32,7 @@ use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes
 use crate::memory;
 use crate::signed::{Order, Orders};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
+use changes::Changes;
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;
@@ -97,6 +99,7 @@ fn serve_hub(
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
     let (mut modified, mut edited, mut has_served) = (None, None, false);
     let mut watcher = Watcher::spawn(&config)?;
+    let mut changes = Changes::default();
     driver.start(&mut process)?;
     loop {
         driver.receive(&mut process, None)?;
@@ -117,12 +120,19 @@ fn serve_hub(
             }
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
-                Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),
-                Order::FinishRestore => caller.answer(process.finish_restore()),
+                Order::Backup(config) => changes.make((&mut process, &mut driver), caller, |it, driver| {
+                    keeping.obey(it, driver.now().time, config)
+                }),
+                Order::FinishRestore => {
+                    changes.make((&mut process, &mut driver), caller, |it, _| it.finish_restore())
+                }
                 Order::Retain(_) => caller
                     .answer::<()>(Err("a hub keeps all its history, which has nothing for a payment".into())),
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
-                Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
+                Order::Mirrors(None) => caller.answer(process.change_mirrors(&mut driver.io(), None)),
+                Order::Mirrors(change) => changes.make((&mut process, &mut driver), caller, |it, driver| {
+                    it.change_mirrors(&mut driver.io(), change)
+                }),
                 Order::MirrorLists => caller.answer(process.mirror_lists()),
                 Order::Reload => side.reload(caller),
                 Order::ConfigProblems => caller.answer(Ok(operator.config_problems(&process))),
@@ -156,6 +166,7 @@ fn serve_hub(
         }
         driver.finish(&mut process)?;
         keeping.hand_out(&process);
+        changes.answer_committed(&mut process, &mut driver);
         progress.epoch = process.epoch();
         may_take_over &= !process.is_ready();
         operator.answer_committed(&mut process, &mut driver);

@@ -13,6 +13,7 @@ use tokio::sync::oneshot::error::RecvError;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use super::changes::Changes;
 use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
 use super::instance::{Ending, Progress, run_instance};
@@ -103,6 +104,7 @@ fn serve_node<E: Engine>(
     let mut permit = Permit::find(&config);
     let mut priority = Priority::new();
     let watcher = Watcher::spawn(&config)?;
+    let mut changes = Changes::default();
     driver.start(&mut process)?;
     loop {
         dispatcher.hand_out(&mut process);
@@ -140,15 +142,26 @@ fn serve_node<E: Engine>(
             drop(order.to_note().map(|order| dispatcher.ask_for_loop(Request::NoteKeyUse(order))));
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
-                Order::Backup(config) => caller.answer(keeping.obey(&mut process, driver.now().time, config)),
-                Order::FinishRestore => caller.answer(process.finish_restore()),
-                Order::Retain(days) => caller.answer(process.retain(days)),
+                Order::Backup(config) => changes.make((&mut process, &mut driver), caller, |it, driver| {
+                    keeping.obey(it, driver.now().time, config)
+                }),
+                Order::FinishRestore => {
+                    changes.make((&mut process, &mut driver), caller, |it, _| it.finish_restore())
+                }
+                Order::Retain(days) => {
+                    changes.make((&mut process, &mut driver), caller, |it, _| it.retain(days))
+                }
                 Order::Erase(before) => {
                     let checked = process.machine().node().check_erasure(driver.now().wall, before);
-                    caller.answer(checked.and_then(|()| process.erase(before)))
+                    changes.make((&mut process, &mut driver), caller, |it, _| {
+                        checked.and_then(|()| it.erase(before))
+                    })
                 }
                 Order::Vouch => caller.answer(process.vouch(&mut driver.io())),
-                Order::Mirrors(change) => caller.answer(process.change_mirrors(&mut driver.io(), change)),
+                Order::Mirrors(None) => caller.answer(process.change_mirrors(&mut driver.io(), None)),
+                Order::Mirrors(change) => changes.make((&mut process, &mut driver), caller, |it, driver| {
+                    it.change_mirrors(&mut driver.io(), change)
+                }),
                 Order::MirrorLists => caller.answer(process.mirror_lists()),
                 Order::Reload => side.reload(caller),
                 order => drop(to_api.send((order, caller))),
@@ -170,6 +183,7 @@ fn serve_node<E: Engine>(
         }
         driver.finish(&mut process)?;
         keeping.hand_out(&process);
+        changes.answer_committed(&mut process, &mut driver);
         progress.epoch = process.epoch();
         permit.spend(&process)?;
         files.take_if(|_| process.is_ready()).into_iter().for_each(FilesAtStart::reload_if_edited);

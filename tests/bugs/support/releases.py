@@ -1,0 +1,41 @@
+"""Starts processes on the released program, and upgrades them as docs/guides/upgrading.md says."""
+
+import os
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from operators import Network, Node, Operator, need
+
+RELEASED = Path(os.environ.get("TALLOW_RELEASED", Path.home() / ".cache/tallow-releases/7ee4699c")).resolve()
+PAYMENTS = "/v1/accounts/main/payments"
+
+
+@contextmanager
+def on_released(net: Network, control: bool = False) -> Iterator[None]:
+    newest = net.binary
+    net.binary = newest if control else RELEASED
+    yield
+    net.binary = newest
+
+
+def upgrade(owner: Operator) -> None:
+    """It does not wait for the start."""
+    for number, config in enumerate(sorted(owner.folder.glob("mirror-*/tallow.toml"))):
+        owner.mirrors[number].terminate()
+        owner.mirrors[number].wait()
+        owner.mirrors[number] = owner.net.spawn("mirror", config, owner.log.with_suffix(".mirrors"), {})
+        need("the mirror to catch up", lambda: "2 of 2 caught up" in owner.run("status").out)
+    owner.stop(signal.SIGTERM)
+    owner.launch()
+
+
+def open_bureau(node: Node) -> str:
+    to = node.open_account("bureau", "USD")
+    node.must("account", "pays-out", "bureau")
+    return to
+
+
+def remittance(key: str, to: str) -> dict[str, object]:
+    return {"key": key, "to": to, "amount": "20", "mode": "atomic", "payee": {"name": "Bruno Otieno"}}
