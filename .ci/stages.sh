@@ -63,7 +63,9 @@ each() {
   return $status
 }
 
-bugs() { alone tests/bugs/run.py --size usual --jobs 48; }
+bugs() { PATH=$PATH:$PWD/target/clients/venv/bin alone tests/bugs/run.py --size usual --jobs 48; }
+simulated_bugs() { alone tests/bugs/run.py --size simulated; }
+load_bugs() { alone tests/bugs/run.py --size load --part "$1"; }
 drills_and_large_bugs() {
   each "nextest 'binary_id(tallow::lab) | package(tallow-net)'" "alone tests/bugs/run.py --size large"
 }
@@ -98,7 +100,6 @@ on() {
 }
 
 lint() {
-  export CARGO_TARGET_DIR=$PWD/target/lint
   cargo fmt --all --check
   cargo fmt --manifest-path fuzz/Cargo.toml --check
   tests/layers/check.py
@@ -114,6 +115,10 @@ lint() {
   tests/models/returns.py
   on '*.*js' npx --yes oxlint@1 --deny-warnings
   npm run --prefix tests/browser check
+}
+
+lint_builds() {
+  export CARGO_TARGET_DIR=$PWD/target/lint
   cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
   # The fuzz targets keep no lock file, and start from the workspace's versions.
   cp Cargo.lock fuzz/

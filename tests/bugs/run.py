@@ -38,6 +38,16 @@ ALONE = {
     "peers/crashes-halve-a-lanes-room": "timed",
     "peers/false-marks-and-notices": "timed",
 }
+# Each keeps a core busy for minutes, and times nothing real.
+SIMULATED = {
+    "scale/eight-short-nodes-starve-a-lane",
+    "scale/lender-loses-its-share",
+    "scale/loans-skew-short-accounts",
+    "scale/shared-capital-looks-unfair",
+    "scale/short-of-cores-recovers-late",
+    "scale/thin-capital-stays-busy",
+}
+SIDE_BY_SIDE = ["usual", "simulated"]
 FORM = re.compile(r'"(--(?!control")[a-z-]+)" in sys\.argv')
 VERDICTS = {0: "holds", 1: "BUG"}
 # Python also exits with 1 on an uncaught error, which shows no bug.
@@ -58,6 +68,16 @@ class Case:
 
     def __str__(self) -> str:
         return " ".join([self.script, *self.options])
+
+    @property
+    def size(self) -> str:
+        if self.script in SIMULATED:
+            return "simulated"
+        return ALONE.get(self.script, "load" if self.script.startswith("load/") else "usual")
+
+    @property
+    def is_alone(self) -> bool:
+        return self.size not in SIDE_BY_SIDE
 
 
 def cases(names: set[str]) -> list[Case]:
@@ -120,7 +140,8 @@ def main() -> int:
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all must hold")
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--jobs", type=int, default=min(MOST_JOBS, 4 * cores), help="the most cases at a time")
-    parser.add_argument("--size", choices=["usual", "large", "timed"], help="only one kind; the usual run side by side")
+    parser.add_argument("--size", choices=[*SIDE_BY_SIDE, "large", "timed", "load"], help="only one kind")
+    parser.add_argument("--part", default="1-1", metavar="N-M", help="only the Nth of every M cases")
     parser.add_argument("--record", action="store_true", help="update the times by which cases are scheduled")
     arguments = parser.parse_args()
     if not 1 <= arguments.jobs <= MOST_JOBS:
@@ -135,7 +156,7 @@ def main() -> int:
 
     def judge(case: Case) -> str:
         own, began = free.get(), time.monotonic()
-        verdict, output, cpu = run(case, arguments.control, ports if case.script in ALONE else own)
+        verdict, output, cpu = run(case, arguments.control, ports if case.is_alone else own)
         free.put(own)
         times[str(case)] = (time.monotonic() - began, cpu)
         outcome = "open" if {case.script, str(case)} & excused else "passed" if verdict == "holds" else "FAILED"
@@ -144,8 +165,10 @@ def main() -> int:
         return outcome
 
     chosen = sorted(cases(set(arguments.names)), key=lambda case: times.get(str(case), (0, 0)), reverse=True)
-    chosen = [case for case in chosen if arguments.size in (None, ALONE.get(case.script, "usual"))]
-    usual = [case for case in chosen if case.script not in ALONE]
+    chosen = [case for case in chosen if arguments.size in (None, case.size)]
+    part, parts = map(int, arguments.part.split("-"))
+    chosen = chosen[part - 1 :: parts]
+    usual = [case for case in chosen if not case.is_alone]
     heavy = [case for case in usual if times.get(str(case), (0, 0))[1] >= HEAVY_CPU_S]
     # Most cases only wait. Each of those that compute has a core, and a third of the cores is left to the rest.
     workers = max(1, cores * 2 // 3)
@@ -153,7 +176,7 @@ def main() -> int:
     with ThreadPoolExecutor(workers) as computing, ThreadPoolExecutor(others) as waiting:
         outcomes = [computing.map(judge, heavy), waiting.map(judge, [case for case in usual if case not in heavy])]
     counts = Counter(chain(*outcomes))
-    counts.update(judge(case) for case in chosen if case.script in ALONE)
+    counts.update(judge(case) for case in chosen if case.is_alone)
     if arguments.record:
         kept = [(case, *times[case]) for case in map(str, cases(set())) if case in times]
         slow = [(case, wall, cpu) for case, wall, cpu in kept if wall >= SLOW_S or cpu >= HEAVY_CPU_S]
