@@ -120,6 +120,8 @@ A store that fails, or takes 2 s, is not waited for until it has stored a point 
 
 ## While the store is down
 
+Such payments [now wait for the store](restores.md), and the rule below is left for `backup off`.
+
 The answer above left a loss: unless the operator charged a repeat by hand, `--finish` sent it. The payment's own advice even said to pay under a new key.
 
 | For an outside payment that the backup lacks | Why not, or why |
@@ -137,11 +139,10 @@ Its other answers no longer wait for the backup at all.
 
 ## Limits
 
-- An outside payment that was made while the store was down, or with no backup, leaves no trace but a lane's loss. If it is first repeated after `--finish`, it is paid as a new one.
+- An outside payment that was made after `backup off`, or with no backup, leaves no trace but a lane's loss. If it is first repeated after `--finish`, it is paid as a new one.
 - A restored hub lists a withdrawal as pending if it was confirmed in the lost window. It has the same number and key.
 - A lost receipt is known only to its payer and to whoever had the event.
 - A repeat of an atomic payment that came back within the window waits for that return again. This was not run.
-- Any other repeat after `--finish` is taken for a new payment. It cannot arrive twice, but it can fail without asking the receiver.
 - A kill in the middle of a write to a folder leaves a file whose name ends in `#1`. Nothing reads or deletes it.
 - S3 takes only a fixed access key. Roles would have the node ask a metadata service, which is a second way to be configured wrongly.
 

@@ -7,3 +7,26 @@ Restored books acted as if they were the latest. Two rules replace that: **someb
 [Backups](backups.md#while-the-store-is-down) decided that a store which is down stops no payment. That is reversed: a store that was passed over left nobody who knew of the payment, and a slow one was passed over in silence.
 Payments outside Tallow, and money that the node sends back, now wait for as long as it takes. Payments between Tallow nodes, forwarding and top-ups never wait, since their other end knows a repeat.
 `backup off` is the operator's way on.
+
+Revocations, freezes and changes of limits act at once, and only their answer waits. So does that of a `take`. While the store is down, the sender's record of the signed `taken` stands in, so remittances are still paid out.
+
+Outside payments that are asked for during a restore still wait for `restore --send`. After `backup off`, without a backup, or with one by 7ee4699c, nothing else guards them.
+
+## Tries
+
+A refund, a return and a payroll's row give each try a new key, and a restore loses their count.
+
+| Option | Why not, or why |
+|---|---|
+| Reuse the number of a try that never left | One that left and was closed by its date can be opened again |
+| Close every earlier key before a later try | A round trip and a row for each earlier try, and a closed key does not say whether a later one arrived |
+| Let the repeat take over the later try's id | Statuses and returns name the lost key, and a client that repeats both keys would pay twice |
+| **The receiver keeps the number of the latest try that brought money** | No round trip, and one row. A repeat follows it without guessing whether a retry was ordered |
+
+## Limits
+
+- A receiver on 7ee4699c keeps no such number.
+- A refund or row whose lost try went to another node is paid again if it is repeated with its first address.
+- A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
+- A backup does not show that `backup off` followed it. A return that left after that is known only to its sender, and an outside payment to nobody.
+- A lost receipt is known only to its payer and to whoever had the event.

@@ -16,6 +16,10 @@ pub(crate) const NOT_ARRIVED: &str = "the bundle did not arrive";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
 pub(crate) const AWAITS_STORE: &str =
     "the node's backup must have the payment before it leaves, and its store is down";
+pub(crate) const INHERITED: &str = "the node has been restored, which stops the payments that were under way";
+pub(crate) const SUPERSEDED: &str = "a later try of this payment has arrived, and a restore has lost it";
+pub(crate) const PAID_ELSEWHERE: &str =
+    "this try has arrived at another of the receiver's addresses, and a restore has lost it";
 pub(crate) const UNDECIDED: &str =
     "the node has been restored, and may have paid this before: see `tallow restore --undecided`";
 /// A hub's name goes between these.
@@ -98,7 +102,10 @@ impl Failure {
     pub fn advice(&self) -> &'static str {
         let says = |words| self.message.contains(words);
         match self.code.as_str() {
-            "F00" if says(CANCELLED) => "To pay after all, use a new key.",
+            "F00" if says(CANCELLED) || says(INHERITED) => "To pay after all, use a new key.",
+            "F00" if says(SUPERSEDED) || says(PAID_ELSEWHERE) => {
+                "Do not pay under a new key: it has been paid."
+            }
             "F00" if says("frozen") || says("closed") => "Ask the node's operator about the account.",
             "F02" => "Check the address. If it is right, ask the node's operator for a peer that reaches it.",
             "F04" if says(PAST_COVER) => "Get a new quote, and pay it under a new key.",

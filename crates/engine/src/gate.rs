@@ -88,6 +88,22 @@ impl Gate {
         position <= self.opened_at
     }
 
+    /// Those that have passed in this round, and must wait for more than the disk.
+    pub fn take_replies(
+        &mut self,
+        is_wanted: impl Fn(Ticket) -> bool,
+    ) -> Vec<(Ticket, Result<Reply, Refusal>)> {
+        let taken =
+            self.outputs.extract_if(.., |it| matches!(it, Output::Reply(ticket, _) if is_wanted(*ticket)));
+        taken
+            .filter_map(|it| if let Output::Reply(ticket, reply) = it { Some((ticket, reply)) } else { None })
+            .collect()
+    }
+
+    pub fn put_back(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
     pub fn take_outputs(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outputs);
     }

@@ -55,7 +55,7 @@ pub use history::{
 pub use likeness::Sums;
 pub use node::{Engine, Node};
 pub use payee::{Bill, Payee};
-pub use payments::{Invitations, PreparedOrder, Preparer, StreamDetails};
+pub use payments::{Invitations, MOST_SUPERSEDED, PreparedOrder, Preparer, StreamDetails, key_of_try};
 pub use request::{
     Doubt, Edition, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, PendingCursor, Proviso, Quote,
     QuoteTerms, QuotedHop, Refusal, Reply, Request, Ticket, WaitingPayment,

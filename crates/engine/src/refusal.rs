@@ -53,6 +53,11 @@ pub enum Refusal {
     HubDown(Name),
     #[error("old history cannot be read from the backup's store just now: ask again, under the same key")]
     Unavailable,
+    /// Unlike the others, it follows a request that has acted.
+    #[error(
+        "it is in force, but not backed up, so a restore would undo it: ask again once the backup's store works"
+    )]
+    NotBackedUp,
 }
 
 impl Refusal {

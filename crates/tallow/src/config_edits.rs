@@ -77,15 +77,29 @@ impl ResetToken {
         let NodeConfig { process, api, .. } = NodeConfig::read(path)?;
         if self.from_config {
             let tokens = vec![(Role::Admin, Some(api.admin_token)), (Role::Read, api.read_token)];
-            send::<()>(&process, &Order::ResetTokens(tokens))?;
+            reset_tokens(&process, tokens)??;
             let done = "The config's tokens are in force, and those that they replace are revoked";
             return format.show(&json!({"done": done}), |_| done);
         }
         let (role, token) =
             (if matches!(self.role, Which::Admin) { Role::Admin } else { Role::Read }, Token::random());
-        send::<()>(&process, &Order::ResetTokens(vec![(role, Some(token.clone()))]))?;
+        let confirmed = reset_tokens(&process, vec![(role, Some(token.clone()))])?;
         copy_to(path, &process, ["api", &format!("{role}_token")], token.as_str());
-        format.show(&json!({"token": token}), |_| columns([row!["Token", token.as_str()]]))
+        format.show(&json!({"token": token}), |_| columns([row!["Token", token.as_str()]])).and(confirmed)
+    }
+}
+
+/// Once they are in force, gives whether the backup has them too.
+fn reset_tokens(
+    process: &ProcessConfig,
+    tokens: Vec<(Role, Option<Token>)>,
+) -> anyhow::Result<anyhow::Result<()>> {
+    let unconfirmed = tallow_engine::Refusal::NotBackedUp.to_string();
+    match send::<()>(process, &Order::ResetTokens(tokens)) {
+        Err(error) if format!("{error:#}").contains(&unconfirmed) => {
+            Ok(Err(Exit::Unknown.because(unconfirmed)))
+        }
+        sent => sent.map(Ok),
     }
 }
 

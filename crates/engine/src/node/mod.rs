@@ -5,6 +5,7 @@
 mod agreement;
 mod business;
 mod cashier;
+mod confirmations;
 mod desk;
 mod equity;
 mod erasure;
@@ -17,6 +18,7 @@ mod ports;
 mod recovery;
 mod remittances;
 mod repeats;
+mod restores;
 mod screening;
 mod switching;
 mod treasury;
@@ -34,6 +36,7 @@ use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_oversight::Oversight;
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
+use self::confirmations::Confirmations;
 use self::operator::{Applications, RemovedPeers, RouteOrigins, Unstarted};
 use self::oversight::{InJournal, Turns};
 use self::waiting::Waiting;
@@ -118,6 +121,7 @@ pub struct Node {
 
     gate: Gate,
     waiting: Waiting,
+    confirmations: Confirmations,
     /// This round's, which come out at its end.
     events: Vec<Event>,
     /// Set once the node takes no new work, with those who wait for the old to end.
@@ -163,6 +167,7 @@ impl Node {
             route_origins: RouteOrigins::new(),
             gate: Gate::default(),
             waiting: Waiting::default(),
+            confirmations: Confirmations::default(),
             events: Vec::new(),
 
             draining: None,
@@ -216,10 +221,7 @@ impl Node {
             Frame::Notice(id, proofs) => {
                 self.with_switch(|switch, parts| switch.on_notice(cx, parts, link, id, proofs))
             }
-            Frame::Open(open) => {
-                let memory = self.memory(cx);
-                self.with_switch(|switch, parts| switch.on_open(cx, parts, (link, conn), open, memory))?
-            }
+            Frame::Open(open) => self.on_open(cx, (link, conn), open)?,
             Frame::Fulfill(id, _, proofs) => self.on_answer(cx, link, id, Ok(proofs)),
             Frame::Reject(id, rejection) => self.on_answer(cx, link, id, Err(rejection)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| self.links[link].replies.forget(id)),
@@ -244,7 +246,7 @@ impl Node {
     fn read_clock(&mut self, cx: &mut Context<'_>, link: LinkId, clock: Time) {
         if self.links.read_clock(link, cx.now.time, clock) {
             let peer = self.links[link].key;
-            let memory = self.memory(cx);
+            let memory = self.memory(link);
             self.with_switch(|switch, parts| switch.resume(cx, parts, link, memory));
             self.state_lanes(cx, link);
             self.announcer.link_up(cx.now.time);
@@ -315,6 +317,7 @@ impl Engine for Node {
         let Some(request) = self.applications.let_pass(ticket, request) else { return };
         let Some(request) = self.await_rows(cx, ticket, request) else { return };
         let is_answer = matches!(request, Request::Answer { .. });
+        self.expect_confirmation(cx, ticket, &request);
         let reply = self.take_in(cx, ticket, None, request);
         self.tell_maker();
         match reply.transpose() {
@@ -529,8 +532,8 @@ impl Machine for Node {
         let barred = self.with_payments(|payments, host| payments.barred_accounts(host));
         self.take_seed(cx);
         self.review_memory(cx);
-        self.with_payments(|payments, host| payments.resume(cx, host));
-        self.doubt_restored_statuses(cx);
+        let is_inherited = self.begin_restore(cx);
+        self.with_payments(|payments, host| payments.resume(cx, host, is_inherited));
         for (account, cause) in barred {
             self.payments.stop_all(cx, account, cause);
             self.payments.finish_stopping(cx, account);
@@ -562,6 +565,7 @@ impl Machine for Node {
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
         self.current_period(cx);
+        self.finish_restore(cx);
         self.resume_waiting(cx);
         self.release(cx);
         self.go_on_applying(cx);
@@ -592,6 +596,7 @@ impl Machine for Node {
             }
         }
         self.release(cx);
+        self.confirm(cx);
         self.forget_removed_peers(cx);
         self.assert_equity();
     }
@@ -600,6 +605,7 @@ impl Machine for Node {
         earliest([
             self.switch.deadline(),
             self.waiting.look_at,
+            self.confirmations.look_at,
             self.links.deadline(),
             self.removed.deadline(),
             self.applications.deadline(),

@@ -308,6 +308,11 @@ impl Node {
         if let Some(first) = memo.find(cx) {
             return if terms == first { Ok(()) } else { Err(Refusal::KeyReused(key)) };
         }
+        if cx.journal.restored_in() == 0 {
+            return Err(Refusal::Invalid(
+                "the node has never been restored, so its books lack nothing that a peer has paid".into(),
+            ));
+        }
         let lane = self.known_lane(cx, name, method)?;
         let missing = owed.saturating_sub(self.books[lane].counters().earned);
         let unused = self.books[lane].unused();

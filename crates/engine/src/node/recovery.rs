@@ -41,6 +41,9 @@ impl Node {
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
             Record::Untold(id, until, may_be_old) => self.payments.untold.replay(id, until, may_be_old),
+            Record::Restore(_) | Record::HeardSinceRestore(_) | Record::Takers(..) => {
+                self.payments.aftermath.replay(record)
+            }
             Record::Periods(periods) => self.periods = Some(periods),
             Record::Token(name, token) => self.oversight.replay_token(name, token),
             Record::Oversight(_) => unreachable!("its replay can fail, so the caller does that"),
@@ -132,6 +135,7 @@ impl Node {
         self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
         self.payments.untold.checkpoint().for_each(&mut write);
+        self.payments.aftermath.checkpoint().for_each(&mut write);
         for (prefix, is_learned) in &self.route_origins {
             write(Record::RouteOrigin(prefix.clone(), Some(*is_learned)));
         }

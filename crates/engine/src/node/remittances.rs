@@ -12,6 +12,9 @@ use crate::business::{
 };
 use crate::request::{LONGEST_MEMO, Refusal, Reply, Ticket, check_key};
 
+const AWAITS_FINISH: Refusal =
+    Refusal::Busy("the node has been restored: this waits for `tallow restore --finish`");
+
 impl Node {
     /// `None` if it will be answered later.
     pub(super) fn on_remit(
@@ -56,7 +59,16 @@ impl Node {
             Remit::List { after, limit } => {
                 Ok(Some(Reply::Reviews(self.accounts.reviews.page_to_pay_out(account, after, limit))))
             }
-            Remit::Take { id, key, amount } => self.take(cx, (account, id), key, amount).map(shown),
+            Remit::Take { id, key, amount } => {
+                match self.take(cx, (account, id), key, amount) {
+                    // Its key has been noted, so it waits for the disk.
+                    Err(refusal) if refusal == AWAITS_FINISH && ticket != Ticket::APPROVED => {
+                        self.gate.reply(cx, ticket, Err(refusal));
+                        Ok(None)
+                    }
+                    taken => taken.map(shown),
+                }
+            }
             Remit::PaidOut { id, reference } => self.note_paid_out(cx, (account, id), reference).map(shown),
             Remit::Return { id, reason, way } => self.give_back(cx, ticket, (account, id), reason, way),
         }
@@ -73,15 +85,26 @@ impl Node {
         check_amount(cx, account, id, amount)?;
         let (mut review, mut payout) = find(cx, account, id)?;
         match payout.state {
-            RemittanceState::Waiting => {}
             RemittanceState::Taken if payout.key.as_ref() == Some(&key) => return Ok(review),
+            // It may repeat a lost one. That is known only once all have had their chance to.
+            RemittanceState::Waiting | RemittanceState::Taken
+                if payout.key.is_none() && self.payments.aftermath.note_taker(cx, id.bytes, &key) =>
+            {
+                return Err(AWAITS_FINISH);
+            }
+            RemittanceState::Waiting if payout.key.as_ref().is_none_or(|first| *first == key) => {}
+            RemittanceState::Waiting => {
+                return Err(Refusal::Invalid(
+                    "a restore may have lost its taking under another key: use that, or have the operator release it".into(),
+                ));
+            }
             RemittanceState::Taken => {
                 return Err(Refusal::Invalid("it has been taken under another key".into()));
             }
             state => return Err(too_late(state)),
         }
         self.account(account)?;
-        self.check_may_decide(cx, account, id)?;
+        self.check_may_decide(account, id)?;
         if review.short && amount.is_none() {
             return Err(Refusal::Invalid(
                 "only a part of the payment has come: to take that, name its amount".into(),
@@ -105,7 +128,7 @@ impl Node {
         match payout.state {
             RemittanceState::PaidOut if payout.note == reference => return Ok(review),
             // A restore may have lost its taking.
-            RemittanceState::Waiting if !cx.journal.is_restoring() => {
+            RemittanceState::Waiting if !self.payments.aftermath.is_restoring() => {
                 return Err(Refusal::Invalid("take it first: until then its sender can cancel it".into()));
             }
             RemittanceState::Waiting | RemittanceState::Taken => {
@@ -132,7 +155,7 @@ impl Node {
             state if state.goes_back() => {}
             _ => payout.advance(RemittanceState::Returned, reason, cx.now.wall),
         }
-        self.check_may_decide(cx, account, id)?;
+        self.check_may_decide(account, id)?;
         self.send_review_back(
             cx,
             ticket,
@@ -140,14 +163,6 @@ impl Node {
             way,
             Duration::ZERO,
         )
-    }
-
-    pub(super) fn doubt_restored_statuses(&mut self, cx: &mut Context<'_>) {
-        if cx.journal.is_restoring() {
-            for review in self.accounts.reviews.all_held().filter(|it| it.payee.is_some()) {
-                self.payments.untold.doubt(cx, review.id);
-            }
-        }
     }
 
     /// A return goes again under the keys of the lost one, so it arrives only once.
@@ -172,18 +187,22 @@ impl Node {
         }
     }
 
-    fn check_may_decide(&self, cx: &Context<'_>, account: Name, id: Id) -> Result<(), Refusal> {
+    /// Before anybody's request lets a review leave `held`.
+    pub(super) fn check_is_latest(&self, id: Id) -> Result<(), Refusal> {
         if self.payments.untold.may_be_old(id) {
             return Err(Refusal::Busy(
                 "a restore may have lost a decision on it: its sender's node has yet to say",
             ));
         }
-        if cx.journal.is_restoring() {
-            return Err(Refusal::Busy(
-                "the node has been restored: this waits for `tallow restore --finish`",
-            ));
+        Ok(())
+    }
+
+    fn check_may_decide(&self, account: Name, id: Id) -> Result<(), Refusal> {
+        self.check_is_latest(id)?;
+        if self.payments.aftermath.is_restoring() {
+            return Err(AWAITS_FINISH);
         }
-        if self.payments.may_have_old_books(cx) {
+        if self.payments.may_have_old_books() {
             return Err(Refusal::Busy("the node's books may be old, and later ones may have decided on it"));
         }
         self.accounts.policies.check_not_frozen(account)
@@ -194,7 +213,9 @@ fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<(Review, Disburse
     let review = Review::find(cx, account, id)?;
     match review.payout.as_deref().cloned() {
         Some(payout) if !payout.screened => Ok((review, payout)),
-        _ => Err(Refusal::Invalid("it was held for screening, so the node's operator decides on it".into())),
+        _ => Err(Refusal::Invalid(
+            "it is held for screening, or after a restore, so the node's operator decides on it".into(),
+        )),
     }
 }
 

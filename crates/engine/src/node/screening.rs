@@ -23,7 +23,10 @@ impl Node {
         let was_arriving = review.is_arriving;
         match review.state {
             ReviewState::Held if review.payout.is_some() => stop_arrivals(cx, &mut review)?,
-            ReviewState::Held => close(cx, &mut review)?,
+            ReviewState::Held => {
+                self.check_is_latest(id)?;
+                close(cx, &mut review)?
+            }
             ReviewState::Released => return Ok(review),
             _ => return Err(Refusal::Invalid("it has been returned, so it cannot be released".into())),
         }
@@ -37,8 +40,12 @@ impl Node {
             ));
         }
         let Some(payout) = &mut review.payout else { return self.credit_review(cx, review) };
-        // It goes on waiting, now for its account.
-        if std::mem::take(&mut payout.screened) || was_arriving {
+        // It goes on waiting, now for its account, and for any of that one's keys.
+        let is_waiting = payout.state == RemittanceState::Waiting;
+        if std::mem::take(&mut payout.screened)
+            || payout.key.take_if(|_| is_waiting).is_some()
+            || was_arriving
+        {
             self.accounts.reviews.amend(cx, &review);
         }
         Ok(review)
@@ -86,7 +93,10 @@ impl Node {
     ) -> Result<Option<Reply>, Refusal> {
         let mut review = Review::find(cx, account, id)?;
         if let Some(payout) = review.payout.as_mut().filter(|payout| !payout.state.is_decided()) {
-            if payout.state == RemittanceState::Taken {
+            if payout.state == RemittanceState::Taken
+                || payout.key.is_some()
+                || self.payments.aftermath.has_taker(id.bytes)
+            {
                 return Err(Refusal::Invalid(
                     "its account has taken it, and may have paid it out: return it as a remittance".into(),
                 ));
@@ -108,6 +118,9 @@ impl Node {
         let Review { id, account, method, amount, state, .. } = review;
         if state == ReviewState::Released {
             return invalid("it has been released, so only a refund can send it back");
+        }
+        if state == ReviewState::Held {
+            self.check_is_latest(id)?;
         }
         if let Some(doubt) = OwnDoubt::find(cx, id) {
             if state == ReviewState::Held {

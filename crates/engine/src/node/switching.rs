@@ -7,7 +7,7 @@ use tallow_wire::{Conn, Malformed};
 
 use super::Node;
 use crate::books::LaneId;
-use crate::frame::{Bundle, BundleId, Proof, Rejection, Timing};
+use crate::frame::{Bundle, BundleId, Open, Proof, Rejection, Timing};
 use crate::link::LinkId;
 use crate::payments::{Host, Payments};
 use crate::request::{Refusal, Ticket};
@@ -35,7 +35,7 @@ impl Node {
         bundle: Bundle<'_>,
     ) -> Result<(), Malformed> {
         if bundle.timing == Timing::Resent {
-            let (question, memory) = ((bundle.id, bundle.deadline), self.memory(cx));
+            let (question, memory) = ((bundle.id, bundle.deadline), self.memory(from.0));
             return self.with_switch(|switch, parts| switch.on_repeat(cx, parts, from, question, memory));
         }
         if let Some(delivery) = self.with_switch(|switch, parts| switch.on_prepare(cx, parts, from, bundle)) {
@@ -51,12 +51,37 @@ impl Node {
         id: BundleId,
         answer: Result<Vec<Proof<'_>>, Rejection>,
     ) {
-        let memory = self.memory(cx);
+        let memory = self.memory(link);
         self.with_switch(|switch, parts| switch.on_answer(cx, parts, link, (id, answer), memory));
     }
 
-    pub(super) fn memory(&self, cx: &Context<'_>) -> Memory {
-        match (self.payments.is_held, cx.journal.has_accepted_loss() || cx.journal.is_restoring()) {
+    pub(super) fn on_open(
+        &mut self,
+        cx: &mut Context<'_>,
+        from: (LinkId, Conn),
+        open: Open,
+    ) -> Result<(), Malformed> {
+        let (link, is_last) = (&self.links[from.0], open.is_last);
+        // Books that began empty are as old as any, until their hub halts them.
+        let is_blank = link.lanes.iter().all(|(_, lane)| self.books[*lane].is_blank());
+        let memory = match self.memory(from.0) {
+            Memory::Whole if is_blank => Memory::MayBeOld,
+            memory => memory,
+        };
+        self.with_switch(|switch, parts| switch.on_open(cx, parts, from, open, memory))?;
+        let link = &self.links[from.0];
+        if is_last
+            && memory == Memory::Lost
+            && !link.replies.is_full()
+            && !self.switch.has_old_flights(from.0)
+        {
+            self.payments.aftermath.hear(cx, link.key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn memory(&self, link: LinkId) -> Memory {
+        match (self.payments.is_held, self.payments.aftermath.has_yet_to_hear(self.links[link].key)) {
             (true, _) => Memory::MayBeOld,
             (_, true) => Memory::Lost,
             _ => Memory::Whole,
@@ -67,8 +92,8 @@ impl Node {
     pub(super) fn review_memory(&mut self, cx: &mut Context<'_>) {
         let may_be_old = !self.funding.awaited_hubs().is_empty();
         if std::mem::replace(&mut self.payments.is_held, may_be_old) && !may_be_old {
-            let memory = self.memory(cx);
             for link in self.links.ids() {
+                let memory = self.memory(link);
                 self.with_switch(|switch, parts| switch.finish_asking(cx, parts, link, memory));
             }
         }

@@ -10,6 +10,7 @@ use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_money::{Amount, Total};
 use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 
+use super::series::Try;
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, PayeeDetails, Payer, Unpayable};
 use crate::order::Order;
@@ -27,6 +28,8 @@ const ORIGIN_FRAME: u8 = 0x77;
 const PIECES_FRAME: u8 = 0x78;
 const RETURN_FRAME: u8 = 0x79;
 const PAYEE_FRAME: u8 = 0x7a;
+const TRY_FRAME: u8 = 0x7d;
+const EARLIER_FRAME: u8 = 0x7e;
 const VOUCHER_FRAME: u8 = 0x7f;
 
 /// What one bundle is. Its first part carries this.
@@ -63,6 +66,8 @@ pub(super) struct Terms {
     /// The payment that this one returns.
     #[serde(skip)]
     pub recall: Option<Recall>,
+    #[serde(skip)]
+    pub in_series: Option<Try>,
 }
 
 /// Makes a bundle a piece of an atomic payment.
@@ -103,6 +108,18 @@ pub(super) struct Tally {
     /// In a frame of its own, while the pieces are kept apart.
     #[serde(skip)]
     pub voucher: Option<Voucher>,
+    /// In a frame of its own too, and only if the bundle is not taken.
+    #[serde(skip)]
+    pub earlier: Option<Earlier>,
+}
+
+/// What a sender that has been restored may not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Earlier {
+    /// The payment's last bundle has come.
+    Completed,
+    /// The try with this number has arrived, so this one never will.
+    ReplacedBy(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +192,7 @@ impl Envelope {
             .chain(terms.and_then(|terms| terms.origin).map(|origin| frame(ORIGIN_FRAME, &origin)))
             .chain(terms.and_then(|terms| terms.pieces).map(|pieces| frame(PIECES_FRAME, &pieces)))
             .chain(terms.and_then(|terms| terms.recall).map(|recall| frame(RETURN_FRAME, &recall)))
+            .chain(terms.and_then(|terms| terms.in_series).map(|it| frame(TRY_FRAME, &it)))
             .collect();
         self.seal(&[], &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
@@ -200,6 +218,7 @@ impl Envelope {
     pub fn seal_reply(&self, kind: Kind, sequence: u64, arrived: Amount, tally: &Tally) -> Vec<u8> {
         let mut frames = vec![frame(TALLOW_FRAME, tally)];
         frames.extend(tally.voucher.map(|voucher| frame(VOUCHER_FRAME, &voucher)));
+        frames.extend(tally.earlier.map(|earlier| frame(EARLIER_FRAME, &earlier)));
         self.seal(&[], &Packet { kind, sequence, amount: arrived.0, frames })
     }
 
@@ -226,7 +245,11 @@ impl Envelope {
     /// With what this bundle brought the receiver.
     pub fn open_reply(&self, kind: Kind, sequence: u64, sealed: &[u8]) -> Option<(Tally, Amount)> {
         let packet = self.open(kind, sequence, sealed)?;
-        let tally = Tally { voucher: contents(&packet, VOUCHER_FRAME), ..contents(&packet, TALLOW_FRAME)? };
+        let tally = Tally {
+            voucher: contents(&packet, VOUCHER_FRAME),
+            earlier: contents(&packet, EARLIER_FRAME),
+            ..contents(&packet, TALLOW_FRAME)?
+        };
         Some((tally, Amount(packet.amount)))
     }
 }
@@ -262,6 +285,7 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
         origin: contents(packet, ORIGIN_FRAME),
         pieces: contents(packet, PIECES_FRAME),
         recall: contents(packet, RETURN_FRAME),
+        in_series: contents(packet, TRY_FRAME),
         ..contents(packet, TALLOW_FRAME)?
     })
 }

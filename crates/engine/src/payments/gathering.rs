@@ -77,7 +77,16 @@ impl Payments {
         let until = cx.now.wall + Duration::from_secs(timeout_s.into());
         let until = until.min(receipt.at + Duration::from_secs(MAX_TIMEOUT_S.into())) + GRACE;
         let so_far = self.remittances.gatherings.get(&id).copied().unwrap_or_else(|| {
-            let first = Gathering { source, account, method, total, pieces, room: Total::ZERO, until };
+            let first = Gathering {
+                source,
+                account,
+                method,
+                total,
+                pieces,
+                room: Total::ZERO,
+                until,
+                is_inherited: false,
+            };
             Gathering { room: total.min(self.share_of_room(host, &first)), ..first }
         });
         let gathering = Gathering { pieces, room: so_far.room.max(pieces), until, ..so_far };
@@ -98,15 +107,17 @@ impl Payments {
 
     /// Its sender has closed it short, or its date has passed.
     pub(super) fn end_gathering(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, id: EntryKey) {
-        let (Some(Gathering { source, method, pieces, .. }), Some(Activity::Received(mut receipt))) =
-            (self.remittances.gatherings.remove(cx, host.parts.accounts, id), Activity::find(cx, &id))
+        let (
+            Some(Gathering { source, method, pieces, is_inherited, .. }),
+            Some(Activity::Received(mut receipt)),
+        ) = (self.remittances.gatherings.remove(cx, host.parts.accounts, id), Activity::find(cx, &id))
         else {
             unreachable!("a gathering commits with its receipt");
         };
         let origin = **receipt.origin.as_ref().expect("a piece names its origin");
         receipt.close();
         Activity::Received(receipt).archive(cx, id);
-        let back = Return { source, origin, method, left: pieces, tries: 0 };
+        let back = Return { source, origin, method, left: pieces, tries: 0, is_inherited };
         self.remittances.returns.put(cx, host.parts.accounts, id, back);
     }
 }

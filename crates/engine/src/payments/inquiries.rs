@@ -124,22 +124,24 @@ impl Payments {
         cancels: bool,
     ) -> Result<(), Refusal> {
         let order = &payment.order;
-        let Some(&to) = order.to.address().filter(|_| order.payee.is_some()) else {
+        if order.to.address().is_none() || order.payee.is_none() {
             return Err(Refusal::Invalid("only a payment that names a payee has a status".into()));
-        };
-        let may_change = matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned)
-            && payment.status.as_ref().is_none_or(|status| !status.state.is_decided());
-        let announced = || Some(host.parts.routes.node(to.node)?.exchange_key);
-        let Some((id, receiver)) =
-            payment.id.filter(|_| may_change).zip(self.secrets.receiver(to.node, announced))
-        else {
+        }
+        let Some((to, recall)) = self.recall_of(host, &payment).filter(|_| payment.awaits_status()) else {
             host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(payment)));
             return Ok(());
         };
-        let recall = Recall { id, ticket: self.seals.pad(id, &receiver, order.entry_key()) };
         let inquiry =
             Inquiry::new(cx.now.time, order.account, (order.from, to), Note::Status { recall, cancels });
         self.begin_inquiry(cx, host, ticket, Inquiry { key: Some(payment.order.key), ..inquiry })
+    }
+
+    /// Where and how to ask about a payment.
+    pub(super) fn recall_of(&mut self, host: &mut Host<'_>, payment: &Payment) -> Option<(Address, Recall)> {
+        let (id, to) = (payment.id?, *payment.order.to.address()?);
+        let receiver =
+            self.secrets.receiver(to.node, || Some(host.parts.routes.node(to.node)?.exchange_key))?;
+        Some((to, Recall { id, ticket: self.seals.pad(id, &receiver, payment.order.entry_key()) }))
     }
 
     fn begin_inquiry(
@@ -251,6 +253,14 @@ fn is_in_store(cx: &mut Context<'_>, account: Name, key: &str) -> bool {
     let mut needs = crate::store::Needs::default();
     needs.payment(cx, entry_key(KIND, account, key));
     needs.is_in_store()
+}
+
+impl Payment {
+    pub(super) fn awaits_status(&self) -> bool {
+        self.order.payee.is_some()
+            && matches!(self.state, PaymentState::Complete | PaymentState::Abandoned)
+            && self.status.as_ref().is_none_or(|status| !status.state.is_decided())
+    }
 }
 
 impl Check {

@@ -5,17 +5,20 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::backup::POLL;
 use tallow_journal::{BackedUp, Context};
+use tallow_money::{Round, Total};
 
-use super::Payments;
 use super::corridor::MAX_PAUSE;
+use super::envelope::{Earlier, Tally};
 use super::host::Host;
 use super::sending::Sending;
+use super::{Payments, Progress};
 use crate::business::QuoteId;
-use crate::failure::{AWAITS_STORE, Failure};
+use crate::failure::{AWAITS_STORE, Failure, INHERITED};
 use crate::frame::Rejection;
 use crate::history::OWN_ACCOUNT;
-use crate::order::Order;
+use crate::order::{Minimum, Mode, Order};
 use crate::request::Refusal;
+use crate::store::{Gathering, Repeat};
 
 /// While the store is down, an account with this many pending payments gets no more that would wait for it.
 const MAX_AWAITING_STORE: usize = 1_024;
@@ -31,7 +34,7 @@ impl Payments {
                 cx.now.wall >= quote.expires_at
             }
         };
-        cx.journal.is_restoring() && order.quote.as_deref().is_some_and(is_gone)
+        self.aftermath.expects_repeats(cx.now.wall) && order.quote.as_deref().is_some_and(is_gone)
     }
 
     /// Outside payments that wait for the store must leave room for those that need none.
@@ -51,38 +54,68 @@ impl Payments {
         host: &mut Host<'_>,
         sending: &mut Sending,
     ) {
-        if sending.progress.outside.is_none() {
-            self.allow_for_lost_books(cx, host, sending);
-        } else if cx.journal.is_restoring() {
+        if sending.progress.outside.is_some() && cx.journal.is_restoring() {
             self.await_decision(cx, sending);
+        } else if sending.progress.outside.is_none() && self.aftermath.expects_repeats(cx.now.wall) {
+            sending.progress.allow_for_lost_books(host);
         }
     }
 
-    /// Until the restore is finished, all that a payment could send may have arrived already: a new one may be a repeat.
-    /// So it ends short only by the word of its receiver, or of the operator.
-    pub(super) fn allow_for_lost_books(
-        &mut self,
-        cx: &mut Context<'_>,
-        host: &mut Host<'_>,
-        sending: &mut Sending,
-    ) {
-        if sending.is_undecided() {
-            self.undecided.insert(sending.cursor());
+    /// For a payment that came with a restore. The lost books may have gone on with it, or stopped it and said so. So it
+    /// only finds out what has arrived.
+    pub(super) fn inherit(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, sending: &mut Sending) {
+        if sending.progress.sends_no_more() {
             return;
         }
-        let progress = &mut sending.progress;
-        if !cx.journal.is_restoring() || progress.sends_no_more() {
-            return;
+        if sending.progress.outside.is_some() {
+            sending.progress.reached = sending.progress.principal();
+            return self.report_forgotten(cx, host, sending);
         }
+        sending.progress.allow_for_lost_books(host);
+        sending.only_ask(cx, INHERITED);
+        sending.record(cx);
+    }
+
+    pub(super) fn inherit_gatherings(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        let gatherings = &mut self.remittances.gatherings;
+        for (id, gathering) in Vec::from_iter(gatherings.after(None).map(|(id, it)| (id, *it))) {
+            gatherings.put(cx, host.parts.accounts, id, Gathering { is_inherited: true, ..gathering });
+        }
+    }
+}
+
+impl Progress {
+    /// All that it could send may have arrived already. So it ends short only by the word of its receiver, or of the operator.
+    fn allow_for_lost_books(&mut self, host: &Host<'_>) {
         // A receipt at this node was lost together with its payment.
-        if progress.outside.is_none() && progress.exit().0 == host.parts.id {
+        if self.exit().0 != host.parts.id {
+            (self.reached, self.repeat) = (self.principal(), Repeat::Maybe);
+        }
+    }
+
+    /// For a tally of which these books have paid nothing. The lost ones had a quote and a fee of their own, so today's
+    /// say neither what has arrived nor whether that was all.
+    pub(super) fn follow_lost_books(&mut self, tally: &Tally) {
+        let Tally { taken, delivered, closed, voucher, .. } = *tally;
+        if self.payment.sent.max(self.told) > Total::ZERO || taken == Total::ZERO {
             return;
         }
-        progress.reached = progress.principal();
-        if progress.outside.is_some() {
-            self.report_forgotten(cx, host, sending);
-        } else if !sending.is_untouched() {
-            sending.record(cx);
+        // Release 7ee4699c does not say so, but it mostly shows.
+        let seems_complete = self.mode() == Mode::Whole || self.is_gathered() || taken >= self.principal();
+        let is_complete = tally.earlier == Some(Earlier::Completed) || voucher.is_none() && seems_complete;
+        let has_slippage = matches!(self.payment.order.minimum, Minimum::Slippage(_));
+        if closed && is_complete && (has_slippage || Some(delivered) >= self.payment.minimum) {
+            self.repeat = Repeat::Completed;
+        }
+        if self.payment.order.exact().is_none() && taken >= self.principal() {
+            let first_fee = self.payment.order.amount.saturating_sub(taken);
+            self.payment.fee = if self.repeat == Repeat::Completed { first_fee } else { Total::ZERO };
+        }
+        let principal = self.principal();
+        self.reached = if self.repeat == Repeat::Completed { taken.min(principal) } else { principal };
+        self.worst_rate = None;
+        if let Some(minimum) = self.payment.minimum.as_mut().filter(|_| has_slippage) {
+            *minimum = delivered.scale(self.reached, taken, Round::Down).unwrap_or(Total::MAX).min(*minimum);
         }
     }
 }
@@ -123,7 +156,10 @@ impl Sending {
     }
 
     pub(super) fn ask_only(&mut self, cx: &Context<'_>) {
-        let cause = "the quote has expired, or a restore has lost it: ask for a new one";
+        self.only_ask(cx, "the quote has expired, or a restore has lost it: ask for a new one");
+    }
+
+    fn only_ask(&mut self, cx: &Context<'_>, cause: &str) {
         self.set_back_unlogged(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
         self.give_up(cx.now.time);
     }

@@ -8,6 +8,7 @@
 //! when the receiver has closed it and said what it took.
 
 mod admission;
+mod aftermath;
 mod attempt_log;
 mod cancel;
 mod charges;
@@ -26,6 +27,7 @@ mod inquiries;
 mod lag;
 mod line;
 mod lost_books;
+mod lost_statuses;
 mod lowest_fees;
 mod node_window;
 mod notes;
@@ -53,6 +55,7 @@ mod seals;
 mod secrets;
 mod sender;
 mod sending;
+mod series;
 mod statuses;
 mod table;
 mod totals;
@@ -66,6 +69,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::{HashMap, HashMapExt};
 
+use self::aftermath::Aftermath;
 use self::checks::Checks;
 use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;
@@ -73,6 +77,7 @@ pub(crate) use self::host::Host;
 use self::inquiries::Inquiries;
 use self::lag::Lag;
 use self::line::Line;
+use self::lost_statuses::LostStatuses;
 use self::lowest_fees::LowestFees;
 use self::node_window::NodeWindow;
 use self::notes::Asked;
@@ -86,6 +91,7 @@ use self::remittances::Remittances;
 use self::seals::Seals;
 use self::secrets::Secrets;
 use self::sending::{Bottleneck, Probe, Sending};
+pub use self::series::{MOST_SUPERSEDED, key_of_try};
 use self::untold::Untold;
 use crate::allowance::Allowance;
 use tallow_journal::EntryKey;
@@ -115,6 +121,8 @@ pub(crate) struct Payments {
     pub dust: Dust,
     pub checks: Checks,
     pub untold: Untold,
+    pub aftermath: Aftermath,
+    pub lost_statuses: LostStatuses,
     inquiries: Inquiries,
     pub seals: Seals,
     pub remittances: Remittances,
@@ -173,6 +181,8 @@ impl Payments {
             dust: Dust::new(),
             checks: Checks::default(),
             untold: Untold::new(key),
+            aftermath: Aftermath::default(),
+            lost_statuses: LostStatuses::default(),
             inquiries: Inquiries::default(),
             seals: Seals::new(key),
             remittances: Remittances::default(),
@@ -230,7 +240,12 @@ impl Payments {
     pub fn deadline(&self) -> Option<Time> {
         let lines = self.lines.values().filter_map(|line| line.wake_at).min();
         let at_once = (!self.fetched.is_empty() || !self.stopping.is_empty()).then_some(Time(0));
-        let notes = earliest([self.checks.deadline(), self.untold.deadline(), self.inquiries.deadline()]);
+        let notes = earliest([
+            self.checks.deadline(),
+            self.untold.deadline(),
+            self.inquiries.deadline(),
+            self.lost_statuses.deadline(),
+        ]);
         earliest([at_once, notes, self.retries.next(), self.waits.next(), lines, self.remittances.deadline()])
     }
 

@@ -69,6 +69,7 @@ pub(super) enum Answer {
 pub(super) enum Asker {
     Return(EntryKey),
     Inquiry(Ticket),
+    LostStatus(EntryKey),
     Statuses(Vec<(EntryKey, u64)>),
     Quote(Box<Enquiry>),
     Nobody,
@@ -161,6 +162,7 @@ impl Payments {
             }
             Asker::Return(id) => self.try_return(cx, host, id, answer),
             Asker::Quote(enquiry) => self.hear_decimals(cx, host, *enquiry, answer),
+            Asker::LostStatus(key) => self.hear_lost_status(cx, host, key, answer),
             Asker::Nobody => {}
         }
     }

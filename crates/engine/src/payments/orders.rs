@@ -18,8 +18,7 @@ use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
 use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket, check_new_key};
-use crate::store::Record;
-use crate::store::entry_key;
+use crate::store::{Record, Repeat, entry_key};
 use crate::timers::{DUE_PER_ROUND, Timer};
 
 const MAX_PENDING: usize = 262_144;
@@ -165,8 +164,11 @@ impl Payments {
     }
 
     /// Carries on with the payments that the journal left unfinished.
-    pub(crate) fn resume(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+    pub(crate) fn resume(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, is_inherited: bool) {
         self.remittances.start(cx.now, host.parts.accounts);
+        if is_inherited {
+            self.inherit_gatherings(cx, host);
+        }
         let keys: Vec<_> = self.checkpoint().map(|progress| progress.payment.order.entry_key()).collect();
         let flights = BTreeMap::from_iter(host.switch.payments_flights());
         for key in keys {
@@ -174,7 +176,11 @@ impl Payments {
             sending.recover_outside(cx.now.time);
             self.rejoin(cx.now.time, key, &mut sending, &flights);
             self.take_on(cx, host, key, &mut sending);
-            self.allow_for_lost_books(cx, host, &mut sending);
+            if sending.is_undecided() {
+                self.undecided.insert(sending.cursor());
+            } else if is_inherited {
+                self.inherit(cx, host, &mut sending);
+            }
             let expires = sending.progress.has_packet_out().then_some(sending.packet_expires);
             let look_at = if sending.is_flying() { expires } else { Some(cx.now.time) };
             self.park(key, sending, look_at);
@@ -379,6 +385,12 @@ impl Payments {
         let twice = host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let cover = sending.progress.settle_price(cx, host, state);
         let voucher = sending.progress.voucher.as_deref().copied();
+        if sending.progress.repeat == Repeat::Completed
+            && sending.progress.payment.order.payee.is_some()
+            && !self.aftermath.is_restoring()
+        {
+            self.lost_statuses.add(cx.now.time, key);
+        }
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         payment.ended_at = Some(cx.now.wall.max(payment.at));
         assert!(payment.sent <= payment.order.amount, "a payment costs no more than its amount");

@@ -9,16 +9,17 @@ use tallow_money::{Amount, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
 use super::admission::RETRY_COST;
-use super::envelope::Verdict;
+use super::envelope::{Earlier, Verdict};
 use super::plan::{Flight, Plan};
 use super::progress::{Attempt, Progress};
 use super::sending::{Closure, PROMPT_RETRIES, Sending};
-use crate::failure::NOT_ARRIVED;
+use crate::failure::{Failure, NOT_ARRIVED};
 use crate::frame::Rejection;
 use crate::order::Order;
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::routes::{self, Path, Refusal, Trip};
+use crate::store::Repeat;
 use crate::switch::{Outcome, lesson};
 
 /// A lane that is only waiting for a top-up has room again sooner.
@@ -81,6 +82,12 @@ impl Payments {
             Outcome::Rejected(rejection) => open(Kind::Reject, &rejection.reject.data),
         };
         sending.envelope = Some(keys);
+        if let Some((tally, _)) = reply
+            .filter(|_| sending.progress.repeat == Repeat::Maybe && sending.unsettled.total() == Total::ZERO)
+        {
+            sending.progress.follow_lost_books(&tally);
+            sending.hold(host);
+        }
         let reply = reply.filter(|(tally, _)| sending.progress.could_have_taken(tally.taken));
         if let Some((tally, _)) = &reply {
             sending.progress.believe(tally);
@@ -145,6 +152,11 @@ impl Payments {
                 }
             }
         };
+        if let Some(Earlier::ReplacedBy(number)) = reply.and_then(|(tally, _)| tally.earlier) {
+            let message = sending.progress.why_replaced(number).into();
+            sending.progress.payment.failure =
+                Some(Failure { code: Code::F00_BAD_REQUEST.to_string(), message });
+        }
         // The closings of a backlog drain at the rate at which they are answered, as its deliveries would.
         if sending.is_closed() && !moved {
             self.note_delivery(sending);

@@ -9,6 +9,7 @@ use super::corridor::CorridorId;
 use super::envelope::{Envelope, Particulars, Pieces, SealedPart, StripeTerms, Terms};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
+use super::series::Try;
 use crate::frame::{Hop, MAX_PARTS};
 use crate::history::{News, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};
@@ -16,7 +17,7 @@ use crate::origin::Origin;
 use crate::payee::Payee;
 use crate::request::MAX_TIMEOUT_S;
 pub(crate) use crate::store::{Attempt, Progress};
-use crate::store::{Outside, Stripe};
+use crate::store::{Outside, Repeat, Stripe};
 use crate::switch::MARGIN;
 
 /// What the last hop gets. A node on the route that crashes has this long to come back.
@@ -93,6 +94,7 @@ impl Progress {
             max_fee: None,
             recall: None,
             voucher: None,
+            repeat: Repeat::No,
         }
     }
 
@@ -126,7 +128,8 @@ impl Progress {
     }
 
     pub(super) fn remaining(&self) -> Total {
-        self.expected_cost().saturating_sub(self.payment.sent)
+        let cost = if self.repeat == Repeat::Completed { self.told } else { self.expected_cost() };
+        cost.saturating_sub(self.payment.sent)
     }
 
     /// What the receiver may have taken beyond what the account has paid.
@@ -251,7 +254,7 @@ impl Progress {
     /// Each part's amount and data. The same attempt always gives the same bytes.
     pub(super) fn seal(
         &self,
-        (home, origin): (NodeId, Option<Origin>),
+        (home, origin, in_series): (NodeId, Option<Origin>, Option<Try>),
         envelope: &Envelope,
         attempt: &Attempt,
     ) -> Vec<(Amount, SealedPart)> {
@@ -284,6 +287,7 @@ impl Progress {
             particulars: Particulars::of(home, order),
             whole: is_unsaid.then(|| self.principal()),
             origin,
+            in_series,
             pieces: self.is_gathered().then(|| Pieces {
                 total: self.payment.minimum.unwrap_or_default(),
                 timeout_s: order.timeout_s,

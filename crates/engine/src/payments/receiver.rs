@@ -6,7 +6,7 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Round, Total};
 use tallow_wire::sha256;
 
-use super::envelope::{Envelope, Tally, Terms, Verdict, sender_of, terms_of};
+use super::envelope::{Earlier, Envelope, Tally, Terms, Verdict, sender_of, terms_of};
 use super::receipts::{check_at_hand, fetch_receipt};
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice};
@@ -101,8 +101,19 @@ impl Payments {
         {
             needs.payment(cx, self.seals.pad(recall.id, &from, recall.ticket));
         }
+        let in_series = opened.terms.in_series.and_then(|it| Some((it, sender_of(destination)?)));
+        in_series.inspect(|(it, from)| _ = needs.row(cx, it.row(from)));
         check_at_hand(&needs)?;
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
+        let declined = || Reject::new(Code::F99_APPLICATION_ERROR, "", "");
+        if let Some(number) = in_series.filter(|_| is_unseen).and_then(|(it, from)| it.replaced_by(cx, &from))
+        {
+            let earlier = Some(Earlier::ReplacedBy(number));
+            return Ok((
+                Tally { closed: true, earlier, ..tally_of(&receipt, Verdict::Spent) },
+                Err(declined()),
+            ));
+        }
         let would_begin = is_unseen && !was_closed && opened.terms.value > Amount::ZERO;
         if would_begin && passage.fill.is_none() && matches!(passage.upstream, Upstream::Peer { .. }) {
             let first = || Receipt {
@@ -172,6 +183,7 @@ impl Payments {
             self.afford_receipt(cx, host, passage, to)?;
             self.secrets.note_payment(destination);
             if would_begin {
+                in_series.inspect(|(it, from)| it.note_arrival(cx, from));
                 receipt.origin = opened.terms.origin.map(Box::new);
                 receipt.payee.clone_from(&opened.terms.payee);
                 receipt.payee.iter().for_each(|_| self.checks.earn(passage.upstream));
@@ -204,7 +216,6 @@ impl Payments {
                 }
             }
         }
-        let declined = || Reject::new(Code::F99_APPLICATION_ERROR, "", "");
         Ok((tally, (verdict == Verdict::Taken).then_some(credit).ok_or_else(declined)))
     }
 
@@ -278,8 +289,17 @@ impl Terms {
     }
 }
 
-fn tally_of(&Receipt { taken, delivered, packets, closed, .. }: &Receipt, verdict: Verdict) -> Tally {
-    Tally { verdict, taken, delivered, packets, closed, voucher: None }
+fn tally_of(&Receipt { taken, delivered, packets, closed, short, .. }: &Receipt, verdict: Verdict) -> Tally {
+    let was_completed = verdict != Verdict::Taken && closed && !short && taken > Total::ZERO;
+    Tally {
+        verdict,
+        taken,
+        delivered,
+        packets,
+        closed,
+        voucher: None,
+        earlier: was_completed.then_some(Earlier::Completed),
+    }
 }
 
 fn unexpected() -> Rejection {

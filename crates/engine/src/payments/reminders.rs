@@ -18,7 +18,7 @@ use crate::accounts::Cause;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, SignedStatus};
 use crate::history::{Activity, Receipt, own_account};
-use crate::origin::{Origin, Voucher};
+use crate::origin::{Origin, Recall, Voucher};
 use crate::store::{Needs, Side};
 
 /// Between two walks through the recourses. A return that is younger is not late.
@@ -79,12 +79,10 @@ impl Payments {
     ) -> Option<()> {
         Needs::default().row(cx, key).then_some(())?;
         let Activity::Sent(payment) = Activity::find(cx, &key)? else { return None };
-        let (id, method, to) = (payment.id?, payment.order.from, *payment.order.to.address()?);
+        let ((to, Recall { id, ticket }), method) = (self.recall_of(host, &payment)?, payment.order.from);
         let status = payment.status.map(|status| Word::GoesBack(status.receipt.into()));
         let word = voucher.map(Word::Pieces).or(status)?;
-        let receiver =
-            self.secrets.receiver(to.node, || Some(host.parts.routes.node(to.node)?.exchange_key))?;
-        let origin = Origin { node: self.secrets.home, method, ticket: self.seals.pad(id, &receiver, key) };
+        let origin = Origin { node: self.secrets.home, method, ticket };
         let note = Note::Reminder(Reminder { id, origin, word });
         self.send_note(cx, host, method, &to, note, Asker::Nobody).then_some(())
     }

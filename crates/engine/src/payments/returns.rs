@@ -71,7 +71,14 @@ impl Payments {
             ..review.clone()
         };
         host.begin_return(cx, &review);
-        let back = Return { source: Party::Account(account, method), origin, method, left: amount, tries: 0 };
+        let back = Return {
+            source: Party::Account(account, method),
+            origin,
+            method,
+            left: amount,
+            tries: 0,
+            is_inherited: false,
+        };
         self.remittances.returns.put(cx, host.parts.accounts, id.bytes, back);
         true
     }
@@ -87,7 +94,8 @@ impl Payments {
             return self.give_up_return(cx, host, id, back);
         }
         let note = Note::Minimum(Recall { id: Id { bytes: id }, ticket: origin.ticket });
-        if !self.may_return(cx, host)
+        if back.is_inherited
+            || !self.may_return(host)
             || !self.send_note(cx, host, method, &origin.address(), note, Asker::Return(id))
         {
             self.remittances.returns.pause(cx.now.time, id);
@@ -101,12 +109,13 @@ impl Payments {
         id: EntryKey,
         answer: Option<Answer>,
     ) {
+        // While the note was away, a reminder may have made it a review, and the operator a return again.
+        let back = self.remittances.returns.get(&id).filter(|_| !self.remittances.tries.contains_key(&id));
+        let Some(&Return { origin, method, left, tries, .. }) = back else { return };
         let (Some(Answer::Minimum(least)), Ok(())) = (answer, self.check_capacity(host, own_account()))
         else {
             return self.remittances.returns.pause(cx.now.time, id);
         };
-        let Return { origin, method, left, tries, .. } =
-            *self.remittances.returns.get(&id).expect("it has asked");
         let (id, minimum) = (Id { bytes: id }, Minimum::Amount(least));
         let order =
             |number| Order::new(own_account(), format!("back:{id}:{number}"), method, origin.address(), left);
@@ -145,16 +154,15 @@ impl Payments {
     }
 
     /// Books that are not the latest may have a return that was made, or a gathering that was credited.
-    fn may_return(&self, cx: &Context<'_>, host: &Host<'_>) -> bool {
-        !(self.may_have_old_books(cx) || host.parts.is_draining)
+    fn may_return(&self, host: &Host<'_>) -> bool {
+        !(self.may_have_old_books() || host.parts.is_draining)
     }
 
     fn may_give_up(&self, cx: &Context<'_>, host: &Host<'_>, id: &EntryKey) -> bool {
         let returns = &self.remittances.returns;
         let has_room = |back: &Return| host.parts.accounts.reviews.has_room(own_account(), back.method);
-        self.may_return(cx, host)
-            && cx.now.time >= returns.give_up_at(id)
-            && returns.get(id).is_some_and(has_room)
+        let is_due = |back: &Return| back.is_inherited || cx.now.time >= returns.give_up_at(id);
+        self.may_return(host) && returns.get(id).is_some_and(|back| is_due(back) && has_room(back))
     }
 
     /// A try has ended, and may have cost this much.
@@ -188,7 +196,10 @@ impl Payments {
             host.underwrite(cx, (own, method), left.into());
             return host.end_reviews(cx, id);
         }
-        let review = own_review(cx, id, method, left);
+        let mut review = own_review(cx, id, method, left);
+        if back.is_inherited {
+            review.memo = "a restore may have lost the rest of this: return it, unless you have credited it or paid it out".into();
+        }
         host.parts.accounts.hold_for_review(cx, &review, left);
     }
 }
@@ -213,7 +224,9 @@ impl Host<'_> {
 
 pub(super) fn own_review(cx: &mut Context<'_>, id: Id, method: Method, amount: Total) -> Review {
     let Receipt { memo, payer, return_address, intended, short, .. } = receipt(cx, id);
-    let blank = Review::new(id, own_account(), method, amount, cx.now.wall);
+    // Its time is part of its place in the list, so with a new one it would be there twice.
+    let at = Review::find(cx, own_account(), id).map_or(cx.now.wall, |earlier| earlier.at);
+    let blank = Review::new(id, own_account(), method, amount, at);
     Review { memo, payer, return_address, intended, short, ..blank }
 }
 

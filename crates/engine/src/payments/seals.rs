@@ -64,6 +64,11 @@ impl Seals {
         Voucher { pieces, seal: self.seal(&("voucher", id.bytes, to, pieces)) }
     }
 
+    /// A stored format, since receivers keep it.
+    pub fn series(&self, account: Name, name: &str) -> [u8; 16] {
+        self.seal(&("series", account, name))
+    }
+
     fn seal(&self, value: &impl Serialize) -> [u8; 16] {
         *with_encoded(value, |bytes| hmac(&self.0, bytes)).first_chunk().expect("32 bytes hold 16")
     }

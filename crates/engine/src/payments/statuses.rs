@@ -49,8 +49,8 @@ pub(super) fn status_of(
 
 impl Payments {
     /// Later books, which are lost or still to be fetched, may have decided otherwise.
-    pub(crate) fn may_have_old_books(&self, cx: &Context<'_>) -> bool {
-        self.is_held || cx.journal.is_restoring()
+    pub(crate) fn may_have_old_books(&self) -> bool {
+        self.is_held || self.aftermath.is_restoring()
     }
 
     /// At the receiver. Relays see the id, so the ticket shows that it is the sender who asks.
@@ -64,15 +64,17 @@ impl Payments {
         // Hashed, so that the time that a comparison takes says nothing of the ticket.
         let is_senders =
             |it: &Receipt| it.recall().is_some_and(|own| sha256(&own.ticket) == sha256(&recall.ticket));
-        let Some(receipt) =
-            remittance(cx, &recall.id.bytes).filter(|it| is_senders(it) && !self.may_have_old_books(cx))
+        let Some(receipt) = remittance(cx, &recall.id.bytes)
+            .filter(|it| is_senders(it) && !self.may_have_old_books() && !self.untold.may_be_old(recall.id))
         else {
             return Answer::Unknown;
         };
         if cancels
             && let Ok(mut review) = Review::find(cx, receipt.account, recall.id)
-            && let Some(payout) =
-                review.payout.as_mut().filter(|it| it.state == RemittanceState::Waiting && !it.screened)
+            && let Some(payout) = review
+                .payout
+                .as_mut()
+                .filter(|it| it.state == RemittanceState::Waiting && !it.screened && it.key.is_none())
         {
             payout.advance(RemittanceState::Cancelled, String::new(), cx.now.wall);
             self.return_to_origin(cx, host, &review);
@@ -89,7 +91,7 @@ impl Payments {
         from: ExchangeKey,
         statuses: Vec<([u8; 16], SignedStatus)>,
     ) -> Answer {
-        if self.may_have_old_books(cx) {
+        if self.may_have_old_books() {
             return Answer::Unknown;
         }
         let hear = |(ticket, status): (_, SignedStatus)| {

@@ -136,6 +136,7 @@ mod tests {
             packets: 1,
             closed: false,
             voucher: None,
+            earlier: None,
         });
         progress.payment.sent = progress.told;
     }
@@ -178,6 +179,7 @@ mod tests {
             packets: 1,
             closed: false,
             voucher: None,
+            earlier: None,
         });
         assert_eq!(progress.payment.delivered, Total::ZERO);
     }

@@ -70,6 +70,10 @@ impl Untold {
         self.entries.iter().map(|(id, entry)| Record::Untold(*id, Some(entry.until), entry.may_be_old))
     }
 
+    pub fn has(&self, id: Id) -> bool {
+        self.entries.contains_key(&id.bytes)
+    }
+
     pub fn may_be_old(&self, id: Id) -> bool {
         self.entries.get(&id.bytes).is_some_and(|entry| entry.may_be_old)
     }
@@ -125,7 +129,7 @@ impl Payments {
             let mut needs = Needs::default();
             needs.receipt(cx, Id { bytes: id });
             if needs.is_in_store()
-                || (self.may_have_old_books(cx) && !entry.may_be_old)
+                || (self.may_have_old_books() && !entry.may_be_old)
                 || self.is_held
                 || host.parts.is_draining
             {

@@ -284,7 +284,11 @@ impl Payments {
             progress.payment.id =
                 progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
         }
-        let sealed = progress.seal((host.parts.id, self.origin_of(progress, key)), envelope, attempt);
+        let sealed = progress.seal(
+            (host.parts.id, self.origin_of(progress, key), self.try_of(progress)),
+            envelope,
+            attempt,
+        );
         let mut parts = Vec::from_iter(sealed.iter().map(|(amount, part)| Part {
             amount: *amount,
             condition: part.condition,

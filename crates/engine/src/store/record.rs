@@ -13,7 +13,8 @@ use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
 use super::{
-    Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Return, Side, StakeRecord, Sums, UnpaidList,
+    Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Repeat, Restore, Return, Side, StakeRecord,
+    Sums, UnpaidList,
 };
 use crate::band::{Move, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review, Tariff};
@@ -76,6 +77,11 @@ pub(crate) enum Record<'a> {
     /// This receipt's status is to be sent until then. `None` once its sender has recorded it.
     /// With whether a restore may have lost a later one.
     Untold(EntryKey, Option<WallTime>, bool),
+    /// As it begins, and again once it is finished.
+    Restore(Restore),
+    HeardSinceRestore(PublicKey),
+    /// The keys that have asked, during a restore, to take a review that came with it.
+    Takers(EntryKey, Vec<String>),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     /// In these four, `None` ends the entry.
@@ -245,6 +251,7 @@ pub(crate) struct Progress {
     pub recall: Option<Box<Recall>>,
     /// The largest that its receiver has given.
     pub voucher: Option<Box<Voucher>>,
+    pub repeat: Repeat,
 }
 
 #[derive(Clone, Debug)]

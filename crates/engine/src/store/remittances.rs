@@ -19,6 +19,8 @@ pub(crate) struct Gathering {
     /// What it has set aside under the account's ceiling, the pieces included.
     pub room: Total,
     pub until: WallTime,
+    /// It came with a restore, so the lost books may have completed it.
+    pub is_inherited: bool,
 }
 
 /// At the receiver: money in the node's own account that is to go back.
@@ -29,6 +31,8 @@ pub(crate) struct Return {
     pub method: Method,
     pub left: Total,
     pub tries: u32,
+    /// It is what an inherited gathering had, so it becomes a review and does not go by itself.
+    pub is_inherited: bool,
 }
 
 /// What one payment has reserved of its method's budget.

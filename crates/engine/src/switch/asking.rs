@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tallow_ilp::Code;
-use tallow_journal::{Context, Position};
+use tallow_journal::{Context, Position, Urgency};
 use tallow_wire::{Conn, Malformed, Time, encode};
 
 use super::flights::State;
@@ -15,6 +15,7 @@ use crate::failure::NOT_ARRIVED;
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
 use crate::link::LinkId;
+use crate::store::Record;
 use crate::upstream::Upstream;
 
 const IDS_PER_PAGE: usize = 8_192;
@@ -26,7 +27,7 @@ pub(crate) enum Memory {
     Whole,
     /// They may have gone back, and later ones may yet take their place.
     MayBeOld,
-    /// They have gone back, and the operator has accepted that.
+    /// They have gone back, and the operator has accepted that. The peer may know of bundles that they lack.
     Lost,
 }
 
@@ -162,6 +163,11 @@ impl Switch {
         Ok(())
     }
 
+    /// Whether the link has yet to answer for a flight from before this run.
+    pub(crate) fn has_old_flights(&self, link: LinkId) -> bool {
+        !self.flights.ids(|flight| flight.is_bound_for(link) && flight.is_of_last_run()).is_empty()
+    }
+
     /// The previous release asks by sending a Prepare again.
     pub(crate) fn on_repeat(
         &mut self,
@@ -195,7 +201,7 @@ impl Switch {
             return true;
         }
         let kept = parts.links[link].replies.get(id).cloned();
-        let is_known = kept.is_some();
+        let mut is_known = kept.is_some();
         let frame = kept.unwrap_or_else(|| {
             let rejection = match memory {
                 Memory::Whole => Rejection::new(Code::T01_PEER_UNREACHABLE, NOT_ARRIVED),
@@ -203,6 +209,16 @@ impl Switch {
             };
             Rc::from(encode(&Frame::Reject(id, self.signed(parts, rejection))))
         });
+        // The peer may ask again when the node no longer doubts its books.
+        if let (Memory::Lost, false, link) = (memory, is_known, &mut parts.links[link])
+            && link.has_open()
+            && !link.replies.is_full()
+        {
+            link.replies.insert(id, &frame, cx.now.time, |kept| {
+                Record::Kept(link.key, kept).append(cx, Urgency::Now)
+            });
+            is_known = true;
+        }
         let worth = match Frame::read(&frame) {
             Ok(Some(Frame::Fulfill(_, value, _))) => Worth::Fulfill(value),
             _ => Worth::Reject,

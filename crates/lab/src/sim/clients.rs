@@ -430,7 +430,7 @@ impl Ask {
 fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::HubDown(_) => "T04",
-        Refusal::Busy(_) | Refusal::Unavailable => "T03",
+        Refusal::Busy(_) | Refusal::Unavailable | Refusal::NotBackedUp => "T03",
         Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => "T04",
         Refusal::Unreachable(_) => "F02",
         Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) | Refusal::Frozen(_) => "F00",

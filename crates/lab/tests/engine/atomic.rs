@@ -380,6 +380,28 @@ fn pieces_that_a_restore_has_lost_become_a_review_and_go_back_once() {
 }
 
 #[test]
+fn pieces_that_came_with_a_restore_become_one_review_that_a_reminder_adds_to() {
+    let mut corridor = Corridor::with(5, 1_000, |layout| Layout { apart: Some(RECEIVER), ..layout });
+    let site = [Process::Node(RECEIVER), Process::Mirror(2), Process::Mirror(3)];
+    let order = Order { timeout_s: 3, ..atomic("big", 10_000) };
+    corridor.begin(&order).unwrap();
+    while corridor.read("big").sent < Total::whole(500) {}
+    site.iter().for_each(|it| corridor.rig.mesh.copy_disk((*it).into()));
+    let reached = corridor.stop_at(&order, 4_000).returned.unwrap().reached;
+    corridor.rig.kill(Process::Node(0), Disk::Kept);
+    site.iter().for_each(|it| corridor.rig.kill(*it, Disk::Old));
+    corridor.rig.mesh.accept_loss(site[0].into());
+    site.iter().for_each(|it| corridor.rig.heal(*it));
+    corridor.run(5);
+    corridor.rig.mesh.finish_restore(site[0].into());
+    corridor.run(60);
+    assert!(matches!(&corridor.reviews(RECEIVER)[..], [review] if review.amount < reached));
+    corridor.rig.heal(Process::Node(0));
+    corridor.run(65);
+    assert!(matches!(&corridor.reviews(RECEIVER)[..], [review] if review.amount == reached));
+}
+
+#[test]
 fn an_invoice_is_paid_once_by_two_payments_in_pieces() {
     let mut corridor = Corridor::new(6, 1_000);
     let (account, amount) = (customer(), Total::whole(2_000));

@@ -43,6 +43,7 @@ mod quotes;
 mod removed_peers;
 mod reserves;
 mod restarts;
+mod restores;
 mod retired_hubs;
 mod screening;
 mod selling;

@@ -55,6 +55,8 @@ const MUST_HAPPEN: &[&str] = &[
     "hubs put back",
     "backups verified",
     "sites restored",
+    "lost payments repeated",
+    "freezes that outlasted a restore",
     "editions stored",
     "outside payments decided after a restore",
     "requests at the counter",

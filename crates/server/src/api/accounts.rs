@@ -225,7 +225,7 @@ async fn set_terms(
             approval.token = Some(token.as_str().into());
             refusal.error.message += &format!(", and then the account's token is {}", token.as_str());
         }
-        refusal
+        refusal.showing(would_set.then_some(&token))
     };
     let asking = async { api.answer(request.party(), request).await?.map_err(with_token) };
     let terms = ask!(asking => Terms);

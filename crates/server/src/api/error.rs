@@ -9,6 +9,7 @@ use tallow_money::Name;
 use utoipa::ToSchema;
 
 use crate::Unavailable;
+use crate::config::Token;
 
 /// Except after `unavailable`, the request changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -95,6 +96,18 @@ impl ApiError {
         Self { error: Problem::new(code, message) }
     }
 
+    pub(super) fn is_only_not_backed_up(&self) -> bool {
+        self.error.message == Refusal::NotBackedUp.to_string()
+    }
+
+    /// A token that is in force must be shown, even if it cannot be confirmed.
+    pub(super) fn showing(mut self, token: Option<&Token>) -> Self {
+        if let Some(token) = token.filter(|_| self.is_only_not_backed_up()) {
+            self.error.message += &format!(". Until then the token is {}", token.as_str());
+        }
+        self
+    }
+
     pub fn invalid(message: impl ToString) -> Self {
         Self::new(Cause::Invalid, message)
     }
@@ -113,7 +126,7 @@ impl From<Refusal> for ApiError {
             Refusal::Waits(_) | Refusal::PaymentWaits(..) | Refusal::TokenWaits(_) => Cause::AwaitsApproval,
             Refusal::Unreachable(_) => Cause::Unreachable,
             Refusal::Busy(_) | Refusal::HubDown(_) => Cause::Busy,
-            Refusal::Unavailable => Cause::Unavailable,
+            Refusal::Unavailable | Refusal::NotBackedUp => Cause::Unavailable,
         };
         let mut error = Problem::new(code, &refusal);
         let awaited = |id, order| Some(Awaited { id, token: None, order }.into());

@@ -135,5 +135,5 @@ async fn refund(
 ) -> Result<(StatusCode, Json<Payment>), ApiError> {
     let (way, wait) = returning.terms()?;
     let request = Request::Refund { account, id, way, wait };
-    Ok(answer(*ask!(api, request.into() => Payment)))
+    Ok(answer(*ask!(api.send_back(request) => Payment)))
 }

@@ -140,16 +140,19 @@ impl Api {
         let (id, request) = (random_bytes(), "token reset".into());
         let body = Vec::from_iter(tokens.iter().map(|(role, _)| role.to_string())).join(", ");
         let tokens = tokens.into_iter().map(|(role, token)| (role, token.map(|it| it.as_str().into())));
-        self.ask(Request::ResetTokens(tokens.collect())).await?;
+        let confirmed = match self.ask(Request::ResetTokens(tokens.collect())).await {
+            Err(error) if !error.is_only_not_backed_up() => return Err(error),
+            in_force => in_force,
+        };
         let record = tallow_engine::business::Request::Record { id, by: None, request, body, error: None };
-        self.ask(record.into()).await.map(drop)
+        self.ask(record.into()).await.and(confirmed).map(drop)
     }
 }
 
 fn answer(caller: Caller, outcome: Result<impl serde::Serialize, ApiError>) {
     match outcome {
         // The caller is left unanswered, since it may yet commit.
-        Err(error) if error.error.code == super::Cause::Unavailable => {}
+        Err(error) if error.error.code == super::Cause::Unavailable && !error.is_only_not_backed_up() => {}
         done => caller.answer(done.map_err(|error| error.error.message)),
     }
 }

@@ -173,7 +173,7 @@ async fn send_back(
     let give_up = Instant::now() + wait.min(HUB_PATIENCE);
     let request = Request::Return { account, id, amount, way, wait };
     let payment =
-        if let Reply::Payment(payment) = api.ask(request.into()).await? { Some(payment) } else { None };
+        if let Reply::Payment(payment) = api.send_back(request).await? { Some(payment) } else { None };
     // The return has been made, so no answer from here on may say that nothing changed.
     let review = async {
         loop {
@@ -188,4 +188,17 @@ async fn send_back(
     let is_pending = review.is_on_its_way()
         || payment.as_ref().is_some_and(|payment| payment.state == PaymentState::Pending);
     Ok((if is_pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(Return { review, payment })))
+}
+
+impl super::Api {
+    /// Each request for a refund or a return makes one try. After a restore it goes on to the try that has arrived.
+    pub(super) async fn send_back(&self, request: Request) -> Result<Reply, ApiError> {
+        for _ in 0..tallow_engine::MOST_SUPERSEDED {
+            match self.ask(request.clone().into()).await? {
+                Reply::Payment(payment) if payment.is_superseded() => {}
+                reply => return Ok(reply),
+            }
+        }
+        self.ask(request.into()).await
+    }
 }

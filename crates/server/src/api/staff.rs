@@ -95,7 +95,8 @@ async fn set_token(
     Json(terms): Json<TokenTerms>,
 ) -> Result<Json<TokenView>, ApiError> {
     let (request, view) = terms.into_request(name).map_err(ApiError::invalid)?;
-    api.oversee(request).await.map(|_| Json(view))
+    api.oversee(request).await.map_err(|error| error.showing(view.token.as_ref()))?;
+    Ok(Json(view))
 }
 
 /// Revoke a named token. It takes the admin token

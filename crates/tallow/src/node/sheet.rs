@@ -33,7 +33,7 @@ pub enum Decimal {
     Comma,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Row {
     pub line: u64,
     pub from: Method,

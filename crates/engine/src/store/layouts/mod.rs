@@ -17,6 +17,7 @@ mod postings;
 mod prices;
 mod remittances;
 mod requests;
+mod restores;
 mod settings;
 mod stakes;
 mod statuses;
@@ -32,7 +33,7 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 use super::codec::{Reader, Stored};
 use super::{
     Counters, FlightRecord, FundingRecord, Gathering, Handed, KeptAnswer, LaneId, LowFee, Party, Periods,
-    Progress, Record, Recourse, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
+    Progress, Record, Recourse, Restore, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
 };
 use crate::band::{Band, Move, MoveAction, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review};
@@ -96,6 +97,9 @@ layout!(enum<'a> Record<'a> {
     47 => RouteOrigin(prefix: String, is_learned: Option<bool>),
     20 => LowFee(fee: LowFee),
     21 => Bookmark(name: String, value: Option<String>),
+    206 => Restore(restore: Restore),
+    207 => HeardSinceRestore(peer: PublicKey),
+    208 => Takers(id: EntryKey, keys: Vec<String>),
     110 => Untold(id: EntryKey, until: Option<WallTime>, may_be_old: bool),
     85 => Posting { from: Side, to: Side, method: Method, amount: Total },
     86 => Sums(sums: BTreeMap<Method, Sums>),

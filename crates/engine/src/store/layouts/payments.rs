@@ -9,6 +9,7 @@ use crate::history::{Failure, News, Payment, PaymentState, Returned};
 use crate::order::{Minimum, Mode, Order};
 use crate::origin::{Recall, Voucher};
 use crate::payee::{Bill, Payee, StreamDetails};
+use crate::store::Repeat;
 use crate::store::{Attempt, Cover, Outside, Stage, Stripe};
 
 layout!(
@@ -126,6 +127,8 @@ layout!(
         recall: Option<Box<Recall>>,
         #[since(4, None)]
         voucher: Option<Box<Voucher>>,
+        #[since(5, Repeat::No)]
+        repeat: Repeat,
     }
 );
 layout!(

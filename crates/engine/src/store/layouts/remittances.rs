@@ -14,6 +14,8 @@ layout!(
         pieces: Total,
         room: Total,
         until: WallTime,
+        #[since(5, false)]
+        is_inherited: bool,
     }
 );
 layout!(
@@ -23,6 +25,8 @@ layout!(
         method: Method,
         left: Total,
         tries: u32,
+        #[since(5, false)]
+        is_inherited: bool,
     }
 );
 layout!(

@@ -19,6 +19,7 @@ mod keys;
 mod limits;
 mod lost_exits;
 mod lost_pieces;
+mod lost_window;
 mod old_history;
 mod remittances;
 mod rollbacks;

@@ -17,6 +17,7 @@ use super::backups::Vault;
 use super::desk::reply;
 use super::lost_exits::{self, LostExit};
 use super::lost_pieces::Pieces;
+use super::lost_window::LostWindow;
 use super::old_history;
 use super::stage::{SECOND, Stage};
 use crate::plan::{Condition, Instance, Process, customer};
@@ -114,6 +115,7 @@ pub(super) fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
 
 async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
     let (process, copies) = (vault.process, copies_of(stage, vault.process));
+    let mut window = LostWindow::fill(stage, vault).await;
     let exit = LostExit::make(stage, vault).await;
     stage.tell(format_args!("{process} is destroyed, and restored from its backup"));
     stage.count("sites restored");
@@ -124,12 +126,18 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
     stage.sleep(stage.millis(&[1, 500, 6_000])).await;
     vault.is_down.set(false);
     accept_loss(stage, process, Some((vault, Extent::Recent))).await?;
+    if let Some(window) = window.take_if(|_| stage.once_in(2)) {
+        window.repeat(stage).await?;
+    }
     if let Some(exit) = exit {
         exit.repeat_before(stage, finish(stage, process)).await?;
     } else {
         finish(stage, process).await?;
     }
     lost_exits::decide_all(stage, process).await?;
+    if let Some(window) = window {
+        window.repeat(stage).await?;
+    }
     let Process::Node(node) = process else { return Ok(()) };
     for key in vault.exits.take() {
         stage.read_payment(node, customer(), &key).await?;

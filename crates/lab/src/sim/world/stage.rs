@@ -255,7 +255,18 @@ impl Stage {
         }
     }
 
+    /// What the backup lacks is as unconfirmed as what got no answer.
     async fn send(&self, node: usize, request: Request, is_repeated: bool) -> Option<Answer> {
+        loop {
+            match self.hand_in(node, request.clone(), is_repeated).await? {
+                Err(Refusal::NotBackedUp) if is_repeated => self.sleep(SECOND).await,
+                Err(Refusal::NotBackedUp) => return None,
+                answer => return Some(answer),
+            }
+        }
+    }
+
+    async fn hand_in(&self, node: usize, request: Request, is_repeated: bool) -> Option<Answer> {
         tracing::trace!(at = ?self.now(), script = self.name, node, ?request);
         let receiver = if let Request::Pay { order, .. } = &request {
             order.to.address().map(|to| to.node)

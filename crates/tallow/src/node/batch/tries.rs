@@ -2,10 +2,8 @@
 //!
 //! A try begins only when the one before it has failed or come back, which is final. So a row is paid once, whichever runs overlap.
 
-use data_encoding::HEXLOWER;
-use tallow_engine::{LONGEST_KEY, Payment};
+use tallow_engine::{Payment, key_of_try};
 use tallow_server::api::{Cause, ClientError};
-use tallow_wire::sha256;
 
 use crate::node::remote::Node;
 
@@ -21,7 +19,7 @@ impl Tries {
         for next in 2.. {
             match node.client.payment(node.account, &tries.key).await {
                 Ok(payment) if payment.state.is_void() => {
-                    tries = Self { latest: Some(payment), key: key_of(row_key, next) };
+                    tries = Self { latest: Some(payment), key: key_of_try(row_key, next) };
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
                 Err(error) if error.is_rejected() => tries.key = key_of(row_key, next),
@@ -35,27 +33,19 @@ impl Tries {
 
 pub fn is_try_of(key: &str, row_key: &str) -> bool {
     let number = key.strip_suffix(')').and_then(|key| key.rsplit_once(" (try ")?.1.parse().ok());
-    key == row_key || number.is_some_and(|number| key == key_of(row_key, number))
-}
-
-/// A hash stands for the end of a key that leaves no room for the number.
-fn key_of(row_key: &str, number: u32) -> String {
-    let suffix = format!(" (try {number})");
-    if row_key.len() + suffix.len() <= LONGEST_KEY {
-        return format!("{row_key}{suffix}");
-    }
-    let suffix = format!("~{}{suffix}", HEXLOWER.encode(&sha256(row_key.as_bytes())[..12]));
-    format!("{}{suffix}", &row_key[..row_key.floor_char_boundary(LONGEST_KEY - suffix.len())])
+    key == row_key || number.is_some_and(|number| key == key_of_try(row_key, number))
 }
 
 #[cfg(test)]
 mod tests {
+    use tallow_engine::LONGEST_KEY;
+
     use super::*;
 
     #[test]
     fn every_key_has_tries_of_its_own() {
-        assert_eq!(key_of("may/17", 2), "may/17 (try 2)");
-        let [one, other] = ["é", "ê"].map(|last| key_of(&format!("{}{last}", "é".repeat(63)), 2));
+        assert_eq!(key_of_try("may/17", 2), "may/17 (try 2)");
+        let [one, other] = ["é", "ê"].map(|last| key_of_try(&format!("{}{last}", "é".repeat(63)), 2));
         assert!(is_try_of(&one, &"é".repeat(64)) && !is_try_of(&other, &"é".repeat(64)));
         assert!(one != other && one.len() <= LONGEST_KEY && one.ends_with(" (try 2)"), "{one}");
     }

@@ -1,0 +1,104 @@
+//! What a node's last restore still leaves unknown.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_wire::{PublicKey, WallTime};
+
+use crate::store::{Record, Restore};
+
+/// For this long after a restore is finished, a new key may still be one that it has lost.
+const REPEATS_COME_FOR: Duration = Duration::from_secs(86_400);
+
+#[derive(Debug, Default)]
+pub(crate) struct Aftermath {
+    restore: Option<Restore>,
+    /// The peers that have since listed all the bundles for which they lack an answer.
+    heard: BTreeSet<PublicKey>,
+    /// Until the finish: what the books had waiting to be paid out, and up to two keys that have asked to take each.
+    takers: BTreeMap<EntryKey, Vec<String>>,
+}
+
+impl Aftermath {
+    pub fn replay(&mut self, record: Record<'_>) {
+        match record {
+            Record::Restore(restore) => {
+                if restore.finished_at.is_some() {
+                    self.takers.clear()
+                } else {
+                    self.heard.clear()
+                }
+                self.restore = Some(restore);
+            }
+            Record::HeardSinceRestore(peer) => _ = self.heard.insert(peer),
+            Record::Takers(id, keys) => _ = self.takers.insert(id, keys),
+            other => unreachable!("{other:?} is not about a restore"),
+        }
+    }
+
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
+        (self.restore.map(Record::Restore).into_iter())
+            .chain(self.heard.iter().map(|peer| Record::HeardSinceRestore(*peer)))
+            .chain(self.takers.iter().map(|(id, keys)| Record::Takers(*id, keys.clone())))
+    }
+
+    fn write(&mut self, cx: &mut Context<'_>, record: Record<'_>) {
+        record.append(cx, Urgency::Now);
+        self.replay(record);
+    }
+
+    /// Returns whether this start is the first of a restore.
+    pub fn begin(&mut self, cx: &mut Context<'_>) -> bool {
+        let (epoch, is_from_backup) = (cx.journal.restored_in(), cx.journal.is_restoring_from_backup());
+        let is_new = cx.journal.is_restoring() && self.restore.is_none_or(|it| it.epoch != epoch);
+        if is_new {
+            self.write(cx, Record::Restore(Restore { epoch, is_from_backup, finished_at: None }));
+        }
+        is_new
+    }
+
+    /// If the operator has just finished a restore: that, and its takers.
+    pub fn finish(&mut self, cx: &mut Context<'_>) -> Option<(Restore, BTreeMap<EntryKey, Vec<String>>)> {
+        let restore = self.restore.filter(|it| it.finished_at.is_none() && !cx.journal.is_restoring())?;
+        let takers = std::mem::take(&mut self.takers);
+        self.write(cx, Record::Restore(Restore { finished_at: Some(cx.now.wall), ..restore }));
+        Some((restore, takers))
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        self.restore.is_some_and(|it| it.finished_at.is_none())
+    }
+
+    pub fn expects_repeats(&self, now: WallTime) -> bool {
+        self.restore.is_some_and(|it| it.finished_at.is_none_or(|at| now < at + REPEATS_COME_FOR))
+    }
+
+    /// Whether the peer may know of bundles that only the lost books had.
+    pub fn has_yet_to_hear(&self, peer: PublicKey) -> bool {
+        self.restore.is_some() && !self.heard.contains(&peer)
+    }
+
+    pub fn hear(&mut self, cx: &mut Context<'_>, peer: PublicKey) {
+        self.write(cx, Record::HeardSinceRestore(peer));
+    }
+
+    pub fn expect_takers(&mut self, cx: &mut Context<'_>, id: EntryKey) {
+        if !self.takers.contains_key(&id) {
+            self.write(cx, Record::Takers(id, Vec::new()));
+        }
+    }
+
+    pub fn has_taker(&self, id: EntryKey) -> bool {
+        self.takers.get(&id).is_some_and(|keys| !keys.is_empty())
+    }
+
+    /// Returns whether the lost books may have let this key take it.
+    pub fn note_taker(&mut self, cx: &mut Context<'_>, id: EntryKey, key: &String) -> bool {
+        let Some(keys) = self.takers.get(&id) else { return false };
+        if keys.len() < 2 && !keys.contains(key) {
+            self.write(cx, Record::Takers(id, keys.iter().chain([key]).cloned().collect()));
+        }
+        true
+    }
+}

@@ -1,0 +1,125 @@
+//! A receiver tells a status only until it has been recorded, and a restore may have lost that record. So for as long as
+//! it expects repeats, a restored sender asks about each remittance in its history that has no final status.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tallow_journal::{Context, EntryKey};
+use tallow_wire::Time;
+
+use super::Payments;
+use super::host::Host;
+use super::notes::{Answer, Asker, Note};
+use crate::history::{Activity, Payment};
+use crate::store::Needs;
+use crate::timers::Timers;
+
+/// In this time it reads one stretch of the history, and sends so many notes.
+const STEP: Duration = Duration::from_millis(20);
+const NOTES_PER_STEP: usize = 2;
+/// The reading pauses while so many have no answer.
+const MAX_UNANSWERED: usize = 131_072;
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
+
+#[derive(Debug, Default)]
+pub(crate) struct LostStatuses {
+    /// In the history, until all of it has been read.
+    place: Option<u64>,
+    /// By the payment's key, with the pause after its next question.
+    unanswered: BTreeMap<EntryKey, Duration>,
+    timers: Timers<EntryKey>,
+    step_at: Time,
+}
+
+impl LostStatuses {
+    pub fn seek(&mut self) {
+        self.place = Some(0);
+    }
+
+    pub(super) fn add(&mut self, now: Time, key: EntryKey) {
+        if self.unanswered.len() < 2 * MAX_UNANSWERED && self.unanswered.insert(key, PAUSES[0]).is_none() {
+            self.timers.reset(&mut None, Some(now), key);
+        }
+    }
+
+    fn place_to_read(&self) -> Option<u64> {
+        self.place.filter(|_| self.unanswered.len() < MAX_UNANSWERED)
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        Some(self.place_to_read().map(|_| Time(0)).or(self.timers.next())?.max(self.step_at))
+    }
+
+    fn read_on(&mut self, cx: &mut Context<'_>) {
+        let Some(place) = self.place_to_read().filter(|place| cx.journal.fetch_values(*place)) else {
+            return;
+        };
+        let (values, next) = cx.journal.values_after(place).unzip();
+        self.place = next;
+        for value in values.unwrap_or_default() {
+            if let Ok(Activity::Sent(payment)) = Activity::open(&value, cx.journal.day_keys())
+                && payment.awaits_status()
+            {
+                self.add(cx.now.time, payment.order.entry_key());
+            }
+        }
+    }
+}
+
+impl Payments {
+    pub(super) fn ask_for_lost_statuses(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
+        let now = cx.now.time;
+        if self.lost_statuses.deadline().is_none_or(|due| now < due) {
+            return;
+        }
+        if !self.aftermath.expects_repeats(cx.now.wall) || host.parts.is_draining {
+            self.lost_statuses = LostStatuses::default();
+            return;
+        }
+        self.lost_statuses.step_at = now + STEP;
+        self.lost_statuses.read_on(cx);
+        let mut notes = 0;
+        while notes < NOTES_PER_STEP
+            && let Some(key) = self.lost_statuses.timers.pop_due(now)
+        {
+            let Some(pause) = self.lost_statuses.unanswered.remove(&key) else { continue };
+            if let Some(payment) = at_hand(cx, key) {
+                // The history also has the rows that later ones have replaced.
+                if !payment.awaits_status() {
+                    continue;
+                }
+                if let Some((to, recall)) = self.recall_of(host, &payment) {
+                    let note = Note::Status { recall, cancels: false };
+                    self.send_note(cx, host, payment.order.from, &to, note, Asker::LostStatus(key));
+                }
+            }
+            self.lost_statuses.unanswered.insert(key, (2 * pause).min(PAUSES[1]));
+            self.lost_statuses.timers.reset(&mut None, Some(now + pause), key);
+            notes += 1;
+        }
+    }
+
+    pub(super) fn hear_lost_status(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        answer: Option<Answer>,
+    ) {
+        if let Some(Answer::Status(status)) = answer
+            && let Some(payment) = at_hand(cx, key)
+        {
+            self.lost_statuses.unanswered.remove(&key);
+            self.record_status(cx, host, (key, payment), *status);
+        }
+    }
+}
+
+fn at_hand(cx: &mut Context<'_>, key: EntryKey) -> Option<Box<Payment>> {
+    let mut needs = Needs::default();
+    needs.payment(cx, key);
+    let Activity::Sent(payment) = (!needs.is_in_store()).then(|| Activity::find(cx, &key))?? else {
+        return None;
+    };
+    Some(payment)
+}

@@ -1,0 +1,21 @@
+//! What is journalled of a node's last restore.
+
+use tallow_wire::WallTime;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Restore {
+    /// See [`Journal::restored_in`](tallow_journal::Journal::restored_in).
+    pub epoch: u64,
+    /// The books have all that waited for a backup.
+    pub is_from_backup: bool,
+    pub finished_at: Option<WallTime>,
+}
+
+/// Whether books that a restore has lost had this payment too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Repeat {
+    No,
+    Maybe,
+    /// Its receiver says that they completed it.
+    Completed,
+}
