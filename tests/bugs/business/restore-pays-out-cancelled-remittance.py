@@ -42,6 +42,11 @@ def case(net: Network) -> tuple[bool, str, str]:
 
     sender.start()
     paid_out = sum(Decimal(sent[key]["delivered"]) for key in ("paid_out", "untold"))
+    if not within(60, lambda: receiver.balance("bureau") == paid_out):
+        return False, f"the sender's answer to bring back payouts of {paid_out}", f"{receiver.balance('bureau')}"
+    if taken := takes():
+        return False, "none to be taken on the sender's word alone, after a restore without a backup", f"{taken}"
+    receiver.api("POST", f"/v1/accounts/bureau/reviews/{sent['waiting']['id']}/release")
 
     def seen() -> tuple[object, ...]:
         return takes(), receiver.balance("bureau"), receiver.get("/v1/reviews")["reviews"], sender.balance("amina")
