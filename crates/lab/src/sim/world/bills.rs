@@ -44,7 +44,8 @@ pub async fn play(stage: Stage) -> Result<()> {
                 (pay(&stage, *payer, (&invoice, details), (part, wanted)).await?, invoice.received);
             invoice = *reply!(Invoice, stage.must(to, Business::Invoice { account, id: invoice.id }).await?);
             let is_complete = payment.state == PaymentState::Complete;
-            ensure!(is_complete || !stage.must_pass(payer.0, to), "nothing was in the way of {payment:?}");
+            let is_excused = !stage.must_pass(payer.0, to) || waited_for_its_store(&stage, payer.0, &payment);
+            ensure!(is_complete || is_excused, "nothing was in the way of {payment:?}");
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
             let (told, gifts) = (before + payment.delivered, Total(wanted.0 * replayable(&stage, &payment)));
             let is_told = (told..=told + gifts).contains(&invoice.received);
@@ -111,4 +112,11 @@ async fn pay(
     let order = Order { mode: Mode::Auto, minimum: Minimum::Exact(wanted), ..order };
     let request = Request::PayOutside { order, details: details.into(), wait: 5 * SECOND };
     stage.await_end(payer.0, *reply!(Payment, stage.must(payer.0, request).await?)).await
+}
+
+/// It sent nothing, and its node has stored no point since its order.
+fn waited_for_its_store(stage: &Stage, node: usize, payment: &Payment) -> bool {
+    let primary = stage.mesh().primary(crate::plan::Process::Node(node));
+    let backup = stage.mesh().journal_status(primary).and_then(|it| it.backup);
+    payment.attempts == 0 && backup.is_some_and(|it| it.stored_at < Some(payment.at))
 }
