@@ -25,7 +25,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
 
     away.rename(store)
     is_back = within(60, lambda: it.status("school") == "returned")
-    seen = steps, exits, refusal, is_early, is_back, it.receiver.run("token", "revoke", "carol").code
+    seen = steps, exits, refusal, is_early, is_back, it.receiver.run("token", "reset").code
     expected = [200, 200], [4, 4, 4], 401, False, True, 0
     return seen == expected, f"expected {expected}; saw {seen}"
 

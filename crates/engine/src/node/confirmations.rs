@@ -16,10 +16,13 @@ use crate::settings::Change;
 /// While the store is down, a `take` waits this long for its sender to record it.
 const SENDER_PATIENCE: Duration = Duration::from_secs(5);
 
+/// With what the backup must have, and since when it waits.
+type Answer = (Position, Time, Result<Reply, Refusal>);
+
 #[derive(Default)]
 pub(super) struct Confirmations {
     /// `None` until the request's answer has passed the gate.
-    answers: BTreeMap<Ticket, Option<(Position, Time, Reply)>>,
+    answers: BTreeMap<Ticket, Option<Answer>>,
     pub look_at: Option<Time>,
 }
 
@@ -79,7 +82,8 @@ impl Node {
         let now = cx.now.time;
         for (ticket, reply) in self.gate.take_replies(|ticket| answers.contains_key(&ticket)) {
             match reply {
-                Ok(reply) => {
+                // To the repeat of a revocation, "there is no such token" is a confirmation.
+                Ok(_) | Err(Refusal::NotFound(_)) => {
                     answers.insert(ticket, Some((cx.journal.committed(), now, reply)));
                     look_at.get_or_insert(now);
                 }
@@ -98,7 +102,7 @@ impl Node {
                 (BackedUp::Yes, _) => Ok(()),
                 (BackedUp::Soon, _) => return true,
                 // A sender that has recorded `taken` shows it to restored books, so no store stops a remittance.
-                (BackedUp::StoreIsDown, Reply::Review(taken)) if taken.payee.is_some() => {
+                (BackedUp::StoreIsDown, Ok(Reply::Review(taken))) if taken.payee.is_some() => {
                     match self.payments.untold.has(taken.id) {
                         true if now < *since + SENDER_PATIENCE => return true,
                         true => Err(Refusal::NotBackedUp),
@@ -107,7 +111,7 @@ impl Node {
                 }
                 (BackedUp::StoreIsDown, _) => Err(Refusal::NotBackedUp),
             };
-            self.gate.put_back(Output::Reply(*ticket, outcome.map(|()| reply.clone())));
+            self.gate.put_back(Output::Reply(*ticket, outcome.and_then(|()| reply.clone())));
             false
         });
         *look_at = answers.values().any(Option::is_some).then_some(now + POLL);

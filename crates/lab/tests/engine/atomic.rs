@@ -381,7 +381,10 @@ fn pieces_that_a_restore_has_lost_become_a_review_and_go_back_once() {
 
 #[test]
 fn pieces_that_came_with_a_restore_become_one_review_that_a_reminder_adds_to() {
-    let mut corridor = Corridor::with(5, 1_000, |layout| Layout { apart: Some(RECEIVER), ..layout });
+    let mut corridor = Corridor::with(5, 1_000, |mut layout| {
+        layout.apart = Some(RECEIVER);
+        layout
+    });
     let site = [Process::Node(RECEIVER), Process::Mirror(2), Process::Mirror(3)];
     let order = Order { timeout_s: 3, ..atomic("big", 10_000) };
     corridor.begin(&order).unwrap();
