@@ -38,10 +38,11 @@ impl Node {
     fn takes_power_away(&self, request: &Request) -> bool {
         let settings = &self.settings;
         match request {
-            Request::By(_, request) => self.takes_power_away(request),
-            Request::Oversight(Oversight::Approve(id)) => {
-                self.oversight.request(*id).is_some_and(|it| self.takes_power_away(&Request::from_stored(it)))
-            }
+            Request::By(_, request) | Request::Provided(_, request) => self.takes_power_away(request),
+            Request::Oversight(Oversight::Approve(id)) => self
+                .oversight
+                .request(*id)
+                .is_some_and(|it| self.takes_power_away(&Request::from_stored(it.request))),
             Request::Oversight(Oversight::SetToken { name, .. }) => {
                 self.oversight.staff().iter().any(|it| it.0 == *name)
             }
