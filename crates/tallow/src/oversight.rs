@@ -129,10 +129,12 @@ impl TokenAction {
                 })
             }
             Self::Revoke { name } => {
-                if ask!(at, Request::Tokens => Tokens).iter().all(|(known, _)| *known != name) {
+                let is_known = ask!(at, Request::Tokens => Tokens).iter().any(|(known, _)| *known == name);
+                // It may repeat a revocation that the backup still lacks.
+                at.ask(Request::RevokeToken(name)).await?;
+                if !is_known {
                     return Err(Exit::Refused.because(format!("there is no token {name}")));
                 }
-                at.ask(Request::RevokeToken(name)).await?;
                 say(format, &format!("Revoked the token {name}"))
             }
             Self::List => {

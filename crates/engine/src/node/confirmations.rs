@@ -16,13 +16,10 @@ use crate::settings::Change;
 /// While the store is down, a `take` waits this long for its sender to record it.
 const SENDER_PATIENCE: Duration = Duration::from_secs(5);
 
-/// With what the backup must have, and since when it waits.
-type Answer = (Position, Time, Result<Reply, Refusal>);
-
 #[derive(Default)]
 pub(super) struct Confirmations {
     /// `None` until the request's answer has passed the gate.
-    answers: BTreeMap<Ticket, Option<Answer>>,
+    answers: BTreeMap<Ticket, Option<(Position, Time, Reply)>>,
     pub look_at: Option<Time>,
 }
 
@@ -83,8 +80,7 @@ impl Node {
         let now = cx.now.time;
         for (ticket, reply) in self.gate.take_replies(|ticket| answers.contains_key(&ticket)) {
             match reply {
-                // To the repeat of a revocation, "there is no such token" is a confirmation.
-                Ok(_) | Err(Refusal::NotFound(_)) => {
+                Ok(reply) => {
                     answers.insert(ticket, Some((cx.journal.committed(), now, reply)));
                     look_at.get_or_insert(now);
                 }
@@ -103,7 +99,7 @@ impl Node {
                 (BackedUp::Yes, _) => Ok(()),
                 (BackedUp::Soon, _) => return true,
                 // A sender that has recorded `taken` shows it to restored books, so no store stops a remittance.
-                (BackedUp::StoreIsDown, Ok(Reply::Review(taken))) if taken.payee.is_some() => {
+                (BackedUp::StoreIsDown, Reply::Review(taken)) if taken.payee.is_some() => {
                     match self.payments.untold.has(taken.id) {
                         true if now < *since + SENDER_PATIENCE => return true,
                         true => Err(Refusal::NotBackedUp),
@@ -112,7 +108,7 @@ impl Node {
                 }
                 (BackedUp::StoreIsDown, _) => Err(Refusal::NotBackedUp),
             };
-            self.gate.put_back(Output::Reply(*ticket, outcome.and_then(|()| reply.clone())));
+            self.gate.put_back(Output::Reply(*ticket, outcome.map(|()| reply.clone())));
             false
         });
         *look_at = answers.values().any(Option::is_some).then_some(now + POLL);

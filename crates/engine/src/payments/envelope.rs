@@ -10,7 +10,6 @@ use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_money::{Amount, Total};
 use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 
-use super::series::Try;
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, PayeeDetails, Payer, Unpayable};
 use crate::order::Order;
@@ -68,6 +67,15 @@ pub(super) struct Terms {
     pub recall: Option<Recall>,
     #[serde(skip)]
     pub in_series: Option<Try>,
+}
+
+/// Makes a payment one of a series of tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Try {
+    pub series: [u8; 16],
+    pub number: u32,
+    /// Its sender may have lost later ones.
+    pub may_be_old: bool,
 }
 
 /// Makes a bundle a piece of an atomic payment.

@@ -6,10 +6,9 @@ use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use super::corridor::CorridorId;
-use super::envelope::{Envelope, Particulars, Pieces, SealedPart, StripeTerms, Terms};
+use super::envelope::{Envelope, Particulars, Pieces, SealedPart, StripeTerms, Terms, Try};
 use super::fees::{fee_of, left_after};
 use super::plan::Plan;
-use super::series::Try;
 use crate::frame::{Hop, MAX_PARTS};
 use crate::history::{News, Payment, PaymentState};
 use crate::order::{Minimum, Mode, Order};

@@ -3,27 +3,19 @@
 //! So the receiver remembers the latest try that brought money, and closes the earlier ones to a restored sender.
 
 use data_encoding::HEXLOWER;
-use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{ExchangeKey, sha256};
 
+use super::envelope::Try;
 use super::{Payments, Progress};
 use crate::failure::{PAID_ELSEWHERE, SUPERSEDED};
 use crate::history::{Payment, PaymentState, own_account};
-use crate::request::LONGEST_KEY;
+use crate::refusal::LONGEST_KEY;
 use crate::store::{Memo, Repeat, entry_key};
 
 /// A repeat follows a receiver's word that a later try has arrived through no more tries than these.
 pub const MOST_SUPERSEDED: usize = 64;
 const DIGEST_BYTES: usize = 12;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Try {
-    series: [u8; 16],
-    number: u32,
-    /// Its sender may have lost later ones.
-    may_be_old: bool,
-}
 
 impl Try {
     /// Where the receiver keeps the number.
