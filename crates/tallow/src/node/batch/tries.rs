@@ -22,7 +22,7 @@ impl Tries {
                     tries = Self { latest: Some(payment), key: key_of_try(row_key, next) };
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
-                Err(error) if error.is_rejected() => tries.key = key_of(row_key, next),
+                Err(error) if error.is_rejected() => tries.key = key_of_try(row_key, next),
                 Err(ClientError::Refused(problem)) if problem.code == Cause::NotFound => break,
                 Err(error) => return Err(error),
             }
