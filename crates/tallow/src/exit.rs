@@ -34,13 +34,17 @@ impl fmt::Display for Failure {
 
 impl std::error::Error for Failure {}
 
-/// The node did not accept the token.
+/// The node or hub has not looked at the request.
 #[derive(Debug)]
-struct Unheard(String);
+enum Unheard {
+    BadToken(String),
+    Down(String),
+}
 
 impl fmt::Display for Unheard {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
+        let (Self::BadToken(cause) | Self::Down(cause)) = self;
+        f.write_str(cause)
     }
 }
 
@@ -48,21 +52,27 @@ impl std::error::Error for Unheard {}
 
 impl Exit {
     pub fn is_unheard(error: &anyhow::Error) -> bool {
-        error.is::<Unheard>()
+        matches!(error.downcast_ref(), Some(Unheard::BadToken(_)))
     }
 
     /// A refusal, unless [`Exit::of_repeat`] says otherwise.
     pub fn unheard(cause: String) -> anyhow::Error {
-        Unheard(cause).into()
+        Unheard::BadToken(cause).into()
     }
 
-    /// A node that did not accept the token has not looked at the key, under which money may have moved before.
+    /// A plain error, unless [`Exit::of_repeat`] says otherwise.
+    pub fn down(cause: String) -> anyhow::Error {
+        Unheard::Down(cause).into()
+    }
+
+    /// Only a node or hub that has looked at the key can say that no money has moved under it.
     pub fn of_repeat(error: anyhow::Error) -> anyhow::Error {
-        if !error.is::<Unheard>() {
-            return error;
-        }
-        Self::Unknown
-            .because(format!("{error:#}: to learn the outcome, run the command again with a good token"))
+        let how = match error.downcast_ref() {
+            Some(Unheard::BadToken(_)) => "with a good token",
+            Some(Unheard::Down(_)) => "once the node serves",
+            None => return error,
+        };
+        Self::Unknown.because(format!("{error:#}: to learn the outcome, run the command again {how}"))
     }
 
     pub fn because(self, cause: impl fmt::Display) -> anyhow::Error {
@@ -86,6 +96,6 @@ impl Exit {
     pub fn code(error: &anyhow::Error) -> u8 {
         let failure = error.downcast_ref::<Failure>().map(|failure| failure.0);
         let failure = failure.or(error.is::<Unanswered>().then_some(Self::Unknown));
-        failure.or(error.is::<Unheard>().then_some(Self::Refused)).map_or(1, |exit| exit as u8)
+        failure.or(Self::is_unheard(error).then_some(Self::Refused)).map_or(1, |exit| exit as u8)
     }
 }

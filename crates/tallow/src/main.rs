@@ -152,6 +152,7 @@ fn may_be_repeat(matches: &ArgMatches) -> bool {
         Some(("payment" | "receipt" | "refund" | "remittance" | "reverse" | "review" | "unpaid", inner)) => {
             !matches!(inner.subcommand_name(), Some("list" | "show"))
         }
+        Some(("approve" | "reject", _)) => true,
         Some((_, inner)) => may_be_repeat(inner),
         None => ["Key", "file"].into_iter().any(|id| matches.try_contains_id(id).unwrap_or(false)),
     }
@@ -187,7 +188,10 @@ mod tests {
     #[test]
     fn only_a_command_that_names_its_money_may_be_a_repeat() {
         let lines = ["pay --file rows.csv", "deposit 1 USD --key k", "payment k", "deposit 1 USD", "status"];
+        let others =
+            ["approve a1", "ledger approve a1", "ledger deposit bob 1 USD --key k", "withdraw 1 USD --key k"];
         let matches = |line| Cli::command().get_matches_from(format!("tallow {line}").split(' '));
         assert_eq!(lines.map(|line| may_be_repeat(&matches(line))), [true, true, true, false, false]);
+        assert_eq!(others.map(|line| may_be_repeat(&matches(line))), [true; 4]);
     }
 }

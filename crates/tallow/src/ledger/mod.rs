@@ -223,7 +223,8 @@ fn explain(error: HubError) -> anyhow::Error {
         HubError::Refused(Refusal::Busy) | HubError::Unreachable(_) | HubError::Malformed(_) => {
             Exit::Unknown.because(error)
         }
-        HubError::Refused(_) | HubError::Declined(_) | HubError::UnknownToken => Exit::Refused.because(error),
+        HubError::Refused(_) | HubError::Declined(_) => Exit::Refused.because(error),
+        HubError::UnknownToken => Exit::unheard(error.to_string()),
     }
 }
 

@@ -143,14 +143,13 @@ impl Remote {
         let (node, url) = self.open()?;
         let Err(error) = node.wait_for(&url).await else { return Ok(node) };
         let journal = tokio::time::timeout(OBSTACLE_TIMEOUT, node.client.get::<JournalStatus>("/v1/journal"));
-        match journal.await {
+        let hint = match journal.await {
             Ok(Ok(journal)) if journal.standby.is_some_and(|it| it.is_standby && it.has_primary) => {
-                Err(anyhow!(
-                    "{error:#}\nIts primary serves: run this on that machine, or name its API in `api.other_urls` or --api"
-                ))
+                "\nIts primary serves: run this on that machine, or name its API in `api.other_urls` or --api"
             }
-            _ => Err(error),
-        }
+            _ => "",
+        };
+        Err(Exit::down(format!("{error:#}{hint}")))
     }
 
     pub fn config(&self) -> &Path {
