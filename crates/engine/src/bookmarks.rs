@@ -17,6 +17,10 @@ impl Bookmarks {
         }
     }
 
+    pub fn clear(&mut self, cx: &mut Context<'_>, prefix: &str) {
+        self.mark(cx, self.under(prefix).into_keys().map(|name| (name, None)).collect());
+    }
+
     pub fn replay(&mut self, name: String, value: Option<String>) {
         match value {
             Some(value) => self.0.insert(name, value),

@@ -136,6 +136,12 @@ impl Node {
         for prefix in self.routes_revoked_by(&change) {
             self.enact(cx, Change::Route(prefix, None));
         }
+        // Also when one is added: a removed one may have left some, in its last moment or in an earlier release.
+        if let Change::Webhook(name, webhook) = &change
+            && webhook.is_some() != self.settings.webhooks.contains_key(name)
+        {
+            self.bookmarks.clear(cx, &crate::Webhook::bookmarks_of(*name));
+        }
         self.enact(cx, change);
     }
 

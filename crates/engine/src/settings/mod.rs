@@ -310,6 +310,11 @@ impl Account {
 }
 
 impl Webhook {
+    /// How the names of its bookmarks begin. They last only as long as the webhook.
+    pub fn bookmarks_of(name: Name) -> String {
+        format!("webhook {name} ")
+    }
+
     pub fn hide_secret(&mut self) {
         self.secret = HIDDEN.into();
     }

@@ -44,6 +44,7 @@ pub struct WebhookView {
 pub struct Hook {
     name: Name,
     pub(super) account: Option<Name>,
+    pub(super) after: Cursor,
     state: Mutex<State>,
     /// Of the backlog or the endpoint.
     changed: Notify,
@@ -66,11 +67,17 @@ struct State {
 }
 
 impl Hook {
-    pub(super) fn new(name: Name, account: Option<Name>, endpoint: Endpoint, place: Place) -> Arc<Self> {
+    pub(super) fn new(
+        name: Name,
+        account: Option<Name>,
+        after: Cursor,
+        endpoint: Endpoint,
+        place: Place,
+    ) -> Arc<Self> {
         let backlog = Backlog::from_iter([]);
         let saved = Saved { place, version: backlog.version }.into();
         let state = Mutex::new(State { endpoint: endpoint.into(), backlog, error: None, passed: None });
-        Arc::new(Self { name, account, state, changed: Notify::new(), saved })
+        Arc::new(Self { name, account, after, state, changed: Notify::new(), saved })
     }
 
     pub fn view(&self) -> WebhookView {
@@ -94,20 +101,20 @@ impl Hook {
         self.change(|state| state.endpoint = endpoint.into());
     }
 
-    pub(super) async fn run(self: Arc<Self>, events: Events, after: Cursor) {
-        let mut cursor = self.resume(after).await;
+    pub(super) async fn run(self: Arc<Self>, events: Events) {
+        let mut cursor = self.resume().await;
         // It came from a damaged file, or from an `after` that has since been put right.
         let tried = events.follow(self.account, Some(cursor)).read().await;
         if tried.is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput) {
-            cursor = after;
+            cursor = self.after;
         }
         let follower = events.follow(self.account, Some(cursor));
         tokio::join!(self.follow(follower), self.drain_backlog(), self.keep_backlog(), self.keep_cursor());
     }
 
-    async fn resume(&self, after: Cursor) -> Cursor {
+    async fn resume(&self) -> Cursor {
         let mut saved = self.saved.lock().await;
-        let (cursor, parcels) = saved.place.resume(after).await;
+        let (cursor, parcels) = saved.place.resume(self.after).await;
         let backlog = Backlog::from_iter(parcels);
         saved.version = backlog.version;
         self.change(|state| state.backlog = backlog);

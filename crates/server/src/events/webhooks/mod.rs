@@ -26,7 +26,7 @@ use self::endpoint::Endpoint;
 use self::files::{load, save};
 pub use self::hook::{Hook, WebhookView};
 use self::place::Place;
-use super::{Cursor, Events, Notices};
+use super::{Events, Notices};
 use crate::config::webhook_start;
 use crate::runtime::NodeHandle;
 
@@ -59,7 +59,7 @@ struct Supervisor {
 }
 
 enum Task {
-    Waiting(Arc<Hook>, Cursor),
+    Waiting(Arc<Hook>),
     Running(AbortHandle),
 }
 
@@ -86,16 +86,15 @@ impl Webhooks {
         let (mut kept, mut added) = (BTreeMap::new(), Vec::new());
         for (name, config) in configs {
             let endpoint = Endpoint::new(&config).with_context(|| format!("webhook {name}"))?;
-            if let Some(hook) = old.get(&name).filter(|hook| hook.account == config.account) {
+            let after = webhook_start(&config).map_err(anyhow::Error::msg)?;
+            if let Some(hook) = old.get(&name).filter(|it| (it.account, it.after) == (config.account, after))
+            {
                 kept.insert(name, endpoint);
                 hooks.insert(name, hook.clone());
             } else {
                 let place = Place::new(name, config.account, &supervisor.folder, supervisor.node.clone());
-                let hook = Hook::new(name, config.account, endpoint, place);
-                added.push((
-                    name,
-                    Task::Waiting(hook.clone(), webhook_start(&config).map_err(anyhow::Error::msg)?),
-                ));
+                let hook = Hook::new(name, config.account, after, endpoint, place);
+                added.push((name, Task::Waiting(hook.clone())));
                 hooks.insert(name, hook);
             }
         }
@@ -120,10 +119,8 @@ impl Supervisor {
     fn spawn_waiting(&mut self) {
         let Some(runtime) = &self.runtime else { return };
         for task in self.tasks.values_mut() {
-            if let Task::Waiting(hook, cursor) = task {
-                *task = Task::Running(
-                    runtime.spawn(hook.clone().run(self.events.clone(), *cursor)).abort_handle(),
-                );
+            if let Task::Waiting(hook) = task {
+                *task = Task::Running(runtime.spawn(hook.clone().run(self.events.clone())).abort_handle());
             }
             let keep = || keep_notices(self.events.notices.clone(), self.folder.join(NOTICES));
             self.notice_keeper.get_or_insert_with(|| runtime.spawn(keep()).abort_handle());

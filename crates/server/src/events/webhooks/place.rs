@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tallow_engine::{Reply, Request};
+use tallow_engine::{Reply, Request, Webhook};
 use tallow_money::Name;
 use tokio::time::sleep;
 
@@ -15,7 +15,7 @@ use crate::runtime::NodeHandle;
 
 const RETRY: Duration = Duration::from_millis(100);
 
-/// One bookmark says whose events they are, and one is the cursor. Each refused event has its own, so that a long
+/// Bookmarks say whose events they are, where it began, and the cursor. Each refused event has its own, so that a long
 /// backlog is not written again for every change.
 pub struct Place {
     node: NodeHandle,
@@ -30,21 +30,35 @@ pub struct Place {
 impl Place {
     pub fn new(name: Name, account: Option<Name>, folder: &Path, node: NodeHandle) -> Self {
         let files = ["cursor", "refused"].map(|kind| folder.join(format!("{name}.{kind}")));
-        Self { node, prefix: format!("webhook {name} "), account, files, numbers: HashMap::new() }
+        Self { node, prefix: Webhook::bookmarks_of(name), account, files, numbers: HashMap::new() }
     }
 
-    /// Where the webhook was. One that is new, or has been given another account, begins `after`.
+    /// Where the webhook was. One that is new, has not moved yet, or has been given another account, begins `after`.
     pub async fn resume(&mut self, after: Cursor) -> (Cursor, Vec<Parcel>) {
+        let place = self.find_or_begin(after).await;
+        // The journal has it now, and a later webhook of this name must not find them.
+        self.files.iter().for_each(|file| _ = std::fs::remove_file(file));
+        place
+    }
+
+    async fn find_or_begin(&mut self, after: Cursor) -> (Cursor, Vec<Parcel>) {
         let mut marks = self.fetch().await;
         let account = marks.remove(&self.account_name());
-        let found = self.read(marks);
+        let old_start = marks.remove(&self.start_name()).filter(|start| *start != after.to_string());
+        let found = self
+            .read(marks)
+            .filter(|(cursor, parcels)| old_start != Some(cursor.to_string()) || !parcels.is_empty());
         let (cursor, mut parcels) = match (account, found) {
             (Some(account), Some(found)) if account == self.account_text() => return found,
             (Some(_), _) => (after, Vec::new()),
             (None, found) => found.or_else(|| self.read_files()).unwrap_or((after, Vec::new())),
         };
         parcels.retain(|parcel| self.account.is_none_or(|account| !parcel.is_foreign_to(account)));
-        while !self.write(Some(cursor), Some(&parcels)).await {
+        let origin = vec![
+            (self.account_name(), Some(self.account_text())),
+            (self.start_name(), Some(after.to_string())),
+        ];
+        while !self.write_with(origin.clone(), Some(cursor), Some(&parcels)).await {
             sleep(RETRY).await;
         }
         (cursor, parcels)
@@ -80,10 +94,16 @@ impl Place {
 
     /// Says whether it is durable.
     pub async fn write(&mut self, cursor: Option<Cursor>, parcels: Option<&[Parcel]>) -> bool {
-        let mut marks = Vec::from_iter(cursor.map(|cursor| (self.cursor_name(), Some(cursor.to_string()))));
-        if cursor.is_some() && parcels.is_some() {
-            marks.push((self.account_name(), Some(self.account_text())));
-        }
+        self.write_with(Vec::new(), cursor, parcels).await
+    }
+
+    async fn write_with(
+        &mut self,
+        mut marks: Vec<(String, Option<String>)>,
+        cursor: Option<Cursor>,
+        parcels: Option<&[Parcel]>,
+    ) -> bool {
+        marks.extend(cursor.map(|cursor| (self.cursor_name(), Some(cursor.to_string()))));
         let numbers = parcels.map(|parcels| self.compare(parcels, &mut marks));
         let is_durable = matches!(self.node.ask(Request::Mark(marks)).await, Ok(Ok(_)));
         if let Some(numbers) = numbers.filter(|_| is_durable) {
@@ -115,6 +135,10 @@ impl Place {
 
     fn account_text(&self) -> String {
         self.account.map(|account| account.to_string()).unwrap_or_default()
+    }
+
+    fn start_name(&self) -> String {
+        format!("{}start", self.prefix)
     }
 
     fn cursor_name(&self) -> String {
