@@ -166,7 +166,7 @@ impl Batch {
         ready!(self.of.task.pace());
         self.gather_outcomes(cx);
         let has_room = self.room() > 0;
-        while has_room && !self.lines.has_line() && self.read_more(cx) {}
+        while has_room && !self.lines.has_line() && self.output.len() < BYTES_AT_ONCE && self.read_more(cx) {}
         let can_submit = has_room && self.lines.has_line();
         let is_over = self.input.is_none() && self.open.is_empty();
         if can_submit || is_over || !self.output.is_empty() { Poll::Ready(can_submit) } else { Poll::Pending }
@@ -200,7 +200,10 @@ impl Batch {
     /// Called when no whole line is waiting. Says whether there may be one now.
     fn read_more(&mut self, cx: &mut Context<'_>) -> bool {
         if self.lines.waiting() > MAX_LINE {
-            self.stop_reading(line_too_long());
+            self.refuse(self.next_line, line_too_long());
+            self.next_line += 1;
+            self.of.task.count(1);
+            self.lines.skip_line();
         }
         let Some(Poll::Ready(chunk)) = self.input.as_mut().map(|input| input.poll_next_unpin(cx)) else {
             return false;

@@ -116,28 +116,35 @@ impl Callback {
             let Ok(answer) = answer(&links, name, &account, &packet).await else { return };
             // The client has been charged for a Fulfill, and needs it to claim the money in turn.
             let _lingering = answer.is_ok().then_some(lingering);
-            if timeout(CALLBACK_PATIENCE, self.post(&links, &account, encode_answer(&answer))).await
-                != Ok(true)
-            {
-                tracing::debug!(account = %name, "an ILP client did not take its answer");
+            let posting = self.post(&links, name, account, encode_answer(&answer));
+            match (timeout(CALLBACK_PATIENCE, posting).await, answer) {
+                (Ok(true), _) => {}
+                (_, Ok(_)) => {
+                    tracing::warn!(account = %name, "an ILP client did not take a Fulfill that it has paid for")
+                }
+                (_, Err(_)) => tracing::debug!(account = %name, "an ILP client did not take its Reject"),
             }
             drop(slot);
         });
         true
     }
 
-    /// Tries again after a 5xx or no response, and says whether the answer was taken.
-    async fn post(&self, links: &Links, account: &Account, answer: Vec<u8>) -> bool {
+    /// Tries until the client has looked at the answer, and says whether it was taken.
+    async fn post(&self, links: &Links, name: Name, mut account: Arc<Account>, answer: Vec<u8>) -> bool {
         let mut pause = FIRST_CALLBACK_RETRY;
-        while let Ok(request) = request(links, account, self.url.as_str()) {
+        while let Ok(request) = request(links, &account, self.url.as_str()) {
             let request = request.header(REQUEST_ID, &self.request_id).timeout(CALLBACK_TIMEOUT);
             match request.body(answer.clone()).send().await {
-                Ok(response) if !response.status().is_server_error() => {
+                Ok(response) if !matches!(response.status().as_u16(), 401 | 408 | 425 | 429 | 500..) => {
                     return response.status().is_success();
                 }
                 _ => sleep(pause).await,
             }
             pause = CALLBACK_TIMEOUT.min(pause * 2);
+            // Its token may have been replaced. One that is meant for another server is not sent to this one.
+            let current =
+                links.directory.get(name).filter(|it| it.interledger.url == account.interledger.url);
+            account = current.unwrap_or(account);
         }
         false
     }
