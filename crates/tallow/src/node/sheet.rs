@@ -113,8 +113,23 @@ fn columns(header: &Record<'_>) -> anyhow::Result<Vec<String>> {
     Ok(names)
 }
 
+/// What a spreadsheet saves for a formula that has failed, in any language: `#N/A`, `#DIV/0!`, `#NV`, `Err:502`.
+fn is_formula_error(cell: &str) -> bool {
+    let is_word = |word: &str| {
+        !word.is_empty() && !word.replace("/0", "").contains(|it: char| it.is_lowercase() || it.is_numeric())
+    };
+    cell.strip_prefix('#').is_some_and(is_word)
+        || cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
+}
+
 fn check_payee(payee: &PayeeDetails) -> anyhow::Result<()> {
-    let is_rounded = payee.account.contains("E+") && payee.account.replace(',', ".").parse::<f64>().is_ok();
+    if let Some(cell) = [&payee.name, &payee.account].into_iter().find(|cell| is_formula_error(cell)) {
+        bail!("the payee's {cell:?} is a spreadsheet's error: mend its formula");
+    }
+    let number = payee.account.to_lowercase().replace(',', ".");
+    let has_exponent = number.contains("e+") || (number.contains('.') && number.contains('e'));
+    let is_rounded =
+        (has_exponent || number.trim_end_matches('0').ends_with('.')) && number.parse::<f64>().is_ok();
     ensure!(
         !is_rounded,
         "a spreadsheet has rounded the payee's account to {:?}: format that column as text",
@@ -148,6 +163,12 @@ impl RowReader<'_> {
         ensure!(
             record.has_line_end || !(record.width()..self.header.len()).any(is_named),
             "the row is short and has no line end: the file may have been cut short"
+        );
+        let last = self.header.get(record.width() - 1).map_or("", String::as_str);
+        ensure!(
+            record.is_surely_whole() || last == "memo" || !COLUMNS.contains(&last),
+            "the row has no line end, so its `{last}` may have been cut short. If the file is whole, end it with a line \
+             break, or give it an empty last column named #end"
         );
         // Had a comma split a number, the cells that a row needs would lie one further on.
         let needed = ["to", "asset", "key"].map(|name| self.column(name)).into_iter().flatten();
@@ -296,6 +317,10 @@ mod tests {
             ("minimum,memo", "150.00,149,000 KES,\n", "may be one number"),
             ("key,memo", "150,000,a,\n", "may be one number"),
             ("memo", "15", "cut short"),
+            ("", "15", "cut short"),
+            ("key", "15,emp-11", "cut short"),
+            ("key,", "15,emp-11", "cut short"),
+            ("minimum", "150.00,", "cut short"),
             ("minimum,memo", "150.00,14", "cut short"),
             ("minimum", "150.00,\"14", "cut short"),
         ] {
@@ -315,6 +340,8 @@ mod tests {
             ("memo", "150,a 5\" disk\n"),
             ("memo", "150\n"),
             ("key", "150,001\n"),
+            ("key", "150,\"a\""),
+            ("key,#end", "150,a,"),
         ] {
             let paid = payments(&format!("to,asset,amount,{header}\nTO,KES,{row}"), None).expect(row);
             assert_eq!(paid[0].1, Total::whole(150), "{row:?}");
@@ -323,6 +350,26 @@ mod tests {
         assert_eq!(saved[0].1, Total::whole(150));
         let dinars = payments("to,amount\nTO,1.250 KES\n", Some(Decimal::Point)).unwrap();
         assert_eq!(dinars[0].1.to_string(), "1.25");
+    }
+
+    #[test]
+    fn a_payee_that_a_spreadsheet_has_spoilt_is_refused() {
+        let file = |payee| format!("key,to,amount,payee_name,payee_account\na,TO,1 KES,{payee}\n");
+        for payee in [
+            "#N/A,1",
+            "Bo,#REF!",
+            "Bo,#DIV/0!",
+            "Bo,#¡VALOR!",
+            "Bo,Err:502",
+            "Bo,2.5e+11",
+            "Bo,2.5E11",
+            "Bo,2547.0",
+        ] {
+            assert!(refusal(&file(payee)).contains("spreadsheet"), "{payee}");
+        }
+        for payee in ["Bo,0700", "Bo,+254700", "Bo,#17", "Bo,12E34", "Bo,1234.56.78900", "Bo Ltd.,"] {
+            payments(&file(payee), None).expect(payee);
+        }
     }
 
     #[test]

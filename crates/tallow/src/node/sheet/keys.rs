@@ -9,6 +9,8 @@ use tallow_engine::{Address, LONGEST_KEY};
 use tallow_money::{Method, Total};
 use tallow_wire::sha256;
 
+use super::is_formula_error;
+
 /// A spreadsheet may save a longer number as `2.02701E+14`.
 const MOST_DIGITS_KEPT: usize = 11;
 /// No sum of rows' keys comes near it.
@@ -62,6 +64,10 @@ impl<'a> Keys<'a> {
         self.fingerprint.has_keys = cell.is_some();
         let own = match cell {
             Some("") => bail!("the key is empty"),
+            Some(key) if !self.are_verbatim && is_formula_error(key) => bail!(
+                "the key {key:?} looks like a spreadsheet's error: mend its formula. If the row has been paid under \
+                 this key, keep it, and say --verbatim-keys"
+            ),
             Some(key) if !self.are_verbatim && is_reformatted(key) => bail!(
                 "a spreadsheet may change the key {key:?}, or has done so, and that row would be paid again. In a new \
                  file, begin each key with a word that is no month, and use only ASCII, with no `?`. To go on with one \

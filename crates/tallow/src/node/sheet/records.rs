@@ -57,6 +57,12 @@ impl Record<'_> {
         self.cells.iter().map(str::trim)
     }
 
+    /// Whether a line end or a closing quote shows where its last cell ends.
+    pub fn is_surely_whole(&self) -> bool {
+        let is_quoted = |cell: &str| self.text.ends_with(&format!("\"{}\"", cell.replace('"', "\"\"")));
+        self.has_line_end || self.cells.iter().next_back().is_some_and(is_quoted)
+    }
+
     /// A row may leave out its last cells.
     pub fn cell(&self, index: usize) -> &str {
         self.cells.get(index).unwrap_or("").trim()
