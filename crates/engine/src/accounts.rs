@@ -305,7 +305,9 @@ impl Accounts {
             |((account, method), Balance { credited, debited })| (method, (account, (credited.0, debited.0)));
         let balances = group(snapshot(&self.balances).map(split));
         let sums = self.has_sums.then(|| Record::Sums(self.sums.clone()));
-        sums.into_iter().chain(balances.map(|(method, counters)| Record::Balances(method, counters)))
+        sums.into_iter()
+            .chain(balances.map(|(method, counters)| Record::Balances(method, counters)))
+            .chain(self.packets.checkpoint())
     }
 
     /// Finds the closed accounts that were still in memory when the last run ended.

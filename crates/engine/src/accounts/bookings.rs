@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallow_journal::{Context, EntryKey};
+use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::{Amount, Method, Name, Signed, Total};
 use tallow_wire::Time;
 
@@ -14,15 +14,21 @@ use super::{Accounts, Cause, Key};
 use crate::business::Review;
 use crate::history::{Activity, Receipt, own_account};
 use crate::statement::Booking;
-use crate::store::{Side, entry_key};
+use crate::store::{Record, Side, entry_key};
 
 const PACKETS_BOOKED_EVERY: Duration = Duration::from_secs(60);
 
-/// The balances that packets have moved since they were last booked. A crash only makes their date later.
+/// The balances that packets have moved since they were last booked. A start books them at once.
 #[derive(Debug, Default)]
 pub(super) struct Packets {
     moved: BTreeSet<Key>,
     due: Time,
+}
+
+impl Packets {
+    pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> + use<> {
+        self.moved.clone().into_iter().map(|(account, method)| Record::PacketsMoved(account, method, true))
+    }
 }
 
 impl Accounts {
@@ -96,11 +102,21 @@ impl Accounts {
         self.post(cx, from, to, (review.method, amount), Cause::Review(review));
     }
 
-    pub(super) fn note_packet(&mut self, now: Time, account: Name, method: Method) {
+    pub(super) fn note_packet(&mut self, cx: &mut Context<'_>, account: Name, method: Method) {
         if self.packets.moved.is_empty() {
-            self.packets.due = now + PACKETS_BOOKED_EVERY;
+            self.packets.due = cx.now.time + PACKETS_BOOKED_EVERY;
         }
-        self.packets.moved.insert((account, method));
+        if self.packets.moved.insert((account, method)) {
+            Record::PacketsMoved(account, method, true).append(cx, Urgency::Soon);
+        }
+    }
+
+    pub fn replay_packets(&mut self, balance: Key, has_moved: bool) {
+        if has_moved {
+            self.packets.moved.insert(balance);
+        } else {
+            self.packets.moved.remove(&balance);
+        }
     }
 
     /// It rides on rounds that happen anyway.
@@ -110,6 +126,7 @@ impl Accounts {
         {
             let key = entry_key("packets", account, method.as_str());
             Activity::Packets(account, method).book(cx, key, self.booking(account, method, Signed::ZERO));
+            Record::PacketsMoved(account, method, false).append(cx, Urgency::Soon);
         }
     }
 }

@@ -250,7 +250,7 @@ impl Accounts {
                 (Activity::Fee(row.clone()), entry_key("fee", order.account, &order.key))
             }
             Cause::Packets(_) => {
-                return self.note_packet(cx.now.time, from.account().expect("a customer is charged"), method);
+                return self.note_packet(cx, from.account().expect("a customer is charged"), method);
             }
             Cause::Charge => {
                 let account = from.account().expect("a customer is charged");
@@ -287,12 +287,12 @@ impl Accounts {
     }
 
     /// Sees to it that a row will show a bundle that has just been posted: its payment's, its receipt, or a sum of packets.
-    pub fn book_bundle(&mut self, now: Time, transfer: &Transfer, is_of_payment: bool) {
+    pub fn book_bundle(&mut self, cx: &mut Context<'_>, transfer: &Transfer, is_of_payment: bool) {
         match transfer.from {
             Party::Account(account, method) if is_of_payment => {
                 self.under_way_mut(account, method).unbooked += transfer.taken;
             }
-            Party::Account(account, method) => self.note_packet(now, account, method),
+            Party::Account(account, method) => self.note_packet(cx, account, method),
             Party::Lane(_) => {}
         }
         if let Party::Account(account, method) = transfer.to
@@ -302,7 +302,7 @@ impl Accounts {
                 Some(row) => {
                     assert_eq!(row, (account, method, transfer.given), "a posting differs from its row")
                 }
-                None => self.note_packet(now, account, method),
+                None => self.note_packet(cx, account, method),
             }
         }
     }

@@ -38,6 +38,9 @@ impl Node {
                 }
             }
             Record::AccountArchived(account) => self.accounts.forget(account),
+            Record::PacketsMoved(account, method, has_moved) => {
+                self.accounts.replay_packets((account, method), has_moved)
+            }
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
             Record::Untold(id, until, may_be_old) => self.payments.untold.replay(id, until, may_be_old),

@@ -64,6 +64,8 @@ pub(crate) enum Record<'a> {
     Balances(Method, Vec<(Name, (u128, u128))>),
     /// A closed account with nothing in it has left memory.
     AccountArchived(Name),
+    /// Whether an ILP client's packets have moved this balance since a row last dated them.
+    PacketsMoved(Name, Method, bool),
     Policy(Name, Policy),
     /// Only before version 4.
     Token(Name, Option<NamedToken>),

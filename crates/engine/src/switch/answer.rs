@@ -214,11 +214,7 @@ impl Switch {
         );
         let due = flight.and_then(|(id, is_due)| is_due.then_some(id));
         self.count(parts, &transfer, None, due);
-        parts.accounts.book_bundle(
-            cx.now.time,
-            &transfer,
-            matches!(passage.upstream, Upstream::Payment { .. }),
-        );
+        parts.accounts.book_bundle(cx, &transfer, matches!(passage.upstream, Upstream::Payment { .. }));
         if let Some(fill) = transfer.fill {
             parts.prices.settle(fill);
         }

@@ -79,6 +79,7 @@ layout!(enum<'a> Record<'a> {
     13 => ClosedUntil(until: WallTime),
     14 => LaneForgotten(lane: LaneId),
     15 => AccountArchived(account: Name),
+    251 => PacketsMoved(account: Name, method: Method, has_moved: bool),
     16 => Policy(account: Name, policy: Policy),
     17 => Accounts(terms: Account, tokens: Vec<(Name, TokenHash)>),
     18 => Balances(method: Method, counters: Vec<(Name, (u128, u128))>),
