@@ -55,6 +55,9 @@ pub struct Paging {
     since: Option<WallTime>,
     /// Only what did so before this time.
     until: Option<WallTime>,
+    /// Leave out what was listed before `since` and has only changed, so that each entry is in one period.
+    #[serde(default)]
+    only_new: bool,
     #[param(inline)]
     kind: Option<Kind>,
     #[param(inline)]
@@ -92,7 +95,7 @@ pub async fn page(
     api: Arc<Api>,
     owner: String,
     pager: Pager,
-    Paging { before, limit, since, until, kind, state, reference, counterparty, search, aliases }: Paging,
+    Paging { before, limit, since, until, only_new, kind, state, reference, counterparty, search, aliases }: Paging,
     query: Option<String>,
 ) -> Result<impl IntoResponse, ApiError> {
     let limit = page_size_for(limit, pager.viewer())?;
@@ -117,7 +120,11 @@ pub async fn page(
             search.is_empty()
                 || Activity::open(&entry.value, keys).ok().is_none_or(|it| search.may_match(&it))
         };
-        Ok((api.history.walk_page(&owner, before, limit, (since, until), is_wanted)?, search, turn))
+        let mut walk = api.history.walk_page(&owner, before, limit, (since, until), is_wanted)?;
+        if only_new {
+            api.history.keep_only_new(&mut walk)?;
+        }
+        Ok((walk, search, turn))
     });
     let (walk, search, turn) = walking.await.map_err(io::Error::other).flatten().map_err(unreadable)?;
     let next = walk.next.map(|next| format!("{}-{}", veil.hide(next.row), veil.hide(next.newest)));

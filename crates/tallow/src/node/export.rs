@@ -124,8 +124,9 @@ async fn activities(node: &Node, filter: &Filter) -> anyhow::Result<()> {
         }
         Ok(())
     };
-    history::read(node, usize::MAX, &filter.query(), |page| to_csv(page.iter().map(history::cells)), print)
-        .await
+    let [since, _] = filter.period.bounds();
+    let query = filter.query() + since.map_or("", |_| "&only_new=true");
+    history::read(node, usize::MAX, &query, |page| to_csv(page.iter().map(history::cells)), print).await
 }
 
 async fn lanes(node: &Node) -> anyhow::Result<()> {

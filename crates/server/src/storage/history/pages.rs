@@ -36,6 +36,8 @@ pub struct PageCursor {
 pub struct Walk {
     rows: Vec<(u64, Entry)>,
     newest: u64,
+    /// The offset at which the period begins.
+    start: u64,
     pub next: Option<PageCursor>,
 }
 
@@ -87,7 +89,22 @@ impl HistoryReader {
             }
         }
         let next = chain.next.filter(|row| *row >= start).map(|row| PageCursor { row, newest });
-        Ok(Walk { rows, newest, next })
+        Ok(Walk { rows, newest, start, next })
+    }
+
+    /// Leaves out what an earlier period lists too.
+    pub fn keep_only_new(&self, walk: &mut Walk) -> io::Result<()> {
+        for (offset, entry) in std::mem::take(&mut walk.rows) {
+            let mut version = Some(offset);
+            // A receipt's rows have no owner while its pieces are gathered.
+            while let Some(later) = version
+                && (later >= walk.start || !self.is_row_of(&entry.owner, later)?)
+            {
+                version = self.locate(self.salt().name_replaced_by(later))?;
+            }
+            walk.rows.extend(version.is_none().then_some((offset, entry)));
+        }
+        Ok(())
     }
 
     pub fn entries_of(&self, walk: Walk) -> io::Result<Vec<Entry>> {
