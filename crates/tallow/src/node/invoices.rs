@@ -7,7 +7,7 @@ use tallow_money::Total;
 use tallow_server::api::{InvoiceView, NewInvoice};
 
 use super::remote::{Node, explain};
-use super::way_back::WayBack;
+use super::way_back::{WayBack, count_all_tries};
 use super::{payer, sent};
 use crate::key::Key;
 use crate::output::{columns, or_dash, row, spinner, timestamp};
@@ -123,6 +123,7 @@ impl Refund {
         let path = node.account_path(&format!("/receipts/{}/refund{query}", self.id));
         let payment = node.client.post(&path, &()).await;
         drop(waiting);
-        sent::report(node, &payment.map_err(explain)?)
+        let latest = payment.map_err(explain).and_then(|payment| sent::report(node, &payment));
+        count_all_tries(node, node.account, &format!("refund:{}", self.id), latest).await
     }
 }

@@ -8,7 +8,7 @@ use tallow_server::api::{Return, ReviewPage};
 
 use super::invoices::extent;
 use super::remote::{Node, explain};
-use super::way_back::WayBack;
+use super::way_back::{WayBack, count_all_tries};
 use super::{payer, sent};
 use crate::exit::Exit;
 use crate::output::{columns, or_dash, printable, row, spinner, timestamp, word};
@@ -49,7 +49,9 @@ impl ReviewAction {
             }
             Self::Return { id, way, amount } => {
                 let query = way.query(amount);
-                return send_back(node, &path(id, &format!("/return{query}"))).await;
+                let latest = send_back(node, &path(id, &format!("/return{query}"))).await;
+                let series = format!("return:{}:{id}", node.account);
+                return count_all_tries(node, tallow_engine::own_account(), &series, latest).await;
             }
         };
         node.format.show(&review, describe)
