@@ -18,7 +18,6 @@ impl Node {
         details: Option<Box<StreamDetails>>,
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
-        order.check()?;
         let due = match (self.payments.find(cx, order.account, &order.key), &details) {
             (Ok(Reply::Payment(first)), _) => first.order.exact().filter(|_| first.is_for_due),
             (_, Some(details)) => match (details.due(), order.minimum) {

@@ -42,7 +42,6 @@ impl Payments {
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
-        order.check()?;
         let until = cx.now.time + wait;
         if let Some(sending) = self.sending.get_mut(&key) {
             order.check_repeats(&sending.progress.payment.order)?;
@@ -108,6 +107,7 @@ impl Payments {
     }
 
     fn check_new(&self, cx: &Context<'_>, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
+        order.check()?;
         check_new_key(&order.key)?;
         if order.account.as_str() != OWN_ACCOUNT {
             host.parts.account(order.account)?;

@@ -746,7 +746,8 @@ fn for_now(Rejection { reject, .. }: &Rejection) -> Stuck {
 }
 
 fn too_large() -> Stuck {
-    let message = "the payment is too large to be in flight at once: use the mode auto";
+    let message =
+        "the payment is too large to be in flight at once: use the mode auto, or atomic if it names a payee";
     Stuck::ForGood(Rejection::new(Code::F08_AMOUNT_TOO_LARGE, message))
 }
 

@@ -48,6 +48,18 @@ fn a_key_names_one_payment_for_ever() {
 }
 
 #[test]
+fn a_used_key_answers_before_its_order_is_checked() {
+    let mut rig = Rig::line(2).start(2);
+    let order = rig.order(1, units(5));
+    let bad = Order { amount: Total::ZERO, ..order.clone() };
+    let early = rig.begin(0, bad.clone());
+    assert!(matches!(rig.wait(early), Err(Refusal::Invalid(_))));
+    pay(&mut rig, 0, order);
+    let late = rig.begin(0, bad);
+    assert!(matches!(rig.wait(late), Err(Refusal::KeyReused(_))));
+}
+
+#[test]
 fn an_account_cannot_spend_the_same_money_twice() {
     let mut rig = Rig::line(2).start(3);
     pause(&mut rig, 1);

@@ -5,6 +5,7 @@
 mod corrections;
 mod outcome;
 mod pace;
+mod payees;
 mod sender;
 mod tries;
 
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, ensure};
 use clap::Args;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
@@ -67,19 +68,15 @@ pub async fn pay(
     let unpaid = || format!("nothing was paid from {}", file.display());
     let keys = Keys::new(batch_key, options.verbatim_keys);
     let sheet = Sheet::check(&bytes, &methods, keys, options.decimal).with_context(unpaid)?;
-    if terms.mode() == Mode::Streamed
-        && let Some(Row { line, .. }) = sheet.rows().find(|row| row.payment.deliver.is_some())
-    {
-        let cause = anyhow!("line {line}: a streamed payment cannot deliver an exact amount: use --auto");
-        return Err(cause.context(unpaid()));
-    }
-    let mut edition = None;
+    check_mode(&sheet, terms.mode()).with_context(unpaid)?;
+    let (mut edition, mut may_be_rerun) = (None, true);
     if let Some(batch) = batch_key {
         let prefix = format!("{batch}/");
         let ask = async |offered| {
             node.client.file_fingerprint(node.account, &prefix, offered).await.map_err(explain)
         };
         let earlier_run = ask(None).await?;
+        may_be_rerun = earlier_run.is_some();
         // The node keeps the first run's, before any row is paid.
         let first_run = if options.dry_run { earlier_run } else { ask(Some(sheet.fingerprint.id())).await? };
         first_run
@@ -89,6 +86,10 @@ pub async fn pay(
             let run = Run { has_forerunner: earlier_run.is_some(), is_dry: options.dry_run };
             edition = corrections::check(node, batch, &sheet, run).await.with_context(unpaid)?.map(Box::new);
         }
+    }
+    let sender = Sender::new(node, terms, options.retry_failed);
+    if may_be_rerun && sheet.has_column("payee_account") {
+        payees::check(&sender, sheet.rows()).await.with_context(unpaid)?;
     }
     if options.dry_run {
         return preview(node, sheet.rows(), options.retry_failed).await;
@@ -111,8 +112,25 @@ pub async fn pay(
     let rows = sheet
         .rows()
         .map(|row| Row { payment: NewPayment { edition: edition.clone(), ..row.payment }, ..row });
-    send_all(&Sender::new(node, terms, options.retry_failed), rows, printer).await;
+    send_all(&sender, rows, printer).await;
     printing.await?
+}
+
+/// Some rows cannot go in a mode that may stop partway.
+fn check_mode(sheet: &Sheet<'_>, mode: Mode) -> anyhow::Result<()> {
+    if mode == Mode::Streamed || (mode == Mode::Auto && sheet.has_column("payee_name")) {
+        for Row { line, payment, .. } in sheet.rows() {
+            ensure!(
+                payment.payee.is_none(),
+                "line {line}: a payment that names a payee must not stop partway: use --atomic"
+            );
+            ensure!(
+                mode == Mode::Auto || payment.deliver.is_none(),
+                "line {line}: a streamed payment cannot deliver an exact amount: use --auto"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Stops early only if the outcomes cannot be printed.

@@ -87,6 +87,10 @@ impl<'a> Sheet<'a> {
         Ok(Self { text, delimiter, reader, count, fingerprint: checker.keys.fingerprint })
     }
 
+    pub fn has_column(&self, name: &str) -> bool {
+        self.reader.column(name).is_some()
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = Row> {
         let mut reader = self.reader.clone();
         let records = records(&self.text, self.delimiter).skip(1);

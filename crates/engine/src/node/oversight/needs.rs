@@ -335,7 +335,6 @@ impl Node {
         if is_unbound || self.payments.method_of(cx, order).is_some() {
             return Ok(Need::one(Payments));
         }
-        order.check()?;
         self.with_payments(|payments, host| payments.check_order(cx, host, order.clone()))?;
         let Order { account, key, from, to, amount, minimum, memo, payee, .. } = order;
         let details = [format!("key: {key:?}"), describe(*minimum)].into_iter().chain(remark);

@@ -92,7 +92,7 @@ impl<'a> Sender<'a> {
         outcomes
     }
 
-    async fn tries_of(&self, key: &str) -> Result<Tries, ClientError> {
+    pub async fn tries_of(&self, key: &str) -> Result<Tries, ClientError> {
         self.look_up(async || Tries::of(self.node, key).await).await
     }
 
