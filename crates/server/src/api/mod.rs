@@ -181,6 +181,7 @@ impl Api {
                     Output::Accounts(accounts) => {
                         self.links.start(&accounts);
                         self.directory.set_all(accounts);
+                        tokio::spawn(payments::outside::resume_completions(self.clone()));
                     }
                     Output::Account(name, account) => {
                         self.links.follow_account(name, account.as_deref());

@@ -8,8 +8,8 @@ use anyhow::{Context, anyhow, ensure};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use reqwest::header::{ACCEPT, AUTHORIZATION};
 use reqwest::{Method, Request, StatusCode, Url};
-use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallow_engine::StreamDetails;
 use tallow_money::{Name, Total};
@@ -36,11 +36,13 @@ pub struct Wish<'a> {
 }
 
 /// An incoming payment that this node opened. It completes by itself only if it has an amount, and all of that arrives.
+#[derive(Serialize, Deserialize)]
 pub struct Opened {
-    url: Url,
-    token: Token,
+    url: String,
+    #[serde(skip)]
+    token: Option<Token>,
     /// The wallet address, and the server that gives another token.
-    from: Url,
+    from: String,
     auth_server: String,
 }
 
@@ -93,13 +95,16 @@ impl Payer<'_> {
         let url = self.url(from, &format!("{}/incoming-payments", resource_server.trim_end_matches('/')))?;
         let opened: IncomingPayment =
             self.call(Method::POST, url, Some(&token.value), Some(json!(new))).await?;
-        let url = self.url(from, &format!("{}/complete", opened.id))?;
+        let (url, token) = (self.url(from, &format!("{}/complete", opened.id))?.into(), Some(token));
         let counted = &opened.received_amount.asset_code;
         ensure!(
             *counted == asset_code,
             "it counts in {asset_code:.16?}, and its incoming payment in {counted:.16?}"
         );
-        Ok(Some((details_of(opened, None)?, Some(Opened { url, token, from: from.clone(), auth_server }))))
+        Ok(Some((
+            details_of(opened, None)?,
+            Some(Opened { url, token, from: from.to_string(), auth_server }),
+        )))
     }
 
     pub async fn read(&self, url: &Url, auth_server: &str) -> anyhow::Result<StreamDetails> {
@@ -143,13 +148,12 @@ impl Payer<'_> {
 
     /// A payment can outlast its token. The same key gets another for the same incoming payments.
     async fn complete_once(&self, url: Url, opened: &mut Opened) -> anyhow::Result<IgnoredAny> {
-        if opened.token.is_stale()
-            && let Some(token) =
-                self.grant(&opened.from, &opened.auth_server, &["create", "complete"]).await?
-        {
-            opened.token = token;
+        if opened.token.as_ref().is_none_or(Token::is_stale) {
+            let fresh =
+                self.grant(&opened.from.parse()?, &opened.auth_server, &["create", "complete"]).await?;
+            opened.token = fresh.or(opened.token.take());
         }
-        self.call(Method::POST, url, Some(&opened.token.value), None).await
+        self.call(Method::POST, url, opened.token.as_ref().map(|token| &*token.value), None).await
     }
 
     /// The node names itself by its key, so the server need not reach it. Older servers take only a URL.
