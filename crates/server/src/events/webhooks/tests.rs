@@ -214,7 +214,10 @@ async fn a_webhook_that_is_given_another_account_keeps_nothing_of_the_last() {
     rig.config.account = "bruno".parse().ok();
     rig.reload();
     rig.until(|rig| rig.marks.lock().unwrap()["webhook shop account"] == "bruno").await;
-    assert!(rig.refused().is_empty() && rig.marks.lock().unwrap().len() == 2);
+    assert!(rig.refused().is_empty());
+    let marks = rig.marks.lock().unwrap().clone();
+    let kinds = marks.keys().filter_map(|name| name.splitn(3, ' ').last());
+    assert_eq!(Vec::from_iter(kinds), ["account", "cursor", "start"]);
 }
 
 #[tokio::test]
