@@ -30,6 +30,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Corrected payrolls](corrected-payrolls.md) | A changed amount in a file with no keys |
 | [The random world](random-world.md) | All features and faults in one simulation, and which old fixes it catches |
 | [A bad hour](bad-hour.md) | Measuring bad payments, and what the third release scores |
+| [Surges](surges.md) | Keeping the node's window from learning a queue |
 | [Marks](marks.md) | The commits of the way out, side by side |
 | [One seal](one-seal.md) | One seal for what shares a route and a fate |
 | [Notices](notices.md) | The commits of the way back, and what each of the three gains |

@@ -151,6 +151,7 @@ pub(crate) struct Payments {
     pending_by_account: HashMap<Name, usize>,
     corridors: HashMap<CorridorId, Corridor>,
     swept_at: Time,
+    shed_at: Time,
     /// None is empty.
     lines: BTreeMap<Bottleneck, Line>,
     retry_budget: Allowance,
@@ -202,6 +203,7 @@ impl Payments {
             sealing: None,
             corridors: HashMap::new(),
             swept_at: Time(0),
+            shed_at: Time(0),
             lines: BTreeMap::new(),
             retry_budget: Allowance::new(FREE_RETRIES, 1, MAX_SAVED_RETRIES),
             own_parts: 0,
