@@ -24,6 +24,7 @@ use crate::store::Record;
 use crate::switch::Passage;
 use crate::upstream::Upstream;
 
+pub(super) const TOO_MUCH_DUST: &str = "the receiver has had too many payments of next to nothing";
 const FREE: Budget = Budget::new(1, 10_000);
 /// Places for invoices that strangers have stored. One is free again when its invoice gets money, or after this long.
 const INVOICE_PLACES: usize = 100;
@@ -138,7 +139,7 @@ impl Payments {
 }
 
 fn no_room() -> Rejection {
-    Rejection::new(Code::T05_RATE_LIMITED, "the receiver has had too many payments of next to nothing")
+    Rejection::new(Code::T05_RATE_LIMITED, TOO_MUCH_DUST)
 }
 
 #[cfg(test)]

@@ -142,6 +142,8 @@ pub(super) enum Verdict {
     Unpayable(Unpayable),
     /// The account has no room just now. The Reject's own code and message say why.
     Full,
+    /// The receiver has had too many payments of next to nothing. A sender that cannot read this goes by the Reject's T05.
+    Dust,
 }
 
 /// The keys of one payment.

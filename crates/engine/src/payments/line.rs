@@ -1,7 +1,7 @@
 //! Payments that wait for the same thing, in an order that is fair between accounts.
 //!
-//! It is self-clocked fair queueing (Golestani, 1994): accounts that keep the line busy get equal value through it,
-//! whatever the size of their payments. Payments that have begun go first.
+//! It is self-clocked fair queueing (Golestani, 1994): accounts that keep the line busy get equal parts of what it
+//! rations, be that value or places. Payments that have begun go first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

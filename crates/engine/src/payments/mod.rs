@@ -47,6 +47,7 @@ mod receipts;
 mod receiver;
 mod recount;
 mod refunds;
+mod refused_dust;
 mod reminders;
 mod remittances;
 mod restoring;
@@ -87,6 +88,7 @@ use self::prepared::Sealing;
 pub use self::prepared::{PreparedOrder, Preparer};
 pub(crate) use self::progress::Progress;
 use self::quotes::Enquiry;
+use self::refused_dust::RefusedDust;
 use self::remittances::Remittances;
 use self::seals::Seals;
 use self::secrets::Secrets;
@@ -119,6 +121,7 @@ pub(crate) struct Payments {
     pub failures: CodeCounts,
     pub turned_away: Demand,
     pub dust: Dust,
+    refused_dust: RefusedDust,
     pub checks: Checks,
     pub untold: Untold,
     pub aftermath: Aftermath,
@@ -180,6 +183,7 @@ impl Payments {
             turned_away: Demand::default(),
             pending_by_account: HashMap::new(),
             dust: Dust::new(),
+            refused_dust: RefusedDust::default(),
             checks: Checks::default(),
             untold: Untold::new(key),
             aftermath: Aftermath::default(),

@@ -125,12 +125,16 @@ impl Payments {
                 plan.iter().for_each(|plan| host.parts.routes.refetch_fees(cx.now, &plan.path, usize::MAX));
                 routes::Outcome::Short
             }
-            // The route is sound, and the receiver's other accounts may have room.
-            (Outcome::Rejected(rejection), Some(Verdict::Full)) => {
+            // The route is sound, and the receiver may take other payments.
+            (Outcome::Rejected(rejection), Some(verdict @ (Verdict::Full | Verdict::Dust))) => {
                 sending.log_attempt(now, plan.as_ref().map(|plan| &plan.path), Some(rejection));
                 sending.set_back_unlogged(now, None, rejection);
                 if !sending.is_flying() {
-                    sending.halve(attempt.value);
+                    if verdict == Verdict::Full {
+                        sending.halve(attempt.value);
+                    } else {
+                        self.refused_dust.note(now, &sending.progress, attempt.value);
+                    }
                     sending.retry_cost = RETRY_COST;
                     self.give_up_place(cx.now.time, sending);
                 }

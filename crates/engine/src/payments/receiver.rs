@@ -150,6 +150,7 @@ impl Payments {
         .map(|(id, amount)| Invoice::payable(cx, to, id, amount));
         let is_stray = gathered.is_some() && gathered != pieces.map(|it| it.total);
         let full = tally_of(&receipt, Verdict::Full);
+        let dust = |rejection: Rejection| (Tally { verdict: Verdict::Dust, ..full }, Err(rejection.reject));
         let verdict = match (self.dust.later_date(opened.terms.date), &invoice) {
             (Some(date), _) if would_begin => Verdict::Outdated(date),
             (_, Some(Err(why))) => Verdict::Unpayable(*why),
@@ -180,7 +181,9 @@ impl Payments {
             if let Err(rejection) = room {
                 return Ok((full, Err(rejection.reject)));
             }
-            self.afford_receipt(cx, host, passage, to)?;
+            if let Err(rejection) = self.afford_receipt(cx, host, passage, to) {
+                return Ok(dust(rejection));
+            }
             self.secrets.note_payment(destination);
             if would_begin {
                 in_series.inspect(|(it, from)| it.note_arrival(cx, from));
@@ -197,8 +200,13 @@ impl Payments {
                 invoice.mark_paid(cx, Id { bytes: key }, is_withheld);
             }
             true
+        } else if tally.closed != was_closed && is_unseen {
+            match self.close_unseen(cx, opened.terms.date) {
+                Ok(takes_receipt) => takes_receipt,
+                Err(rejection) => return Ok(dust(rejection)),
+            }
         } else {
-            tally.closed != was_closed && (!is_unseen || self.close_unseen(cx, opened.terms.date)?)
+            tally.closed != was_closed
         };
         if is_news {
             let credit = if verdict == Verdict::Taken { credit } else { Amount::ZERO };

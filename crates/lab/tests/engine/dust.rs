@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tallow_engine::frame::{Bundle, BundleId, Frame};
-use tallow_engine::{Change, Limits, Order, PaymentState, Request};
+use tallow_engine::{Change, Limits, Order, PaymentState, Refusal, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
@@ -41,6 +41,17 @@ fn dust_is_received_only_at_a_limited_rate_and_other_payments_are_not_held_up() 
 
     rig.ask(1, Request::Change(Change::Dust([(Rig::method().asset(), DUST)].into()))).unwrap();
     assert_eq!(rig.pay(2, 1, DUST).attempts, 1);
+}
+
+#[test]
+fn a_sender_refuses_more_of_the_dust_that_was_refused_and_holds_up_nothing_larger() {
+    let mut rig = Rig::line(2).start(1);
+    flood(&mut rig);
+    let order = rig.order(1, DUST);
+    assert!(matches!(rig.ask(0, Request::Pay { order, wait: SECOND }), Err(Refusal::Busy(_))));
+    let began = rig.mesh.now();
+    (0..20).for_each(|_| assert_eq!(rig.pay(0, 1, units(1)).state, PaymentState::Complete));
+    assert!(rig.mesh.now().since(began) < SECOND);
 }
 
 #[test]
