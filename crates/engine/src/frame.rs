@@ -54,6 +54,8 @@ pub enum Frame<'a> {
     Marks(Vec<Mark>, Vec<BundleId>),
     /// A relay's Fulfill, ahead of its commit. The Fulfill follows.
     Notice(BundleId, #[serde(borrow)] Vec<Proof<'a>>),
+    /// These bundles were taken, and their Fulfills wait for a slow commit.
+    Delayed(Vec<BundleId>),
 }
 
 /// What a node can do on a link, as bits.
@@ -68,8 +70,11 @@ impl Features {
     /// It knows [`Handover::OneSeal`].
     pub const ONE_SEAL: Self = Self(1 << 2);
     pub const NOTICES: Self = Self(1 << 3);
+    /// It waits longer after a [`Frame::Delayed`].
+    pub const DELAYS: Self = Self(1 << 4);
     /// All that this release has.
-    pub const OWN: Self = Self(Self::OPEN.0 | Self::MARKS.0 | Self::ONE_SEAL.0 | Self::NOTICES.0);
+    pub const OWN: Self =
+        Self(Self::OPEN.0 | Self::MARKS.0 | Self::ONE_SEAL.0 | Self::NOTICES.0 | Self::DELAYS.0);
 
     pub fn has(self, feature: Self) -> bool {
         self.0 & feature.0 == feature.0
@@ -210,7 +215,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 17;
+    const KINDS: u32 = 18;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

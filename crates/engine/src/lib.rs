@@ -66,7 +66,7 @@ pub use settings::{
 };
 pub use store::stays_on_disk;
 pub use store::{HistoryRow, TradePage};
-pub use switch::{CopyLimit, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
+pub use switch::{CopyLimit, EXTRA_TIME, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{
     AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, PayoutView, PayoutWait,
     PeerView, Status, Traffic,

@@ -221,6 +221,7 @@ impl Node {
             Frame::Notice(id, proofs) => {
                 self.with_switch(|switch, parts| switch.on_notice(cx, parts, link, id, proofs))
             }
+            Frame::Delayed(ids) => self.with_switch(|switch, parts| switch.on_delayed(cx, parts, link, ids)),
             Frame::Open(open) => self.on_open(cx, (link, conn), open)?,
             Frame::Fulfill(id, _, proofs) => self.on_answer(cx, link, id, Ok(proofs)),
             Frame::Reject(id, rejection) => self.on_answer(cx, link, id, Err(rejection)),

@@ -238,10 +238,10 @@ impl Switch {
                 let bytes = proofs.iter().map(|proof| proof.data.len()).sum();
                 let kept = parts.links[link].replies.is_half_full().then(bare);
                 let is_relayed = has_money && matches!(to, Party::Lane(_));
-                if is_relayed
+                let is_noticed = is_relayed
                     && !parts.links.is_starved
-                    && parts.links[link].takes_notice(cx, parts.gate, bytes)
-                {
+                    && parts.links[link].takes_notice(cx, parts.gate, bytes);
+                if is_noticed {
                     with_encoded(&Frame::Notice(id, proofs.clone()), |notice| {
                         parts.links[link].send_alone(cx, notice)
                     });
@@ -252,6 +252,9 @@ impl Switch {
                     let (replies, kept) = (&mut parts.links[link].replies, kept.as_ref().unwrap_or(&frame));
                     let durable_at = replies.insert(id, kept, cx.now.time, |kept| record(cx, Some(kept)));
                     parts.gate.hold(durable_at, Held::Fulfill(link, passage.taken, frame));
+                    if !is_noticed {
+                        self.committing.add(cx.now.time, durable_at, parts.links[link].node, id);
+                    }
                 } else if let Party::Lane(_) = to {
                     parts.links[link].send_answer_on(cx, conn, Worth::Nothing, &frame);
                 } else {

@@ -52,6 +52,8 @@ pub(super) struct Flight {
     pub deadline: Time,
     /// The time that it had at first. A start gives it no more.
     pub life: Duration,
+    /// The next hop has said that its Fulfill is delayed.
+    pub is_delayed: bool,
     /// A customer's ILP packet, of which only the next hop can say whether it arrived.
     pub is_packet: bool,
     pub conditions: Fingerprint,
@@ -83,6 +85,7 @@ impl Flight {
             since,
             deadline,
             life: deadline.since(since),
+            is_delayed: false,
             is_packet: false,
             conditions,
             question: None,

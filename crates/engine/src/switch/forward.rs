@@ -11,10 +11,7 @@ use super::flights::State;
 use super::marks::MARK_WAIT;
 use super::owed::Debt;
 use super::previous::Question;
-use super::{
-    Delivery, Downstream, Flight, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_LAG, Parts, Passage,
-    Switch,
-};
+use super::{Delivery, Downstream, Flight, MARGIN, MAX_LAG, Parts, Passage, Switch};
 use crate::address::{Address, INVITATION_MARK, PAYMENT_MARK};
 use crate::books::{Books, Full, LaneId, LimitName, Load};
 use crate::frame::{Bundle, BundleId, Features, Frame, Handover, Rejection, Tail, Timing};
@@ -150,9 +147,8 @@ impl Switch {
         mut bundle: Bundle<'_>,
     ) -> Result<(), Rejection> {
         let (now, id) = (cx.now.time, bundle.id);
-        let longest = if passage.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
         // The Fulfill must commit before it goes on, and a far mirror makes that slower.
-        let deadline = (bundle.deadline - MARGIN - cx.journal.round_trip()).min(now + longest);
+        let deadline = (bundle.deadline - MARGIN - cx.journal.round_trip()).min(now + passage.longest_life());
         if deadline <= now + MARGIN {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
         }

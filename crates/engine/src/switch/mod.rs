@@ -13,6 +13,7 @@ mod claims;
 mod client;
 mod conditions;
 mod copies;
+mod delays;
 mod exits;
 mod flights;
 mod forward;
@@ -51,6 +52,8 @@ pub(crate) use self::claims::{LateFulfill, Unsettled};
 pub use self::client::MAX_POSTS;
 use self::conditions::Conditions;
 pub use self::copies::CopyLimit;
+use self::delays::Committing;
+pub use self::delays::EXTRA_TIME;
 use self::exits::Exits;
 use self::flights::{Flight, Flights};
 use self::handed::HandedPackets;
@@ -140,6 +143,7 @@ pub(crate) struct Switch {
     /// The outgoing id of each flight that a peer waits for, by the id that the peer gave it.
     sources: HashMap<(LinkId, BundleId), BundleId>,
     dues: Dues,
+    committing: Committing,
     pub claims: Claims,
     replayed: BTreeMap<BundleId, Replayed>,
     old_charges: OldCharges,
@@ -173,6 +177,7 @@ impl Switch {
             flights: Flights::default(),
             sources: HashMap::default(),
             dues: Dues::new(),
+            committing: Committing::default(),
             claims: Claims::default(),
             replayed: BTreeMap::new(),
             old_charges: OldCharges::default(),
@@ -247,6 +252,7 @@ impl Switch {
             (!self.outcomes.is_empty() || self.claims.has_news()).then_some(Time(0)),
             self.flights.deadline(),
             self.listing.deadline(),
+            self.committing.deadline(),
             self.look_at(),
             self.ask_again_at,
         ])
@@ -263,6 +269,10 @@ impl Downstream {
 }
 
 impl Passage {
+    fn longest_life(&self) -> Duration {
+        if self.fill.is_some() { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY }
+    }
+
     fn load_in(&self) -> Load {
         Load::of(self.taken, self.weight)
     }

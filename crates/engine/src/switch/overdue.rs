@@ -58,6 +58,7 @@ impl Flight {
 
 impl Switch {
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        self.committing.tell_of_delays(cx, parts.links);
         self.forget_late(cx);
         self.handed.sweep(cx);
         self.exits.sweep(cx.now.time);

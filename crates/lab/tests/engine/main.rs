@@ -13,6 +13,7 @@ mod choices;
 mod copies;
 mod crowding;
 mod dealing;
+mod delays;
 mod droughts;
 mod dust;
 mod endings;

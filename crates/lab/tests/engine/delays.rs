@@ -1,0 +1,48 @@
+//! Fulfills that wait for a slow disk.
+
+use tallow_engine::frame::{Features, Frame};
+use tallow_engine::{EXTRA_TIME, PaymentState};
+use tallow_lab::plan::Process;
+use tallow_lab::sim::{Layout, Rig};
+use tallow_money::Total;
+
+use crate::support::*;
+
+const OWN_MIRRORS: [Process; 2] = [Process::Mirror(2), Process::Mirror(3)];
+
+/// Node 3 takes a payment of 5, and needs so many seconds to commit it. Gives the lanes that have lost by that.
+fn losers(mut layout: Layout, seconds: u32) -> Vec<usize> {
+    layout.apart = Some(3);
+    let mut rig = layout.start(1);
+    OWN_MIRRORS.iter().for_each(|mirror| pause_process(&mut rig, *mirror));
+    let order = rig.order(3, units(5));
+    let ticket = rig.begin(0, order);
+    rig.run(SECOND * seconds);
+    OWN_MIRRORS.iter().for_each(|mirror| rig.heal(*mirror));
+    assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
+    rig.run(SECOND * 5);
+    (0..3).filter(|payer| drift(&mut rig, *payer, payer + 1) > Total::ZERO).collect()
+}
+
+#[test]
+fn a_commit_that_outlasts_the_first_deadline_costs_nobody() {
+    assert_eq!(losers(Rig::line(4), 7), [0; 0]);
+}
+
+#[test]
+fn no_hop_waits_beyond_the_extra_time() {
+    assert_eq!(losers(Rig::line(4), EXTRA_TIME.as_secs() as u32 + 5), [2]);
+}
+
+#[test]
+fn no_relay_outwaits_a_source_that_knows_no_delays() {
+    let older = || {
+        Tamper(|frame| {
+            if let Frame::Hello(features) = frame {
+                features.0 &= !Features::DELAYS.0;
+            }
+            true
+        })
+    };
+    assert_eq!(losers(Rig::line(4).layer(1, older), 7), [2]);
+}
