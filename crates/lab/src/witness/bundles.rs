@@ -132,6 +132,7 @@ impl Bundles {
             is_forgotten,
             is_early,
             is_noticed: false,
+            is_delayed: false,
         };
         let (flights, books) = &mut self.split();
         flights.send(now, key, flight, books);
@@ -182,6 +183,10 @@ impl Bundles {
     /// The node had sent a second copy.
     pub fn drop_notice(&mut self, key: Key) {
         self.flights.drop_notice(key);
+    }
+
+    pub fn hear_delayed(&mut self, key: Key) {
+        Flights::delay(key, &mut self.record);
     }
 
     pub fn hear_reject(&mut self, key: Key) {

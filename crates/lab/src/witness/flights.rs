@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::{Proof, Wait};
-use tallow_engine::{LONGEST_EXPIRY, MARGIN};
+use tallow_engine::{EXTRA_TIME, LONGEST_EXPIRY, MARGIN};
 use tallow_money::{Amount, Total};
 use tallow_wire::{Now, Time};
 
@@ -44,6 +44,7 @@ pub struct Flight {
     pub is_early: bool,
     /// Only a notice has come, so the next hop may still reject it.
     pub is_noticed: bool,
+    pub is_delayed: bool,
     /// The node has shown that its end is durable. Until then a crash can bring it back, however old it is.
     pub is_forgotten: bool,
 }
@@ -308,6 +309,14 @@ impl Flights {
         flight.source
     }
 
+    /// The next hop says that its Fulfill is delayed. That lets the node wait longer, but only once.
+    pub fn delay(key: Key, record: &mut Record) {
+        if let Some(mut flight) = record.flight(&key).filter(|it| !it.is_delayed) {
+            flight.expiry.latest = flight.expiry.latest + EXTRA_TIME;
+            record.set_flight(key, Some(Flight { is_delayed: true, ..flight }));
+        }
+    }
+
     pub fn drop_notice(&mut self, key: Key) {
         self.overtaken.insert(key);
     }
@@ -388,6 +397,7 @@ impl Flights {
                 is_forgotten,
                 is_early: false,
                 is_noticed: false,
+                is_delayed: false,
             };
             books.put(key, Some(flight));
         }

@@ -253,6 +253,7 @@ impl Witness {
                 self.noticed = Some(key(id));
                 bundles.hear_fulfill(now, key(id), &proofs, true);
             }
+            Frame::Delayed(ids) => ids.into_iter().for_each(|id| bundles.hear_delayed(key(id))),
             Frame::Reject(id, _) => bundles.hear_reject(key(id)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
             Frame::Prices(_) => bundles.prices.is_suspect |= !*honest,
