@@ -344,6 +344,11 @@ impl Surveyor<'_, '_> {
         let is_scaled_up =
             shipment.minimum.is_none() && shipment.unbegun.is_some_and(|all| all > value.total());
         if is_scaled_up && plan.is_dust() {
+            // No more room would let a bundle have twice as many packets.
+            if value.0.div_ceil(shipment.packet.0) * 2 >= MAX_PARTS as u64 {
+                let message = "the packet size is too small to show a rate: raise it, or state a minimum";
+                return Err(Stuck::ForGood(Rejection::new(Code::F00_BAD_REQUEST, message)));
+            }
             let message = "the route takes only pieces that are too small to show its rate: state a minimum";
             return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
         }
