@@ -1,6 +1,6 @@
 # A neighbour with no money can use up its relay's share of the next lane
 
-**A limit.**
+**Since [fixed](free-flood-shuts-honest-route.md) for a neighbour with no money.**
 
 - **Found by:** Independent testing as a dishonest peer.
 - **Shows as:** It keeps 14,336 packets of nothing in flight through a, b and c. 456 of 490 packets of a's own client get T04 at b. No money is lost.

@@ -3,6 +3,9 @@
 //! A party may take seven eighths of the room that the others leave. Each bundle that lingers shrinks that
 //! share, down to one eighth, and time restores it.
 //!
+//! Shares do not compose: at the next hop, one party's flood counts against all that its relay carries. So bundles that
+//! are worth next to nothing never take the last quarter of a lane's count.
+//!
 //! What each party has in flight matters only on a crowded lane, so it is not tallied until there is one.
 
 use std::collections::HashMap;
@@ -18,6 +21,8 @@ use crate::store::Party;
 const WHOLE: u128 = 1 << 16;
 const MAX_SHARE: u128 = WHOLE * 7 / 8;
 const MIN_SHARE: u128 = WHOLE / 8;
+/// A bundle is light if a lane's whole count of such packets would use less than one such part of its cap.
+const LIGHT: u128 = 64;
 /// An honest bundle is answered sooner, even from across the world.
 const LINGER: Duration = Duration::from_millis(1_500);
 /// How long the smallest share takes to grow back into the largest.
@@ -68,9 +73,12 @@ impl Shares {
         let fits = |own: u128, more: u128, all: u128, cap: u128| {
             own + more <= (cap.saturating_sub(all - own) * (MAX_SHARE - lost)).div_ceil(WHOLE)
         };
+        let is_light =
+            load.value.0 * u128::from(limits.count) < limits.cap.0 / LIGHT * u128::from(load.count);
+        let count = limits.count - if is_light && flying.count > 0 { limits.count / 4 } else { 0 };
         let fits_beside = |own: Load| {
             fits(own.value.0, load.value.0, flying.value.0, limits.cap.0)
-                && fits(own.count.into(), load.count.into(), flying.count.into(), limits.count.into())
+                && fits(own.count.into(), load.count.into(), flying.count.into(), count.into())
         };
         // At worst, all that is in flight is the party's own.
         if fits_beside(flying) {
@@ -201,6 +209,16 @@ mod tests {
         assert!(!lane.allows(expiry, jammer, 101));
         assert!(lane.allows(expiry, other, 700));
         assert!(lane.allows(expiry + RECOVERY, jammer, 700));
+    }
+
+    #[test]
+    fn free_packets_leave_their_own_party_room_for_those_that_pay() {
+        let (mut lane, relay, _) = Lane::with_two_parties();
+        lane.limits.count = 64;
+        while lane.allows(Time(0), relay, 0) {
+            lane.take(Time(0), relay, 0);
+        }
+        assert!(lane.allows(Time(0), relay, 1));
     }
 
     #[test]
