@@ -174,7 +174,7 @@ fn one_peer_cannot_fill_a_lanes_slots_for_the_others() {
     let mut layout = Layout::new(&[(0, 2), (1, 2), (2, 3)]);
     limits(&mut layout, 2, 3).count = 16;
     let mut rig = layout.start(8);
-    let held: Vec<_> = (0..20).map(|_| send(&mut rig, 0, 3, Amount::ZERO)).collect();
+    let held: Vec<_> = (0..20).map(|_| send(&mut rig, 0, 3, units(1))).collect();
     assert!(refusal(&mut rig, held[19]).code.is_temporary());
     assert_eq!(rig.lane(2, 3).flying_out.count, 14);
 
