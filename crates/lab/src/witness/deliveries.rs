@@ -20,6 +20,8 @@ struct Packet {
     method: Method,
     amount: Amount,
     is_fulfilled: bool,
+    /// Its sender has had the node forget the answer, so a later Reject says nothing of it.
+    is_forgotten: bool,
 }
 
 impl Deliveries {
@@ -42,7 +44,14 @@ impl Deliveries {
             && self.watched.contains(bundle.destination)
         {
             let (destination, condition, amount) = (bundle.destination.into(), part.condition, part.amount);
-            let new = Packet { destination, condition, method: bundle.method, amount, is_fulfilled: false };
+            let new = Packet {
+                destination,
+                condition,
+                method: bundle.method,
+                amount,
+                is_fulfilled: false,
+                is_forgotten: false,
+            };
             let packet = self.packets.entry(key).or_insert(new);
             if !packet.is_fulfilled {
                 packet.amount = packet.amount.max(amount);
@@ -54,8 +63,12 @@ impl Deliveries {
         self.packets.entry(key).and_modify(|packet| packet.is_fulfilled = true);
     }
 
+    pub(super) fn forget(&mut self, key: Key) {
+        self.packets.entry(key).and_modify(|packet| packet.is_forgotten = true);
+    }
+
     pub(super) fn reject(&mut self, key: Key) {
-        if self.packets.get(&key).is_some_and(|packet| !packet.is_fulfilled) {
+        if self.packets.get(&key).is_some_and(|packet| !packet.is_fulfilled && !packet.is_forgotten) {
             self.packets.remove(&key);
         }
     }

@@ -226,6 +226,9 @@ impl Witness {
         let Ok(Some(frame)) = Frame::read(frame) else { return };
         tracing::trace!(peer, heard = ?frame);
         let (key, bundles) = (|id| Key { peer, id }, &mut self.bundles);
+        if let Frame::Forget(ids) | Frame::Marks(_, ids) = &frame {
+            ids.iter().for_each(|id| self.deliveries.get_mut().forget(key(*id)));
+        }
         let Peer { honest, lanes, clock, .. } = &mut self.peers[peer];
         match frame {
             Frame::Ping(reading) | Frame::Pong(reading) => clock.read(now.time, reading),
