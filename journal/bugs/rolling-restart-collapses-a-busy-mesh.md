@@ -1,5 +1,7 @@
 # A rolling restart of a mesh on a full machine loses money
 
+**Open.**
+
 - **Found by:** Independent testing under overload.
 - **Showed as:** 4,264 to 7,156 USD of drift, a p99 of 30 to 39 s, and no recovery, with 60 nodes on one core.
 - **Cause:** The collapse was [a surge](../surges.md). The losses are mostly at the node that was killed: it starts on a full core, and hears its Fulfills 3.5 to 8 s later, when its sources have given up.

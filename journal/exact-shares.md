@@ -1,0 +1,45 @@
+# Exact shares of a short account, which were not kept
+
+The design pays exact weighted shares in every batch, and repays lenders before any lane gets new money. Nobody borrows while two lanes ask, unless the relay is thin.
+A dry lane saves its own grants, and a lane in use aims at its whole part of the capital. It deletes turns, leads and the accounting of loans.
+
+Figures are Jain's index in the simulator, with eight of 60 nodes short and limits that operators set, one run each. Steps add up.
+
+| Step | Seed 204 | Seed 206 | Seed 309 |
+|---|---|---|---|
+| Before | 0.484 | 0.605 | |
+| Exact shares alone | 0.376 | | |
+| No loans while the account drains | 0.951 | | |
+| Lenders first | 0.888 | 0.365 | |
+| A stricter test of draining, and no accounting of loans | 0.951 | 0.960 | |
+| Full targets for new lanes, and a dry lane saves | 0.996 | 0.994 | 0.864 |
+| No loans unless thin, and targets no less than the parts by weight | 0.999 | | 0.998 |
+
+The last step failed 149 of the 300 seeds of `endings/little_money.rs`: a customer's payment failed though the money covered it.
+Lending again when no other asking lane has carried anything for 3 s mended all of them.
+
+## That form, on seeds that were not tuned on
+
+| Network | Index | Under 0.95 |
+|---|---|---|
+| Operators' limits, seeds 401 to 414 | 0.934 to 0.998 | 3 of 14, against 18 of 18 on other seeds before |
+| Default limits, five seeds | 1.000 | None |
+| `scale/loans-skew-short-accounts` | 1.000 | |
+
+**It lost on `scale/shared-capital-looks-unfair`,** which holds today. The index there fell to 0.92, by one light lane with five times its share.
+And the heaviest lane of another account waited 13 s for a packet's credit, against 3 s, though it had its exact share. The form before the last step let it wait 17 s.
+That wait was not traced. The suspects are that a lane gets nothing while lenders are repaid, which the index does not see, and that it may not borrow.
+
+## Wrong guesses
+
+- Keeping turns, with loans gated and repaid, gave 0.755 and 0.588.
+- Never pooling gave 0.989, but stalled a thin relay.
+- `pays_its_way` flickers while payouts empty an account. One lane then got 25 times its share.
+- Stopping loans only while every lane could have a large packet gave 0.776 on seed 309.
+- Asking more back for dry lanes raised their wait from 3.1 to 4.2 s. Small packets were eating the grants.
+
+## Seen on the way
+
+- The index ignores repayments, which were 25 to 38% of top-ups, and weighs cents like thousands.
+- A payout that comes within reach for a moment, and falls out of it again, loses what was saved for it (`Outbox::payable`).
+- Fair shares cannot meet a wait of 3 s. On seed 204 the longest waiter got its exact share: 11 USD in 30 s, against packets of 20.
