@@ -70,6 +70,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [The history's index](history-index.md) | Idempotency for ever at one lookup a payment, compared with SQLite |
 | [Funding](funding.md) | Splitting a short account between lanes; reserves; deposits for nobody; old books; payouts whose answer was lost |
 | [Capital](capital.md) | One bound for all peers together, and credit that follows traffic |
+| [A restored hub's arrears](hub-arrears.md) | What an unproven hub may say, and setting lost movements off against each other |
 | [Deposits](deposits.md) | Booking a deposit whole and once, payouts between nodes, and the hub's formats |
 | [Routes](routes.md) | Source routes against path vectors, pulled gossip, stalls, and 30,000 nodes |
 | [Search by amount](search-by-amount.md) | Choosing routes by what arrives and by room, and what each part gains |

@@ -23,8 +23,8 @@ Each node first logged a net sum, and knew a repeated deposit by the name of its
 
 - The payer's node does that for its transfers. Those that were answered but are on no line yet are journalled apart, so it knows exactly which are lost.
 - One that the hub refuses, because it has lost the payee's account too, stays owed and is tried every 3 s. It holds up no other payout.
-- A withdrawal is not ordered again: the hub's operator could hand the money out twice.
-- A refund goes with its line. If that is lost, the refund is dropped, and a repeat is booked anew. The other way, to pay it anyway, gives a sender that never repeats the node's money.
+- A withdrawal was at first not ordered again, since the hub's operator could hand the money out twice. [It now is](hub-arrears.md), with a warning.
+- A refund goes with its line. If that is lost, the refund is dropped, and a repeat goes back again. The other way, to pay it anyway, gives a sender that never repeats the node's money.
 - What is left is one signed sum for each method, journalled and listed. The operator's deposits and withdrawals under a `make-good:` key go to it, so they are not the maker's own money.
 
 The trail costs about 30 bytes a line, 46 for a payout, in one row for each 1,024. A row for each page broke the limit on rows under a flood of dust.

@@ -93,7 +93,8 @@ pub struct HubAccountView {
     pub committed: Total,
     /// The part of that which peers have taken beyond their due, or do not release.
     pub stranded: Total,
-    /// What the account lacks by statement lines that the hub has lost. Below zero if it has too much.
+    /// What the account lacks by statement lines that the hub has lost, less what other members have yet to pay again.
+    /// Below zero if it has too much.
     #[serde(default)]
     pub to_make_good: Signed,
 }
@@ -133,6 +134,8 @@ pub enum PayoutWait {
     Funds,
     /// The account is short, and the same customer has an older payout.
     EarlierPayout,
+    /// The hub has been restored. Its operator has yet to finish that, or to repeat a deposit that this needs.
+    HubRestore,
 }
 
 /// Counts since the process started.

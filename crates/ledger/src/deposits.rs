@@ -4,6 +4,7 @@ use tallow_journal::Context;
 use tallow_money::Total;
 use tallow_wire::PublicKey;
 
+use crate::orders::Turn;
 use crate::store::office;
 use crate::store::rows::{self, Tracked};
 use crate::{CustomerDeposit, Fate, Hub, Line, Movement, MovementKey, Posting, Refusal, Trace};
@@ -31,7 +32,7 @@ impl Hub {
         self.move_once(
             cx,
             operator,
-            None,
+            Turn::Any,
             deposit_key,
             Movement::Deposit { account: operator, asset, amount },
         )?;
@@ -39,7 +40,7 @@ impl Hub {
             let opening = Posting { from: None, to: Some(node), asset, amount: Total::ZERO };
             self.post(cx, Line::new(cx.now.wall, transfer_key, opening))?;
         }
-        self.move_once(cx, operator, None, transfer_key, transfer)?;
+        self.move_once(cx, operator, Turn::Any, transfer_key, transfer)?;
         let line = self.ledger.account(node).expect("it was just paid").lines;
         rows::keep_deposit(cx, node, transfer_key, &Tracked { line, returned: false });
         Ok(self.fate(cx, node, transfer_key))

@@ -8,6 +8,7 @@ use tallow_money::{Name, Total};
 use tallow_oversight::Caller;
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time, earliest};
 
+use crate::arrears::Arrears;
 use crate::budgets::{Allowance, Budgets, Cost, MAX_COST, Role};
 use crate::exits::Exits;
 use crate::guests::Guests;
@@ -42,7 +43,8 @@ pub struct Hub {
     pub(crate) exits: Exits,
     /// Accounts, and how many of their lines have yet to be searched for a former operator's keys.
     pub(crate) to_import: Vec<(PublicKey, u64)>,
-    roll_call: RollCall,
+    pub(crate) roll_call: RollCall,
+    pub(crate) arrears: Arrears,
     journal: JournalStatus,
     is_handing_over: bool,
     halted: Option<String>,
@@ -65,6 +67,7 @@ impl Hub {
             exits: Exits::default(),
             to_import,
             roll_call: RollCall::default(),
+            arrears: Arrears::default(),
             journal,
             is_handing_over: false,
             halted: None,
@@ -130,7 +133,8 @@ impl Hub {
         let live_holds = self.ledger.holds().filter(is_live);
         let holds = live_holds
             .flat_map(|(id, hold)| [hold.funded, hold.captured, hold.released].map(|n| (id.asset, n)));
-        let mut amounts = balances.chain(holds).filter(|(_, amount)| *amount > Total::ZERO);
+        let amounts = balances.chain(holds).chain(self.pending_withdrawals());
+        let mut amounts = amounts.filter(|(_, amount)| *amount > Total::ZERO);
         amounts.find(|(asset, amount)| self.check_amount(*asset, *amount).is_err()).map(|(asset, _)| asset)
     }
 
@@ -174,11 +178,8 @@ impl Hub {
         };
         let request = ToHub::from_bytes(bytes).map(|frame| frame.request).map_err(|_| Refusal::Unsupported);
         let admitted = request.and_then(|request| self.admit(cx, conn, caller, &request).map(|()| request));
-        let served = admitted.map(|request| match staff {
-            Some(staff) => self.serve_staff(cx, Some(conn), staff, request),
-            None => self.serve(cx, Some(conn), caller, request),
-        });
-        match served {
+        self.exits.must_last = false;
+        match admitted.and_then(|request| self.serve_as_far_as_proven(cx, (conn, caller, staff), request)) {
             // These show nothing of any balance, so they wait for no disk. The status is wanted most while nothing commits.
             Err(refusal) => {
                 cx.net.send(conn, &FromHub::Answer { id, reply: Reply::Refused(refusal) }.to_bytes())
@@ -186,13 +187,35 @@ impl Hub {
             Ok(reply @ (Reply::Status(_) | Reply::Done | Reply::UnknownToken)) => {
                 cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
             }
-            Ok(reply) if caller == self.settings.operator && self.owes_withdrawals() => {
-                if let Some((_, _, reply)) = self.exits.hold(cx, (conn, id, reply)) {
+            Ok(reply) => {
+                let pays_withdrawals = staff.is_some() && self.owes_withdrawals();
+                if let Some((_, _, reply)) = self.exits.hold(cx, (conn, id, reply), pays_withdrawals) {
                     self.sessions.answer(cx, conn, &self.ledger, id, reply);
                 }
             }
-            Ok(reply) => self.sessions.answer(cx, conn, &self.ledger, id, reply),
         }
+    }
+
+    fn serve_as_far_as_proven(
+        &mut self,
+        cx: &mut Context<'_>,
+        (conn, caller, staff): (Conn, PublicKey, Option<Caller>),
+        request: Request,
+    ) -> Result<Reply, Refusal> {
+        let serve = |hub: &mut Self, cx: &mut Context<'_>, request| match staff {
+            Some(staff) => hub.serve_staff(cx, Some(conn), staff, request),
+            None => hub.serve(cx, Some(conn), caller, request),
+        };
+        if let Some(doubt) = self.doubt(cx.now.time) {
+            let (part, is_answered) = self.part_without_proof(conn, request).ok_or(doubt)?;
+            return Some(serve(self, cx, part)).filter(|_| is_answered).ok_or(doubt);
+        }
+        let (is_decision, height) = (request.is_decision(), self.sessions.marks.height());
+        let reply = serve(self, cx, request);
+        if is_decision && (staff.is_none() || !reply.is_refusal()) && height == self.sessions.marks.height() {
+            self.count_decision(cx);
+        }
+        Ok(reply)
     }
 
     fn admit(
@@ -204,7 +227,15 @@ impl Hub {
     ) -> Result<(), Refusal> {
         let (role, cost) = (self.role(caller), self.cost(caller, request));
         match request {
-            Request::Batch { orders, .. } if orders.len() > LARGEST_BATCH => Err(Refusal::BatchTooLarge),
+            Request::Batch { orders, .. } | Request::Arrears(orders) if orders.len() > LARGEST_BATCH => {
+                Err(Refusal::BatchTooLarge)
+            }
+            Request::Arrears(orders) if role != Role::Member && !orders.is_empty() => Err(Refusal::NoAccount),
+            Request::Arrears(_)
+                if !self.sessions.marks.follow_a_loss() || !self.sessions.subscribes(conn) =>
+            {
+                Err(Refusal::NotAllowed)
+            }
             Request::Batch { orders, .. } if role == Role::Stranger && !orders.is_empty() => {
                 Err(Refusal::NoAccount)
             }
@@ -227,11 +258,6 @@ impl Hub {
                 Err(Refusal::NotAllowed)
             }
             Request::Status | Request::Report(_) | Request::HandOver { .. } => Ok(()),
-            _ if request.may_move_money() && self.ledger.lost_run().is_some() => Err(Refusal::Other {
-                reason: "hub_went_back".parse().expect("it is a name"),
-                temporary: true,
-            }),
-            _ if request.may_move_money() && self.roll_call.is_open(cx.now.time) => Err(Refusal::Busy),
             // Only a connection's first change of caller costs anything, and no lag may leave a tool a stranger.
             Request::ActFor { key, .. } if *key == caller => Ok(()),
             Request::SignIn { .. } => Ok(()),
@@ -260,6 +286,7 @@ impl Hub {
             Request::Batch { orders, .. } => {
                 Cost::Orders(10 + orders.iter().map(|order| order.movement().map_or(1, |_| 10)).sum::<u32>())
             }
+            Request::Arrears(orders) => Cost::Reading(400 + 10 * orders.len().min(LARGEST_BATCH) as u32),
             Request::Subscribe { .. } => all_holds_of(caller),
             Request::Summary { account } => all_holds_of(*account),
             Request::Balances { .. } | Request::Holds { .. } => Cost::Reading(200),
@@ -279,6 +306,13 @@ impl Hub {
         (after..last).take(PAGE).map(|before| before + 1)
     }
 
+    fn name_operators(&self, cx: &mut Context<'_>, conn: Conn) {
+        if self.ledger.operators().len() > 1 {
+            let keys = self.ledger.operators().iter().copied().collect();
+            cx.net.send(conn, &FromHub::Operators(keys).to_bytes());
+        }
+    }
+
     /// A request that has waited for approval has no connection.
     pub(crate) fn serve(
         &mut self,
@@ -290,7 +324,8 @@ impl Hub {
         match request {
             Request::Batch { sequence, orders } => Reply::Batch(self.batch(cx, caller, sequence, &orders)),
             Request::Subscribe { peers, line } if let Some(conn) = conn => {
-                self.roll_call.hear(caller);
+                self.hear(cx, caller);
+                self.name_operators(cx, conn);
                 self.sessions.subscribe(conn, &self.ledger, peers);
                 let sequence = self.ledger.account(caller).map_or(0, |account| account.sequence);
                 Reply::Subscribed(Subscription {
@@ -298,6 +333,7 @@ impl Hub {
                     operator: self.settings.operator,
                     sequence: sequence.max(self.guests.sequence(caller)),
                     line_at: rows::find_line(cx.journal, caller, line).map(|line| line.at),
+                    is_proven: Some(self.doubt(cx.now.time).is_none()),
                 })
             }
             Request::Ping => Reply::Pong,
@@ -328,9 +364,8 @@ impl Hub {
                 Reply::Holds(self.ledger.holds_after(account, after).take(PAGE).collect())
             }
             Request::Statement { account, after } => {
-                if let Some(conn) = conn.filter(|_| account == caller && self.ledger.operators().len() > 1) {
-                    let keys = self.ledger.operators().iter().copied().collect();
-                    cx.net.send(conn, &FromHub::Operators(keys).to_bytes());
+                if let Some(conn) = conn.filter(|_| account == caller) {
+                    self.name_operators(cx, conn);
                 }
                 let lines = self.page(account, after).map_while(|n| rows::find_line(cx.journal, account, n));
                 Reply::Statement(lines.collect())
@@ -357,7 +392,12 @@ impl Hub {
             Request::DepositFor(deposit) => {
                 self.deposit_for(cx, deposit).map_or_else(Reply::Refused, Reply::Deposited)
             }
-            Request::Standing { mark, line_at } => Reply::Standing(self.standing(cx, caller, mark, line_at)),
+            Request::Standing { mark, line_at, decisions } => {
+                Reply::Standing(self.standing(cx, caller, (mark, decisions), line_at))
+            }
+            Request::Arrears(orders) if let Some(conn) = conn => {
+                Reply::Arrears(self.list_arrears(cx, (conn, caller), orders))
+            }
             Request::Report(report) if let Some(conn) = conn => {
                 self.sessions.note_report(conn, report);
                 Reply::Done
@@ -365,6 +405,7 @@ impl Hub {
             Request::Subscribe { .. }
             | Request::ActFor { .. }
             | Request::Report(_)
+            | Request::Arrears(_)
             | Request::Oversight(_) => Reply::Refused(Refusal::NotAllowed),
         }
     }
@@ -386,7 +427,7 @@ impl Machine for Hub {
     }
 
     fn vouch(&mut self, cx: &mut Context<'_>) -> bool {
-        std::mem::take(&mut self.roll_call).is_open(cx.now.time)
+        self.take_word(cx)
     }
 
     fn forget(&mut self) -> bool {
@@ -424,6 +465,8 @@ impl Machine for Hub {
         if !self.ledger.has_imported_keys() {
             self.import_keys(cx);
         }
+        self.end_roll_call_if_due(cx);
+        self.settle_arrears(cx);
         self.attribute(cx);
         while let Some((conn, id, reply)) = self.exits.release(cx) {
             self.sessions.answer(cx, conn, &self.ledger, id, reply);
@@ -433,7 +476,9 @@ impl Machine for Hub {
 
     fn deadline(&self) -> Option<Time> {
         let is_idle = self.ledger.has_imported_keys() && self.unattributed().is_none();
-        if is_idle { earliest([self.sessions.deadline(), self.exits.look_at]) } else { Some(Time(0)) }
+        let timers =
+            [self.sessions.deadline(), self.exits.look_at, self.roll_call.deadline(), self.arrears.due];
+        if is_idle { earliest(timers) } else { Some(Time(0)) }
     }
 
     fn halted(&self) -> Option<&str> {

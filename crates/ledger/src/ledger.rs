@@ -55,6 +55,13 @@ pub(crate) enum Change {
     Attribute(PublicKey, Name, Outside),
     /// This operator's statement has been followed for that up to this line.
     Attributed(PublicKey, u64),
+    /// In the run that began then, the count of all runs' decisions has reached this.
+    Decisions(WallTime, u64),
+    /// Whether roll calls wait for this node.
+    OnRoll(PublicKey, bool),
+    /// Money that an account has only while debts are set off against each other, and repays in the same round.
+    Advance(PublicKey, Name, Total),
+    Repay(PublicKey, Name, Total),
 }
 
 /// Money that entered or left the hub.
@@ -80,6 +87,9 @@ pub struct Ledger {
     runs: Vec<Run>,
     /// Until the loss is accepted.
     lost_run: Option<WallTime>,
+    /// By run, for those that made any.
+    pub(crate) decisions: BTreeMap<WallTime, u64>,
+    pub(crate) off_roll: BTreeSet<PublicKey>,
     attributions: BTreeMap<(PublicKey, Name), Outside>,
     attributed: BTreeMap<PublicKey, u64>,
     pub(crate) office: Office,
@@ -264,6 +274,20 @@ impl Ledger {
                 sum.withdrawn += more.withdrawn;
             }
             Change::Attributed(operator, lines) => _ = self.attributed.insert(*operator, *lines),
+            Change::Decisions(run, count) => _ = self.decisions.insert(*run, *count),
+            Change::OnRoll(key, true) => _ = self.off_roll.remove(key),
+            Change::OnRoll(key, false) => _ = self.off_roll.insert(*key),
+            Change::Advance(key, asset, amount) => {
+                let balance = self.balance_mut(*key, *asset);
+                balance.available += *amount;
+                balance.deposited += *amount;
+            }
+            Change::Repay(key, asset, amount) => {
+                self.check_payment(*key, None, *asset, *amount)?;
+                let balance = self.balance_mut(*key, *asset);
+                balance.available -= *amount;
+                balance.deposited -= *amount;
+            }
         }
         let after = self.tally(change);
         assert_eq!(

@@ -3,6 +3,7 @@
 //! A hub promises that only an owner or the operator moves an account's money, that only a hold's payee
 //! captures or releases it, that an order takes effect once, and that all it says is on disk.
 
+mod arrears;
 mod attribution;
 mod budgets;
 mod deposits;
@@ -14,6 +15,7 @@ mod marks;
 pub mod office;
 mod operators;
 mod orders;
+mod proof;
 mod protocol;
 mod roll_call;
 mod sessions;
@@ -24,6 +26,7 @@ mod store;
 mod tests;
 mod wire;
 
+pub use exits::Unconfirmed;
 pub use hub::Hub;
 pub use ledger::Ledger;
 pub use orders::MAX_LIVE_HOLDS;

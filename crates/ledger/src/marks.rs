@@ -4,12 +4,14 @@
 //! shows its last mark when it connects. One from beyond where that run ends in this ledger proves a loss, and no member
 //! can forge it. The proof and the operator's acceptance are both in the ledger, so they go wherever its data goes.
 
+use std::ops::RangeBounds;
+
 use tallow_journal::Context;
 use tallow_wire::{PublicKey, SecretKey, WallTime, encode, hmac, sha256};
 
 use crate::ledger::Change;
 use crate::store::rows;
-use crate::{Height, Hold, Hub, Ledger, Mark, Standing};
+use crate::{Decisions, FromHub, Height, Hold, Hub, Ledger, Mark, Standing};
 
 /// One start of the hub, and all that it did until the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,11 +24,18 @@ pub(crate) struct Run {
     pub accepts_loss: bool,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Reach {
+    height: Height,
+    pub decisions: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Marks {
     key: Option<[u8; 32]>,
     /// Unsealed.
     present: Mark,
+    decisions: u64,
 }
 
 pub(crate) fn volume(hold: Hold) -> u128 {
@@ -46,8 +55,32 @@ impl Marks {
         self.present.height = (self.height().0 + lines, self.height().1.saturating_add(holds));
     }
 
-    pub fn present(&self) -> Option<Mark> {
-        self.sealed(self.present)
+    /// Returns the run, and the new count.
+    pub fn count_decision(&mut self) -> (WallTime, u64) {
+        self.decisions += 1;
+        (self.present.run, self.decisions)
+    }
+
+    pub fn follow_a_loss(&self) -> bool {
+        self.present.accepted.is_some()
+    }
+
+    /// All that changes within a run.
+    pub fn reach(&self) -> Reach {
+        Reach { height: self.height(), decisions: self.decisions }
+    }
+
+    pub fn present(&self) -> Option<FromHub> {
+        self.sealed(self.present).map(|mark| FromHub::Mark(mark, self.sealed_with(mark, self.decisions)))
+    }
+
+    /// The seal is apart from the mark's, which nodes of an earlier release show alone.
+    fn sealed_with(&self, mark: Mark, count: u64) -> Option<Decisions> {
+        Some(Decisions { count, seal: hmac(&self.key?, &encode(&("decisions", mark.seal, count))) })
+    }
+
+    fn came_with(&self, mark: Mark, decisions: Decisions) -> bool {
+        sha256(&encode(&self.sealed_with(mark, decisions.count))) == sha256(&encode(&Some(decisions)))
     }
 
     fn is_genuine(&self, mark: Mark) -> bool {
@@ -78,6 +111,20 @@ impl Ledger {
         !self.has_run(at) && self.runs_after(at).first().is_some_and(|next| next.from > from)
     }
 
+    /// The first start that accepted a loss since this mark was given. What the mark names tells that, whatever the clocks.
+    fn acceptance_since(&self, mark: Mark) -> Option<&Run> {
+        let later = match mark.accepted {
+            None => self.runs(),
+            Some((at, _)) if self.has_run(at) => self.runs_after(at),
+            Some(_) => self.runs_after(mark.run),
+        };
+        later.iter().find(|run| run.accepts_loss)
+    }
+
+    fn decisions_in(&self, runs: impl RangeBounds<WallTime>) -> u64 {
+        self.decisions.range(runs).next_back().map_or(0, |(_, count)| *count)
+    }
+
     fn has_run(&self, at: WallTime) -> bool {
         self.runs().binary_search_by_key(&at, |run| run.at).is_ok()
     }
@@ -94,6 +141,10 @@ impl Hub {
         let base = self.ledger.runs().iter().rfind(|run| run.is_doubtful).unwrap_or(&self.ledger.runs()[0]);
         self.sessions.marks.present =
             Mark { run: at, base: (base.at, base.from), accepted, height: from, seal: [0; 32] };
+        self.sessions.marks.decisions = self.ledger.decisions_in(..);
+        if accepts_loss {
+            self.doubt_withdrawals(cx);
+        }
         if self.ledger.lost_run().is_some() {
             tracing::error!("this hub moves no money: it waits for {LATEST_DATA}");
         }
@@ -104,14 +155,21 @@ impl Hub {
         &mut self,
         cx: &mut Context<'_>,
         member: PublicKey,
-        mark: Option<Mark>,
+        (mark, decisions): (Option<Mark>, Option<Decisions>),
         line_at: Option<WallTime>,
     ) -> Standing {
         let mark = mark.filter(|mark| self.sessions.marks.is_genuine(*mark));
         let run = mark.map(|mark| mark.run).or(line_at).unwrap_or_default();
         let abandoned = mark.map(|mark| mark.base).filter(|base| self.ledger.was_ahead_of(base));
         let shared = abandoned.map_or(self.end_of(run), |(_, from)| from);
-        let is_accepted = self.ledger.runs_after(run).iter().any(|run| run.accepts_loss);
+        let acceptance = mark.and_then(|mark| self.ledger.acceptance_since(mark));
+        let is_accepted_later = self.ledger.runs_after(run).iter().any(|run| run.accepts_loss);
+        // A clock that was ahead makes the lost run seem to be the later one.
+        let shared = acceptance.filter(|_| !is_accepted_later).map_or(shared, |it| shared.min(it.from));
+        let is_accepted = is_accepted_later || acceptance.is_some();
+        let lacks_decisions = mark.zip(decisions).is_some_and(|(mark, decisions)| {
+            self.sessions.marks.came_with(mark, decisions) && decisions.count > self.decisions_by(run)
+        });
         // The member has read its statement anew since this data was given up, and would credit those lines twice.
         if let Some(mark) = mark.filter(|mark| mark.accepted.is_some_and(|it| self.ledger.was_ahead_of(&it)))
         {
@@ -121,8 +179,8 @@ impl Hub {
             }
             return Standing::WentBack;
         }
-        if let Some(mark) = mark.filter(|mark| mark.height > shared) {
-            let lines = mark.height.0 - shared.0;
+        if let Some(mark) = mark.filter(|mark| mark.height > shared || lacks_decisions) {
+            let lines = mark.height.0.saturating_sub(shared.0);
             if is_accepted {
                 tracing::warn!(%member, lines, "a member saw what the accepted loss took. Its log says what it misses");
             } else if abandoned.is_some() {
@@ -159,6 +217,12 @@ impl Hub {
             // The clock has gone back with the data.
             None => present.from,
         }
+    }
+
+    /// The same for the count of decisions.
+    fn decisions_by(&self, run: WallTime) -> u64 {
+        let present = self.sessions.marks.present.run;
+        if run > present { self.ledger.decisions_in(..present) } else { self.ledger.decisions_in(..=run) }
     }
 
     fn stop(&mut self, cx: &mut Context<'_>, member: PublicKey, mark: Mark) {

@@ -53,8 +53,13 @@ impl Hub {
     }
 
     fn find_operator(&mut self, cx: &mut Context<'_>) {
-        self.settings.operator = self.recorded_operator().unwrap_or(self.settings.operator);
-        if self.ledger.succession().is_empty() {
+        let named = self.settings.operator;
+        self.settings.operator = self.recorded_operator().unwrap_or(named);
+        // The data that was lost may have put it in office.
+        let is_new = !self.ledger.operators().contains(&named) && self.ledger.account(named).is_none();
+        if is_new && cx.journal.has_accepted_loss() {
+            self.put_in_office(cx, named);
+        } else if self.ledger.succession().is_empty() {
             self.put_in_office(cx, self.settings.operator);
         }
     }

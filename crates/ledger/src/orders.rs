@@ -10,13 +10,21 @@ use tallow_wire::PublicKey;
 use crate::hub::MAX_LAG;
 use crate::ledger::Change;
 use crate::marks::volume;
-use crate::protocol::MAKES_GOOD;
 use crate::sessions::Haste;
 use crate::store::{records, rows};
 use crate::{Hold, HoldId, Hub, Line, Movement, MovementKey, Order, Outcome, Posting, Refusal, Trace};
 
 /// The holds that may have one account's money in them at once. An empty hold keeps its counters, and does not count.
 pub const MAX_LIVE_HOLDS: usize = 4096;
+
+/// When a movement may be made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Turn {
+    Any,
+    After(MovementKey),
+    /// It had its turn before a restore.
+    Again,
+}
 
 impl Hub {
     pub(crate) fn batch(
@@ -45,15 +53,22 @@ impl Hub {
             Order::Release { payer, asset, total } => {
                 (payer, caller, asset, Hold { released: total, ..none })
             }
-            Order::Move { key, movement } => return self.move_once(cx, caller, None, key, movement),
+            Order::Move { key, movement } => return self.move_once(cx, caller, Turn::Any, key, movement),
+            Order::MoveAgain { key, movement } => {
+                return self.as_repeat(cx, |hub, cx| hub.move_once(cx, caller, Turn::Again, key, movement));
+            }
             Order::MoveAfter { earlier, key, movement } => {
-                return self.move_once(cx, caller, Some(earlier), key, movement);
+                return self.move_once(cx, caller, Turn::After(earlier), key, movement);
             }
         };
         self.raise_hold(cx, HoldId { payer, payee, asset }, to)
     }
 
-    fn raise_hold(&mut self, cx: &mut Context<'_>, id: HoldId, to: Hold) -> Outcome {
+    pub(crate) fn has_most_holds(&self, payer: PublicKey) -> bool {
+        self.ledger.account(payer).is_some_and(|payer| payer.live_holds >= MAX_LIVE_HOLDS)
+    }
+
+    pub(crate) fn raise_hold(&mut self, cx: &mut Context<'_>, id: HoldId, to: Hold) -> Outcome {
         let old = self.ledger.hold(&id);
         let captured = to.captured.saturating_sub(old.captured);
         let moved =
@@ -62,8 +77,7 @@ impl Hub {
             return Ok(moved);
         }
         self.check_amount(id.asset, moved)?;
-        let is_full = self.ledger.account(id.payer).is_some_and(|payer| payer.live_holds >= MAX_LIVE_HOLDS);
-        if is_full && to.funded > old.funded && old.locked() == Total::ZERO {
+        if self.has_most_holds(id.payer) && to.funded > old.funded && old.locked() == Total::ZERO {
             return Err(Refusal::TooManyHolds);
         }
         self.write(cx, Change::Hold(id, to))?;
@@ -78,30 +92,41 @@ impl Hub {
         &mut self,
         cx: &mut Context<'_>,
         caller: PublicKey,
-        earlier: Option<MovementKey>,
+        turn: Turn,
         key: MovementKey,
         movement: Movement,
     ) -> Outcome {
         if let Some(done) = self.done(cx.journal, caller, key) {
             return if done.is_of(movement) { Ok(done.moved) } else { Err(Refusal::KeyReused) };
         }
-        if earlier.is_some_and(|earlier| self.done(cx.journal, caller, earlier).is_none()) {
+        if matches!(turn, Turn::After(earlier) if self.done(cx.journal, caller, earlier).is_none()) {
             return Err(Refusal::OutOfTurn);
         }
-        let posting = self.posting(caller, movement)?;
-        self.check_amount(posting.asset, posting.amount)?;
-        // A restored balance may have been withdrawn already. Only making that good takes money out meanwhile.
-        let makes_good = caller == self.settings.operator && key.starts_with(MAKES_GOOD);
-        if posting.to.is_none() && !makes_good && cx.journal.is_restoring() {
+        let Posting { from, to, asset, amount } = self.posting(caller, movement)?;
+        self.check_amount(asset, amount)?;
+        // A restored balance may have been withdrawn already, so what has been handed out is booked before any more is.
+        let is_handed_out = turn == Turn::Again
+            || (caller == self.settings.operator && matches!(movement, Movement::Withdraw { .. }));
+        if to.is_none() && !is_handed_out && cx.journal.is_restoring() {
             return Err(Refusal::restoring());
         }
         // What will be refused anyway takes none of the payee's room.
-        let is_payable =
-            |from| (Total(1)..=self.ledger.balance(from, posting.asset).available).contains(&posting.amount);
-        let payee = posting.to.filter(|_| posting.from.is_none_or(is_payable));
-        if !self.has_room_for(cx, caller, payee) {
+        let is_payable = |from| (Total(1)..=self.ledger.balance(from, asset).available).contains(&amount);
+        if !self.has_room_for(cx, caller, to.filter(|_| from.is_none_or(is_payable))) {
             return Err(Refusal::Busy);
         }
+        self.make(cx, caller, key, movement)
+    }
+
+    /// For a movement whose key is new, and whose turn has come.
+    pub(crate) fn make(
+        &mut self,
+        cx: &mut Context<'_>,
+        caller: PublicKey,
+        key: MovementKey,
+        movement: Movement,
+    ) -> Outcome {
+        let posting = self.posting(caller, movement)?;
         let line = Line::new(cx.now.wall, key, posting);
         match movement {
             // It is remembered all the same, or its repeat would take what arrives meanwhile.
@@ -128,7 +153,12 @@ impl Hub {
 
     /// Members' movements give way before the disk is so far behind that top-ups would be refused too, and before
     /// the payee has more to read than it can keep up with.
-    fn has_room_for(&mut self, cx: &Context<'_>, caller: PublicKey, payee: Option<PublicKey>) -> bool {
+    pub(crate) fn has_room_for(
+        &mut self,
+        cx: &Context<'_>,
+        caller: PublicKey,
+        payee: Option<PublicKey>,
+    ) -> bool {
         let (now, payee) = (cx.now.time, payee.filter(|payee| self.ledger.account(*payee).is_some()));
         caller == self.settings.operator
             || (cx.journal.lag(now) <= MAX_LAG / 2
@@ -136,7 +166,7 @@ impl Hub {
             || self.budgets.take_reserve(now, caller)
     }
 
-    fn posting(&self, caller: PublicKey, movement: Movement) -> Result<Posting, Refusal> {
+    pub(crate) fn posting(&self, caller: PublicKey, movement: Movement) -> Result<Posting, Refusal> {
         let operator = caller == self.settings.operator;
         let (allowed, from, to, asset, amount) = match movement {
             Movement::Deposit { account, asset, amount } => (operator, None, Some(account), asset, amount),

@@ -13,6 +13,7 @@ use tallow_wire::{PublicKey, SecretKey, Signature, WallTime};
 use utoipa::ToSchema;
 
 use crate::office;
+use crate::wire::if_sent;
 
 /// The most orders in one batch.
 pub const LARGEST_BATCH: usize = 1024;
@@ -27,7 +28,7 @@ pub(crate) const PROXY_PURPOSE: &str = "hub proxy";
 pub type MovementKey = [u8; 16];
 
 /// Begins the key of a deposit or withdrawal that makes good what a hub has lost. It is a stored format.
-pub(crate) const MAKES_GOOD: &[u8] = b"mended";
+const MAKES_GOOD: &[u8] = b"mended";
 
 pub fn making_good(mut key: MovementKey) -> MovementKey {
     key[..MAKES_GOOD.len()].copy_from_slice(MAKES_GOOD);
@@ -108,6 +109,14 @@ impl Movement {
         | Self::Refund { asset, .. }) = self;
         *asset
     }
+
+    pub(crate) fn memo(&self) -> Option<Name> {
+        match *self {
+            Self::Transfer { memo, .. } => memo,
+            Self::TracedTransfer { memo, .. } => Some(memo),
+            _ => None,
+        }
+    }
 }
 
 /// Orders on a hold name its new total, so one that is repeated or late changes nothing.
@@ -138,12 +147,20 @@ pub enum Order {
         key: MovementKey,
         movement: Movement,
     },
+    /// A [`Order::Move`] that the hub may have made before its restore. If it takes money out of the hub, it is listed as
+    /// one that may have been paid, and does not wait for the restore's end.
+    MoveAgain {
+        key: MovementKey,
+        movement: Movement,
+    },
 }
 
 impl Order {
     pub fn movement(&self) -> Option<(MovementKey, Movement)> {
         match *self {
-            Self::Move { key, movement } | Self::MoveAfter { key, movement, .. } => Some((key, movement)),
+            Self::Move { key, movement }
+            | Self::MoveAfter { key, movement, .. }
+            | Self::MoveAgain { key, movement } => Some((key, movement)),
             _ => None,
         }
     }
@@ -244,6 +261,8 @@ pub enum Request {
         mark: Option<Mark>,
         /// When the last line that it has read was booked.
         line_at: Option<WallTime>,
+        #[serde(deserialize_with = "if_sent")]
+        decisions: Option<Decisions>,
     },
     /// What an account's statement comes to with its holds, at one moment.
     Summary {
@@ -256,6 +275,9 @@ pub enum Request {
     /// Operator only.
     Oversight(oversight::Request),
     Office(office::Request),
+    /// At a hub that has been restored: the transfers, top-ups and captures that a node has yet to make again. They stand
+    /// until its next list or the connection's end, and the hub sets them off against other nodes'.
+    Arrears(Vec<Order>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -291,6 +313,13 @@ pub struct Mark {
     pub seal: [u8; 32],
 }
 
+/// Goes with a [`Mark`], and counts all that the hub had confirmed without moving money.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decisions {
+    pub count: u64,
+    pub seal: [u8; 32],
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Sound,
@@ -305,12 +334,6 @@ pub enum Standing {
 }
 
 impl Request {
-    pub(crate) fn may_move_money(&self) -> bool {
-        matches!(self, Self::DepositFor(_) | Self::Oversight(oversight::Request::Approve(_)))
-            || matches!(self, Self::Office(request) if request.is_final())
-            || matches!(self, Self::Batch { orders, .. } if !orders.is_empty())
-    }
-
     pub fn act_for(account: &SecretKey, proxy: PublicKey) -> Self {
         Self::ActFor { key: account.public(), signature: account.sign(PROXY_PURPOSE, &proxy.0) }
     }
@@ -324,6 +347,10 @@ pub struct Subscription {
     pub sequence: u64,
     /// When the line that the caller named was booked. With `sequence`, it shows whether the hub has lost anything.
     pub line_at: Option<WallTime>,
+    /// Whether the hub knows that its data is the latest. One that does not say knows neither [`Order::MoveAgain`] nor
+    /// [`Request::Arrears`].
+    #[serde(deserialize_with = "if_sent")]
+    pub is_proven: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -334,7 +361,7 @@ pub enum Reply {
     Balances(Vec<((PublicKey, Name), Balance)>),
     Holds(Vec<(HoldId, Hold)>),
     Statement(Vec<Line>),
-    /// Nothing of the request was done.
+    /// Nothing of the request is confirmed, and nothing was done unless the refusal is temporary.
     Refused(Refusal),
     Status(#[serde(with = "crate::wire::json")] JournalStatus),
     Done,
@@ -346,6 +373,8 @@ pub enum Reply {
     /// As `Refused`, with the cause in words.
     Declined(oversight::Refusal),
     Office(office::Reply),
+    /// The first page of the transfers to the caller that others have listed. They have no numbers yet.
+    Arrears(Vec<Line>),
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.
@@ -421,10 +450,13 @@ pub enum FromHub {
     Update(Update),
     /// The hub could not read a frame, and closes the connection.
     Unreadable(String),
-    /// Follows the updates that it covers.
-    Mark(Mark),
-    /// Every key that was ever the operator's. If there are several, it comes before each page of the caller's statement.
+    /// Follows each update, and comes within seconds of any other change to the ledger.
+    Mark(Mark, #[serde(deserialize_with = "if_sent")] Option<Decisions>),
+    /// Every key that was ever the operator's. If there are several, it comes before a subscription's answer and each
+    /// page of the caller's statement.
     Operators(Vec<PublicKey>),
+    /// The hub has stopped waiting for its nodes, and none has shown that its data is old.
+    Proven,
     /// Stands for any kind that only a newer hub knows.
     #[serde(other)]
     Unknown,
@@ -470,16 +502,30 @@ pub enum Refusal {
     #[error("the hub cannot read this request: it may be older than its client")]
     Unsupported,
     /// For reasons that are newer than the request.
-    #[error("the hub refused it as `{reason}`{}", if reason.as_str() == NOT_BACKED_UP { MEND_STORE } else { "" })]
+    #[error("the hub refused it as `{reason}`{}", advice(reason))]
     Other { reason: Name, temporary: bool },
 }
 
 const NOT_BACKED_UP: &str = "not_backed_up";
-const MEND_STORE: &str = ". The backup may lack a withdrawal, which would come again after a restore. Bring its store \
-                          back, or name another with `tallow backup set`";
+const WENT_BACK: &str = "hub_went_back";
+
+fn advice(reason: &Name) -> &'static str {
+    match reason.as_str() {
+        NOT_BACKED_UP => {
+            ". Any change is in force, but the backup may lack it, or what the answer would show. Bring its store back, \
+             or name another with `tallow backup set`, and ask again"
+        }
+        WENT_BACK => ". Its data is old: ask again once it has its latest data, or has been restored",
+        _ => "",
+    }
+}
 
 impl Refusal {
-    /// For an answer that would show the operator a withdrawal, while the backup's store is down.
+    pub fn went_back() -> Self {
+        Self::Other { reason: WENT_BACK.parse().expect("it is a name"), temporary: true }
+    }
+
+    /// For an answer that a restore could make untrue, while the backup's store is down.
     pub fn not_backed_up() -> Self {
         Self::Other { reason: NOT_BACKED_UP.parse().expect("it is a name"), temporary: true }
     }

@@ -9,15 +9,17 @@ use std::time::Duration;
 use tallow_journal::{Context, Gate};
 use tallow_money::Name;
 use tallow_oversight::Caller;
-use tallow_wire::{Conn, PublicKey, Time};
+use tallow_wire::{Conn, PublicKey, Time, earliest};
 
 use crate::budgets::{Allowance, Role};
 use crate::ledger::Ledger;
-use crate::marks::Marks;
+use crate::marks::{Marks, Reach};
 use crate::{DepositReport, Frame, FromHub, HoldId, MAX_WATCHED_PEERS, PAGE, Reply, Update};
 
 /// How long news that nobody waits for may wait for other news to ride with.
 pub const LAZY_PUSH: Duration = Duration::from_secs(5);
+/// The least time between two marks that go to all members, so that any of them can prove a loss.
+const MARK_PACE: Duration = Duration::from_secs(2);
 /// Answers that one connection may have waiting for the disk before its requests are refused.
 const MAX_WAITING_ANSWERS: usize = 256;
 /// With this many updates waiting for the disk, further news is saved up for one more.
@@ -48,6 +50,8 @@ struct Subscriber {
     peers: Option<Vec<PublicKey>>,
     news: News,
     report: DepositReport,
+    /// Of its last mark.
+    marked: Reach,
 }
 
 struct Session {
@@ -80,6 +84,9 @@ pub(crate) struct Sessions {
     lazy: VecDeque<(Time, Conn)>,
     gate: Gate<(Conn, Kind, Vec<u8>)>,
     pub marks: Marks,
+    /// Of the last mark that all were given, and when they may be given the next.
+    marked: Reach,
+    next_marks: Time,
 }
 
 impl Subscriber {
@@ -163,6 +170,10 @@ impl Sessions {
 
     pub fn is_connected(&self, key: PublicKey) -> bool {
         self.own.contains_key(&key)
+    }
+
+    pub fn subscribes(&self, conn: Conn) -> bool {
+        self.open.get(&conn).is_some_and(|session| session.subscriber.is_some())
     }
 
     pub fn may_become_proxy(&self, conn: Conn) -> bool {
@@ -253,7 +264,10 @@ impl Sessions {
             return;
         };
         let (key, news) = (*key, mem::take(&mut subscriber.news));
-        let mark = (news.is_first || !news.assets.is_empty()).then(|| self.marks.present()).flatten();
+        let (reach, mut mark) = (self.marks.reach(), None);
+        if news.is_first || !news.assets.is_empty() || subscriber.marked.decisions != reach.decisions {
+            (subscriber.marked, mark) = (reach, self.marks.present());
+        }
         let mut assets = news.assets.into_iter().peekable();
         let mut holds = news.holds.into_iter().peekable();
         while assets.peek().is_some() || holds.peek().is_some() {
@@ -265,8 +279,42 @@ impl Sessions {
             self.send_when_durable(cx, conn, Kind::Update, &FromHub::Update(update));
         }
         if let Some(mark) = mark {
-            self.send_when_durable(cx, conn, Kind::Answer, &FromHub::Mark(mark));
+            self.send_when_durable(cx, conn, Kind::Answer, &mark);
         }
+    }
+
+    pub fn announce_proof(&mut self, cx: &mut Context<'_>) {
+        self.broadcast(cx, &FromHub::Proven, |_, _| true);
+    }
+
+    fn marks_due(&self) -> Option<Time> {
+        (self.marked != self.marks.reach()).then_some(self.next_marks)
+    }
+
+    fn give_marks(&mut self, cx: &mut Context<'_>, ledger: &Ledger) {
+        let reach = self.marks.reach();
+        let lacks_it = |key, subscriber: &mut Subscriber| {
+            ledger.account(key).is_some() && mem::replace(&mut subscriber.marked, reach) != reach
+        };
+        self.marked = reach;
+        if self.marks.present().is_some_and(|mark| self.broadcast(cx, &mark, lacks_it)) {
+            self.next_marks = cx.now.time + MARK_PACE;
+        }
+    }
+
+    /// Returns whether it was for any subscriber.
+    fn broadcast(
+        &mut self,
+        cx: &mut Context<'_>,
+        frame: &FromHub,
+        mut is_for: impl FnMut(PublicKey, &mut Subscriber) -> bool,
+    ) -> bool {
+        let sessions = self.open.iter_mut();
+        let conns =
+            sessions.filter_map(|(conn, it)| is_for(it.key, it.subscriber.as_mut()?).then_some(*conn));
+        let conns = BTreeSet::from_iter(conns);
+        conns.iter().for_each(|conn| self.send_when_durable(cx, *conn, Kind::Answer, frame));
+        !conns.is_empty()
     }
 
     fn send_when_durable(&mut self, cx: &mut Context<'_>, conn: Conn, kind: Kind, frame: &FromHub) {
@@ -294,6 +342,9 @@ impl Sessions {
                 self.push(cx, conn, ledger);
             }
         }
+        if self.marks_due().is_some_and(|due| due <= cx.now.time) {
+            self.give_marks(cx, ledger);
+        }
         self.release(cx);
     }
 
@@ -307,6 +358,6 @@ impl Sessions {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.lazy.front().map(|(due, _)| *due)
+        earliest([self.lazy.front().map(|(due, _)| *due), self.marks_due()])
     }
 }

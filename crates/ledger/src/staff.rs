@@ -59,6 +59,7 @@ impl Hub {
         staff: Caller,
         request: Request,
     ) -> Reply {
+        self.note_if_lasting(&request);
         match request {
             Request::Oversight(request) => self.oversee(cx, staff, request).unwrap_or_else(Reply::Declined),
             // Each order stands, waits or is refused alone.
@@ -115,6 +116,7 @@ impl Hub {
         let request = ToHub::from_bytes(&stored).expect("the journal holds what we wrote").request;
         let need = self.need(cx, &request);
         self.ledger.oversight.check_meaning(cx, id, &need)?;
+        self.note_if_lasting(&request);
         // If it is refused now, it goes on waiting.
         Ok(match self.serve(cx, None, self.settings.operator, request) {
             Reply::Batch(outcomes) if let [Err(refusal)] = outcomes[..] => Reply::Refused(refusal),
@@ -135,9 +137,10 @@ impl Hub {
             | Request::ActFor { .. }
             | Request::SignIn { .. } => Need::NOTHING,
             // These are a node's.
-            Request::Subscribe { .. } | Request::Standing { .. } | Request::Report(_) => {
-                Need::one(Who::Admin)
-            }
+            Request::Subscribe { .. }
+            | Request::Standing { .. }
+            | Request::Report(_)
+            | Request::Arrears(_) => Need::one(Who::Admin),
             Request::HandOver { .. } => Need::one(Treasury),
             Request::DepositFor(CustomerDeposit { transfer_key, node, customer, asset, amount, .. }) => {
                 let summary = format!(
@@ -193,7 +196,9 @@ impl Hub {
 
     fn order_need(&self, cx: &mut Context<'_>, order: Order) -> Need {
         let (key, movement) = match order {
-            Order::Move { key, movement } | Order::MoveAfter { key, movement, .. } => (key, movement),
+            Order::Move { key, movement }
+            | Order::MoveAfter { key, movement, .. }
+            | Order::MoveAgain { key, movement } => (key, movement),
             Order::Capture { .. } => return Need::one(Payments),
             Order::Fund { .. } | Order::Release { .. } => {
                 return Need::no_policy(Payments, "the operator's account pays through no hold");
@@ -253,7 +258,7 @@ impl Hub {
 }
 
 impl Reply {
-    fn is_refusal(&self) -> bool {
+    pub(crate) fn is_refusal(&self) -> bool {
         matches!(self, Self::Refused(_) | Self::Declined(_))
             || matches!(self, Self::Batch(outcomes) if outcomes.iter().all(Result::is_err))
     }

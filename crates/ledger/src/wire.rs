@@ -7,8 +7,8 @@
 //! - A new reply, or anything new inside one, answers only a new request. An old request that is refused for a new
 //!   reason gets [`crate::Refusal::Other`].
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use tallow_wire::{Malformed, encode, take};
 
 use crate::{FromHub, ToHub};
@@ -36,6 +36,13 @@ pub(crate) fn request_id(bytes: &[u8]) -> Result<u64, Malformed> {
 fn body(bytes: &[u8]) -> Result<&[u8], Malformed> {
     let other = || Malformed(format!("it is not in version {VERSION} of the hub's protocol"));
     bytes.strip_prefix(&[VERSION]).ok_or_else(other)
+}
+
+/// For a field at the end of a frame, which an earlier release does not send.
+pub(crate) fn if_sent<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 /// For a type of another crate, whose fields may change: JSON names them.

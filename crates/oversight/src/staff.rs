@@ -139,7 +139,7 @@ impl Staff {
         self.revoked.contains(&token)
     }
 
-    pub(crate) fn get(&self, name: Name) -> Option<NamedToken> {
+    pub fn get(&self, name: Name) -> Option<NamedToken> {
         self.tokens.get(&name).copied()
     }
 

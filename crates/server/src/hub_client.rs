@@ -229,7 +229,8 @@ impl HubClient {
                 FromHub::Unreadable(cause) => return Err(HubError::Malformed(cause)),
                 FromHub::Answer { .. }
                 | FromHub::Update(_)
-                | FromHub::Mark(_)
+                | FromHub::Mark(..)
+                | FromHub::Proven
                 | FromHub::Operators(_)
                 | FromHub::Unknown => {}
             }

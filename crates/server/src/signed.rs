@@ -42,6 +42,8 @@ pub enum Order {
     Journal,
     /// The operator says that no disk went back.
     Vouch,
+    /// For a hub, whose roll calls then wait for this member no more.
+    StrikeOff(PublicKey),
     /// Answers the [`tallow_journal::MirrorLists`] that the command is to write to the config.
     Mirrors(Option<tallow_journal::MirrorChange>),
     /// Answers the journal's [`tallow_journal::MirrorLists`], and has a standby read the log again.
@@ -75,6 +77,7 @@ impl Order {
     pub(crate) fn to_note(&self) -> Option<&'static str> {
         match self {
             Self::Vouch => Some("vouch"),
+            Self::StrikeOff(_) => Some("ledger strike-off"),
             Self::Mirrors(Some(_)) => Some("mirrors"),
             Self::Backup(_) => Some("backup"),
             Self::Retain(_) => Some("backup retain"),
@@ -100,6 +103,15 @@ pub struct Refused(pub String);
     "the process did not answer, and may or may not have acted: run the command again once `tallow status` answers"
 )]
 pub struct Unanswered;
+
+/// Begins a [`Refused`] that is none: the process has acted, but that may not last.
+const UNCONFIRMED: &str = "it is in force, but may be undone, so run the command again later: ";
+
+impl Refused {
+    pub fn is_only_unconfirmed(&self) -> bool {
+        self.0.starts_with(UNCONFIRMED)
+    }
+}
 
 type Answer = Result<Value, Refused>;
 
@@ -163,6 +175,10 @@ pub(crate) struct Orders(Inbox<Order, Answer>);
 pub(crate) struct Caller(oneshot::Sender<Answer>);
 
 impl Caller {
+    pub fn leave_unconfirmed(self, cause: impl std::fmt::Display) {
+        self.answer::<()>(Err(format!("{UNCONFIRMED}{cause}")));
+    }
+
     pub fn answer<T: Serialize>(self, answer: Result<T, String>) {
         self.0.send(answer.map(|value| serde_json::json!(value)).map_err(Refused)).ok();
     }

@@ -216,6 +216,9 @@ pub fn process_in(config: &Path) -> anyhow::Result<ProcessConfig> {
 }
 
 pub fn send<T: DeserializeOwned>(process: &ProcessConfig, order: &Order) -> anyhow::Result<T> {
-    signed::send(process, order)
-        .map_err(|error| if error.is::<Refused>() { Exit::Refused.because(error) } else { error })
+    signed::send(process, order).map_err(|error| match error.downcast_ref::<Refused>() {
+        Some(refused) if refused.is_only_unconfirmed() => Exit::Unknown.because(error),
+        Some(_) => Exit::Refused.because(error),
+        None => error,
+    })
 }

@@ -10,6 +10,8 @@ use crate::gate::{Gate, Held};
 
 /// A hub that leaves a request unanswered for this long is dialled afresh.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// For a page or a subscription, which a slow line may take long to carry. Each that times out doubles the wait.
+const MOST_PATIENCE: Duration = Duration::from_secs(160);
 /// An idle connection is tested this often, since a hub that lost power closes nothing.
 const PING_EVERY: Duration = Duration::from_secs(30);
 /// How long a connection must have been quiet before an open request, a starved lane or a probe makes it suspect.
@@ -29,7 +31,7 @@ pub enum Channel {
 struct Outstanding {
     frame: ToHub,
     /// `None` until it has left.
-    give_up_at: Option<Time>,
+    left_at: Option<Time>,
 }
 
 pub struct HubConnection {
@@ -40,11 +42,20 @@ pub struct HubConnection {
     last_id: u64,
     heard_at: Time,
     wrote_at: Time,
+    /// When the last answer came that had held up the line.
+    cleared_at: Time,
     ping_at: Time,
+    pub long_patience: Duration,
+    /// Of the last answer.
+    pub round_trip: Duration,
+}
+
+fn is_large(request: &Request) -> bool {
+    matches!(request, Request::Statement { .. } | Request::Subscribe { .. } | Request::Arrears(_))
 }
 
 impl HubConnection {
-    pub fn new(now: Time, conn: Conn) -> Self {
+    pub fn new(now: Time, conn: Conn, long_patience: Duration) -> Self {
         let ping_at = now + PING_EVERY;
         Self {
             conn,
@@ -53,7 +64,10 @@ impl HubConnection {
             last_id: 0,
             heard_at: now,
             wrote_at: now,
+            cleared_at: now,
             ping_at,
+            round_trip: Duration::ZERO,
+            long_patience: long_patience.max(PATIENCE),
         }
     }
 
@@ -81,13 +95,13 @@ impl HubConnection {
     fn prepare(&mut self, channel: Channel, request: Request) {
         self.last_id += 1;
         let frame = ToHub { id: self.last_id, request };
-        self.outstanding[channel as usize] = Some(Outstanding { frame, give_up_at: None });
+        self.outstanding[channel as usize] = Some(Outstanding { frame, left_at: None });
     }
 
     pub fn send(&mut self, cx: &mut Context<'_>, id: u64) {
         if let Some(asked) = self.outstanding.iter_mut().flatten().find(|asked| asked.frame.id == id) {
             cx.net.send(self.conn, &asked.frame.to_bytes());
-            (asked.give_up_at, self.wrote_at) = (Some(cx.now.time + PATIENCE), cx.now.time);
+            (asked.left_at, self.wrote_at) = (Some(cx.now.time), cx.now.time);
         }
     }
 
@@ -97,9 +111,13 @@ impl HubConnection {
 
     /// The request that this answers, if it is outstanding.
     pub fn answered(&mut self, now: Time, id: u64) -> Option<Request> {
-        let is_answered = |asked: &mut Outstanding| asked.frame.id == id && asked.give_up_at.is_some();
+        let is_answered = |asked: &mut Outstanding| asked.frame.id == id && asked.left_at.is_some();
         let asked = self.outstanding.iter_mut().find_map(|asked| asked.take_if(is_answered))?;
         self.ping_at = now + PING_EVERY;
+        self.round_trip = now.since(asked.left_at?);
+        if is_large(&asked.frame.request) && self.round_trip >= HUNG {
+            self.cleared_at = now;
+        }
         Some(asked.frame.request)
     }
 
@@ -109,7 +127,7 @@ impl HubConnection {
     }
 
     pub fn is_hung(&self, now: Time) -> bool {
-        self.give_up_at().is_some_and(|at| now + PATIENCE >= at + HUNG) && now >= self.heard_at + HUNG
+        self.asked_at().is_some_and(|at| now >= at + HUNG) && now >= self.heard_at + HUNG
     }
 
     pub fn hung_since(&self, now: Time) -> Option<Time> {
@@ -127,6 +145,9 @@ impl HubConnection {
             self.ask(cx, Channel::Orders, Request::Ping);
         }
         if self.give_up_at().is_some_and(|at| at <= now) {
+            if self.awaits_much() {
+                self.long_patience = MOST_PATIENCE.min(2 * self.long_patience);
+            }
             self.close(cx);
         } else if self.nudge_at().is_some_and(|at| at <= now) {
             cx.net.send(self.conn, &ToHub { id: NUDGE_ID, request: Request::Ping }.to_bytes());
@@ -143,6 +164,16 @@ impl HubConnection {
     }
 
     fn give_up_at(&self) -> Option<Time> {
-        earliest(self.outstanding.iter().flatten().map(|asked| asked.give_up_at))
+        Some(self.asked_at()? + if self.awaits_much() { self.long_patience } else { PATIENCE })
+    }
+
+    /// Any other answer may come behind that one.
+    fn awaits_much(&self) -> bool {
+        self.outstanding.iter().flatten().any(|asked| is_large(&asked.frame.request))
+    }
+
+    fn asked_at(&self) -> Option<Time> {
+        let first = earliest(self.outstanding.iter().flatten().map(|asked| asked.left_at))?;
+        Some(first.max(self.cleared_at))
     }
 }

@@ -13,7 +13,7 @@ use tallow_wire::{PublicKey, Time};
 use super::Parts;
 use super::crumbs::Crumbs;
 use super::lost_refunds::LostRefunds;
-use super::outbox::{NoRoom, Outbox};
+use super::outbox::{NoRoom, Outbox, key_of, repeated_refund};
 use super::trail::Trail;
 use super::untraced_payouts::PayoutSearch;
 use crate::accounts::{Accounts, Cause};
@@ -42,6 +42,13 @@ pub enum Owner {
     /// The books have it from a line that the hub has lost.
     Repeat,
     Node,
+}
+
+/// What became of a movement on a line that the hub has lost. Its repeat ends the same way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FirstOutcome {
+    Booked,
+    WentBack,
 }
 
 /// What is known of the statement on one connection.
@@ -103,17 +110,20 @@ impl Deposits {
         let operator = self.operator.filter(|_| std::mem::take(&mut self.owes_report))?;
         // The number of a line that the hub has lost is another's now.
         let present = |(rewinds, line)| trail.is_kept((rewinds, line)).then_some(line);
-        let mut returning: Vec<_> =
-            outboxes.clone().flat_map(|outbox| outbox.lines_owed_to(operator)).filter_map(present).collect();
+        let (mut returning, mut held) = (Vec::new(), Vec::new());
+        for key in BTreeSet::from_iter(self.operators.iter().copied().chain([operator])) {
+            returning
+                .extend(outboxes.clone().flat_map(|outbox| outbox.lines_owed_to(key)).filter_map(present));
+            held.extend(accounts.reviews.held_lines(hub, key).filter_map(present).take(PAGE + 1));
+        }
         returning.sort_unstable();
-        let mut held: Vec<_> =
-            accounts.reviews.held_lines(hub, operator).filter_map(present).take(PAGE + 1).collect();
+        held.sort_unstable();
         // A list that is cut short says nothing of the lines after it.
         let left_out = [&returning, &held].into_iter().filter_map(|lines| lines.get(PAGE)).min();
-        let read = left_out.map_or(read, |first| first - 1);
+        let read = left_out.map_or(read, |first| read.min(first - 1));
         returning.truncate(PAGE);
         held.truncate(PAGE);
-        // The operator has had other keys, and may have a new one by now. So others' lines fill the room that is left.
+        // A hub of an earlier release names the operator's other keys late. So others' lines fill the room that is left.
         let others = outboxes.flat_map(|outbox| outbox.lines_owed_to_others(operator)).filter_map(present);
         returning.extend(others.take(PAGE - returning.len()));
         held.extend(
@@ -140,31 +150,36 @@ impl Deposits {
         Step::name_of(hub, line, line.posting.from.filter(|from| !self.is_operator(*from)))
     }
 
-    /// Whether the books have this movement from a line that the hub has lost.
-    pub fn is_repeat(
+    /// `None` unless this movement was on a line that the hub has lost.
+    pub fn first_outcome(
         &self,
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         (hub, trail): (Name, &Trail),
         line: &Line,
-    ) -> bool {
+    ) -> Option<FirstOutcome> {
         // The node may have read it before it knew its sender for the operator.
         let from = line.posting.from;
         let keys = self.operators.iter().filter(|_| from.is_some_and(|from| self.is_operator(from)));
         let senders = keys.map(|key| Some(*key)).chain([from]);
         let names = senders.map(|sender| Step::name_of(hub, line, sender));
         let lost = trail.lost(cx, std::iter::once_with(|| self.name_of(hub, line)).chain(names));
-        let Some(LostLine { rewinds, line: number }) = lost else { return false };
-        let (Some(account), key) = (line.memo, key_of_line(hub, rewinds, number)) else { return true };
-        match Review::find(cx, account, Id { bytes: entry_key("deposit", account, &key) }).ok() {
+        let LostLine { rewinds, line: number, went_back } = lost?;
+        let id = |account| Id { bytes: entry_key("deposit", account, &key_of_line(hub, rewinds, number)) };
+        Some(match line.memo.and_then(|account| Review::find(cx, account, id(account)).ok()) {
+            _ if went_back => FirstOutcome::WentBack,
             Some(review) if review.state == ReviewState::Held => {
                 let deposit = Some(HubDeposit { line: line.number, from, rewinds: trail.rewinds() });
                 parts.accounts.reviews.amend(cx, &Review { deposit, ..review });
-                true
+                FirstOutcome::Booked
             }
-            // One that went back has left nothing in the books.
-            review => review.is_none_or(|review| review.state == ReviewState::Released),
-        }
+            // It was itself taken for a repeat, so nothing went back.
+            Some(review) if review.state != ReviewState::Released && review.id.is_possible_repeat(cx) => {
+                return None;
+            }
+            Some(review) if review.state != ReviewState::Released => FirstOutcome::WentBack,
+            _ => FirstOutcome::Booked,
+        })
     }
 
     /// A transfer goes to the customer that its memo names, or back to its sender if that cannot be. Without a memo it
@@ -175,7 +190,7 @@ impl Deposits {
         parts: &mut Parts<'_>,
         (outbox, crumbs, trail): (&mut Outbox, &mut Crumbs, &Trail),
         method: Method,
-        line: &Line,
+        (line, went_back): (&Line, bool),
     ) -> Result<Owner, NoRoom> {
         let row = line.memo.and_then(|memo| outbox.refunds.take_row(line.posting.from, memo));
         let Posting { from, amount, .. } = line.posting;
@@ -197,7 +212,8 @@ impl Deposits {
                 amount + crumbs.due_to(name, method) <= parts.accounts.room(name, account, method)
             }) && parts.accounts.has_room_for_review(name, method)
         };
-        let is_dust = from != self.operator && amount < (parts.dust_of)(method.asset());
+        let is_operators = from.is_some_and(|from| self.is_operator(from));
+        let is_dust = !is_operators && amount < (parts.dust_of)(method.asset());
         let may_be_spent = match line.memo.filter(|it| line.number <= self.last_doubted && !has_room(*it)) {
             Some(account) if parts.accounts.reviews.has_room(account, method) => true,
             Some(_) if !is_dust => return Err(NoRoom),
@@ -205,11 +221,14 @@ impl Deposits {
         };
         let doubt = may_repeat.then_some(MAY_REPEAT).or(may_be_spent.then_some(MAY_BE_SPENT));
         match (line.memo, line.trace) {
-            (Some(account), _) if doubt.is_some() || has_room(account) => {}
+            (Some(account), _) if !went_back && (doubt.is_some() || has_room(account)) => {}
             (Some(memo), trace) => {
                 let (account, state) = (own_account(), PayoutState::Pending);
                 let refund = Payout { account, key, method, amount, to: from, memo: None, at, state };
-                if from == self.operator {
+                if went_back {
+                    repeated_refund(key_of(&refund)).write(cx, &true);
+                }
+                if is_operators {
                     outbox.refund_listed(cx, refund)?;
                 } else if trace == Some(Trace::Wanted) {
                     outbox.refund_apart(cx, refund)?;

@@ -1,5 +1,6 @@
 //! All of a node's business at one hub: what to ask next, and what the answers mean.
 
+mod arrears;
 mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -7,8 +8,8 @@ use std::time::Duration;
 
 use tallow_journal::{Context, Urgency};
 use tallow_ledger::{
-    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement, Order,
-    Outcome, PAGE, Refusal, Reply, Request, Standing, Subscription, Update,
+    Decisions, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement,
+    Order, Outcome, PAGE, Refusal, Reply, Request, Standing, Subscription, Update,
 };
 use tallow_money::{Method, Name, SCALE, Total};
 use tallow_wire::{Conn, PublicKey, Time, earliest};
@@ -36,9 +37,6 @@ const MARK_PACE: Duration = Duration::from_millis(500);
 /// The wait after the hub refuses a whole request.
 const BACK_OFF: Duration = Duration::from_millis(500);
 
-/// How often lost payouts that the hub has refused are tried again.
-const UNPARK_EVERY: Duration = Duration::from_secs(3);
-
 /// The same for every hub.
 #[derive(Clone, Copy)]
 pub struct Identity {
@@ -52,6 +50,8 @@ pub struct Identity {
 enum Trust {
     /// With the holds that it has reported, which are not in the books yet.
     Unchecked(BTreeMap<HoldId, Hold>),
+    /// The books may be old, and the hub cannot show that they are not. A batch would only hide it.
+    NoWitness,
     Sound,
     WentBack,
 }
@@ -67,6 +67,8 @@ pub struct HubClient {
     pub halted: Option<String>,
     pub own_money: Vec<OwnLine>,
     pub connection: Option<HubConnection>,
+    /// The last connection's, if that ended with lines unread.
+    long_patience: Duration,
     /// The hub has reported every watched lane's holds on this connection, or has been asked to.
     subscribed: bool,
     /// What it has said of itself on this connection.
@@ -75,7 +77,11 @@ pub struct HubClient {
     /// Between its word that it has accepted a loss, and the rewind.
     fork: Option<ForkSearch>,
     /// The last that came while the hub was unchecked.
-    unchecked_mark: Option<Mark>,
+    unchecked_mark: Option<(Mark, Option<Decisions>)>,
+    /// The journal has yet to get it.
+    has_new_mark: bool,
+    /// It is of a release that knows [`Order::MoveAgain`].
+    takes_repeats: bool,
     told_went_back: bool,
     pub deposits: Deposits,
     pub trail: Trail,
@@ -91,7 +97,8 @@ pub struct HubClient {
     last_batch: Time,
     next_batch: Time,
     next_request: Time,
-    next_unpark: Time,
+    next_arrears: Time,
+    has_listed_arrears: bool,
     /// When payers were last told of captures that are overdue.
     foretold_at: Time,
 }
@@ -101,17 +108,20 @@ impl HubClient {
         Self {
             hub,
             key: None,
-            progress: HubProgress::default(),
+            progress: HubProgress { knows_stages: true, ..HubProgress::default() },
             accounts: BTreeMap::new(),
             decimals: None,
             halted: None,
             own_money: Vec::new(),
             connection: None,
+            long_patience: Duration::ZERO,
             subscribed: false,
             standing: None,
             trust: Trust::Unchecked(BTreeMap::new()),
             fork: None,
             unchecked_mark: None,
+            has_new_mark: false,
+            takes_repeats: false,
             told_went_back: false,
             deposits: Deposits::default(),
             trail: Trail::new(hub),
@@ -124,7 +134,8 @@ impl HubClient {
             last_batch: Time(0),
             next_batch: Time(0),
             next_request: Time(0),
-            next_unpark: Time(0),
+            next_arrears: Time(0),
+            has_listed_arrears: false,
             foretold_at: Time(0),
         }
     }
@@ -145,6 +156,7 @@ impl HubClient {
     /// It is journalled, or the next restart would end the doubt.
     pub fn set_awaited(&mut self, cx: &mut Context<'_>, is_awaited: bool) {
         if std::mem::replace(&mut self.progress.is_awaited, is_awaited) != is_awaited {
+            self.check_again();
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
         }
     }
@@ -172,10 +184,24 @@ impl HubClient {
             let decimals = self.decimals.as_ref().and_then(|decimals| decimals.get(&method.asset()));
             HubAccount::new(method, decimals.copied().unwrap_or(SCALE))
         });
+        account.outbox.again.is_known_to_hub = self.takes_repeats;
         work(account);
         self.due = earliest([self.due, account.due()]);
         if account.take_urgency() {
             self.next_batch = self.last_batch + URGENT_PACE;
+        }
+    }
+
+    fn with_each_account(&mut self, mut work: impl FnMut(&mut HubAccount)) {
+        for method in Vec::from_iter(self.accounts.values().map(|account| account.method)) {
+            self.with_account(method, &mut work);
+        }
+    }
+
+    /// The hub, another hub or the operator has just shown what this one could not.
+    pub fn check_again(&mut self) {
+        if matches!(self.trust, Trust::NoWitness) {
+            (self.trust, self.subscribed) = (Trust::Unchecked(BTreeMap::new()), false);
         }
     }
 
@@ -212,11 +238,13 @@ impl HubClient {
     }
 
     pub fn up(&mut self, now: Time, conn: Conn) {
-        (self.connection, self.subscribed) = (Some(HubConnection::new(now, conn)), false);
+        (self.connection, self.subscribed) = (Some(HubConnection::new(now, conn, self.long_patience)), false);
     }
 
     pub fn down(&mut self, now: Time, parts: &mut Parts<'_>) {
         let was_up = self.is_up();
+        let behind = self.connection.as_ref().filter(|_| !self.is_current() || self.has_listed_arrears);
+        self.long_patience = behind.map_or(Duration::ZERO, |connection| connection.long_patience);
         (self.connection, self.trust, self.deposits) =
             (None, Trust::Unchecked(BTreeMap::new()), Deposits::default());
         (self.standing, self.unchecked_mark, self.fork) = (None, None, None);
@@ -245,8 +273,15 @@ impl HubClient {
                 .ok_or_else(|| "it answered a request that was not made".into())
                 .and_then(|request| self.on_answer(cx, own, request, reply, parts)),
             Ok(FromHub::Unreadable(cause)) => Err(format!("it could not read our frame: {cause}")),
-            Ok(FromHub::Mark(mark)) => {
-                *(if self.is_up() { &mut self.progress.mark } else { &mut self.unchecked_mark }) = Some(mark);
+            Ok(FromHub::Mark(mark, decisions)) => {
+                self.unchecked_mark = Some((mark, decisions));
+                if self.is_up() {
+                    self.keep_mark();
+                }
+                Ok(())
+            }
+            Ok(FromHub::Proven) => {
+                self.check_again();
                 Ok(())
             }
             Ok(FromHub::Operators(keys)) => {
@@ -259,6 +294,13 @@ impl HubClient {
         if let Err(cause) = understood {
             tracing::warn!(hub = %self.hub, ?cause, "closing the connection to the hub");
             self.close(cx);
+        }
+    }
+
+    fn keep_mark(&mut self) {
+        if let Some((mark, decisions)) = self.unchecked_mark.take() {
+            self.has_new_mark |= (self.progress.mark, self.progress.decisions) != (Some(mark), decisions);
+            (self.progress.mark, self.progress.decisions) = (Some(mark), decisions);
         }
     }
 
@@ -297,7 +339,7 @@ impl HubClient {
             Trust::Unchecked(reported) => _ = reported.insert(id, hold),
             Trust::Sound if id.payer == own => parts.books.observe_out(cx, lane, hold),
             Trust::Sound => parts.observe(cx, lane, |books, cx| books.observe_in(cx, lane, hold)),
-            Trust::WentBack => {}
+            Trust::NoWitness | Trust::WentBack => {}
         }
     }
 
@@ -312,7 +354,13 @@ impl HubClient {
         let is_about_holds = matches!(request, Request::Batch { .. } | Request::Subscribe { .. });
         match (request, reply) {
             (Request::Ping, Reply::Pong) | (Request::Report(_), Reply::Done | Reply::Refused(_)) => {}
-            (Request::Standing { .. }, Reply::Standing(standing)) => self.standing = Some(standing),
+            (Request::Arrears(_), Reply::Arrears(lines)) => self.on_arrears(cx, &lines),
+            (Request::Arrears(_), Reply::Refused(_)) => self.has_listed_arrears = true,
+            (Request::Standing { .. }, Reply::Standing(standing)) => {
+                self.standing = Some(standing);
+                let round_trip = self.connection.as_ref().map(|connection| connection.round_trip);
+                parts.books.outages.note_round_trip(self.hub, round_trip.unwrap_or_default());
+            }
             (Request::Standing { .. }, Reply::Refused(Refusal::Unsupported)) => {
                 self.standing = Some(Standing::Sound)
             }
@@ -344,6 +392,9 @@ impl HubClient {
                 tracing::debug!(hub = %self.hub, %refusal, "the hub refused a request");
                 self.subscribed &= !matches!(request, Request::Subscribe { .. });
                 self.next_request = cx.now.time + BACK_OFF;
+                if matches!(request, Request::Batch { .. }) {
+                    self.marked = 0;
+                }
                 let refused = if let Request::Batch { orders, .. } = request { orders } else { Vec::new() };
                 // A backlog goes on where it stopped. All else depends on the moment, and is planned anew.
                 let rest = refused.iter().chain(&self.planned).filter(|_| refusal == Refusal::Busy);
@@ -375,10 +426,7 @@ impl HubClient {
     ) {
         let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
         let was_lost_whole = own_sequence == 0 && sequence > 0 && super::accepted_loss().find(cx).is_some();
-        let may_be_behind = std::mem::take(&mut self.progress.may_be_behind);
-        if may_be_behind {
-            Record::Progress(hub, self.progress).append(cx, Urgency::Now);
-        }
+        let HubProgress { may_be_behind, is_awaited, .. } = self.progress;
         if sequence > own_sequence && (cx.journal.has_accepted_loss() || may_be_behind || was_lost_whole) {
             tracing::error!(
                 %hub,
@@ -396,7 +444,27 @@ impl HubClient {
             ));
             return;
         }
-        self.set_awaited(cx, false);
+        // Whatever the hub has lost came before these books, if it has not started on doubtful data since their mark.
+        let has_heard_since =
+            self.unchecked_mark.zip(self.progress.mark).is_some_and(|((new, _), old)| new.base == old.base);
+        let is_witness = match self.standing {
+            Some(Standing::WentBack) => true, // The check below finds it out.
+            Some(Standing::LossAccepted { .. }) if is_awaited => false,
+            _ => subscription.is_proven != Some(false) || has_heard_since,
+        };
+        if may_be_behind && self.standing != Some(Standing::WentBack) {
+            self.progress.may_be_behind = false;
+            Record::Progress(hub, self.progress).append(cx, Urgency::Now);
+        }
+        if is_awaited && !is_witness {
+            self.trust = Trust::NoWitness;
+            return;
+        }
+        if sequence < own_sequence {
+            self.marked = 0;
+        }
+        self.takes_repeats = subscription.is_proven.is_some();
+        self.with_each_account(|_| {});
         for (asset, account) in &mut self.accounts {
             match subscription.decimals.get(asset) {
                 Some(decimals) => account.decimals = *decimals,
@@ -422,6 +490,9 @@ impl HubClient {
         parts: &mut Parts<'_>,
     ) {
         let hub = self.hub;
+        if matches!(self.standing, Some(Standing::LossAccepted { .. })) {
+            self.with_each_account(|account| account.outbox.doubt_unanswered(cx, account.method));
+        }
         if let Some(fork) = &mut self.fork {
             let read_at = self.trail.time_of(cx, &self.progress, fork.asked);
             if let Some(shared_lines) = fork.answered(read_at.is_none() || read_at == subscription.line_at) {
@@ -440,7 +511,7 @@ impl HubClient {
                         account.outbox.loss.note_untraced(cx, account.method);
                     }
                 }
-                self.progress.mark = self.unchecked_mark.or(self.progress.mark);
+                self.keep_mark();
                 Record::Progress(hub, self.progress).append(cx, Urgency::Now);
                 // It is checked again, by what the node knows now.
                 (self.standing, self.fork) = (Some(Standing::Sound), None);
@@ -468,8 +539,10 @@ impl HubClient {
         }
         (self.trust, self.told_went_back) = (Trust::Sound, false);
         // An acceptance covers only what came before it, so a restart must not forget which run this is.
-        let (mark, line_at) = (self.unchecked_mark.take().or(self.progress.mark), subscription.line_at);
-        let checked = HubProgress { mark, line_at, doubted: self.doubted_lines(parts), ..self.progress };
+        self.keep_mark();
+        self.set_awaited(cx, false);
+        let (line_at, doubted) = (subscription.line_at, self.doubted_lines(parts));
+        let checked = HubProgress { line_at, doubted, ..self.progress };
         if std::mem::replace(&mut self.progress, checked) != checked {
             Record::Progress(hub, checked).append(cx, Urgency::Soon);
         }
@@ -484,7 +557,9 @@ impl HubClient {
         let (peer, asset) = match order {
             Order::Fund { payee, asset, .. } => (Some(payee), asset),
             Order::Capture { payer, asset, .. } | Order::Release { payer, asset, .. } => (Some(payer), asset),
-            Order::Move { movement, .. } | Order::MoveAfter { movement, .. } => (None, movement.asset()),
+            Order::Move { movement, .. }
+            | Order::MoveAfter { movement, .. }
+            | Order::MoveAgain { movement, .. } => (None, movement.asset()),
         };
         let lasting = outcome.err().filter(|refusal| !refusal.is_temporary());
         if let Some(refusal) = lasting {
@@ -510,8 +585,8 @@ impl HubClient {
             }
             _ => {}
         });
-        if let Some((key, movement)) = order.movement().filter(|_| has_paid) {
-            self.trail.set_unlisted(cx, key, !matches!(movement, Movement::Withdraw { .. }));
+        if let Some((key, _)) = order.movement().filter(|_| has_paid) {
+            self.trail.set_unlisted(cx, key, true);
         }
         lane.into_iter().for_each(|lane| parts.books.touch(lane));
     }
@@ -528,13 +603,11 @@ impl HubClient {
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
         self.is_unmarked = self.is_up() && height(cx, parts) > self.marked;
-        if self.next_unpark_at().is_some_and(|at| at <= cx.now.time) {
-            self.next_unpark = cx.now.time + UNPARK_EVERY;
-            for account in self.accounts.values_mut() {
-                account.outbox.unpark();
-                account.reconsider(cx.now.time);
-                self.due = earliest([self.due, account.due()]);
-            }
+        if std::mem::take(&mut self.has_new_mark) {
+            Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
+        }
+        if self.next_arrears_at().is_some_and(|at| at <= cx.now.time) {
+            self.list_arrears(cx, identity.key, parts);
         }
         if self.next_request_at().is_some_and(|at| at <= cx.now.time) {
             self.ask_next(cx, identity, parts);
@@ -558,7 +631,7 @@ impl HubClient {
             self.next_request_at(),
             self.next_reading_at(),
             self.deposits.searches_history().then_some(self.deposits.next_request),
-            self.next_unpark_at(),
+            self.next_arrears_at(),
             self.next_foretelling_at(),
             self.connection.as_ref().and_then(HubConnection::deadline),
         ])
@@ -566,7 +639,7 @@ impl HubClient {
 
     fn may_ask(&self, channel: Channel) -> bool {
         let is_idle = self.connection.as_ref().is_some_and(|connection| connection.is_idle(channel));
-        is_idle && self.halted.is_none() && !matches!(self.trust, Trust::WentBack)
+        is_idle && self.halted.is_none() && !matches!(self.trust, Trust::WentBack | Trust::NoWitness)
     }
 
     fn next_request_at(&self) -> Option<Time> {
@@ -583,10 +656,6 @@ impl HubClient {
         due.map(|due| due.max(self.next_batch).max(self.foretold_at) + CAPTURE_AFTER)
     }
 
-    fn next_unpark_at(&self) -> Option<Time> {
-        self.accounts.values().any(|account| account.outbox.has_parked()).then_some(self.next_unpark)
-    }
-
     fn next_reading_at(&self) -> Option<Time> {
         self.deposits.due(self.progress.line).filter(|_| self.may_ask(Channel::Statement))
     }
@@ -601,8 +670,8 @@ impl HubClient {
         }
         let Some(connection) = &mut self.connection else { return };
         if self.standing.is_none() {
-            let HubProgress { mark, line_at, .. } = self.progress;
-            connection.ask(cx, Channel::Orders, Request::Standing { mark, line_at });
+            let HubProgress { mark, line_at, decisions, .. } = self.progress;
+            connection.ask(cx, Channel::Orders, Request::Standing { mark, line_at, decisions });
         } else if !self.subscribed {
             self.subscribed = true;
             let lanes = parts.books.iter().filter(|(_, lane)| lane.method.hub() == self.hub);
@@ -629,7 +698,9 @@ impl HubClient {
     fn read_on(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, account: PublicKey) {
         let (Some(connection), after) = (&mut self.connection, self.progress.line) else { return };
         let outboxes = self.accounts.values().map(|account| &account.outbox);
-        match self.deposits.take_report(after, outboxes, (self.hub, parts.accounts, &self.trail)) {
+        // Until a loss is counted, the node does not know which refunds it owes again.
+        let read = if outboxes.clone().any(|outbox| outbox.loss.is_counting) { 0 } else { after };
+        match self.deposits.take_report(read, outboxes, (self.hub, parts.accounts, &self.trail)) {
             Some(report) => {
                 connection.ask_when_durable(cx, parts.gate, Channel::Statement, Request::Report(report))
             }

@@ -75,8 +75,7 @@ impl Funding {
             });
         }
         // One that is still unlisted goes again when the hub's loss has been counted.
-        let is_owed =
-            lost.to.is_some() && !client.trail.is_kept(lost.place) && !client.trail.unlisted.contains(&key);
+        let is_owed = !client.trail.is_kept(lost.place) && !client.trail.unlisted.contains(&key);
         let account = client.accounts.get_mut(&lost.method.asset()).expect("the payout is queued in it");
         account.outbox.end(cx, parts, ended.clone(), Side::Equity);
         if is_owed {

@@ -132,6 +132,10 @@ impl Funding {
                 self.client(payout.method.hub())
                     .with_account(payout.method, |account| account.outbox.replay(payout));
             }
+            Record::Stage(method, key, stage) => {
+                self.client(method.hub())
+                    .with_account(method, |account| account.outbox.replay_stage(key, stage));
+            }
             Record::Spill(method, spill) => {
                 self.client(method.hub()).with_account(method, |account| account.outbox.spill = spill);
             }
@@ -171,6 +175,12 @@ impl Funding {
             for client in self.hubs.values_mut() {
                 client.progress.may_be_behind = true;
                 client.accept_own_loss(cx);
+            }
+        }
+        for (hub, client) in &mut self.hubs {
+            if !std::mem::replace(&mut client.progress.knows_stages, true) || cx.journal.has_accepted_loss() {
+                client.accounts.values_mut().for_each(|account| account.outbox.take_all_as_sent(cx));
+                Record::Progress(*hub, client.progress).append(cx, Urgency::Soon);
             }
         }
         // Without mirrors no start is witnessed, and none could do without a hub.
@@ -282,6 +292,9 @@ impl Funding {
             let method = parts.books[id].method;
             self.client(method.hub())
                 .with_account(method, |account| account.asked_to_release(now, id, total));
+        }
+        if self.hubs.values().any(|client| client.progress.is_awaited) && self.awaited_hubs().is_empty() {
+            self.hubs.values_mut().for_each(|client| client.set_awaited(cx, false));
         }
         self.hubs.values_mut().for_each(|client| client.end_round(cx, identity, parts));
         let silent =

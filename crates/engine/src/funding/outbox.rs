@@ -3,6 +3,8 @@
 //! A payout is journalled with its debit, and sent under one key until the hub's answer is definite, or its
 //! statement shows it. The hub remembers keys for ever, so it is paid exactly once.
 
+mod again;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -11,13 +13,15 @@ use tallow_ledger::{Movement, MovementKey, Order, Outcome, Refusal};
 use tallow_money::{Method, Name, Round, Total};
 use tallow_wire::{PublicKey, Time};
 
+use self::again::Again;
+pub use self::again::repeated_refund;
 use super::refunds::{self, Refunds, Row};
 use super::trail::Trail;
 use super::{Parts, Record};
 use crate::accounts::{Cause, Free};
 use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Payout, PayoutState};
-use crate::store::{Loss, Side, Spill};
+use crate::store::{Loss, PayoutStage, Side, Spill};
 use crate::view::PayoutWait;
 
 /// For one method. A customer may hold no more of these places than it leaves free.
@@ -36,6 +40,10 @@ pub struct NoRoom;
 pub struct Outbox {
     /// Oldest first. Each customer's are paid in order.
     pending: VecDeque<(MovementKey, Payout)>,
+    /// Those of them that may have reached the hub.
+    unanswered: BTreeSet<MovementKey>,
+    pub again: Again,
+    /// Of both kinds.
     pending_total: Total,
     /// The part of that which is the operator's.
     withdrawing: Total,
@@ -45,10 +53,8 @@ pub struct Outbox {
     /// What is kept for the oldest payout that the node cannot pay: half of the deposits since it has waited.
     saved: Total,
     saving_until: Time,
-    /// Lost payouts that the hub refuses to make again, as it does until it has their payee's account again. They hold up
-    /// no others. The journal has them as pending.
-    parked: Vec<Payout>,
-    parked_total: Total,
+    /// It has refused the last withdrawal for that.
+    is_hub_restoring: bool,
     pub refunds: Refunds,
     pub spill: Spill,
     /// It changes with what is sent again, or never will be.
@@ -59,6 +65,10 @@ pub struct Outbox {
 #[derive(Default)]
 pub struct Payable {
     places: Vec<usize>,
+    again: Vec<usize>,
+    /// Of those that go again.
+    leaves_some: bool,
+    /// With what must only lie free at the hub.
     total: Total,
     /// The amount of the oldest of the others, withdrawals aside.
     pub beyond_reach: Total,
@@ -78,14 +88,23 @@ pub fn key_of(payout: &Payout) -> EntryKey {
 
 impl Outbox {
     pub fn len(&self) -> usize {
-        self.pending.len() + self.parked.len()
+        self.pending.len() + self.again.queue.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pending.is_empty()
+        self.pending.is_empty() && self.again.is_empty()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Payout> {
+        self.entries().map(|(_, payout)| payout)
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &(MovementKey, Payout)> {
+        self.again.queue.iter().chain(&self.pending)
+    }
+
+    /// Those that no restore has put in doubt.
+    fn first_tries(&self) -> impl Iterator<Item = &Payout> {
         self.pending.iter().map(|(_, payout)| payout)
     }
 
@@ -94,7 +113,7 @@ impl Outbox {
     }
 
     pub fn total(&self) -> Total {
-        self.pending_total + self.parked_total + self.refunds.total() + self.spill.total
+        self.pending_total + self.refunds.total() + self.spill.total
     }
 
     pub fn withdrawing(&self) -> Total {
@@ -102,11 +121,11 @@ impl Outbox {
     }
 
     pub fn find(&self, key: MovementKey) -> Option<&Payout> {
-        self.pending.iter().find(|(pending, _)| *pending == key).map(|(_, payout)| payout)
+        self.entries().find(|(pending, _)| *pending == key).map(|(_, payout)| payout)
     }
 
     pub fn owes(&self, key: MovementKey) -> bool {
-        self.find(key).is_some() || self.parked.iter().any(|payout| key_of(payout) == key)
+        self.find(key).is_some()
     }
 
     /// The statement lines that have yet to go back to this sender.
@@ -126,10 +145,14 @@ impl Outbox {
 
     pub fn checkpoint(&self, method: Method) -> impl Iterator<Item = Record> {
         let spill = (!self.spill.is_empty()).then_some(Record::Spill(method, self.spill));
-        self.iter()
-            .chain(&self.parked)
-            .cloned()
-            .map(Record::Payout)
+        let again = self.again.queue.iter().flat_map(move |(key, payout)| {
+            [Record::Payout(payout.clone()), Record::Stage(method, *key, PayoutStage::Again)]
+        });
+        again
+            .chain(self.first_tries().cloned().map(Record::Payout))
+            .chain(
+                self.unanswered.iter().map(move |key| Record::Stage(method, *key, PayoutStage::Unanswered)),
+            )
             .chain(self.refunds.iter().cloned().map(Record::Refund))
             .chain(spill)
             .chain((self.loss != Loss::default()).then_some(Record::Loss(method, self.loss)))
@@ -138,20 +161,32 @@ impl Outbox {
     /// A payout enters while it is pending, and leaves in any other state.
     pub fn replay(&mut self, payout: Payout) {
         let key = key_of(&payout);
-        let withdrawn = if payout.is_capital() { payout.amount } else { Total::ZERO };
-        self.refunds.follow(&payout);
+        let has_key = |(other, _): &(MovementKey, Payout)| *other == key;
         if payout.state == PayoutState::Pending {
-            self.withdrawing += withdrawn;
+            self.refunds.enter(&payout);
+            self.withdrawing += withdrawn_by(&payout);
             self.pending_total += payout.amount;
             *self.pending_by_customer.entry(payout.account).or_default() += 1;
-            self.pending.push_back((key, payout));
-        } else if let Some(index) = self.pending.iter().position(|(pending, _)| *pending == key) {
-            self.pending.remove(index);
-            self.withdrawing -= withdrawn;
-            self.pending_total -= payout.amount;
-            let left = self.pending_by_customer.remove(&payout.account).filter(|count| *count > 1);
-            self.pending_by_customer.extend(left.map(|count| (payout.account, count - 1)));
+            return self.pending.push_back((key, payout));
+        } else if let Some(place) = self.again.queue.iter().position(has_key) {
+            self.again.queue.remove(place);
+        } else if let Some(place) = self.pending.iter().position(has_key) {
+            self.take_pending(place);
+        } else {
+            return;
         }
+        self.withdrawing -= withdrawn_by(&payout);
+        self.pending_total -= payout.amount;
+    }
+
+    /// It still counts in the totals.
+    fn take_pending(&mut self, place: usize) -> Payout {
+        let (key, payout) = self.pending.remove(place).expect("it was just found");
+        self.unanswered.remove(&key);
+        self.refunds.leave(&payout);
+        let left = self.pending_by_customer.remove(&payout.account).filter(|count| *count > 1);
+        self.pending_by_customer.extend(left.map(|count| (payout.account, count - 1)));
+        payout
     }
 
     /// For one whose money is posted by another cause.
@@ -215,6 +250,9 @@ impl Outbox {
     fn take_refund(&mut self, cx: &mut Context<'_>) {
         if let Some(refund) = self.refunds.next() {
             self.write(cx, &refund);
+            if refunds::place_of(&refund).0 > 0 && repeated_refund(key_of(&refund)).find(cx).is_some() {
+                self.set_stage(cx, refund.method, key_of(&refund), PayoutStage::Again);
+            }
         }
     }
 
@@ -227,18 +265,28 @@ impl Outbox {
     /// The payouts that may be sent, with their places.
     fn next(&self) -> impl Iterator<Item = (usize, &Payout)> {
         let mut queues = BTreeSet::new();
-        self.iter().enumerate().filter(move |(place, payout)| {
+        self.first_tries().enumerate().filter(move |(place, payout)| {
             (queues.len() < MAX_CUSTOMERS && queues.insert(queue_of(payout))) || *place < MAX_PER_BATCH
         })
     }
 
     /// Oldest first. Other queues pass a payout that `reachable` does not cover, and leave it only what it has saved.
     /// Withdrawals must also be within `own_money`.
-    pub fn payable(&mut self, now: Time, mut reachable: Total, mut own_money: Total) -> Payable {
+    pub fn payable(
+        &mut self,
+        now: Time,
+        mut reachable: Total,
+        mut own_money: Total,
+        from_lanes: Total,
+    ) -> Payable {
         let saved = if now < self.saving_until { self.saved } else { Total::ZERO };
-        let (mut payable, mut held_up) = (Payable::default(), BTreeSet::new());
+        let (mut payable, mut held_up) =
+            (self.again.claim(&mut reachable, &mut own_money, from_lanes), BTreeSet::new());
+        // The hub's operator can take nothing back from a hold.
+        let surplus = self.loss.surplus().min(reachable);
+        (reachable, payable.total) = (reachable - surplus, payable.total + surplus);
         for (place, payout) in self.next() {
-            let withdrawn = if payout.is_capital() { payout.amount } else { Total::ZERO };
+            let withdrawn = withdrawn_by(payout);
             if payout.amount <= reachable && withdrawn <= own_money && !held_up.contains(&queue_of(payout)) {
                 (reachable, own_money) = (reachable - payout.amount, own_money - withdrawn);
                 payable.places.push(place);
@@ -271,24 +319,39 @@ impl Outbox {
     }
 
     /// Returns whether any payout that could have gone has to wait.
-    pub fn send_funded(&mut self, own: PublicKey, payable: &Payable, orders: &mut Vec<Order>) -> bool {
+    pub fn send_funded(
+        &mut self,
+        cx: &mut Context<'_>,
+        own: PublicKey,
+        payable: &Payable,
+        orders: &mut Vec<Order>,
+    ) -> bool {
         let (mut batch, mut held_up, before) = (Batch::new(own), BTreeSet::new(), orders.len());
-        for (key, payout) in payable.places.iter().map(|place| &self.pending[*place]) {
-            if payout.amount <= self.set_aside && !held_up.contains(&queue_of(payout)) {
-                self.set_aside -= payout.amount;
-                orders.push(batch.order(*key, payout));
-            } else {
-                held_up.insert(queue_of(payout));
+        for &place in &payable.again {
+            if let Some(rest) = self.set_aside.0.checked_sub(self.again.queue[place].1.amount.0) {
+                self.set_aside = Total(rest);
+                orders.push(self.again.order(own, place));
             }
         }
-        orders.len() - before < self.next().count()
+        for &place in &payable.places {
+            let (key, ref payout) = self.pending[place];
+            if payout.amount > self.set_aside || held_up.contains(&queue_of(payout)) {
+                held_up.insert(queue_of(payout));
+                continue;
+            }
+            self.set_aside -= payout.amount;
+            orders.push(batch.order(key, payout));
+            if !self.unanswered.contains(&key) {
+                self.set_stage(cx, payout.method, key, PayoutStage::Unanswered);
+            }
+        }
+        payable.leaves_some || orders.len() - before < payable.again.len() + self.next().count()
     }
 
     /// Ends the withdrawals that `equity` no longer covers. The caller knows that the hub has paid none of them.
-    /// One that is sent again was confirmed as paid, so it waits for the equity.
     pub fn return_withdrawals(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, mut equity: Total) {
-        for payout in Vec::from_iter(self.iter().filter(|payout| payout.is_capital()).cloned()) {
-            if payout.amount <= equity || is_sent_again(cx, &payout) {
+        for payout in Vec::from_iter(self.first_tries().filter(|payout| payout.is_capital()).cloned()) {
+            if payout.amount <= equity {
                 equity = equity.saturating_sub(payout.amount);
             } else {
                 let state = PayoutState::Returned("the node no longer has that much equity".into());
@@ -301,7 +364,9 @@ impl Outbox {
     /// itself, but the node may never have the part of a unit that it takes to ask.
     pub fn return_fractions(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, decimals: u8) {
         let is_fraction = |payout: &&Payout| payout.amount.round_to(decimals, Round::Down) != payout.amount;
-        for payout in Vec::from_iter(self.undecided().filter(is_fraction).cloned()) {
+        for payout in
+            Vec::from_iter(self.first_tries().filter(|it| !it.is_refund()).filter(is_fraction).cloned())
+        {
             let cause = format!("the hub keeps {decimals} decimals, and amounts are never rounded");
             self.give_back(cx, parts, Payout { state: PayoutState::Returned(cause), ..payout });
         }
@@ -309,8 +374,12 @@ impl Outbox {
 
     /// Why a pending payout has not been paid, given that the hub is up.
     pub fn wait_of(&self, payout: &Payout, available: Total, short: bool) -> PayoutWait {
-        let oldest_of_customer = self.iter().find(|pending| queue_of(pending) == queue_of(payout));
-        if !short && self.total() <= available {
+        let oldest_of_customer = self.first_tries().find(|pending| queue_of(pending) == queue_of(payout));
+        let is_again =
+            self.again.queue.iter().any(|(_, it)| (it.account, &it.key) == (payout.account, &payout.key));
+        if is_again || (self.is_hub_restoring && oldest_of_customer.is_some_and(|it| it.to.is_none())) {
+            PayoutWait::HubRestore
+        } else if !short && self.total() <= available {
             PayoutWait::HubAnswer
         } else if oldest_of_customer.is_some_and(|oldest| oldest.key != payout.key) {
             PayoutWait::EarlierPayout
@@ -327,39 +396,28 @@ impl Outbox {
         key: MovementKey,
         outcome: Outcome,
     ) -> Total {
-        let Some(payout) = self.find(key) else { return Total::ZERO };
+        let Some(payout) = self.find(key).cloned() else { return Total::ZERO };
+        let is_again = self.again.queue.iter().any(|(again, _)| *again == key);
+        if payout.to.is_none() && !is_again && outcome != Err(Refusal::OutOfTurn) {
+            self.is_hub_restoring = outcome == Err(Refusal::restoring());
+        }
         let (state, paid) = match outcome {
             Ok(_) => (PayoutState::Paid, payout.amount),
             // Books that were lost added to it, and paid the sum.
             Err(Refusal::KeyReused) if payout.is_refund() => (PayoutState::Paid, Total::ZERO),
-            Err(refusal) if refusal.is_temporary() => return Total::ZERO,
-            Err(_) if is_sent_again(cx, payout) => {
-                self.park(cx, payout.to);
+            Err(refusal) if is_again => {
+                self.again.refused.extend((!refusal.is_temporary()).then_some(payout.to));
+                return Total::ZERO;
+            }
+            Err(refusal) if refusal.is_temporary() => {
+                self.set_stage(cx, payout.method, key, PayoutStage::Waiting);
                 return Total::ZERO;
             }
             Err(refusal) => (PayoutState::Returned(refusal.to_string()), Total::ZERO),
         };
         let paid_by = if outcome.is_ok() { Side::Hub } else { Side::Equity };
-        self.end(cx, parts, Payout { state, ..payout.clone() }, paid_by);
+        self.end(cx, parts, Payout { state, ..payout }, paid_by);
         paid
-    }
-
-    /// All the lost payouts to this payee, or each would hold up its customer for a batch.
-    fn park(&mut self, cx: &mut Context<'_>, to: Option<PublicKey>) {
-        for payout in Vec::from_iter(self.iter().filter(|it| it.to == to && is_sent_again(cx, it)).cloned()) {
-            self.replay(Payout { state: PayoutState::Paid, ..payout.clone() });
-            self.parked_total += payout.amount;
-            self.parked.push(payout);
-        }
-    }
-
-    pub fn has_parked(&self) -> bool {
-        !self.parked.is_empty()
-    }
-
-    pub fn unpark(&mut self) {
-        self.parked_total = Total::ZERO;
-        std::mem::take(&mut self.parked).into_iter().for_each(|payout| self.replay(payout));
     }
 
     /// What the operator must decide if the hub is lost. Refunds stay owed, and go if it ever comes back.
@@ -374,27 +432,17 @@ impl Outbox {
         parts: &mut Parts<'_>,
         state_of: impl Fn(&Payout) -> PayoutState,
     ) {
-        self.unpark();
         for payout in Vec::from_iter(self.undecided().cloned()) {
             self.end(cx, parts, Payout { state: state_of(&payout), ..payout }, Side::Equity);
-        }
-    }
-
-    /// For a transfer that the hub had paid, and has lost. It stays `paid` in the history. Nothing is owed if it came
-    /// back, or sent back a line that is lost too.
-    pub fn send_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, trail: &Trail, payout: Payout) {
-        if payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
-            let loss = self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
-            parts.accounts.post(cx, loss, Side::Payouts, (payout.method, payout.amount), Cause::LostRecords);
-            self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
         }
     }
 
     /// The money of a lost line is with its sender again. If it comes again, it is booked anew.
     pub fn drop_lost_refunds(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, trail: &Trail) {
         while trail.rewinds() > 0
-            && self.refunds.has_any_in_outbox()
-            && let Some((_, refund)) = self.pending.iter().rfind(|(_, it)| is_for_lost_line(trail, it))
+            && (self.refunds.has_any_in_outbox() || !self.again.is_empty())
+            && let Some((_, refund)) =
+                self.again.queue.iter().chain(&self.pending).rfind(|(_, it)| is_for_lost_line(trail, it))
         {
             let state = PayoutState::Returned("the hub has lost the deposit".into());
             let refund = Payout { state, ..refund.clone() };
@@ -466,7 +514,6 @@ impl Outbox {
         }
         // The statement has not shown it leave, but it must have.
         if self.owes(key) {
-            self.unpark();
             parts.accounts.post(cx, Side::Payouts, Side::Equity, (method, amount), Cause::LostRecords);
         }
         let payout = payout.sent_back();
@@ -518,6 +565,11 @@ impl Payout {
     }
 }
 
+/// What it takes of the operator's equity.
+fn withdrawn_by(payout: &Payout) -> Total {
+    if payout.is_capital() { payout.amount } else { Total::ZERO }
+}
+
 fn is_sent_again(cx: &mut Context<'_>, pending: &Payout) -> bool {
     Payout::find(cx, &key_of(pending)).is_some_and(|it| it.state == PayoutState::Paid)
 }
@@ -538,20 +590,23 @@ impl Batch {
     }
 
     fn order(&mut self, key: MovementKey, payout: &Payout) -> Order {
-        let (asset, amount) = (payout.method.asset(), payout.amount);
-        let movement = match (payout.to, payout.memo) {
-            // It has no memo, and a node never refunds such a transfer. So two cannot pass money back and forth.
-            (Some(to), _) if payout.is_refund() => {
-                let movement = Movement::Refund { to, asset, amount, line: refunds::line_of(payout) };
-                return Order::Move { key, movement };
-            }
-            (Some(to), Some(memo)) => Movement::TracedTransfer { to, asset, amount, memo },
-            (Some(to), None) => Movement::Transfer { to, asset, amount, memo: None },
-            (None, _) => Movement::Withdraw { account: self.own, asset, amount },
-        };
-        match self.last_of.insert(queue_of(payout), key) {
+        let movement = movement_of(self.own, payout);
+        match self.last_of.insert(queue_of(payout), key).filter(|_| !payout.is_refund()) {
             Some(earlier) => Order::MoveAfter { earlier, key, movement },
             None => Order::Move { key, movement },
         }
+    }
+}
+
+fn movement_of(own: PublicKey, payout: &Payout) -> Movement {
+    let (asset, amount) = (payout.method.asset(), payout.amount);
+    match (payout.to, payout.memo) {
+        // It has no memo, and a node never refunds such a transfer. So two cannot pass money back and forth.
+        (Some(to), _) if payout.is_refund() => {
+            Movement::Refund { to, asset, amount, line: refunds::line_of(payout) }
+        }
+        (Some(to), Some(memo)) => Movement::TracedTransfer { to, asset, amount, memo },
+        (Some(to), None) => Movement::Transfer { to, asset, amount, memo: None },
+        (None, _) => Movement::Withdraw { account: own, asset, amount },
     }
 }

@@ -9,7 +9,7 @@ use tallow_money::{Method, Signed, Total};
 use super::{Funding, OwnLine};
 use crate::accounts::{Accounts, Cause};
 use crate::business::{Id, Review, ReviewState, key_of_line};
-use crate::history::own_account;
+use crate::history::{Payout, own_account};
 use crate::store::{Loss, OwnDoubt, Side, entry_key};
 
 impl Loss {
@@ -40,6 +40,26 @@ pub fn hold(
     tracing::error!(%method, "a movement is held for review: {}", review.memo);
     OwnDoubt { change, at: line.at }.write(cx, id);
     accounts.post(cx, Side::Equity, Side::Held(own_account()), (method, held), Cause::Review(&review));
+}
+
+/// For a payout that was given back when its hub was retired, and that the hub had made. The review is only a notice.
+pub fn note_paid_twice(cx: &mut Context<'_>, accounts: &mut Accounts, payout: &Payout) {
+    let Payout { account, key, method, amount, .. } = payout;
+    let id = Id { bytes: entry_key("paid twice", *account, key) };
+    let mut review = Review::new(id, own_account(), *method, Total::ZERO, cx.now.wall);
+    review.memo = format!(
+        "the hub had made the payout {key:?} of {amount}, which {account} got back when the hub was retired. The equity \
+         bears that until you have charged it. Then release this"
+    );
+    tracing::error!(%method, "{}", review.memo);
+    OwnDoubt { change: 0, at: cx.now.wall }.write(cx, id);
+    accounts.post(
+        cx,
+        Side::Equity,
+        Side::Held(own_account()),
+        (*method, Total::ZERO),
+        Cause::Review(&review),
+    );
 }
 
 impl Funding {

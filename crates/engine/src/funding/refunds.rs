@@ -239,13 +239,13 @@ impl Refunds {
         queue.push_back(refund);
     }
 
-    /// Notes a payout that enters or leaves the outbox.
-    pub fn follow(&mut self, payout: &Payout) {
+    /// Notes a payout that leaves the outbox's queue.
+    pub fn leave(&mut self, payout: &Payout) {
+        self.in_outbox -= usize::from(payout.is_refund());
+    }
+
+    pub fn enter(&mut self, payout: &Payout) {
         if !payout.is_refund() {
-            return;
-        }
-        if payout.state != PayoutState::Pending {
-            self.in_outbox -= 1;
             return;
         }
         (self.in_outbox, self.last_served) = (self.in_outbox + 1, payout.to);

@@ -1,15 +1,19 @@
 //! Funding's side of retiring a hub: the payouts that it will never answer.
+//!
+//! The operator can only guess how they ended. Each guess is kept, and held against the statement if the hub returns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::Name;
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, encode, sha256};
 
+use super::outbox::key_of;
 use super::{Funding, Parts, Record};
-use crate::business::LostPayouts;
-use crate::history::{Payout, PayoutState};
+use crate::business::{Id, LostPayouts};
+use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
+use crate::store::{Memo, entry_key};
 
 /// In a refusal.
 const MAX_NAMED: usize = 20;
@@ -18,7 +22,45 @@ fn name_of(payout: &Payout) -> String {
     format!("{}/{}", payout.account, payout.key)
 }
 
+/// It is true until the statement has been compared with it.
+fn guess(payout: EntryKey) -> Memo<bool> {
+    Memo::new(entry_key("guessed payout", own_account(), &Id { bytes: payout }.to_string()))
+}
+
+/// Whether the payout's state was a guess so far.
+pub fn take_guess(cx: &mut Context<'_>, payout: EntryKey) -> bool {
+    guess(payout).find(cx).filter(|it| *it).inspect(|_| guess(payout).write(cx, &false)).is_some()
+}
+
+/// The [`terms`] of the hub's last retirement, if they decided anything.
+fn decision(hub: Name) -> Memo<Option<[u8; 32]>> {
+    Memo::new(entry_key("retirement", own_account(), hub.as_str()))
+}
+
+fn terms(payouts: Option<LostPayouts>, paid: &[String]) -> [u8; 32] {
+    sha256(&encode(&(payouts.map(|rest| rest == LostPayouts::Paid), BTreeSet::from_iter(paid))))
+}
+
 impl Funding {
+    /// For a request to retire a hub that the node no longer has.
+    pub fn check_retired(
+        &self,
+        cx: &mut Context<'_>,
+        hub: Name,
+        payouts: Option<LostPayouts>,
+        paid: &[String],
+    ) -> Result<(), Refusal> {
+        self.retired_key(hub).ok_or_else(|| Refusal::NotFound(format!("there is no hub named {hub}")))?;
+        let decides = payouts.is_some() || !paid.is_empty();
+        if decides && decision(hub).find(cx).flatten().is_some_and(|first| first != terms(payouts, paid)) {
+            return Err(Refusal::Invalid(format!(
+                "hub {hub} is already retired, and its payouts were decided otherwise. That stands: correct the \
+                 customers' balances instead"
+            )));
+        }
+        Ok(())
+    }
+
     pub fn retired_key(&self, hub: Name) -> Option<PublicKey> {
         self.hubs.get(&hub)?.progress.retired_key
     }
@@ -67,11 +109,17 @@ impl Funding {
         paid: &[String],
     ) {
         let client = self.client(hub);
-        let paid = BTreeSet::from_iter(paid);
+        let (terms, paid) = (terms(payouts, paid), BTreeSet::from_iter(paid));
         let state_of = |payout: &Payout| {
             let is_paid = payouts == Some(LostPayouts::Paid) || paid.contains(&name_of(payout));
             if is_paid { PayoutState::Paid } else { PayoutState::Returned("the hub was retired".into()) }
         };
+        let guessed = Vec::from_iter(client.accounts.values().flat_map(|account| account.outbox.undecided()));
+        decision(hub).write(cx, &(!guessed.is_empty()).then_some(terms));
+        for payout in guessed {
+            guess(key_of(payout)).write(cx, &true);
+            client.trail.set_unlisted(cx, key_of(payout), state_of(payout) == PayoutState::Paid);
+        }
         client.accounts.values_mut().for_each(|account| account.outbox.end_all(cx, parts, state_of));
         client.forget_plans(cx.now.time, parts);
         client.progress.retired_key = client.key;

@@ -1,7 +1,7 @@
 //! Which lines of the node's statement a hub has lost for good.
 //!
 //! The node keeps a trail of the lines that it has acted on. A lost one changes no balance when it is made again, so
-//! whoever ordered it can simply order it again. The node does that for its own transfers.
+//! whoever ordered it can simply order it again. The node does that for its own payouts.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +23,7 @@ const STEPS_PER_ROW: usize = 1024;
 pub struct Kept {
     pub name: Option<EntryKey>,
     pub payout: Option<EntryKey>,
+    pub went_back: bool,
 }
 
 pub struct Trail {
@@ -97,9 +98,16 @@ impl Trail {
     }
 
     /// For every line, in order.
-    pub fn note(&mut self, cx: &mut Context<'_>, line: &Line, Kept { name, payout }: Kept) {
+    pub fn note(&mut self, cx: &mut Context<'_>, line: &Line, Kept { name, payout, went_back }: Kept) {
         payout.inspect(|key| self.set_unlisted(cx, *key, false));
-        self.steps.push(Step { rewinds: self.rewinds(), line: line.number, at: line.at, name, payout });
+        self.steps.push(Step {
+            rewinds: self.rewinds(),
+            line: line.number,
+            at: line.at,
+            name,
+            payout,
+            went_back,
+        });
     }
 
     /// When the hub booked the line that the node has read under this number, unless an earlier release read it.
@@ -131,10 +139,10 @@ impl Trail {
         self.rewinds.push(left);
         Record::Rewinds(self.hub, self.rewinds.clone()).append(cx, Urgency::Now);
         loop {
-            while let Some(Step { rewinds, line, name, payout, .. }) =
+            while let Some(Step { rewinds, line, name, payout, went_back, .. }) =
                 self.steps.pop_if(|step| step.line > left)
             {
-                name.inspect(|name| LostLine { rewinds, line }.write(cx, *name));
+                name.inspect(|name| LostLine { rewinds, line, went_back }.write(cx, *name));
                 payout.inspect(|key| self.set_unlisted(cx, *key, true));
             }
             if !self.steps.is_empty() || progress.trail_pages == 0 {

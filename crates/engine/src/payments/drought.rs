@@ -167,7 +167,8 @@ impl Payments {
         (node, hub): (NodeId, Name),
     ) -> Option<(Time, Duration)> {
         if node == host.parts.id {
-            return Some((cx.now.time, host.parts.books.outages.of(cx.now.time, hub)?));
+            let outages = &host.parts.books.outages;
+            return Some((outages.last_known(cx.now.time, hub), outages.of(cx.now.time, hub)?));
         }
         let (now, id, Thirst { tries, since, .. }) =
             (cx.now.time, sending.progress.corridor(), sending.thirst);

@@ -40,8 +40,8 @@ pub(crate) use self::outside::{Outside, Stage};
 pub(crate) use self::packed::{group, pack_accounts};
 pub(crate) use self::postings::{Side, Sums};
 pub(crate) use self::record::{
-    Attempt, DoubtedLines, FundingRecord, HubProgress, KeptAnswer, Loss, LowFee, Party, Periods, Progress,
-    Record, Spill, Stripe, Transfer,
+    Attempt, DoubtedLines, FundingRecord, HubProgress, KeptAnswer, Loss, LowFee, Party, PayoutStage, Periods,
+    Progress, Record, Spill, Stripe, Transfer,
 };
 pub use self::record::{Counters, LaneId};
 pub(crate) use self::remittances::{Cover, Gathering, Recourse, Return};

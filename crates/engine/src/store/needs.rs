@@ -9,7 +9,7 @@ use super::codec::predates_version_3;
 use super::entry_key;
 use super::invoices::key_of;
 use crate::business::{Id, RemittanceState, Review, ReviewState};
-use crate::history::{Activity, PaymentState, Payout, PayoutState};
+use crate::history::{Activity, PaymentState};
 
 /// A refund or a return seldom has more.
 const MOST_TRIES: u32 = 64;
@@ -108,13 +108,12 @@ pub fn stays_on_disk(entry: &Entry) -> bool {
                 || payment.status.is_some_and(|status| status.state == RemittanceState::Returning)
         }
         Ok(Activity::Received(receipt)) => receipt.short && receipt.apart > Total::ZERO,
-        // A hub may lose the line of any of these, however old. The node then sends the transfer again, or must know the
+        // A hub may lose the line of any of these, however old. The node then sends the payout again, or must know the
         // deposit when it is repeated. Its trail does that for plain deposits since version 3.
-        Ok(Activity::Payout(Payout { to: Some(_), .. })) => true,
+        Ok(Activity::Payout(_)) => true,
         Ok(Activity::Review(review)) if review.deposit.is_some() => true,
         Ok(Activity::Credit(_)) => predates_version_3(&entry.value),
         Ok(Activity::Review(review)) => matches!(review.state, ReviewState::Held | ReviewState::Returning),
-        Ok(Activity::Payout(payout)) => payout.state == PayoutState::Pending,
         // These are few, and so are the node's own notes.
         Ok(Activity::Hedge(_) | Activity::Oversight(_)) | Err(_) => true,
         Ok(_) => false,

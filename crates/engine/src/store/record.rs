@@ -296,6 +296,16 @@ pub(crate) enum FundingRecord {
     Loss(Method, Loss),
     /// The end of the trail that is in no row: how many of its steps stay, and those that follow.
     Steps(Name, usize, Vec<super::Step>),
+    Stage(Method, EntryKey, PayoutStage),
+}
+
+/// What a hub may have done with a pending payout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PayoutStage {
+    Waiting,
+    Unanswered,
+    /// It has lost data that had paid it, or may have.
+    Again,
 }
 
 /// What the lines that a hub has lost mean for one account.
@@ -340,6 +350,10 @@ pub(crate) struct HubProgress {
     pub seeks_payouts: bool,
     /// A loss was accepted, and this hub has not said since how far the lost books got.
     pub may_be_behind: bool,
+    /// What came with the mark.
+    pub decisions: Option<tallow_ledger::Decisions>,
+    /// The journal has each pending payout's [`PayoutStage`].
+    pub knows_stages: bool,
 }
 
 /// The statement lines that books whose loss was accepted may have acted on.

@@ -20,8 +20,10 @@ pub struct Step {
     pub at: WallTime,
     /// See [`Step::name_of`]. A line needs none if a repeat would be booked like any other.
     pub name: Option<EntryKey>,
-    /// The key of the node's own transfer, if it was one.
+    /// The key of the node's own payout, if it was one.
     pub payout: Option<EntryKey>,
+    /// It is a deposit that could not be credited.
+    pub went_back: bool,
 }
 
 /// Steps that have left the journal's records for a row.
@@ -34,6 +36,7 @@ pub struct TrailPage {
 pub struct LostLine {
     pub rewinds: u32,
     pub line: u64,
+    pub went_back: bool,
 }
 
 /// A payout that only books which were lost knew, as the statement shows it.
@@ -100,8 +103,9 @@ impl TrailPage {
         put(cx, Self::key(hub, number), self);
     }
 
+    /// Only damage hides a page. The journal then fails, and nothing of the round commits.
     pub fn read(cx: &mut Context<'_>, hub: Name, number: u64) -> Self {
-        get(cx, Self::key(hub, number)).expect("a row commits with its number")
+        get(cx, Self::key(hub, number)).unwrap_or(Self { steps: Vec::new() })
     }
 }
 

@@ -53,6 +53,7 @@ const MUST_HAPPEN: &[&str] = &[
     "machines put back",
     "nodes put back",
     "hubs put back",
+    "withdrawals listed again after a restore",
     "backups verified",
     "sites restored",
     "lost payments repeated",

@@ -72,6 +72,7 @@ impl Hub {
         let closing = Closing { number: count.unwrap_or(0) + 1, previous, at: cx.now.wall, totals };
         office::closing(day).keep(cx, &closing);
         self.record(cx, Record::Closed(closing.number, day));
+        self.exits.last_close = cx.journal.flush();
         Ok(shown(day, closing))
     }
 
@@ -88,6 +89,7 @@ impl Hub {
             Change::Post(Posting { from: None, to: Some(to), .. }) => return self.cut(cx, to),
             Change::Post(Posting { from, to, .. }) => [from, to],
             Change::Hold(id, _) => [Some(id.payer), Some(id.payee)],
+            Change::Advance(key, ..) => [Some(key), None],
             _ => return,
         };
         for key in parties.into_iter().flatten() {
@@ -118,17 +120,18 @@ impl Hub {
     }
 
     /// The account as it was at the close of the day with this number.
-    fn cut_at(&self, cx: &mut Context<'_>, key: PublicKey, day: u32) -> Cut {
+    fn cut_at(&self, cx: &mut Context<'_>, key: PublicKey, day: u32) -> Result<Cut, Refusal> {
+        let damaged = || Refusal::NotFound("the hub's history is damaged".into());
         let mut numbers = 0..self.ledger.office.cuts.get(&key).map_or(0, |(_, count)| *count);
         let mut first_since = None;
         while !numbers.is_empty() {
             let middle = numbers.start.midpoint(numbers.end);
-            match office::cut(key, middle).find(cx).expect("each cut that is counted has its row") {
+            match office::cut(key, middle).find(cx).ok_or_else(damaged)? {
                 cut if cut.day < day => numbers.start = middle + 1,
                 cut => (numbers.end, first_since) = (middle, Some(cut)),
             }
         }
-        first_since.unwrap_or_else(|| self.present_cut(key, day))
+        Ok(first_since.unwrap_or_else(|| self.present_cut(key, day)))
     }
 
     pub(super) fn day_statement(
@@ -149,8 +152,8 @@ impl Hub {
             })?;
         let key =
             self.key.as_ref().ok_or_else(|| Refusal::Invalid("this hub has no key to sign with".into()))?;
-        let opening = if number == 1 { Cut::default() } else { self.cut_at(cx, member, number - 1) };
-        let closing = self.cut_at(cx, member, number);
+        let opening = if number == 1 { Cut::default() } else { self.cut_at(cx, member, number - 1)? };
+        let closing = self.cut_at(cx, member, number)?;
         if closing.lines == 0 {
             return Err(Refusal::NotFound(format!("the account was not open when {day} was closed")));
         }

@@ -87,6 +87,8 @@ pub(crate) struct Office {
     /// In lower case.
     by_name: BTreeMap<String, PublicKey>,
     withdrawals: u64,
+    /// The last that was listed before a restore.
+    restored: u64,
     /// Runs of numbers, each from its first to its last. So an operator who never confirms any keeps only one.
     pending: BTreeMap<u64, u64>,
     /// What those come to.
@@ -107,7 +109,7 @@ impl Request {
         }
     }
 
-    /// Whether it must wait until the ledger is known not to be old.
+    /// Whether somebody outside Tallow acts on it.
     pub(crate) fn is_final(&self) -> bool {
         matches!(self, Self::Confirm { .. } | Self::Fail { .. } | Self::Close(_))
     }
@@ -122,6 +124,7 @@ impl Office {
                 self.by_name.extend(name.map(|name| (name.as_str().to_lowercase(), key)));
             }
             Record::Withdrawals(count) => self.withdrawals = count,
+            Record::Restored(last) => self.restored = last,
             Record::Pending(first, last) => {
                 self.withdrawals = self.withdrawals.max(last);
                 let before = self.pending.last_key_value().filter(|(_, end)| **end + 1 == first);
@@ -144,6 +147,7 @@ impl Office {
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
         (self.names.iter().map(|(key, name)| Record::Name(*key, Some(*name))))
             .chain((self.withdrawals > 0).then_some(Record::Withdrawals(self.withdrawals)))
+            .chain((self.restored > 0).then_some(Record::Restored(self.restored)))
             .chain(self.pending.iter().map(|(first, last)| Record::Pending(*first, *last)))
             .chain(self.owed.iter().map(|(asset, amount)| Record::Owed(*asset, *amount)))
             .chain(self.last_day.map(|(number, day)| Record::Closed(number, day)))

@@ -15,10 +15,12 @@ use crate::store::office::{self, Ending, Exit, Remark};
 use crate::{Hub, Line, MovementKey, Posting, Trace};
 
 const WITHDRAWALS_PER_PAGE: usize = 512;
+const MAY_BE_PAID: &str = "may have been paid or failed before the restore: check your records";
+const MILLION: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Withdrawal {
-    /// They count from 1.
+    /// They count from 1, and jump far ahead at each restore.
     pub number: u64,
     pub member: PublicKey,
     pub name: Option<Name>,
@@ -30,7 +32,7 @@ pub struct Withdrawal {
     /// If it is a deposit that the node has sent back: its reference, which may be empty. It is owed to whoever paid it in.
     pub returns: Option<String>,
     pub state: WithdrawalState,
-    /// The bank's reference, or why it failed.
+    /// The bank's reference, or why it failed. A pending one has a note only if it may have been paid before a restore.
     pub note: String,
     pub ended_at: Option<WallTime>,
 }
@@ -72,6 +74,31 @@ impl Hub {
         self.exits.last = cx.journal.flush();
     }
 
+    /// For the start that accepts a loss. The lost data has given numbers too, and so may an earlier restore of this copy.
+    pub(crate) fn doubt_withdrawals(&mut self, cx: &mut Context<'_>) {
+        let last = self.ledger.office.withdrawals;
+        let dice =
+            u64::from_le_bytes(*sha256(&encode(&cx.now.wall)).first_chunk().expect("a hash is longer"));
+        self.record(cx, Record::Restored(last));
+        self.record(cx, Record::Withdrawals((last / MILLION + 1_000 + dice % MILLION) * MILLION));
+    }
+
+    /// Notes that the withdrawal which `order` lists, if any, may have been listed before a restore.
+    pub(crate) fn as_repeat<T>(
+        &mut self,
+        cx: &mut Context<'_>,
+        order: impl FnOnce(&mut Self, &mut Context<'_>) -> T,
+    ) -> T {
+        let (before, outcome) = (self.ledger.office.withdrawals, order(self, cx));
+        (before + 1..=self.ledger.office.withdrawals).for_each(|number| office::repeat(number).keep(cx, &()));
+        outcome
+    }
+
+    /// By asset.
+    pub(crate) fn pending_withdrawals(&self) -> impl Iterator<Item = (Name, Total)> {
+        self.ledger.office.owed.iter().map(|(asset, sum)| (*asset, *sum))
+    }
+
     pub(crate) fn owes_withdrawals(&self) -> bool {
         !self.ledger.office.pending.is_empty()
     }
@@ -83,6 +110,9 @@ impl Hub {
     pub(crate) fn withdrawal(&self, cx: &mut Context<'_>, number: u64) -> Result<Withdrawal, Refusal> {
         let Exit { member, key, asset, amount, at, returns, ending } = find(cx, number)?;
         let (state, note, ended_at) = match ending {
+            None if number <= self.ledger.office.restored || office::repeat(number).find(cx).is_some() => {
+                (WithdrawalState::Pending, MAY_BE_PAID.into(), None)
+            }
             None => (WithdrawalState::Pending, String::new(), None),
             Some(Ending { has_failed: false, note, at }) => (WithdrawalState::Confirmed, note, Some(at)),
             Some(Ending { has_failed: true, note, at }) => (WithdrawalState::Failed, note, Some(at)),

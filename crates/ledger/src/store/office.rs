@@ -17,7 +17,7 @@ use super::rows::read_v1;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Record {
     Name(PublicKey, Option<Name>),
-    /// How many there have been.
+    /// The last number that was given, or passed over.
     Withdrawals(u64),
     /// The withdrawals from one number to another, which follow all that are pending.
     Pending(u64, u64),
@@ -26,6 +26,8 @@ pub enum Record {
     Closed(u32, Date),
     /// The day of an account's last cut, and how many it has.
     Cut(PublicKey, u32, u32),
+    /// The withdrawals up to this number were listed before a restore.
+    Restored(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +114,11 @@ pub fn remark(account: PublicKey, line: u64) -> Row<Remark> {
 
 pub fn exit(number: u64) -> Row<Exit> {
     Row::named(("withdrawal", number))
+}
+
+/// It is there for a withdrawal that was ordered again after a restore.
+pub fn repeat(number: u64) -> Row<()> {
+    Row::named(("repeated withdrawal", number))
 }
 
 pub fn closing(day: Date) -> Row<Closing> {

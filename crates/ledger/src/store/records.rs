@@ -9,6 +9,9 @@ use super::v1::{self, Record};
 use crate::ledger::{Account, Change, Ledger, Outside};
 use crate::marks::Run;
 
+/// The second only has more kinds of record, and only those are written in it.
+const VERSION: u8 = 2;
+
 pub fn append(cx: &mut Context<'_>, change: Change) {
     cx.journal.append(Urgency::Now, &to_bytes(&Record::Change(change.into())));
 }
@@ -22,7 +25,7 @@ pub fn append_office(cx: &mut Context<'_>, record: super::office::Record) {
 }
 
 pub fn replay(ledger: &mut Ledger, bytes: &[u8]) -> Result<(), Malformed> {
-    let [1, body @ ..] = bytes else { return Err(unknown_version(bytes)) };
+    let [1..=VERSION, body @ ..] = bytes else { return Err(unknown_version(bytes)) };
     match decode(body)? {
         Record::Change(change) => {
             let change = change.into();
@@ -50,6 +53,8 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
     let operators = operators.chain(ledger.succession().iter().copied().map(v1::Change::InOffice));
     let changes = operators.chain(ledger.has_imported_keys().then_some(v1::Change::KeysImported));
     let runs = ledger.runs().iter().copied().map(Change::Run).chain(ledger.lost_run().map(Change::Lost));
+    let decisions = ledger.decisions.iter().map(|(run, count)| Change::Decisions(*run, *count));
+    let runs = runs.chain(decisions).chain(ledger.off_roll.iter().map(|key| Change::OnRoll(*key, false)));
     let changes = changes.chain(runs.chain(ledger.attributions()).map(Into::into));
     let accounts = ledger.accounts().map(|(key, &Account { ref balances, lines, sequence, .. })| {
         let balances = balances.iter().map(|(asset, balance)| (*asset, (*balance).into())).collect();
@@ -64,7 +69,13 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
 }
 
 fn to_bytes(record: &Record) -> Vec<u8> {
-    encode(&(1u8, record))
+    use v1::Change::{Advance, Decisions, OnRoll, Repay};
+    let is_new = matches!(
+        record,
+        Record::Change(Decisions(..) | OnRoll(..) | Advance(..) | Repay(..))
+            | Record::Office(super::office::Record::Restored(_))
+    );
+    encode(&(if is_new { VERSION } else { 1 }, record))
 }
 
 impl From<Change> for v1::Change {
@@ -84,6 +95,10 @@ impl From<Change> for v1::Change {
                 Self::Attribute { account, asset, deposited: deposited.0, withdrawn: withdrawn.0 }
             }
             Change::Attributed(operator, lines) => Self::Attributed(operator, lines),
+            Change::Decisions(run, count) => Self::Decisions(run, count),
+            Change::OnRoll(key, is_on) => Self::OnRoll(key, is_on),
+            Change::Advance(key, asset, amount) => Self::Advance(key, asset, amount),
+            Change::Repay(key, asset, amount) => Self::Repay(key, asset, amount),
             Change::Standing => Self::Standing(v1::Standing::Used),
         }
     }
@@ -108,6 +123,10 @@ impl From<v1::Change> for Change {
                 Outside { deposited: Signed(deposited), withdrawn: Signed(withdrawn) },
             ),
             v1::Change::Attributed(operator, lines) => Self::Attributed(operator, lines),
+            v1::Change::Decisions(run, count) => Self::Decisions(run, count),
+            v1::Change::OnRoll(key, is_on) => Self::OnRoll(key, is_on),
+            v1::Change::Advance(key, asset, amount) => Self::Advance(key, asset, amount),
+            v1::Change::Repay(key, asset, amount) => Self::Repay(key, asset, amount),
             v1::Change::Standing(_) => Self::Standing,
         }
     }

@@ -33,6 +33,10 @@ pub enum Change {
     Standing(Standing),
     Attribute { account: PublicKey, asset: Name, deposited: i128, withdrawn: i128 },
     Attributed(PublicKey, u64),
+    Decisions(WallTime, u64),
+    OnRoll(PublicKey, bool),
+    Advance(PublicKey, Name, Total),
+    Repay(PublicKey, Name, Total),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ mod formats;
 mod limits;
 mod office;
 mod operators;
+mod restores;
 mod staff;
 
 use std::time::Duration;

@@ -82,7 +82,7 @@ fn awaited_hubs(node: &Node) -> Option<String> {
     (!hubs.is_empty()).then(|| {
         format!(
             "hub {} to show that the books are not old, since mirrors have restarted with the node; \
-             bring a hub back, or if no disk was put back, run `tallow vouch`",
+             a hub that has been restored or waits for its nodes cannot; bring a hub back, or if no disk was put back, run `tallow vouch`",
             hubs.join(" or ")
         )
     })

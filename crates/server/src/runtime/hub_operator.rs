@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use tallow_journal::{Context, Position, Process, Service};
-use tallow_ledger::Hub;
+use tallow_journal::{Context, Process, Service};
+use tallow_ledger::{Hub, Refusal, Unconfirmed};
 
 use super::driver::Driver;
 use crate::config::{Config, HubConfig, modified};
@@ -15,8 +15,7 @@ pub struct HubOperator {
     pub in_force: HubConfig,
     /// When the file was written, and what it says.
     last: Option<(Option<(i64, i64)>, Reading)>,
-    /// Each is answered once the journal has committed that far.
-    waiting: Vec<(Position, Caller)>,
+    waiting: Vec<(Unconfirmed, Caller)>,
 }
 
 type Reading = Result<HubConfig, String>;
@@ -33,21 +32,24 @@ impl HubOperator {
         caller: Caller,
         order: impl FnOnce(&mut Hub, &mut Context<'_>) -> Result<(), &'static str>,
     ) {
-        let set =
-            process.call(&mut driver.io(), |hub, cx| order(hub, cx).map(|()| cx.journal.read_barrier()));
+        let set = process
+            .call(&mut driver.io(), |hub, cx| order(hub, cx).map(|()| Unconfirmed::given_at(cx.now.time)));
         match set.unwrap_or(Err("this instance does not serve: run this at the one that does")) {
-            Ok(position) => self.waiting.push((position, caller)),
+            Ok(order) => self.waiting.push((order, caller)),
             Err(cause) => caller.answer::<()>(Err(cause.into())),
         }
     }
 
     pub fn answer_committed(&mut self, process: &mut Process<Hub>, driver: &mut Driver<'_>) {
-        if !self.waiting.is_empty()
-            && let Some(committed) = process.call(&mut driver.io(), |_, cx| cx.journal.committed())
-        {
-            self.waiting
-                .extract_if(.., |(at, _)| *at <= committed)
-                .for_each(|(_, caller)| caller.answer(Ok(())));
+        for (mut order, caller) in std::mem::take(&mut self.waiting) {
+            match process.call(&mut driver.io(), |hub, cx| hub.confirmation(cx, &mut order)).flatten() {
+                None => self.waiting.push((order, caller)),
+                Some(Ok(())) => caller.answer(Ok(())),
+                Some(Err(Refusal::Busy)) => {
+                    caller.leave_unconfirmed("the hub waits for its nodes: see `tallow status`")
+                }
+                Some(Err(refusal)) => caller.leave_unconfirmed(refusal),
+            }
         }
     }
 

@@ -141,6 +141,9 @@ fn serve_hub(
                         hub.set_operator(cx, key, is_reinstated)
                     })
                 }
+                Order::StrikeOff(member) => {
+                    operator.obey(&mut process, &mut driver, caller, |hub, cx| hub.strike_off(cx, member))
+                }
                 Order::ResetPolicy => operator.obey(&mut process, &mut driver, caller, |hub, cx| {
                     hub.reset_policy(cx);
                     Ok(())

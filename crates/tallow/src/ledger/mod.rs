@@ -19,6 +19,7 @@ use tallow_money::Name;
 use tallow_oversight as oversight;
 use tallow_server::api::{HubTotals, TokenTerms, TokenView};
 use tallow_server::config::{Config, HubConfig, read_key};
+use tallow_server::signed::Order;
 use tallow_server::{HubClient, HubError};
 use tallow_wire::{Endpoint, PublicKey};
 
@@ -34,6 +35,7 @@ use crate::oversight::{
 };
 use crate::setup::{ConfigFile, Invite, OPERATOR_KEY_FILE};
 use crate::standby::{self, HANDOVER_POLL, HANDOVER_TIMEOUT};
+use crate::voters::send;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -81,6 +83,11 @@ enum Action {
         /// Even if it was the operator's before, and has been replaced
         #[arg(long)]
         reinstate: bool,
+    },
+    /// Stop waiting, at each start, for a member that is gone for good. It needs the hub's secret.key, as `operator` does
+    StrikeOff {
+        #[arg(value_name = "KEY")]
+        member: PublicKey,
     },
     /// List the accounts' balances
     Balances {
@@ -144,13 +151,20 @@ impl Ledger {
 
     pub fn run(self) -> anyhow::Result<()> {
         match self.action {
-            Action::Operator { .. } | Action::Policy(PolicyAction::Reset) if self.hub.is_some() => {
+            Action::Operator { .. } | Action::StrikeOff { .. } | Action::Policy(PolicyAction::Reset)
+                if self.hub.is_some() =>
+            {
                 anyhow::bail!("this is signed with secret.key, so name the hub with --config, and not --hub");
             }
             Action::Operator { new, reinstate } => {
                 return set_operator(&self.file.config, new, reinstate, &self.format);
             }
             Action::Policy(PolicyAction::Reset) => return reset_policy(&self.file.config, &self.format),
+            Action::StrikeOff { member } => {
+                send::<()>(&HubConfig::read(&self.file.config)?.process, &Order::StrikeOff(member))?;
+                let done = format!("The hub no longer waits for {member}, unless it calls again");
+                return self.format.show(&json!({"done": done}), |_| &done);
+            }
             Action::Token(TokenAction::New) => return new_token(&self.format),
             _ => {}
         }
@@ -170,7 +184,7 @@ impl Ledger {
         let mut operator = Operator { hub, name, format: self.format };
         let done = match self.action {
             Action::Status => operator.status(problems_in(&self.file.config).unwrap_or_default()),
-            Action::Operator { .. } => unreachable!("it needs no operator"),
+            Action::Operator { .. } | Action::StrikeOff { .. } => unreachable!("it needs no operator"),
             Action::Handover => operator.hand_over(),
             Action::Deposit { movement, customer: None } => operator.deposit(movement),
             Action::Deposit { movement, customer: Some(customer) } => {
@@ -220,9 +234,9 @@ fn hub_in(config: &Path) -> anyhow::Result<(Endpoint, Option<Name>, Option<Publi
 fn explain(error: HubError) -> anyhow::Error {
     match error {
         HubError::Declined(oversight::Refusal::Waits(id)) => waits(error, id),
-        HubError::Refused(Refusal::Busy) | HubError::Unreachable(_) | HubError::Malformed(_) => {
-            Exit::Unknown.because(error)
-        }
+        HubError::Refused(Refusal::Busy | Refusal::Other { temporary: true, .. })
+        | HubError::Unreachable(_)
+        | HubError::Malformed(_) => Exit::Unknown.because(error),
         HubError::Refused(_) | HubError::Declined(_) => Exit::Refused.because(error),
         HubError::UnknownToken => Exit::unheard(error.to_string()),
     }

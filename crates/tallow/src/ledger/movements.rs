@@ -235,7 +235,11 @@ impl Operator {
             key: args.key.or_new(),
         };
         let note = Request::Office(office::Request::NoteReference(booking.key.clone()));
-        match is_reference.then(|| self.hub.request(note)).transpose() {
+        match self.hub.request(if is_reference { note } else { Request::Ping }) {
+            // No order has left, and nothing is known of an earlier run's.
+            Err(error @ (HubError::UnknownToken | HubError::Refused(Refusal::NotAllowed))) => {
+                Err(error.into())
+            }
             // A hub of the release before keeps no references.
             Ok(_) | Err(HubError::Refused(Refusal::Unsupported)) => Ok(booking),
             Err(error) => Err(booking.explain(error)),

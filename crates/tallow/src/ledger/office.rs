@@ -84,7 +84,8 @@ impl Operator {
                         .map(|it| (it.withdrawals, it.next))
                 };
                 let cells = |it: &Withdrawal| {
-                    row![it.number, timestamp(it.at), it.amount, it.asset, printable(&owed_to(it))]
+                    let doubt = if it.note.is_empty() { String::new() } else { format!(" ({})", it.note) };
+                    row![it.number, timestamp(it.at), it.amount, it.asset, printable(&(owed_to(it) + &doubt))]
                 };
                 return list(
                     &self.format,
@@ -116,8 +117,9 @@ impl Operator {
                 row!["Time", timestamp(it.at)],
                 row!["Amount", format!("{} {}", it.amount, it.asset)],
                 row!["Owed to", owed_to(it)],
+                row!["Key", it.key],
                 row!["State", word(it.state)],
-                row!["Note", or_dash(it.ended_at.map(|_| &it.note))],
+                row!["Note", or_dash(Some(&it.note).filter(|note| !note.is_empty()))],
             ])
         })
     }

@@ -302,6 +302,7 @@ fn explain_wait(wait: Option<PayoutWait>) -> &'static str {
         Some(PayoutWait::EarlierPayout) => {
             "the node is short, and will pay this account's older payouts first"
         }
+        Some(PayoutWait::HubRestore) => "the node will pay once the hub's operator has settled its restore",
         Some(PayoutWait::HubAnswer) | None => "the hub has not answered yet",
     }
 }

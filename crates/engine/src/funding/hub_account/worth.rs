@@ -9,7 +9,7 @@ use super::HubAccount;
 use crate::accounts::{Accounts, Cause};
 use crate::books::{Books, Lane};
 use crate::funding::Record;
-use crate::store::{Loss, Side};
+use crate::store::Side;
 use crate::view::describe_loss;
 
 /// Sums over a method's lanes. The first four are the balance sheet's.
@@ -112,8 +112,8 @@ impl HubAccount {
     }
 
     pub fn tell_loss(&mut self) {
-        let Loss { missing, is_counting, .. } = self.outbox.loss;
-        if is_counting || std::mem::replace(&mut self.told_loss, missing) == missing {
+        let Signed(missing) = self.to_make_good();
+        if self.outbox.loss.is_counting || std::mem::replace(&mut self.told_loss, missing) == missing {
             return;
         }
         match missing {

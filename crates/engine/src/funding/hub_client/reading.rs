@@ -8,11 +8,11 @@ use tallow_wire::{PublicKey, earliest};
 use super::HubClient;
 use crate::accounts::Cause;
 use crate::business::HubDeposit;
-use crate::funding::deposits::Owner;
+use crate::funding::deposits::{FirstOutcome, Owner};
 use crate::funding::outbox::{NoRoom, key_of};
 use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
-use crate::funding::{OwnLine, Parts, Record, lost_payouts, own_doubts};
+use crate::funding::{OwnLine, Parts, Record, lost_payouts, own_doubts, retirement};
 use crate::history::{Payout, own_account};
 use crate::store::{DoubtedLines, HubProgress, Side};
 
@@ -131,12 +131,14 @@ impl HubClient {
         if is_in_doubt && !parts.accounts.reviews.has_room(own_account(), method) {
             return Err(NoRoom);
         }
-        let owner = if self.deposits.is_repeat(cx, parts, (self.hub, &self.trail), line) {
+        let first = self.deposits.first_outcome(cx, parts, (self.hub, &self.trail), line);
+        let owner = if first == Some(FirstOutcome::Booked) {
             Owner::Repeat
         } else if is_receipt {
             self.open_account(method)?;
             is_posted = true;
             let outbox = &mut self.accounts.get_mut(&method.asset()).expect("it is open").outbox;
+            let line = (line, first == Some(FirstOutcome::WentBack));
             self.deposits.book(cx, parts, (outbox, &mut self.crumbs, &self.trail), method, line)?
         } else if let Some(Trace::Returns(withdrawal)) = line.trace.filter(|_| change > 0)
             && let Some(account) = self.accounts.get_mut(&method.asset())
@@ -166,9 +168,11 @@ impl HubClient {
         } else if is_unknown && change > 0 {
             lost_payouts::note_return(cx, method, line);
         }
-        // A withdrawal is not ordered again, since the hub's operator may have handed the money out.
-        let sent = to.filter(|_| payout.is_some() || is_lost_payout).map(|_| line.key);
-        let is_named = sent.is_some() || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node));
+        let sent = (payout.is_some() || is_lost_payout).then_some(line.key);
+        let went_back = is_receipt && owner == Owner::Sender;
+        let is_named = sent.is_some()
+            || went_back
+            || (payout.is_none() && matches!(owner, Owner::Customer | Owner::Node));
         let mut own_money = if owner == Owner::Node { change } else { 0 };
         let may_repeat = is_receipt
             && owner == Owner::Node
@@ -192,14 +196,22 @@ impl HubClient {
         if own_money != 0 {
             let payout = match line.trace {
                 Some(Trace::Returns(key)) if change > 0 => Some(key),
-                _ => sent,
+                _ => sent.filter(|_| to.is_some()),
             };
             self.own_money.push(OwnLine { method, change: own_money, at: line.at, payout });
+        }
+        let was_retired = self.progress.retired_key.is_some();
+        let guessed = payout.as_ref().filter(|_| was_retired && retirement::take_guess(cx, line.key));
+        if let Some(guessed) = guessed {
+            parts.accounts.post(cx, Side::Equity, Side::Hub, (method, amount), Cause::LostRecords);
+            if guessed.is_back() && !guessed.is_capital() {
+                own_doubts::note_paid_twice(cx, parts.accounts, guessed);
+            }
         }
         if self.accounts.contains_key(&method.asset()) {
             self.with_account(method, |account| {
                 // The line is how the node hears of a payout whose answer was lost. Any other has been posted.
-                let change_at_hub = match payout {
+                let change_at_hub = match payout.as_ref().filter(|_| guessed.is_none()) {
                     Some(_) => -account.outbox.answered(cx, parts, line.key, Ok(amount)).0.cast_signed(),
                     None => change,
                 };
@@ -210,7 +222,7 @@ impl HubClient {
                 account.reconsider(now);
             });
         }
-        Ok(Kept { name: is_named.then(|| self.deposits.name_of(self.hub, line)), payout: sent })
+        Ok(Kept { name: is_named.then(|| self.deposits.name_of(self.hub, line)), payout: sent, went_back })
     }
 
     pub(super) fn reconcile(
@@ -223,8 +235,14 @@ impl HubClient {
             return;
         }
         let is_counting = self.accounts.values().any(|account| account.outbox.loss.is_counting);
-        for payout in self.trail.take_unlisted(cx).into_iter().filter(|_| is_counting) {
-            if let Some(account) = self.accounts.get_mut(&payout.method.asset()) {
+        self.deposits.owes_report |= is_counting;
+        for payout in self.trail.take_unlisted(cx) {
+            let Some(account) = self.accounts.get_mut(&payout.method.asset()) else { continue };
+            if self.progress.retired_key.is_some() && retirement::take_guess(cx, key_of(&payout)) {
+                account.outbox.owe_again(cx, parts, Side::Equity, payout);
+                account.reconsider(cx.now.time);
+                self.due = earliest([self.due, account.due()]);
+            } else if is_counting {
                 account.outbox.send_again(cx, parts, &self.trail, payout);
             }
         }

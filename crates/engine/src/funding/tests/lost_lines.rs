@@ -320,3 +320,46 @@ fn capital_that_may_repeat_an_earlier_releases_lost_deposit_is_held_until_the_op
         assert_eq!(figures(&world), (Total::ZERO, usd(missing).into()));
     }
 }
+
+#[test]
+fn p7_a_lost_withdrawal_is_ordered_again_ahead_of_a_new_one() {
+    let mut world = World::new(0, "1000");
+    world.credit_customer("1000");
+    let mut snapshot = world.hub.journal.clone();
+    world.payout("cash", "300", None).unwrap();
+    world.payout("rent", "20", Some(WALLET)).unwrap();
+    world.run(1.0);
+    snapshot.is_restoring = true;
+    restore(&mut world, &snapshot, true);
+    world.payout("new", "5", None).unwrap();
+    restart(&mut world);
+    for (is_restoring, left) in [(true, "680"), (false, "675")] {
+        world.hub.journal.is_restoring = is_restoring;
+        world.disconnect();
+        assert!(join(&mut world));
+        assert_eq!((world.available(NODE), to_make_good(&world)), (usd(left), Signed::ZERO));
+    }
+}
+
+#[test]
+fn p7_a_payout_whose_answer_was_lost_with_the_hub_is_not_given_back() {
+    let mut world = World::new(0, "1000");
+    world.credit_customer("1000");
+    world.run(1.0);
+    let snapshot = world.hub.journal.clone();
+    world.deposit(7, Total::ZERO);
+    world.node_is_deaf = true;
+    world.payout("rent", "100", Some(7)).unwrap();
+    world.run(1.0);
+    assert_eq!(world.available(7), usd("100"));
+    world.node_is_deaf = false;
+    restore(&mut world, &snapshot, true);
+    for _ in 0..2 {
+        restart(&mut world);
+        assert!(join(&mut world));
+        assert_eq!(world.payout("rent", "100", Some(7)), Ok(PayoutState::Pending));
+    }
+    world.deposit(7, Total::ZERO);
+    world.run(4.0);
+    assert_eq!([world.customer_balance(), world.available(7)], ["900", "100"].map(usd));
+}

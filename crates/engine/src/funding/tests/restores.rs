@@ -54,7 +54,7 @@ fn p7_a_hub_that_is_shown_to_have_gone_back_moves_nobodys_money_and_no_forged_ma
     world.crash_node();
     world.run(6.0);
     let mark = Some(Mark { run: WallTime(1), height: (u64::MAX, 0), ..Mark::default() });
-    world.ask(0, Request::Standing { mark, line_at: None });
+    world.ask(0, Request::Standing { mark, line_at: None, decisions: None });
     assert!(moves_money(&mut world));
     assert!(!join(&mut world) && !moves_money(&mut world));
 
@@ -70,7 +70,7 @@ fn p7_a_stop_outlasts_restarts_and_everybody_is_told_of_it() {
     world.crash_hub();
     world.run(60.0);
     assert!(!moves_money(&mut world));
-    let standing = world.ask(0, Request::Standing { mark: None, line_at: None });
+    let standing = world.ask(0, Request::Standing { mark: None, line_at: None, decisions: None });
     assert_eq!(standing, Reply::Standing(Standing::WentBack));
     world.hub.machine.note_journal(Default::default());
     assert!(world.hub.machine.journal().waiting_for.is_some());

@@ -19,8 +19,7 @@ impl Node {
         paid: &[String],
     ) -> Result<(), Refusal> {
         if !self.settings.hubs.contains_key(&hub) {
-            let unknown = || Refusal::NotFound(format!("there is no hub named {hub}"));
-            return self.funding.retired_key(hub).map(drop).ok_or_else(unknown);
+            return self.funding.check_retired(cx, hub, payouts, paid);
         }
         self.funding.check_lost(hub, payouts, paid)?;
         check_unused(&self.settings, hub)?;

@@ -1,9 +1,11 @@
-use tallow_ledger::Mark;
+use tallow_ledger::{Decisions, Mark};
 
 use super::*;
 use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
-use crate::store::{DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, Spill, Step, TrailPage};
+use crate::store::{
+    DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutStage, Spill, Step, TrailPage,
+};
 
 layout!(enum FundingRecord {
     0 => Progress(hub: Name, progress: HubProgress),
@@ -15,7 +17,9 @@ layout!(enum FundingRecord {
     52 => Unlisted(hub: Name, key: EntryKey, is_unlisted: bool),
     53 => Loss(method: Method, loss: Loss),
     54 => Steps(hub: Name, kept: usize, steps: Vec<Step>),
+    213 => Stage(method: Method, key: EntryKey, stage: PayoutStage),
 });
+layout!(enum PayoutStage { 0 => Waiting, 1 => Unanswered, 2 => Again });
 layout!(
     struct Loss {
         missing: i128,
@@ -37,12 +41,16 @@ layout!(
         at: WallTime,
         name: Option<EntryKey>,
         payout: Option<EntryKey>,
+        #[since(5, false)]
+        went_back: bool,
     }
 );
 layout!(
     struct LostLine {
         rewinds: u32,
         line: u64,
+        #[since(5, false)]
+        went_back: bool,
     }
 );
 layout!(
@@ -99,6 +107,16 @@ layout!(
         seeks_payouts: bool,
         #[since(4, false)]
         may_be_behind: bool,
+        #[since(5, None)]
+        decisions: Option<Decisions>,
+        #[since(5, false)]
+        knows_stages: bool,
+    }
+);
+layout!(
+    struct Decisions {
+        count: u64,
+        seal: [u8; 32],
     }
 );
 layout!(

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use data_encoding::HEXLOWER;
 use tallow_engine::{PayoutState, Request};
 use tallow_ledger::office::{self, Date, DayStatement, Request as Office};
-use tallow_money::{Round, Total};
+use tallow_money::{Name, Round, Total};
 use tallow_wire::{PublicKey, encode, sha256};
 
 use super::desk::{Who, reply};
@@ -57,7 +57,7 @@ pub async fn play(stage: Stage) -> Result<()> {
 async fn withdraw(stage: &Stage, (node, account): Who, key: String, amount: Total) -> Result<bool> {
     let (home, member) = (stage.plan().home(node), stage.plan().nodes[node].key);
     let (hub, asset) = (stage.plan().hubs[home.hub].key, home.name.asset());
-    let subject = HEXLOWER.encode(&sha256(&encode(&("payout", account, &key)))[..16]);
+    let subject = subject_of(account, &key);
     let request = Request::Payout { account, key, method: home.name, amount, to: None, memo: None };
     let state = async || anyhow::Ok(reply!(Payout, stage.must(node, request.clone()).await?).payout.state);
     // The operator may decide before the node has heard that the hub took the order.
@@ -111,7 +111,12 @@ async fn read(stage: &Stage, (hub, account): (PublicKey, PublicKey), day: Date) 
     whole.verify().map_err(anyhow::Error::msg).map(|()| whole)
 }
 
-async fn ask(stage: &Stage, hub: PublicKey, request: Office) -> Result<office::Reply> {
+/// The key under which the hub lists this withdrawal.
+pub(super) fn subject_of(account: Name, key: &str) -> String {
+    HEXLOWER.encode(&sha256(&encode(&("payout", account, key)))[..16])
+}
+
+pub(super) async fn ask(stage: &Stage, hub: PublicKey, request: Office) -> Result<office::Reply> {
     let (answer, mut answered) = futures_channel::oneshot::channel();
     stage.mesh().instruct(|operator| operator.ask(hub, request.clone(), answer));
     // Scripts run only when a timer is due or a process has news, and the operator's answer is neither.

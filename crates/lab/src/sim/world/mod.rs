@@ -6,6 +6,7 @@
 
 mod approvals;
 mod backups;
+mod bank;
 mod bills;
 mod books;
 mod counter;
@@ -70,9 +71,10 @@ const SCRIPTS: &[Script] = &[
 ];
 
 /// Only in the second act.
-const ROLLBACKS: [Script; 2] = [
+const ROLLBACKS: [Script; 3] = [
     ("rollbacks", |stage| Box::pin(rollbacks::play(stage))),
     ("counter", |stage| Box::pin(counter::play(stage))),
+    ("bank", |stage| Box::pin(bank::play(stage))),
 ];
 
 /// Only if a script of the first act still waits, long after the work.

@@ -1,0 +1,67 @@
+//! What an account owes and is owed by movements that its hub has lost.
+
+use tallow_ledger::Order;
+use tallow_money::{Round, Signed, Total};
+use tallow_wire::PublicKey;
+
+use super::HubAccount;
+use crate::books::{Books, Counters, Lane};
+use crate::funding::Parts;
+
+impl HubAccount {
+    /// What a lane owes, and what it has earned, beyond its holds and in the hub's units.
+    pub(super) fn uncovered(&self, lane: &Lane) -> [Total; 2] {
+        let Counters { owed, earned, hold_out, hold_in, .. } = *lane.counters();
+        [owed.saturating_sub(hold_out.credit()), earned.saturating_sub(hold_in.credit())]
+            .map(|sum| if sum == Total::ZERO { sum } else { sum.round_to(self.decimals, Round::Down) })
+    }
+
+    pub(super) fn due_from_lanes(&self, books: &Books) -> Total {
+        let lanes = self.lanes().filter(|_| self.may_have_uncovered_lanes);
+        let net =
+            lanes.map(|id| self.uncovered(&books[id])).map(|[owed, earned]| (Signed::from(earned) - owed).0);
+        Total(net.sum::<i128>().max(0).cast_unsigned())
+    }
+
+    pub fn has_arrears(&self) -> bool {
+        self.may_have_uncovered_lanes
+            || self.outbox.loss.listed() > 0
+            || self.outbox.again.coming > Total::ZERO
+    }
+
+    /// What other members will pay is not for the hub's operator to make good.
+    pub(super) fn to_make_good(&self) -> Signed {
+        let listed = self.outbox.loss.listed();
+        Signed(listed - self.outbox.again.coming.0.cast_signed().min(listed.max(0)))
+    }
+
+    pub fn list_arrears(&mut self, own: PublicKey, parts: &Parts<'_>, orders: &mut Vec<Order>) {
+        let (asset, before) = (self.method.asset(), orders.len());
+        for lane in self.lanes().map(|id| &parts.books[id]) {
+            let ([owed, earned], Counters { hold_out, hold_in, .. }) =
+                (self.uncovered(lane), lane.counters());
+            if owed > Total::ZERO {
+                orders.push(Order::Fund {
+                    payee: lane.peer,
+                    asset,
+                    total: (hold_out.funded + owed).min(Total::MAX),
+                });
+            }
+            if earned > Total::ZERO {
+                orders.push(Order::Capture {
+                    payer: lane.peer,
+                    asset,
+                    total: (hold_in.credit() + earned).min(Total::MAX),
+                });
+            }
+        }
+        self.may_have_uncovered_lanes = orders.len() > before;
+        // Until the loss is counted, a refund may be for a line that the hub no longer has.
+        if !self.outbox.loss.is_counting {
+            let coming = self.outbox.again.coming + self.due_from_lanes(parts.books);
+            orders.extend(
+                self.outbox.again.transfers(own, self.own_money(parts.books, parts.accounts, coming)),
+            );
+        }
+    }
+}

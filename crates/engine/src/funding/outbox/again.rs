@@ -1,0 +1,151 @@
+//! Payouts that a restored hub has lost, or may have. Their payees may have the money, so no refusal gives them back.
+//!
+//! They are older than all others, and go first. One that cannot be paid holds up nothing: the hub sets it off against
+//! what others owe the node.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_ledger::{MovementKey, Order};
+use tallow_money::{Method, Total};
+use tallow_wire::PublicKey;
+
+use super::{Outbox, Payable, is_for_lost_line, is_sent_again, key_of, movement_of, withdrawn_by};
+use crate::accounts::Cause;
+use crate::business::Id;
+use crate::funding::trail::Trail;
+use crate::funding::{Parts, Record};
+use crate::history::{Payout, PayoutState, own_account};
+use crate::store::{Memo, PayoutStage, Side, entry_key};
+
+/// With the other payouts', it keeps a batch within the hub's budget for one account.
+const MAX_PER_BATCH: usize = 128;
+
+#[derive(Default)]
+pub struct Again {
+    /// In their first order.
+    pub(super) queue: VecDeque<(MovementKey, Payout)>,
+    /// Payees that the hub has just refused, as it does until it has their account again.
+    pub refused: BTreeSet<Option<PublicKey>>,
+    /// Lost transfers that the books have credited, and whose payers have told the hub that they owe them.
+    pub coming: Total,
+    pub is_known_to_hub: bool,
+}
+
+/// It is there for the refund of a deposit that had gone back before the hub lost it.
+pub fn repeated_refund(key: EntryKey) -> Memo<bool> {
+    Memo::new(entry_key("repeated refund", own_account(), &Id { bytes: key }.to_string()))
+}
+
+impl Outbox {
+    pub(super) fn set_stage(
+        &mut self,
+        cx: &mut Context<'_>,
+        method: Method,
+        key: MovementKey,
+        stage: PayoutStage,
+    ) {
+        Record::Stage(method, key, stage).append(cx, Urgency::Soon);
+        self.replay_stage(key, stage);
+    }
+
+    pub fn replay_stage(&mut self, key: MovementKey, stage: PayoutStage) {
+        self.unanswered.remove(&key);
+        self.unanswered.extend((stage == PayoutStage::Unanswered).then_some(key));
+        if stage == PayoutStage::Again
+            && let Some(place) = self.pending.iter().rposition(|(pending, _)| *pending == key)
+        {
+            let payout = self.take_pending(place);
+            self.again.queue.push_back((key, payout));
+        }
+    }
+
+    /// For books that do not say which payouts have left: an earlier release's, or those of a restore.
+    pub fn take_all_as_sent(&mut self, cx: &mut Context<'_>) {
+        for (key, payout) in self.pending.clone() {
+            let stage = if is_sent_again(cx, &payout) { PayoutStage::Again } else { PayoutStage::Unanswered };
+            self.set_stage(cx, payout.method, key, stage);
+        }
+    }
+
+    /// The hub has been restored, and the data that it lost may have paid those that it never answered.
+    pub fn doubt_unanswered(&mut self, cx: &mut Context<'_>, method: Method) {
+        let keys = self.pending.iter().map(|(key, _)| *key).filter(|key| self.unanswered.contains(key));
+        for key in Vec::from_iter(keys) {
+            self.set_stage(cx, method, key, PayoutStage::Again);
+        }
+        self.fill_with_refunds(cx, method);
+    }
+
+    /// For one that the hub had paid, and has lost. It stays `paid` in the history. Nothing is owed if it came
+    /// back, or sent back a line that is lost too.
+    pub fn send_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, trail: &Trail, payout: Payout) {
+        // A hub of an earlier release would list a withdrawal as new, though its operator may have paid it.
+        let is_safe = payout.to.is_some() || self.again.is_known_to_hub;
+        if is_safe && payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
+            let loss = self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
+            self.owe_again(cx, parts, loss, payout);
+        }
+    }
+
+    pub fn owe_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, from: Side, payout: Payout) {
+        let (method, key) = (payout.method, key_of(&payout));
+        parts.accounts.post(cx, from, Side::Payouts, (method, payout.amount), Cause::LostRecords);
+        self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
+        self.set_stage(cx, method, key, PayoutStage::Again);
+    }
+}
+
+impl Again {
+    /// Takes what it can use of the money. The lanes have earned `from_lanes` more than they owe, beyond their holds.
+    pub(super) fn claim(&self, reachable: &mut Total, own_money: &mut Total, from_lanes: Total) -> Payable {
+        let (mut payable, mut unpaid) = (Payable::default(), Total::ZERO);
+        let coming = self.coming + from_lanes;
+        for (place, payout) in self.backed(*own_money + coming) {
+            let is_covered = payout.amount <= *reachable && withdrawn_by(payout) <= *own_money;
+            let is_refused = self.refused.contains(&payout.to);
+            if is_covered && !is_refused && payable.again.len() < MAX_PER_BATCH {
+                *reachable -= payout.amount;
+                *own_money -= withdrawn_by(payout);
+                payable.again.push(place);
+                payable.total += payout.amount;
+            } else {
+                unpaid += payout.amount;
+                payable.leaves_some |= !is_refused;
+            }
+        }
+        // Nothing is set off unless the difference lies free at the hub.
+        let difference = unpaid.saturating_sub(coming);
+        if difference <= *reachable {
+            *reachable -= difference;
+            payable.total += difference;
+        } else {
+            payable.beyond_reach = difference;
+        }
+        payable
+    }
+
+    /// With their places. The operator's own wait for its equity, as when the deposit behind them is lost too.
+    fn backed(&self, mut equity: Total) -> impl Iterator<Item = (usize, &Payout)> {
+        self.queue.iter().map(|(_, payout)| payout).enumerate().filter(move |(_, payout)| {
+            let is_backed = withdrawn_by(payout) <= equity;
+            equity -= if is_backed { withdrawn_by(payout) } else { Total::ZERO };
+            is_backed
+        })
+    }
+
+    pub(super) fn order(&self, own: PublicKey, place: usize) -> Order {
+        let (key, movement) = (self.queue[place].0, movement_of(own, &self.queue[place].1));
+        if self.is_known_to_hub { Order::MoveAgain { key, movement } } else { Order::Move { key, movement } }
+    }
+
+    /// The transfers that the hub may set off.
+    pub fn transfers(&self, own: PublicKey, equity: Total) -> impl Iterator<Item = Order> {
+        let transfers = self.backed(equity).filter(|(_, payout)| payout.to.is_some());
+        transfers.map(move |(place, _)| self.order(own, place))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+}

@@ -1,0 +1,176 @@
+//! Settles together what members still owe each other after a restore.
+//!
+//! Lost movements may have used the same money in turn, so that none of them can be made again first. Each node lists
+//! what it has yet to pay and to capture, and the hub carries out as much of all that as leaves no account overdrawn.
+//! These are only orders that their givers could have made one by one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tallow_journal::Context;
+use tallow_money::{Name, Signed, Total};
+use tallow_wire::{Conn, PublicKey, Time};
+
+use crate::ledger::Change;
+use crate::{Hold, HoldId, Hub, Line, Movement, MovementKey, Order, PAGE, Posting};
+
+const PACE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Arrears {
+    /// Each stands until its member's next, or the end of its connection.
+    lists: BTreeMap<PublicKey, (Conn, Vec<Order>)>,
+    pub due: Option<Time>,
+    settled_at: Time,
+}
+
+/// Payer, payee and asset are named as a hold's are.
+struct Debt {
+    between: HoldId,
+    amount: Total,
+    means: Means,
+}
+
+enum Means {
+    Transfer(MovementKey, Movement),
+    /// The payer funds it, and the payee captures it.
+    Hold,
+}
+
+type Account = (PublicKey, Name);
+
+impl Debt {
+    fn payer(&self) -> Account {
+        (self.between.payer, self.between.asset)
+    }
+
+    fn payee(&self) -> Account {
+        (self.between.payee, self.between.asset)
+    }
+}
+
+impl Hub {
+    /// Returns the transfers that others have listed for the caller.
+    pub(crate) fn list_arrears(
+        &mut self,
+        cx: &mut Context<'_>,
+        (conn, caller): (Conn, PublicKey),
+        orders: Vec<Order>,
+    ) -> Vec<Line> {
+        if orders.is_empty() {
+            self.arrears.lists.remove(&caller);
+        } else {
+            self.arrears.lists.insert(caller, (conn, orders));
+            self.arrears.due = Some(self.arrears.settled_at + PACE);
+        }
+        let lists = self.arrears.lists.iter().filter(|(_, (conn, _))| self.sessions.subscribes(*conn));
+        let orders = lists.flat_map(|(payer, (_, orders))| orders.iter().map(move |order| (*payer, order)));
+        let lines = orders.filter_map(|(payer, order)| {
+            let (key, movement) = order.movement()?;
+            let posting = self.posting(payer, movement).ok().filter(|it| it.to == Some(caller))?;
+            Some((payer, Line { memo: movement.memo(), ..Line::new(cx.now.wall, key, posting) }))
+        });
+        let unpaid =
+            lines.take(PAGE).filter(|(payer, line)| self.done(cx.journal, *payer, line.key).is_none());
+        unpaid.map(|(_, line)| line).collect()
+    }
+
+    pub(crate) fn settle_arrears(&mut self, cx: &mut Context<'_>) {
+        let now = cx.now.time;
+        if self.arrears.due.take_if(|due| *due <= now).is_none() || self.doubt(now).is_some() {
+            return;
+        }
+        self.arrears.settled_at = now;
+        self.arrears.lists.retain(|_, (conn, _)| self.sessions.subscribes(*conn));
+        let mut debts = self.covered(self.debts(cx));
+        debts.retain(|Debt { between, means, .. }| {
+            matches!(means, Means::Hold) || self.has_room_for(cx, between.payer, Some(between.payee))
+        });
+        // All of a round commits together, so nobody ever sees an advance.
+        let mut advances = Vec::new();
+        for Debt { between: id @ HoldId { payer, asset, .. }, amount, means } in self.covered(debts) {
+            let lack = amount.saturating_sub(self.ledger.balance(payer, asset).available);
+            if lack > Total::ZERO {
+                self.write(cx, Change::Advance(payer, asset, lack)).expect("the account is open");
+                advances.push(Change::Repay(payer, asset, lack));
+            }
+            let paid = match means {
+                Means::Transfer(key, movement) => {
+                    self.as_repeat(cx, |hub, cx| hub.make(cx, payer, key, movement))
+                }
+                Means::Hold => {
+                    let old @ Hold { funded, captured, .. } = self.ledger.hold(&id);
+                    self.raise_hold(
+                        cx,
+                        id,
+                        Hold { funded: funded + amount, captured: captured + amount, ..old },
+                    )
+                }
+            };
+            paid.expect("only money was lacking");
+        }
+        for repayment in advances {
+            self.write(cx, repayment).expect("no account is left overdrawn");
+        }
+    }
+
+    /// Those that nothing but a lack of money would refuse.
+    fn debts(&self, cx: &mut Context<'_>) -> Vec<Debt> {
+        let lists = || self.arrears.lists.iter().filter(|(key, _)| !self.ledger.operators().contains(key));
+        let orders = || lists().flat_map(|(key, (_, orders))| orders.iter().map(move |order| (*key, *order)));
+        let mut claims = BTreeMap::from_iter(orders().filter_map(|(payee, order)| match order {
+            Order::Capture { payer, asset, total } => Some((HoldId { payer, payee, asset }, total)),
+            _ => None,
+        }));
+        let mut keys = BTreeSet::new();
+        let debts = orders().filter_map(|(payer, order)| match order {
+            Order::Fund { payee, asset, total } if !self.has_most_holds(payer) => {
+                let between = HoldId { payer, payee, asset };
+                let (hold, claim) = (self.ledger.hold(&between), claims.remove(&between)?);
+                let amount = total.saturating_sub(hold.funded).min(claim.saturating_sub(hold.credit()));
+                Some(Debt { between, amount, means: Means::Hold })
+            }
+            Order::MoveAgain { key, movement } => {
+                let Posting { to, asset, amount, .. } = self.posting(payer, movement).ok()?;
+                let between = HoldId { payer, payee: to?, asset };
+                let is_new = keys.insert((payer, key)) && self.done(cx.journal, payer, key).is_none();
+                is_new.then_some(Debt { between, amount, means: Means::Transfer(key, movement) })
+            }
+            _ => None,
+        });
+        let is_valid = |&Debt { between: HoldId { payer, payee, asset }, amount, .. }: &Debt| {
+            amount > Total::ZERO
+                && payer != payee
+                && self.ledger.account(payee).is_some()
+                && self.fits_a_method(asset)
+                && self.check_amount(asset, amount).is_ok()
+        };
+        debts.filter(is_valid).collect()
+    }
+
+    /// Drops the last debts of each account that they would overdraw, until there is none.
+    fn covered(&self, debts: Vec<Debt>) -> Vec<Debt> {
+        let (mut left, mut owed) =
+            (BTreeMap::<Account, Signed>::new(), BTreeMap::<Account, Vec<Debt>>::new());
+        let mut add = |account @ (key, asset): Account, change: Signed| {
+            let sum = left.entry(account).or_insert_with(|| self.ledger.balance(key, asset).available.into());
+            *sum += change;
+            *sum
+        };
+        for debt in debts {
+            add(debt.payer(), -debt.amount);
+            add(debt.payee(), debt.amount.into());
+            owed.entry(debt.payer()).or_default().push(debt);
+        }
+        let mut unchecked = Vec::from_iter(owed.keys().copied());
+        while let Some(payer) = unchecked.pop() {
+            while add(payer, Signed::ZERO) < Signed::ZERO {
+                let debt = owed.get_mut(&payer).and_then(Vec::pop).expect("only a debt overdraws");
+                add(payer, debt.amount.into());
+                add(debt.payee(), -debt.amount);
+                unchecked.push(debt.payee());
+            }
+        }
+        owed.into_values().flatten().collect()
+    }
+}
