@@ -59,7 +59,8 @@ def case(net):
     hub.restart()
     hub.deposit(a, "1 USD")
     works = pay() and within(20, is_settled)
-    said = CONTROL or ("50.00 USD@york less" in a.log.read_text() and "7.00 USD@york more" in b.log.read_text())
+    to_check = [it["amount"] for it in hub.must("ledger", "withdrawals", "--json").json() if it["note"]]
+    said = CONTROL or ("50.00 USD@york less" in a.log.read_text() and to_check == ["7.00"])
     books = [(node.balance(), node.get("/v1/books")[0]["equity"]) for node in (a, b)]
     is_right = [balance for balance, _ in books] == [4051, 15993]
     return works and said and is_right, expected, f"settled: {works}, said: {said}, balances and equity: {books}"

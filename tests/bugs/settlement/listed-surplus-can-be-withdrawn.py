@@ -9,16 +9,27 @@ from decimal import Decimal
 
 from frame import run
 from operators import Network, need
-from restores import has_hub, listed, make_good, restore, save, start_accepting_loss, withdraw_cash
+from restores import (
+    has_hub,
+    listed,
+    make_good,
+    node_that_repeats_no_withdrawal,
+    restore,
+    save,
+    start_accepting_loss,
+    upgrade,
+    withdraw_cash,
+)
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
-    a = net.node("a", hub, "1000 USD")
+    a = node_that_repeats_no_withdrawal(hub, "a", "1000 USD")
     save(hub, "york")
     hub.start()
     withdraw_cash(a, "300")
     time.sleep(1)
+    upgrade(a)
     if not control:
         restore(hub, "york")
         start_accepting_loss(hub)

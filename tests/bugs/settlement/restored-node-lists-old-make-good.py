@@ -1,6 +1,6 @@
 """A node that accepts its own loss reads an old `make-good:` movement again, and lists it as a new loss of the hub's.
 
-The hub loses a customer's withdrawal of 300, and its operator makes that good. Later the node is put back to before all
+The hub loses a `ledger withdraw` of 300, and its operator makes that good. Later the node is put back to before all
 that. It says that it has 300 less at the hub "by the lines that its hub lost", and the hub's operator, as recovery.md
 says, pays in 300 that it has already handed out. With --control the hub loses nothing, and only the node goes back.
 """
@@ -10,7 +10,7 @@ from decimal import Decimal
 
 from frame import run
 from operators import need
-from restores import has_hub, make_good, restore, save, start_accepting_loss, withdraw_cash
+from restores import has_hub, make_good, restore, save, start_accepting_loss
 
 
 def case(net, control):
@@ -30,7 +30,7 @@ def case(net, control):
     save(hub, "hub")
     hub.start()
     need("the hub", lambda: has_hub(a))
-    withdraw_cash(a, "300")
+    hub.must("ledger", "withdraw", a.invite, "300", "USD")
     time.sleep(1)
     if not control:
         restore(hub, "hub")

@@ -76,6 +76,15 @@ def node_of_last_release(hub: Hub, name: str, money: str, control: bool) -> Node
     return node
 
 
+def node_that_repeats_no_withdrawal(hub: Hub, name: str, money: str) -> Node:
+    """It runs 7ee4699c until its next start. What it withdraws until then is a surplus if the hub loses it."""
+    net, newest = hub.net, hub.net.binary
+    net.binary = Path(os.environ["TALLOW_RELEASED"]).resolve()
+    node = net.node(name, hub, money)
+    net.binary = newest
+    return node
+
+
 def upgrade(node: Node) -> None:
     """Returns once the node has caught up with its hub."""
     node.stop(signal.SIGTERM)

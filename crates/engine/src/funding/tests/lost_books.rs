@@ -301,13 +301,13 @@ fn p7_a_payout_that_both_have_lost_is_paid_once_if_the_books_lose_its_retry_too(
 }
 
 #[test]
-fn p7_a_payout_that_both_have_lost_is_not_ordered_again_if_it_was_a_withdrawal_or_came_back() {
+fn p7_a_payout_that_both_have_lost_is_ordered_again_even_as_a_withdrawal_unless_it_came_back() {
     let mut world = lost_by_both(|world| _ = world.payout("cash", "60", None));
     assert!(join(&mut world));
     let state = world.payout("cash", "60", None);
     world.run(2.0);
-    assert_eq!([world.customer_balance(), world.available(NODE)], ["40", "100"].map(usd));
-    assert_eq!((state, to_make_good(&world)), (Ok(PayoutState::Paid), -usd("60")));
+    assert_eq!([world.customer_balance(), world.available(NODE)], ["40", "40"].map(usd));
+    assert_eq!((state, to_make_good(&world)), (Ok(PayoutState::Paid), Signed::ZERO));
 
     let mut world = lost_by_both(|world| {
         pay_rent(world);
