@@ -21,10 +21,14 @@ def main() -> int:
         a, c, e = [net.node(name, hub, "1000 USD") for name in "ace"]
         swap(hub, "snapshot", "snapshot")
         need("the hub", lambda: all(map(has_hub, (a, c, e))))
+        for node in (c, e):  # Any member that is connected could prove the loss.
+            node.stop(signal.SIGTERM)
         hub.deposit(a, "5 USD")
         time.sleep(1.5)
         a.stop(signal.SIGTERM)
         swap(hub, "latest", "snapshot")
+        c.start()
+        e.start()
         hub.must("vouch")  # Wrongly, since it waits for a.
         need("the hub", lambda: has_hub(c))
         if not CONTROL:

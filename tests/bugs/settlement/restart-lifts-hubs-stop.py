@@ -35,6 +35,7 @@ def main() -> int:
         swap(hub, "dropped", "latest")
         back = within(20, lambda: has_hub(c) and has_hub(d))
         time.sleep(2)
+        hub.run("vouch")  # It shows no balance while it waits for a.
         at_hub = {key[0]: row["available"] for key, row in hub.must("ledger", "balances", "--json").json()}
         print(
             f"expected no payout on the old data; paid there: {paid_on_old}; on the latest data c and d have the hub: "

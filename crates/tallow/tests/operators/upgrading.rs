@@ -409,12 +409,13 @@ fn after_an_upgrade_from_version_4_old_keys_pay_nothing_twice_and_what_was_pendi
 fn goes_on(version: u8, at_hub: [u64; 2]) {
     let (mut world, shown) = unpack(version);
     // Dora's payment in doubt would reach Carol, whose balance is to show only Alice's.
-    OPERATORS.iter().filter(|it| **it != "dora").for_each(|operator| start(&mut world, operator));
-    // So the hub, whose voters have all restarted on one machine, waits for her. Version 1 has no Dora.
+    start(&mut world, "hub");
+    // So the hub, whose voters have all restarted on one machine, waits for her, and the nodes for it. Version 1 has no Dora.
     if version > 1 {
         await_output(&world, "hub", "tallow status", "tallow vouch");
         world.run("hub", "tallow vouch");
     }
+    OPERATORS.iter().filter(|it| !["hub", "dora"].contains(it)).for_each(|node| start(&mut world, node));
     let name = |operator: &str, label: &str| shown["names"][operator][label].as_str().unwrap().to_owned();
     let before = |operator: &str| dollars(&shown["nodes"][operator]["accounts"]["main"]["balances"]);
     let balance = |operator| dollars(&get(&world, operator, "/accounts/main")["balances"]);
