@@ -107,6 +107,13 @@ impl Mesh {
         call!(self, instance, |process, _| process.give_up_backup().ok());
     }
 
+    /// As `tallow vouch`, at a node that waits for a hub.
+    pub fn vouch(&mut self, instance: Instance) {
+        let id = self.id_of(instance);
+        self.hosts[id].life.iter_mut().for_each(|life| life.rounds.is_vouched_for = true);
+        self.wake(id);
+    }
+
     pub fn finish_restore(&mut self, instance: Instance) {
         call!(self, instance, |process, _| process.finish_restore().ok());
     }

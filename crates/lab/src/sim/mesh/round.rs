@@ -25,6 +25,7 @@ const EDGES_PER_REQUEST: u64 = 300;
 pub(super) struct Rounds {
     /// Each with what the API has yet to spend on it, unless it is refused.
     pub requests: VecDeque<(Ticket, Request, Duration)>,
+    pub is_vouched_for: bool,
     pace: Pace,
     intake: Intake,
     /// Whether a step is on the agenda.
@@ -62,6 +63,7 @@ impl Rounds {
         let (is_under_way, awaits_commit_round) = (false, false);
         Self {
             edges_paid: 0,
+            is_vouched_for: false,
             requests,
             pace,
             intake,
@@ -242,10 +244,13 @@ impl Mesh {
         let Host { running: Running::Node(process), disk, life: Some(life), .. } = &mut self.hosts[id] else {
             return cost;
         };
-        let Rounds { requests, intake, pace, edges_paid, .. } = &mut life.rounds;
+        let Rounds { requests, intake, pace, edges_paid, is_vouched_for, .. } = &mut life.rounds;
         process.machine_mut().set_shortage(pace.shortage());
         let allowance = intake.allowance(now.time, process.machine().node().has_backlog());
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
+        if std::mem::take(is_vouched_for) {
+            process.call(io, tallow_journal::Machine::vouch);
+        }
         while let Some((ticket, request, unspent)) = requests.pop_front_if(|_| cost < allowance) {
             let refusals = process.machine().node().overload_refusals();
             process.call(io, |node, cx| node.request(cx, ticket, request));

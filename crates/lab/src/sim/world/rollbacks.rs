@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{join, join_all, try_join_all};
+use futures_util::future::{join, join_all, try_join, try_join_all};
 use tallow_engine::{Doubt, Mode, Order, PaymentState, Reply, Request};
 use tallow_journal::backup::Extent;
 use tallow_money::{Round, Total};
@@ -99,7 +99,24 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()
         }
         has_copy.entry(process).and_modify(|has| *has = !*has);
     }
-    try_join_all(pieces.into_iter().map(|it| it.follow(stage))).await.map(drop)
+    let pieces = try_join_all(pieces.into_iter().map(|it| it.follow(stage)));
+    try_join(pieces, vouch_for_members(stage)).await.map(drop)
+}
+
+/// A hub that was restored cannot show that a node which restarted meanwhile has its latest books. Its operator does.
+async fn vouch_for_members(stage: &Stage) -> Result<()> {
+    let is_exposed = |node: &usize| {
+        stage.plan().hubs_of(*node).into_iter().any(|hub| stage.act.put_back.contains(&Process::Hub(hub)))
+    };
+    for node in (0..stage.plan().nodes.len()).filter(is_exposed).map(Process::Node) {
+        stage.await_healing().await;
+        stage
+            .until(&format!("{node} was up"), async || Ok(stage.mesh().is_ready(node).then_some(())))
+            .await?;
+        let primary = stage.mesh().primary(node);
+        stage.mesh().vouch(primary);
+    }
+    Ok(())
 }
 
 fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {
