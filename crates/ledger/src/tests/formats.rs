@@ -50,7 +50,7 @@ fn a_movement_is_stored_where_the_first_release_stored_it_and_its_line_only_grow
 
 #[test]
 fn a_newer_releases_record_is_named_as_such() {
-    assert!(new_hub().replay(&[2, 0]).unwrap_err().0.contains("needs a newer Tallow"));
+    assert!(new_hub().replay(&[3, 0]).unwrap_err().0.contains("needs a newer Tallow"));
 }
 
 #[test]

@@ -196,7 +196,7 @@ fn a_destroyed_hub_comes_back() {
     assert!(guide.follow_until(&mut world, "Its nodes make").contains("what was confirmed from"));
     lost_window(&world, "hub", destroyed_at);
     let withdraw = "tallow ledger withdraw $ALICE_INVITE 30 KES --key cash";
-    assert!(world.fail("hub", withdraw, 3).contains("tallow restore --finish"));
+    world.run("hub", withdraw);
     eventually("Alice's withdrawal waits", || {
         world.output_of("alice", "timeout 1 tallow withdraw 70 KES --key capital");
         world.json("alice", "tallow status")["pending_payouts"] == 1
@@ -207,7 +207,7 @@ fn a_destroyed_hub_comes_back() {
     assert_eq!(total(&world.balance("bob")), total(&"5041.50".into()) + paid);
     let withdrawn =
         |world: &World| world.json("hub", "tallow ledger balances $ALICE_INVITE")[0][1]["withdrawn"].take();
-    assert_eq!(withdrawn(&world), "0.00");
+    assert_eq!(withdrawn(&world), "30.00");
 
     guide.finish(&mut world);
     world.run("hub", withdraw);
