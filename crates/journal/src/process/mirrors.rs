@@ -46,6 +46,8 @@ pub struct Mirrors {
     pub is_witnessed: bool,
     /// Or the operator had vouched for it.
     pub was_vouched: bool,
+    /// The books that this run restored had some, and its config has none.
+    pub has_lost_standbys: bool,
     pub serves: bool,
     /// This run cannot commit, and a standby could. So it falls silent, to be replaced.
     pub gives_way: bool,

@@ -144,6 +144,9 @@ impl Mirrors {
                 None => self.links.push(Link::new(endpoint.clone(), *seat)),
             }
         }
+        // Only a standby takes the folder's vote away.
+        self.has_lost_standbys |=
+            settings.accept_loss && !self.has_standbys && roster.folder == Some(Seat::Spare);
         (self.has_list, self.roster) = (voters.count() > 0, roster.clone());
         self.take_lists();
         self.relist(net);

@@ -53,6 +53,9 @@ pub struct JournalStatus {
     /// A standby follows it, though its config knows of none.
     #[serde(default)]
     pub has_unknown_standby: bool,
+    /// It has just been restored from books that had a standby, and its config has none.
+    #[serde(default)]
+    pub has_lost_standbys: bool,
     /// The config's mirrors and spares are not the journal's.
     #[serde(default)]
     pub config_differs: bool,
@@ -119,7 +122,12 @@ impl JournalStatus {
              repeated, then run `tallow restore --finish`"
                 .into()
         });
-        self.backup.iter().flat_map(|backup| backup.problems()).chain(restore)
+        let standbys = self.has_lost_standbys.then(|| {
+            "the restored books had a standby, but this config has none, so no takeover is possible. A saved standby's \
+             config does not know the new mirrors: run `tallow init-standby` again"
+                .into()
+        });
+        self.backup.iter().flat_map(|backup| backup.problems()).chain(restore).chain(standbys)
     }
 
     pub(super) fn of(
@@ -177,6 +185,7 @@ impl JournalStatus {
                 Stage::StandingBy(_, standby) => standby.catches_up_to.is_some(),
                 _ => false,
             },
+            has_lost_standbys: mirrors.has_lost_standbys,
             has_unknown_standby: settings.standby.is_none()
                 && mirrors.links.iter().filter_map(Link::report).any(|it| it.presence.warm_standbys > 0),
             standby: settings.standby.as_ref().map(|it| StandbyStatus::of(it, is_standby, mirrors, now)),
