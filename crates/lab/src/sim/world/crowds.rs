@@ -24,7 +24,12 @@ pub async fn play(stage: Stage) -> Result<()> {
     let mut ended = Vec::new();
     for burst in 0..stage.within(1..4) {
         stage.sleep(stage.some_time() / 2).await;
-        ended.extend(send_burst(&stage, burst, from, to).await?);
+        let size = stage.one_of(&[(4, 0.6), (12, 0.3), (30, 0.02)]);
+        ended.extend(send_burst(&stage, burst, size, (from, to)).await?);
+    }
+    // A crowd seldom leaves room for a second copy.
+    for burst in (4..7).take_while(|_| !stage.is_over()) {
+        ended.extend(send_burst(&stage, burst, (3, 0.005), (from, to)).await?);
     }
     let [sent, delivered] =
         [|it: &Payment| it.sent, |it: &Payment| it.delivered].map(|of| ended.iter().map(of).sum::<Total>());
@@ -44,8 +49,12 @@ pub async fn play(stage: Stage) -> Result<()> {
     Ok(())
 }
 
-async fn send_burst(stage: &Stage, burst: u32, from: Who, to: Who) -> Result<Vec<Payment>> {
-    let (count, most) = stage.one_of(&[(4, 0.6), (12, 0.3), (30, 0.02)]);
+async fn send_burst(
+    stage: &Stage,
+    burst: u32,
+    (count, most): (u32, f64),
+    (from, to): (Who, Who),
+) -> Result<Vec<Payment>> {
     let is_exact = stage.once_in(2);
     let orders =
         (0..count).map(|row| draw_order(stage, format!("{burst}/{row}"), (from, to), most, is_exact));
