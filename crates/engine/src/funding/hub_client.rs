@@ -108,7 +108,7 @@ impl HubClient {
         Self {
             hub,
             key: None,
-            progress: HubProgress { knows_stages: true, ..HubProgress::default() },
+            progress: HubProgress::default(),
             accounts: BTreeMap::new(),
             decimals: None,
             halted: None,

@@ -178,7 +178,7 @@ impl Funding {
             }
         }
         for (hub, client) in &mut self.hubs {
-            if !std::mem::replace(&mut client.progress.knows_stages, true) || cx.journal.has_accepted_loss() {
+            if std::mem::take(&mut client.progress.lacks_stages) || cx.journal.has_accepted_loss() {
                 client.accounts.values_mut().for_each(|account| account.outbox.take_all_as_sent(cx));
                 Record::Progress(*hub, client.progress).append(cx, Urgency::Soon);
             }

@@ -352,8 +352,8 @@ pub(crate) struct HubProgress {
     pub may_be_behind: bool,
     /// What came with the mark.
     pub decisions: Option<tallow_ledger::Decisions>,
-    /// The journal has each pending payout's [`PayoutStage`].
-    pub knows_stages: bool,
+    /// An earlier release wrote it, which kept no [`PayoutStage`].
+    pub lacks_stages: bool,
 }
 
 /// The statement lines that books whose loss was accepted may have acted on.

@@ -109,8 +109,8 @@ layout!(
         may_be_behind: bool,
         #[since(5, None)]
         decisions: Option<Decisions>,
-        #[since(5, false)]
-        knows_stages: bool,
+        #[since(5, true)]
+        lacks_stages: bool,
     }
 );
 layout!(
