@@ -120,8 +120,10 @@ fn if_one_restarts_sooner_three_mirrors_wait_until_the_machine_is_back_even_empt
         let host = lose(&mut world, machine);
         restart_mirror(&mut world, 1);
         // The mirror gives a primary 3 s from when an instance first calls, and so does this test.
+        let limit = world.now.time + SECOND / 5;
         for is_connected in [false, true] {
             while world.status(host).mirrors[1].connected != is_connected {
+                assert!(world.now.time < limit, "it dials again at once");
                 world.step();
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_journal::{Eager, is_fenced};
 use tallow_wire::Time;
 
-use crate::standbys::{can_take_over, heal, pair, restart_fenced, time_until_ready};
+use crate::standbys::{can_take_over, heal, pair, time_until_ready};
 use crate::world::World;
 use crate::{FOR_EVER, SECOND, busy, commits, expect_halt, restart_mirror, wipe_mirror};
 
@@ -165,9 +165,7 @@ fn a_mirror_that_is_emptied_at_any_step_of_a_takeover_needs_no_operator() {
             world.boot(1);
         }
         world.boot(0);
-        world.run(4 * SECOND);
-        restart_fenced(&mut world);
-        world.run(4 * SECOND);
+        world.run(8 * SECOND);
         assert!((0..2).any(|host| world.is_ready(host) && can_take_over(&world, host)), "{steps}");
     }
 }

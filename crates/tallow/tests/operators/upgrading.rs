@@ -274,8 +274,9 @@ fn the_backups_approvals_and_overdue_flights_of_version_4_are_all_there() {
     assert_eq!(old.len(), 4);
     for old in old {
         let mut old = old.clone();
-        old.as_object_mut().unwrap().remove("state");
-        assert!(all.iter().any(|new| covers(new, &old)), "{old} is not in {new}");
+        old.as_object_mut().unwrap().retain(|field, _| field != "state" && field != "ended_at");
+        let is_kept = |new: &Value| new["state"] == "waiting" || new["state"] == "expired";
+        assert!(all.iter().any(|new| covers(new, &old) && is_kept(new)), "{old} is not in {new}");
     }
 }
 
