@@ -165,7 +165,12 @@ impl Mirrors {
             if !self.has_list {
                 link.seat = if link.listing == Some(Listing::Mirror) { Seat::Member } else { Seat::Spare };
             }
-            net.keep(&link.endpoint);
+            // The mirror may have gone back, or the journal's address may work only elsewhere. It proves its key at either.
+            let own = self.config.find(link.endpoint.key).filter(|(own, _)| **own != link.endpoint);
+            let both = own.map(|(own, _)| format!("{},{}", link.endpoint.address, own.address));
+            net.keep(
+                &both.map_or_else(|| link.endpoint.clone(), |address| Endpoint { address, ..link.endpoint }),
+            );
         }
     }
 }
