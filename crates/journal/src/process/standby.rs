@@ -25,6 +25,8 @@ const YIELD: Duration = Duration::from_secs(3);
 
 /// How long one that has just started leaves it to the last primary, which may be starting too.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// And to each instance with a lower number, so that those that boot together do not claim together.
+const TURN: Duration = Duration::from_millis(200);
 
 /// A rehearsal is given this long.
 const REHEARSAL: Duration = Duration::from_secs(3);
@@ -68,7 +70,7 @@ impl Standby {
             poll_at: now,
             retry_at: now,
             yields_until: settings.yields.then_some(now + YIELD),
-            defers_until: Some(now + HEAD_START),
+            defers_until: Some(now + HEAD_START + TURN * u32::from(settings.instance.saturating_sub(1))),
         }
     }
 
