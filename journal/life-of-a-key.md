@@ -18,7 +18,7 @@ What the API checked before a wait is checked again in the round that acts, as a
 
 ## One path
 
-A payment to a URL is stored in its caller's words. The plan was to mark it approved, and let the node ask the URL afterwards. That takes two commits, a start that resumes it, and an approver who hears "approved" of a bill that turns out to be paid. Instead the approver's own request asks the URL, and then approves and pays in one commit. Such a payment is therefore never a row of a file.
+A payment to a URL is stored in its caller's words. The plan was to mark it approved, and let the node ask the URL afterwards. That takes two commits, a start that resumes it, and an approver who hears "approved" of a bill that turns out to be paid. Instead the approver's own request asks the URL, and then approves and pays in one commit. Such a payment is therefore never a row of a file. Those that 7ee4699c made rows go stale when their file is approved, and the approver is told.
 
 A file of settings shows its approver every change, and the last version that changed any of its entries. The old rule, that other words make a request stale, then holds it to its version with no new field.
 

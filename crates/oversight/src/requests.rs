@@ -213,6 +213,7 @@ impl<K: Keeper> Oversight<K> {
         for id in Vec::from_iter(self.waiting.rows(file.id, None).into_iter().flatten().map(|row| row.id)) {
             if approves {
                 self.write(cx, Record::Cleared(id, decided_by));
+                self.write(cx, Record::ApprovedIn(id, file.id));
             } else {
                 self.end(cx, id, state, decided_by);
             }
@@ -256,10 +257,36 @@ impl<K: Keeper> Oversight<K> {
         if need.meaning().zip(self.waiting.get(id)).is_some_and(|(now, shown)| now.reads_as(&shown.meaning)) {
             return Ok(());
         }
-        self.end(cx, id, ApprovalState::Stale, None);
+        self.give_up(cx, &[id], ApprovalState::Stale);
         Err(Refusal::Invalid(
             "things have changed, and it would no longer do what it says: if it is still wanted, it must be asked for again".into(),
         ))
+    }
+
+    /// Comes before the approval of a file. Ends the rows that could never be carried out, and tells the approver.
+    pub fn check_rows(
+        &mut self,
+        cx: &mut Context<'_>,
+        approver: Caller,
+        id: Name,
+        is_stale: impl Fn(&[u8]) -> bool,
+    ) -> Result<(), Refusal> {
+        self.check(approver, Role::Approver.into())?;
+        self.expire(cx);
+        let rows = self.waiting.rows(id, None).into_iter().flatten().filter_map(Waiting::kept);
+        let stale = Vec::from_iter(rows.filter(|row| is_stale(row.request)).map(|row| row.id));
+        let Some(file) = stale.first().and_then(|_| self.waiting.file(id)) else { return Ok(()) };
+        self.give_up(cx, &stale, ApprovalState::Stale);
+        if self.waiting.rows(id, None).is_none() {
+            self.note_ended(
+                cx,
+                &Approval { state: ApprovalState::Stale, ended_at: Some(cx.now.wall), ..file },
+            );
+        }
+        Err(Refusal::Invalid(format!(
+            "nothing was approved: {} of its rows went stale, and must be asked for again if still wanted. Any others go on waiting",
+            stale.len()
+        )))
     }
 
     pub fn approve(&mut self, cx: &mut Context<'_>, id: Name, approver: Caller) -> Reply {

@@ -1,6 +1,6 @@
 //! The tokens, the policy and the waiting requests, and the judgement of each new request by them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::marker::PhantomData;
 
 use data_encoding::HEXLOWER;
@@ -45,6 +45,8 @@ pub struct Oversight<K> {
     policy: Option<Policy>,
     spent: BTreeMap<(Purse, Name), Spending>,
     pub(crate) waiting: Table,
+    /// The id under which each row that waits for its turn was approved.
+    approved_in: BTreeMap<Name, Name>,
     pub(crate) recent: VecDeque<Notice>,
     /// How many ids have been given out.
     issued: u64,
@@ -67,6 +69,8 @@ pub(crate) enum Record {
     Admin(Option<TokenHash>),
     Revoked(TokenHash),
     HasRejected,
+    /// A row, and its file.
+    ApprovedIn(Name, Name),
 }
 
 /// What has become of an idempotency key whose request the host has not carried out.
@@ -85,7 +89,11 @@ pub struct Pass(Option<(Purse, Name, Total)>);
 impl Record {
     fn to_bytes(&self) -> Vec<u8> {
         // Each has the first version that knew it, so that a hub's older standby reads all that it can.
-        let version = if matches!(self, Self::Revoked(_) | Self::HasRejected) { VERSION } else { 1 };
+        let version = if matches!(self, Self::Revoked(_) | Self::HasRejected | Self::ApprovedIn(..)) {
+            VERSION
+        } else {
+            1
+        };
         encode(&(version, self))
     }
 }
@@ -331,20 +339,32 @@ impl<K: Keeper> Oversight<K> {
     }
 
     fn cancel(&mut self, cx: &mut Context<'_>, is_meant: impl Fn(&Waiting) -> bool) {
-        let meant = self.waiting.iter().filter(|it| is_meant(it));
-        let (ids, files): (Vec<_>, Vec<_>) =
-            meant.map(|it| (it.id, it.cleared_by.map(|_| it.file_id()))).unzip();
+        let ids = Vec::from_iter(self.waiting.iter().filter(|it| is_meant(it)).map(|it| it.id));
+        self.give_up(cx, &ids, ApprovalState::Cancelled);
+    }
+
+    /// Ends requests that nobody has said no to. A file that they were approved in takes their state.
+    pub(crate) fn give_up(&mut self, cx: &mut Context<'_>, ids: &[Name], state: ApprovalState) {
+        let approved = ids.iter().filter_map(|id| self.waiting.get(*id)).filter(|it| it.cleared_by.is_some());
+        // Version 1 did not record the file, which is named after its last row.
+        let files = BTreeSet::from_iter(
+            approved.map(|it| self.approved_in.get(&it.id).copied().unwrap_or_else(|| it.file_id())),
+        );
         for id in ids {
-            self.end(cx, id, ApprovalState::Cancelled, None);
+            self.end(cx, *id, state, None);
         }
-        // A file is paid in order, so if any approved row was left, so was the last, which it is named after.
-        for id in files.into_iter().flatten() {
-            if let Some(Notice::Approval(mut file)) = K::find(cx, &key_of(id)) {
-                file.details.insert(0, "it was approved, and stopped before all its rows were paid".into());
-                (file.state, file.decided_by, file.ended_at) =
-                    (ApprovalState::Cancelled, None, Some(cx.now.wall));
-                self.note_ended(cx, &file);
+        for file in files {
+            self.note_unpaid_row(cx, file, state);
+        }
+    }
+
+    fn note_unpaid_row(&mut self, cx: &mut Context<'_>, file: Name, state: ApprovalState) {
+        if let Some(Notice::Approval(mut file)) = K::find(cx, &key_of(file)) {
+            if file.state == ApprovalState::Approved {
+                file.details.insert(0, "it was approved, but not all its rows were paid".into());
             }
+            (file.state, file.decided_by, file.ended_at) = (state, None, Some(cx.now.wall));
+            self.note_ended(cx, &file);
         }
     }
 
@@ -394,12 +414,17 @@ impl<K: Keeper> Oversight<K> {
             Record::Spent(purse, asset, spent) => _ = self.spent.insert((purse, asset), spent),
             Record::Waits(waiting) => self.waiting.insert(*waiting),
             Record::Cleared(id, cleared_by) => {
+                self.approved_in.remove(&id);
                 self.waiting
                     .remove(id)
                     .into_iter()
                     .for_each(|it| self.waiting.insert(Waiting { cleared_by, ..it }));
             }
-            Record::Ended(id) => _ = self.waiting.remove(id),
+            Record::ApprovedIn(id, file) => _ = self.approved_in.insert(id, file),
+            Record::Ended(id) => {
+                self.approved_in.remove(&id);
+                self.waiting.remove(id);
+            }
             Record::Notice(notice) => {
                 self.recent.push_front(notice);
                 self.recent.truncate(MAX_RECENT);
@@ -433,6 +458,7 @@ impl<K: Keeper> Oversight<K> {
             .chain(self.spent.iter().map(|(&(purse, asset), it)| Record::Spent(purse, asset, it.clone())))
             .chain(self.recent.iter().rev().cloned().map(Record::Notice))
             .chain(self.waiting.iter().map(|it| Record::Waits(it.clone().into())))
+            .chain(self.approved_in.iter().map(|(id, file)| Record::ApprovedIn(*id, *file)))
             .map(|record| record.to_bytes())
     }
 }

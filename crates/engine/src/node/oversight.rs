@@ -127,6 +127,11 @@ impl Node {
                 self.check_not_revoked(cx, token.hash)?;
             }
         }
+        if let oversight::Request::Approve(id) = request {
+            // Version 4 made rows of payments to URLs, but nobody can ask a URL when a row's turn comes.
+            let is_stale = |row: &[u8]| matches!(Request::from_stored(row), Request::PayUrl { .. });
+            self.oversight.check_rows(cx, caller, id, is_stale)?;
+        }
         let (only_reads, approves) =
             (request.only_reads(), matches!(request, oversight::Request::Approve(_)));
         let reply = match self.oversight.serve(cx, caller, request)? {
