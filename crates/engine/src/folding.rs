@@ -2,8 +2,8 @@
 
 use any_ascii::any_ascii_char;
 use icu_casemap::CaseMapper;
-use icu_normalizer::DecomposingNormalizer;
 use icu_normalizer::properties::CanonicalCombiningClassMap;
+use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
 use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup};
 use icu_properties::{CodePointMapData, CodePointSetData};
 
@@ -13,6 +13,17 @@ const TATWEEL: char = '\u{640}';
 
 /// Without case, accents, optional marks and unseen characters. A part of a text folds to a part of its folding.
 pub fn fold(text: &str) -> String {
+    // In pieces, a syllable would be found in a longer one: 수 in 숙, or カ in ガ.
+    ComposingNormalizer::new_nfc().normalize(&fold_to_pieces(text)).into_owned()
+}
+
+/// Without case or extra spaces, but with every mark, since one may be all that tells two names apart.
+pub(crate) fn fold_case(text: &str) -> String {
+    let text = Vec::from_iter(text.split_whitespace()).join(" ");
+    CaseMapper::new().fold_string(&DecomposingNormalizer::new_nfd().normalize(&text)).into_owned()
+}
+
+fn fold_to_pieces(text: &str) -> String {
     let unseen = CodePointSetData::new::<DefaultIgnorableCodePoint>();
     let letters = text.chars().map(|letter| if APOSTROPHES.contains(&letter) { '\'' } else { letter });
     let letters = DecomposingNormalizer::new_nfkd().normalize_iter(letters);
@@ -48,7 +59,7 @@ pub(crate) fn readings(name: &str) -> [Vec<String>; 4] {
             || it.is_ascii_punctuation()
             || GeneralCategoryGroup::Punctuation.contains(category.get(it))
     };
-    let name = fold(name).replace(['\'', '`'], "");
+    let name = fold_to_pieces(name).replace(['\'', '`'], "");
     [&[][..], &['-'], &['.'], &['-', '.', '/', '&', '・']].map(|joiners| {
         name.replace(joiners, "").split(parts).filter(|word| !word.is_empty()).map(String::from).collect()
     })

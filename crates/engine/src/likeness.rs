@@ -3,7 +3,7 @@
 use tallow_money::Total;
 
 use crate::business::{CheckResult, PayeeDetails, QuoteId, compare_names};
-use crate::folding::fold;
+use crate::folding::{fold, fold_case};
 use crate::history::Payment;
 use crate::order::Order;
 
@@ -53,10 +53,15 @@ impl Order {
 }
 
 impl PayeeDetails {
-    /// Whether they differ only in how they are written.
+    /// Whether they differ only in how they are written. A wrong yes would call someone paid who was not.
     pub fn is(&self, other: &Self) -> bool {
-        self.bare_account() == other.bare_account()
-            && compare_names(&self.name, &other.name) == CheckResult::Match
+        let account = self.bare_account();
+        // Only in a number do signs and case surely mean nothing.
+        let is_same_account = self.account == other.account
+            || (account == other.bare_account() && account.bytes().all(|it| it.is_ascii_digit()));
+        is_same_account
+            && (fold_case(&self.name) == fold_case(&other.name)
+                || (!account.is_empty() && compare_names(&self.name, &other.name) == CheckResult::Match))
     }
 
     fn may_be(&self, other: &Self) -> bool {
@@ -97,6 +102,21 @@ mod tests {
 
     fn named(name: &str, account: &str) -> Order {
         Order { payee: Some(PayeeDetails { name: name.into(), account: account.into() }.into()), ..plain(20) }
+    }
+
+    #[test]
+    fn a_payee_is_the_same_only_beyond_doubt() {
+        for (one, other, is_same) in [
+            (named("Văn Hùng", ""), named("VĂN  Hu\u{300}ng", ""), true),
+            (named("Văn Hùng", ""), named("Văn Hưng", ""), false),
+            (named("Ali Hassan", ""), named("Hassan Ali", ""), false),
+            (named("José Paz", "+254 700-1"), named("PAZ, Jose", "2547001"), true),
+            (named("José Paz", "1"), named("Amina Paz", "1"), false),
+            (named("José Paz", "j-paz@example.org"), named("José Paz", "jpaz@example.org"), false),
+        ] {
+            let (one, other) = (one.payee.unwrap(), other.payee.unwrap());
+            assert_eq!([one.is(&other), other.is(&one)], [is_same; 2], "{one} and {other}");
+        }
     }
 
     #[test]

@@ -92,7 +92,8 @@ async fn check_same(node: &Node, new: &NewPayment, order: &Order, state: &str) -
     {
         return Ok(());
     }
-    let first = format!("{} {} to {} ({state})", order.amount, order.from, order.to);
+    let payee = order.payee.as_ref().map(|it| format!("{:?} at ", it.to_string())).unwrap_or_default();
+    let first = format!("{} {} to {payee}{} ({state})", order.amount, order.from, order.to);
     let message = format!("the key {:?} was already used for {first}, so this was not sent", order.key);
     Err(ClientError::Refused(Problem::new(Cause::KeyReused, message)))
 }
