@@ -81,6 +81,12 @@ impl Node {
                     Past::Closed(name).note(cx);
                 }
             }
+            Change::Account(name, Some(ref new)) => {
+                let last = Memo::<TokenHash>::new(Past::LastToken(name).key()).find(cx);
+                if let Some(old) = last.filter(|old| *old != new.token_sha256) {
+                    Past::ReplacedToken(old).note(cx);
+                }
+            }
             Change::Peer(name, None) if let Some(old) = self.settings.peers.get(&name) => {
                 Memo::new(Past::PeerKey(name).key()).write(cx, &old.key);
             }
