@@ -203,7 +203,7 @@ impl<K: Keeper> Oversight<K> {
         &mut self,
         cx: &mut Context<'_>,
         caller: Caller,
-        file: Approval,
+        mut file: Approval,
         state: ApprovalState,
     ) -> Result<Approval, Refusal> {
         let (approves, decided_by) = (state == ApprovalState::Approved, caller.name());
@@ -217,6 +217,13 @@ impl<K: Keeper> Oversight<K> {
             } else {
                 self.end(cx, id, state, decided_by);
             }
+        }
+        // Rows that were refused in their turn wait again under the same id.
+        if let Some(Notice::Approval(Approval { decided_by: Some(first), summary, .. })) =
+            K::find(cx, &key_of(file.id))
+        {
+            file.details
+                .insert(0, format!("these rows were left unpaid of what {first} approved: {summary}"));
         }
         let ended = Approval { state, decided_by, ended_at: Some(cx.now.wall), ..file };
         self.note_ended(cx, &ended);

@@ -146,7 +146,10 @@ impl Node {
                 _ => self.oversight.approve(cx, id, caller),
             },
         };
-        if approves && let oversight::Reply::Approval(approval) = &reply {
+        if approves
+            && let oversight::Reply::Approval(approval) = &reply
+            && approval.ended_at == Some(cx.now.wall)
+        {
             note_action(cx, approval);
         }
         Ok(Reply::Oversight(reply))
@@ -155,7 +158,8 @@ impl Node {
 
 /// The asker's own action says only that it had to wait.
 fn note_action(cx: &mut Context<'_>, Approval { id, by, summary, decided_by, .. }: &Approval) {
-    let key = entry_key("approved", own_account(), id.as_str());
+    // What is left of a file may be approved again under its id.
+    let key = entry_key("approved", own_account(), &format!("{id} {}", cx.now.wall.0));
     if let (Some(approver), None) = (decided_by, cx.journal.find(&key)) {
         let request = format!("approved by {approver} as {id}");
         let action = Action { at: cx.now.wall, by: *by, request, body: summary.clone(), error: None };
