@@ -51,12 +51,9 @@ impl Node {
     ) -> Result<(), Refusal> {
         let Change::Account(name, Some(new)) = change else { return Ok(()) };
         let (token, open) = (new.token_sha256, settings.accounts.get(name).map(|old| old.token_sha256));
-        if open == Some(token) {
-            return Ok(());
-        }
         // Closing an account replaces no token, so it may be reopened with the one that it had.
-        let is_kept = open.is_none() && Memo::new(Past::LastToken(*name).key()).find(cx) == Some(token);
-        if (!is_kept && Past::Token(*name, token).is_there(cx)) || self.check_not_revoked(cx, token).is_err()
+        if open.or_else(|| Memo::new(Past::LastToken(*name).key()).find(cx)) != Some(token)
+            && (Past::Token(*name, token).is_there(cx) || self.check_not_revoked(cx, token).is_err())
         {
             return Err(Refusal::Invalid(format!(
                 "accounts.{name} has a token that was replaced, and that never works again: give it the one in force, or a new one"
