@@ -3,6 +3,6 @@
 - **Found by:** The random world, in seeds 71 and 105. No release had it.
 - **Showed as:** The invariant "it read a row of the store that it had not sent for". With the store down, the node would have stopped.
 - **Cause:** An approval looks for its own action in the history, and that row may have left the disk.
-- **Fix:** The request waits for that row, as for its others.
+- **Fix:** A repeat no longer looks for that row, since only the round that approves writes an action.
 - **Test:** The random world.
 - **Cost:** None.

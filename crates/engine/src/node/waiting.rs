@@ -144,9 +144,6 @@ impl Node {
             {
                 self.list_needs(cx, needs, &Request::from_stored(kept.request))
             }
-            Request::Oversight(tallow_oversight::Request::Approve(id)) | Request::ApproveResolved(id, _) => {
-                needs.keyed(cx, &["approved"], own_account(), id.as_str())
-            }
             Request::SettlePacket { id, .. } if let Some(row) = Unpaid::find(cx, *id) => {
                 needs.keyed(cx, &["credit", "reversal"], row.account, &format!("packet-{id}"))
             }
