@@ -73,5 +73,8 @@ fn a_clerk_hears_that_a_remittance_waits_for_the_restore() {
         String::from_utf8_lossy(&world.output_of("alice", take).stderr).contains("tallow restore --finish")
     });
     world.run("alice", "tallow restore --finish");
+    // With no backup, nothing shows that the lost books had not sent it back.
+    assert!(!world.output_of("alice", take).status.success());
+    world.run("alice", "tallow review release $PAYMENT");
     await_output(&world, "alice", take, "taken");
 }
