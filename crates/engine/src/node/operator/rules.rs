@@ -52,9 +52,10 @@ impl Node {
         let Change::Account(name, Some(new)) = change else { return Ok(()) };
         let (token, open) = (new.token_sha256, settings.accounts.get(name).map(|old| old.token_sha256));
         // Closing an account replaces no token, so it may be reopened with the one that it had.
-        if open.or_else(|| Memo::new(Past::LastToken(*name).key()).find(cx)) != Some(token)
-            && (Past::Token(*name, token).is_there(cx) || self.check_not_revoked(cx, token).is_err())
-        {
+        let last = open.or_else(|| Memo::new(Past::LastToken(*name).key()).find(cx));
+        // Release 7ee4699c noted a closed account's token among the replaced ones, and not which was the last.
+        let was_replaced = last.is_some() && Past::Token(*name, token).is_there(cx);
+        if last != Some(token) && (was_replaced || self.check_not_revoked(cx, token).is_err()) {
             return Err(Refusal::Invalid(format!(
                 "accounts.{name} has a token that was replaced, and that never works again: give it the one in force, or a new one"
             )));
