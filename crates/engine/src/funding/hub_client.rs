@@ -616,6 +616,9 @@ impl HubClient {
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
             self.read_on(cx, parts, identity.key);
         }
+        if self.trail.awaits_store_until.take_if(|at| *at <= cx.now.time).is_some() {
+            self.reconcile(cx, parts, |_| true);
+        }
         if self.next_foretelling_at().is_some_and(|at| at <= cx.now.time) {
             self.foretold_at = cx.now.time;
             self.accounts.values_mut().for_each(|account| account.foretell_captures(parts.books));
@@ -629,6 +632,7 @@ impl HubClient {
     pub fn deadline(&self) -> Option<Time> {
         earliest([
             self.next_request_at(),
+            self.trail.awaits_store_until,
             self.next_reading_at(),
             self.deposits.searches_history().then_some(self.deposits.next_request),
             self.next_arrears_at(),

@@ -506,7 +506,8 @@ impl Outbox {
         (method, amount): (Method, Total),
         deposit: HubDeposit,
     ) -> bool {
-        let Some(payout) = Payout::find(cx, &key) else { return false };
+        let is_at_hand = crate::store::Needs::default().row(cx, key);
+        let Some(payout) = is_at_hand.then(|| Payout::find(cx, &key)).flatten() else { return false };
         let (account, id) = (payout.account, Id { bytes: key });
         let fits = (payout.to, payout.method, payout.amount) == (deposit.from, method, amount);
         if !fits || (payout.to.is_some() && payout.memo.is_none()) || payout.is_back() {

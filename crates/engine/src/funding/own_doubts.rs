@@ -1,6 +1,7 @@
 //! A deposit or withdrawal in no customer's name, while the hub has lost lines of which an earlier release kept no trail.
 //!
-//! It may repeat one of those or be new, and only the operator knows which. So it is held for review.
+//! It may repeat one of those or be new, and only the operator knows which. So it is held for review, as is a return
+//! whose payout cannot be read.
 
 use tallow_journal::Context;
 use tallow_ledger::Line;
@@ -26,17 +27,26 @@ pub fn hold(
     (rewinds, line): (u32, &Line),
     method: Method,
     change: i128,
+    is_unread_return: bool,
 ) {
     let id =
         Id { bytes: entry_key("own doubt", own_account(), &key_of_line(method.hub(), rewinds, line.number)) };
     let (what, held) =
         if change > 0 { ("deposit", line.posting.amount) } else { ("withdrawal", Total::ZERO) };
     let mut review = Review::new(id, own_account(), method, held, cx.now.wall);
-    review.memo = format!(
-        "the hub has lost lines from before the node's upgrade, which this {what} of {} may repeat. Release it if it is new \
+    review.memo = if is_unread_return {
+        format!(
+            "line {} of the hub's statement returns a payout or withdrawal that the store cannot give. Release it to the \
+             node's capital, and credit the customer whose it was",
+            line.number
+        )
+    } else {
+        format!(
+            "the hub has lost lines from before the node's upgrade, which this {what} of {} may repeat. Release it if it is new \
          to the node's capital. Return it if it is a repeat: nothing is then sent back",
-        line.posting.amount
-    );
+            line.posting.amount
+        )
+    };
     tracing::error!(%method, "a movement is held for review: {}", review.memo);
     OwnDoubt { change, at: line.at }.write(cx, id);
     accounts.post(cx, Side::Equity, Side::Held(own_account()), (method, held), Cause::Review(&review));

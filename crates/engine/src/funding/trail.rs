@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use tallow_journal::backup::HURRIED_PERIOD;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_ledger::Line;
 use tallow_money::{Method, Name, Total};
@@ -14,7 +15,7 @@ use super::Record;
 use crate::business::key_of_line;
 use crate::business::{Id, Review, ReviewState};
 use crate::history::{Activity, Payout};
-use crate::store::{HubProgress, LostLine, Step, TrailPage, UntracedOf, entry_key};
+use crate::store::{HubProgress, LostLine, Needs, Step, TrailPage, UntracedOf, entry_key};
 
 const STEPS_PER_ROW: usize = 1024;
 
@@ -32,6 +33,8 @@ pub struct Trail {
     pub rewinds: Vec<u64>,
     /// Transfers that the hub has answered as paid, and that are on no line that the node has read of it.
     pub unlisted: BTreeSet<EntryKey>,
+    /// When to look for their rows again.
+    pub awaits_store_until: Option<tallow_wire::Time>,
     /// The latest, which are in no row yet, and how many of them are journalled.
     steps: Vec<Step>,
     journalled: usize,
@@ -39,7 +42,14 @@ pub struct Trail {
 
 impl Trail {
     pub fn new(hub: Name) -> Self {
-        Self { hub, rewinds: Vec::new(), unlisted: BTreeSet::new(), steps: Vec::new(), journalled: 0 }
+        Self {
+            hub,
+            rewinds: Vec::new(),
+            unlisted: BTreeSet::new(),
+            awaits_store_until: None,
+            steps: Vec::new(),
+            journalled: 0,
+        }
     }
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record> {
@@ -84,6 +94,14 @@ impl Trail {
         if self.replay_unlisted(key, is_unlisted) {
             Record::Unlisted(self.hub, key, is_unlisted).append(cx, Urgency::Soon);
         }
+    }
+
+    /// Release 7ee4699c let payouts move to the store. This sends for them.
+    pub fn has_unlisted_at_hand(&mut self, cx: &mut Context<'_>) -> bool {
+        let mut needs = Needs::default();
+        self.unlisted.iter().for_each(|key| _ = needs.row(cx, *key));
+        self.awaits_store_until = needs.is_in_store().then(|| cx.now.time + HURRIED_PERIOD);
+        self.awaits_store_until.is_none()
     }
 
     /// Once the whole statement has been read, these are the transfers that the hub has lost. Oldest first.

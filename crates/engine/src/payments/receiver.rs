@@ -95,7 +95,12 @@ impl Payments {
         let (key, mut receipt) = fetch_receipt(cx, to, destination)?;
         let (mut needs, named) =
             (Needs::default(), opened.terms.particulars.as_ref().and_then(|it| it.invoice));
-        needs.invoice(cx, to.account, receipt.invoice.or(named));
+        // A bundle that only closes reads no invoice, so a payment can end while the store is away.
+        needs.invoice(
+            cx,
+            to.account,
+            receipt.invoice.or(named.filter(|_| opened.terms.value > Amount::ZERO)),
+        );
         if let Some(recall) = &opened.terms.recall
             && let Some(from) = sender_of(destination)
         {

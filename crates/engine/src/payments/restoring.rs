@@ -60,10 +60,14 @@ impl Payments {
         after: Option<Id>,
         limit: usize,
     ) -> (Vec<Payment>, Option<Id>) {
-        let all = self.remittances.recourses.after(after.map(|id| id.bytes)).filter(|(_, it)| it.is_awaited);
-        let keys = Vec::from_iter(all.map(|(key, _)| key).take(limit));
+        let keys = self.awaited_keys(after, limit);
         let next = keys.last().filter(|_| keys.len() == limit).map(|key| Id { bytes: *key });
         (keys.iter().map(|key| *self.with_return(key, ended(cx, key))).collect(), next)
+    }
+
+    pub(crate) fn awaited_keys(&self, after: Option<Id>, limit: usize) -> Vec<EntryKey> {
+        let all = self.remittances.recourses.after(after.map(|id| id.bytes)).filter(|(_, it)| it.is_awaited);
+        all.map(|(key, _)| key).take(limit).collect()
     }
 
     fn recourse_of(&self, cx: &Context<'_>, key: &EntryKey, payment: &Payment) -> Recourse {

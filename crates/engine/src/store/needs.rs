@@ -81,14 +81,17 @@ impl Needs {
         });
     }
 
-    /// The payouts that a hub's statement shows leaving, or coming back.
+    /// The payouts that a hub's statement shows leaving, or coming back. A return does not wait for a store that has
+    /// failed: anyone can send one, and it would hold up every line behind it.
     pub fn of_lines(cx: &mut Context<'_>, own: PublicKey, lines: &[Line]) -> Self {
         let mut needs = Self::default();
         for line in lines {
             if line.posting.to != Some(own) {
                 needs.row(cx, line.key);
             }
-            if let Some(Trace::Returns(key)) = line.trace {
+            if let Some(Trace::Returns(key)) = line.trace
+                && cx.journal.fetch(&key, Whereabouts::OnDisk) != Whereabouts::OutOfReach
+            {
                 needs.row(cx, key);
             }
         }

@@ -14,7 +14,7 @@ use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
 use crate::funding::{OwnLine, Parts, Record, lost_payouts, own_doubts, retirement};
 use crate::history::{Payout, own_account};
-use crate::store::{DoubtedLines, HubProgress, Side};
+use crate::store::{DoubtedLines, HubProgress, Needs, Side};
 
 impl HubClient {
     /// Once the hub has said how long the statement is. The lost books may also have sent back what these hold, or
@@ -118,7 +118,9 @@ impl HubClient {
         let change = if to == Some(own) { amount.0.cast_signed() } else { -amount.0.cast_signed() };
         let payout = (to != Some(own)).then(|| Payout::find(cx, &line.key)).flatten();
         let payout = payout.filter(|it| (it.method, it.amount, it.to) == (method, amount, to));
-        let returns_again = matches!(line.trace, Some(Trace::Returns(key))
+        let is_unread = matches!(line.trace, Some(Trace::Returns(key)) if !Needs::default().row(cx, key));
+        let returns_again = !is_unread
+            && matches!(line.trace, Some(Trace::Returns(key))
             if is_receipt && Payout::find(cx, &key).is_some_and(|it| it.is_back() && it.to == line.posting.from));
         let is_to_stranger = payout.is_none() && to.is_some_and(|to| to != own);
         let mut is_posted = payout.is_some();
@@ -128,7 +130,7 @@ impl HubClient {
             && payout.is_none()
             && !line.makes_good()
             && loss.is_some_and(|loss| loss.may_be_repeated_by(change));
-        if is_in_doubt && !parts.accounts.reviews.has_room(own_account(), method) {
+        if (is_in_doubt || is_unread) && !parts.accounts.reviews.has_room(own_account(), method) {
             return Err(NoRoom);
         }
         let first = self.deposits.first_outcome(cx, parts, (self.hub, &self.trail), line);
@@ -186,8 +188,8 @@ impl HubClient {
             if owner == Owner::Repeat || (line.makes_good() && line.number > self.progress.doubted.last) {
                 loss.apply(cx, parts.accounts, method, change);
                 own_money = 0;
-            } else if is_in_doubt && owner == Owner::Node {
-                own_doubts::hold(cx, parts.accounts, (self.trail.rewinds(), line), method, change);
+            } else if (is_in_doubt || is_unread && change > 0) && owner == Owner::Node {
+                own_doubts::hold(cx, parts.accounts, (self.trail.rewinds(), line), method, change, is_unread);
                 own_money = 0;
             } else if line.makes_good() || may_repeat || (loss.has_untraced && returns_again) {
                 own_money = loss.make_good(cx, parts.accounts, method, change);
@@ -231,7 +233,7 @@ impl HubClient {
         parts: &mut Parts<'_>,
         has_news: impl Fn(Name) -> bool,
     ) {
-        if !self.is_current() {
+        if !self.is_current() || !self.trail.has_unlisted_at_hand(cx) {
             return;
         }
         let is_counting = self.accounts.values().any(|account| account.outbox.loss.is_counting);
