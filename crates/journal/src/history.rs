@@ -2,9 +2,13 @@
 
 use std::io;
 
-use tallow_wire::WallTime;
+use tallow_wire::{SecretKey, WallTime};
 
 use crate::backup::{Draft, Retention, Volume};
+use crate::epoch::Epoch;
+use crate::process::{index_groups, sound_groups};
+use crate::protocol::COPIED_PIECE_BYTES;
+use crate::seal::Sealer;
 use crate::{DayKeys, Entry, EntryKey, Whereabouts};
 
 pub trait History {
@@ -65,7 +69,13 @@ pub trait History {
         None
     }
 
-    /// The same for a store that has lost something. All that the disk has is new.
+    /// While that `is_wanted`, no row leaves the disk, and those that have are made again of the archive.
+    /// Returns whether the disk has them all.
+    fn regain_rows(&mut self, _is_wanted: bool) -> bool {
+        true
+    }
+
+    /// A draft for a store that has lost something. All that the disk has is new.
     fn redraft(&mut self, _mould: Volume, _least: u64) -> Option<Draft> {
         None
     }
@@ -83,4 +93,18 @@ pub trait History {
     fn fetch_values(&mut self, _place: u64) -> bool {
         true
     }
+}
+
+/// Adds the next piece of an archive to an index that no process feeds. `read` takes an offset and a length.
+pub fn index_more(
+    key: &SecretKey,
+    read: impl Fn(u64, usize) -> io::Result<Vec<u8>>,
+    history: &mut dyn History,
+) -> io::Result<()> {
+    let (sealer, offset) = (Sealer::new(key, Epoch::default()), history.indexed());
+    let groups =
+        sound_groups(|length| read(offset, length as usize), &sealer, offset..u64::MAX, COPIED_PIECE_BYTES)?;
+    let groups =
+        groups.ok_or_else(|| io::Error::other(format!("the archive is damaged at byte {offset}")))?;
+    index_groups(history, &sealer, &groups).map_err(io::Error::other)
 }

@@ -28,7 +28,7 @@ pub use day_keys::DayKeys;
 pub use disk::{Completion, Disk, FileId, Write};
 pub use failure::{is_damage, is_fenced, is_outgrown, is_twin};
 pub use gate::Gate;
-pub use history::History;
+pub use history::{History, index_more};
 pub use machine::{
     BackedUp, Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position,
     Urgency, Whereabouts,

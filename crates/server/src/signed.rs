@@ -60,6 +60,10 @@ pub enum Order {
     SetOperator { key: PublicKey, is_reinstated: bool },
     /// The store to use from now on. With none, the journal is to have no backup.
     Backup(Option<BackupConfig>),
+    /// Old history that this store lacks is gone for good.
+    AcceptLostStore,
+    /// Answers the [`Reliance`](crate::backup::Reliance), also if the config names no store.
+    Reliance,
     /// Answers the [`tallow_journal::LostWindow`], if there was a restore to finish.
     FinishRestore,
     /// Answers a page of [those payments](tallow_engine::Request::Undecided), and the cursor of the next.
@@ -80,14 +84,18 @@ impl Order {
             Self::StrikeOff(_) => Some("ledger strike-off"),
             Self::Mirrors(Some(_)) => Some("mirrors"),
             Self::Backup(_) => Some("backup"),
+            Self::AcceptLostStore => Some("backup set --old-store-is-lost"),
             Self::Retain(_) => Some("backup retain"),
             Self::Erase(_) => Some("erase"),
             Self::FinishRestore => Some("restore --finish"),
             Self::Decide { was_paid: true, .. } => Some("restore --charge"),
             Self::Decide { was_paid: false, .. } => Some("restore --send"),
-            Self::Journal | Self::Mirrors(None) | Self::MirrorLists | Self::Reload | Self::ConfigProblems => {
-                None
-            }
+            Self::Journal
+            | Self::Reliance
+            | Self::Mirrors(None)
+            | Self::MirrorLists
+            | Self::Reload
+            | Self::ConfigProblems => None,
             Self::ResetTokens(_) | Self::ResetPolicy | Self::SetOperator { .. } | Self::Undecided(_) => None,
         }
     }

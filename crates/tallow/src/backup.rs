@@ -2,13 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{env, fs, io, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde_json::json;
 use tallow_engine::Node;
-use tallow_journal::backup::{self, Extent, Reader};
+use tallow_journal::backup::{self, BackupError, Ends, Extent, Reader};
 use tallow_journal::{JournalStatus, LostWindow};
 use tallow_ledger::Hub;
 use tallow_server::backup::{Reliance, Restored, Store};
@@ -60,7 +60,7 @@ enum Action {
     },
     /// Store no more. What is in the store stays there
     Off,
-    /// Keep only recent history on a node's disks. Older history is then in the store alone, and is read from there
+    /// Keep only the index of recent history on a node's disk. Older history is then read from the store
     Retain {
         /// For how many days it stays on the disks
         #[arg(required_unless_present = "off", value_parser = clap::value_parser!(u32).range(..=36_500))]
@@ -79,9 +79,12 @@ pub struct Restore {
     /// Go on from the furthest copy that is left in the data folder or at a mirror
     #[arg(long)]
     without_backup: bool,
-    /// Fetch the history that has moved to the store too, and build its index again
+    /// Fail unless all the history can be fetched, so that the node needs its store no more
     #[arg(long)]
     whole_history: bool,
+    /// Take the latest whole point that the store shows, even if it has a later one. What lies between is lost
+    #[arg(long, conflicts_with_all = ["without_backup", "finish", "undecided", "charge", "send"])]
+    accept_older: bool,
     /// Say to the running process that the lost requests have been dealt with
     #[arg(long)]
     finish: bool,
@@ -124,7 +127,7 @@ impl Backup {
             }
             None => drop(file["process"].as_table_like_mut().and_then(|process| process.remove("backup"))),
         })?;
-        let done = put_in_force(path, &process, config)?;
+        let done = put_in_force(path, &process, config, is_lost)?;
         let others = process.instance.map_or("", |_| " Run the same command at each other instance.");
         remark(format!("Renew your copy of the config.{others}"));
         format.show(&json!({"done": done}), |_| &done)
@@ -136,24 +139,32 @@ fn retain(process: &ProcessConfig, days: Option<u32>, format: &Format) -> anyhow
     await_commit(process)?;
     format.show(&json!({"days": days}), |_| match days {
         Some(days) => {
-            format!("History that is over {days} days old will be in the store alone, so guard that well.")
+            format!("History that is over {days} days old will be read from the store.")
         }
         None => "No more history will be dropped. What has been is still read from the store.".into(),
     })
 }
 
 fn check_move(path: &Path, process: &ProcessConfig, to: Option<&BackupConfig>) -> anyhow::Result<()> {
-    let is_left =
-        |from: &&BackupConfig| to.is_none_or(|to| (&to.store, &to.endpoint) != (&from.store, &from.endpoint));
-    let Some(from) = process.backup.as_ref().filter(is_left) else { return Ok(()) };
+    let from = process.backup.as_ref();
+    if from.zip(to).is_some_and(|(from, to)| from.is_same_store(to)) {
+        return Ok(());
+    }
     let mut reliance = if DataFolder::is_locked(&process.data) {
-        let status = journal_of(path)?.backup.unwrap_or_default();
-        Reliance { needs_store: status.needs_store, edition: status.edition }
+        match journal_of(path)? {
+            JournalStatus { backup: Some(it), .. } => {
+                Reliance { needs_store: it.needs_store, edition: it.edition }
+            }
+            JournalStatus { is_backed_up: true, .. } => send(process, &Order::Reliance)?,
+            _ => Reliance::default(),
+        }
     } else {
         Reliance::of_folder(&process.data, &read_key(&process.key_file)?)?
     };
     block_on(async {
-        if let Ok(backup) = reader(process, from)?.read_log().await {
+        if let Some(from) = from
+            && let Ok(backup) = reader(process, from)?.read_log().await
+        {
             reliance.add(backup.retention);
         }
         if !reliance.needs_store {
@@ -165,7 +176,7 @@ fn check_move(path: &Path, process: &ProcessConfig, to: Option<&BackupConfig>) -
         )?;
         let _reading = spinner("Reading the new store");
         reliance.check_copy(reader(process, to)?).await.context(
-            "the store has the only copy of old history. Run `tallow backup retain --off`, and copy all its objects, or \
+            "old history is read from the store. Run `tallow backup retain --off`, and copy all its objects, or \
              add --old-store-is-lost if it is gone for good. The new store is no whole copy",
         )
     })
@@ -181,8 +192,8 @@ fn tried_out(
     if config.s3().is_some() {
         let given =
             |name| env::var(name).map(|it| it.trim().into()).with_context(|| format!("S3 needs {name}"));
-        config.endpoint = config.endpoint.or(given("AWS_ENDPOINT_URL").ok());
-        config.region = config.region.or(given("AWS_REGION").ok());
+        config.endpoint = config.endpoint.or(given("AWS_ENDPOINT_URL_S3").or(given("AWS_ENDPOINT_URL")).ok());
+        config.region = config.region.or(given("AWS_REGION").or(given("AWS_DEFAULT_REGION")).ok());
         config.access_key_id = Some(given("AWS_ACCESS_KEY_ID")?);
         config.secret_access_key = Some(given("AWS_SECRET_ACCESS_KEY")?);
     }
@@ -192,7 +203,22 @@ fn tried_out(
     if config.s3().is_none() {
         config.store = make_folder(&config.store, &process.data)?.display().to_string();
     }
-    block_on(Store::new(&config, read_key(&process.key_file)?.public())?.try_out())?;
+    block_on(async {
+        let store = Store::new(&config, read_key(&process.key_file)?.public(), Ends::Ignored)?;
+        let Err(cause) = store.try_out().await else { return Ok(()) };
+        // A restore only reads.
+        if !DataFolder::is_locked(&process.data) && reader(process, &config)?.read_log().await.is_ok() {
+            remark(format!(
+                "warning: the store has a backup to verify or restore, but takes no new one: {cause:#}"
+            ));
+            return Ok(());
+        }
+        if config.s3().is_some() && env::var_os("AWS_SESSION_TOKEN").is_some() {
+            return Err(cause
+                .context("AWS_SESSION_TOKEN is not used, since a backup needs a key that does not expire"));
+        }
+        Err(cause)
+    })?;
     Ok(config)
 }
 
@@ -214,6 +240,7 @@ fn put_in_force(
     path: &Path,
     process: &ProcessConfig,
     config: Option<BackupConfig>,
+    is_lost: bool,
 ) -> anyhow::Result<String> {
     let is_on = config.is_some();
     if !DataFolder::is_locked(&process.data) {
@@ -221,6 +248,9 @@ fn put_in_force(
     }
     send::<()>(process, &Order::Backup(config))
         .context("the config is changed, but the process has not confirmed that")?;
+    if is_lost {
+        send::<()>(process, &Order::AcceptLostStore)?;
+    }
     if !is_on {
         return await_commit(process).map(|()| "This instance stores no more backups".into());
     }
@@ -254,7 +284,7 @@ fn put_in_force(
 
 fn reader(process: &ProcessConfig, config: &BackupConfig) -> anyhow::Result<Reader<Store>> {
     let key = read_key(&process.key_file)?;
-    Ok(Reader::new(&key, Store::new(config, key.public())?))
+    Ok(Reader::new(&key, Store::new(config, key.public(), Ends::Checked)?))
 }
 
 /// Replays the backup as a start from this config would, and adds up its money.
@@ -326,14 +356,34 @@ impl Restore {
             let loss = "The next start takes the furthest copy that is left, or begins empty books if there is none.";
             return self.format.show(&json!({"lost_from": null}), |_| format!("{loss}\n{next}"));
         };
-        let mut reader = reader(&process, config)?;
+        let store = Store::new(config, key, if self.accept_older { Ends::Ignored } else { Ends::Checked })?;
+        let admit = |backup: &backup::Backup| {
+            match backup.passes_over.filter(|_| !self.accept_older) {
+            Some(later) => Err(Exit::Refused.because(format!(
+                "the backup from {} is not whole. Mend the store and try again, or add --accept-older to take the one from {}",
+                timestamp(later),
+                timestamp(backup.at())
+            ))),
+            None => Ok(()),
+        }
+        };
         block_on(async {
             let fetching = spinner("Fetching the backup");
-            let extent = if self.whole_history { Extent::History } else { Extent::Recent };
-            let restored = restore.with_backup(&mut reader, extent, |backup| check_books(path, backup)).await;
+            // A store that takes no writes can still be restored from.
+            store.mark_ends().await.ok();
+            let mut reader = Reader::new(&read_key(&process.key_file)?, store);
+            let extent = if self.whole_history { Extent::History } else { Extent::Needed };
+            let restored =
+                restore.with_backup(&mut reader, extent, admit, |backup| check_books(path, backup)).await;
             drop(fetching);
             reader.damage.iter().for_each(|damage| remark(format!("warning: {damage}")));
-            let Restored { backup, was_kept, set_aside } = restored?;
+            let Restored { backup, was_kept, set_aside } =
+                restored.map_err(|error| match error.downcast_ref() {
+                    Some(BackupError::Store(cause)) if cause.kind() == io::ErrorKind::UnexpectedEof => {
+                        anyhow!("{error}. Add --accept-older to take the latest that it shows")
+                    }
+                    _ => error,
+                })?;
             let folder = match set_aside {
                 _ if was_kept => "The data folder has all that the backup has, and is left as it is.".into(),
                 Some(aside) => {
@@ -341,8 +391,10 @@ impl Restore {
                 }
                 None => "The backup is in the data folder.".into(),
             };
-            let loss = format!("The loss runs from {}, unless a copy has more.", timestamp(backup.at()));
-            self.format.show(&json!({"lost_from": backup.at()}), |_| format!("{folder}\n{loss}\n{next}"))
+            let from = Some(backup.at()).filter(|at| *at <= wall_time());
+            let start = from.map_or("an unknown time, since the backup's clock was ahead".into(), timestamp);
+            let loss = format!("The loss runs from {start}, unless a copy has more.");
+            self.format.show(&json!({"lost_from": from}), |_| format!("{folder}\n{loss}\n{next}"))
         })
     }
 }
@@ -391,5 +443,14 @@ pub fn rows(journal: &JournalStatus) -> impl Iterator<Item = [String; 2]> + use<
     let archive = stock.map(|it| {
         row!["Archive", format!("lost before byte {}, so the node needs its store for good", it.archive_from)]
     });
+    let archive = archive.or(journal.backup.as_ref().filter(|it| it.dropped_bytes > 0).map(|it| {
+        let bytes = it.dropped_bytes;
+        row![
+            "Archive",
+            format!(
+                "{bytes} bytes are in the store alone: `tallow restore --whole-history` fetches them back"
+            )
+        ]
+    }));
     [row!["Backup", backup]].into_iter().chain(kept).chain(archive).chain(disk).chain(lost)
 }

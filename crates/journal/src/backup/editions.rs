@@ -1,4 +1,4 @@
-//! Stores the history's index, so that the copies can drop what it covers.
+//! Stores the history's index, so that an instance can drop old rows. Every copy keeps the archive that they are made of.
 //!
 //! First its volumes, then the edition that lists them, then a committed record that names the edition. Only what follows
 //! that record drops or deletes anything, so a crash before it leaves nothing but unused objects.
@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use tallow_wire::{WallTime, encode};
 
 use super::objects::{Anchor, digest};
-use super::tidying::{ROUNDS_PER_LISTING, SEGMENTS_PER_ROUND};
+use super::scrub::{ROUNDS_PER_LISTING, SEGMENTS_PER_ROUND};
+use super::stock::{Inventory, Stock};
 use super::volumes::{Edition, Part, Shelved, Volume};
 use super::{BackupError, Bucket, Keeper, News, Source};
 
-/// An edition follows this many segments. The copies keep as many before its end, for a standby that lags.
+/// An edition follows this many segments.
 pub(super) const SEGMENTS_PER_EDITION: u64 = 4;
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -28,7 +29,7 @@ pub struct Retention {
     pub shelved: Option<Shelved>,
     /// A restore has fetched back the archive before this, and some mirror may still lack it.
     pub(crate) hollow: u64,
-    /// The archive just before this was lost with the store, so only the rows have that history.
+    /// The operator has accepted that the archive just before this was lost with the store, so only the rows have that history.
     pub archive_from: u64,
 }
 
@@ -42,7 +43,7 @@ impl Retention {
         self.days.is_some_and(|days| at >= now + DAY || now >= at + DAY * days)
     }
 
-    /// Whether the store may have the only copy of some history, or the only one beside the data folder's.
+    /// Whether some history may be read from the store, or has no other copy beside the data folder's.
     pub fn needs_store(&self) -> bool {
         self.shelved.is_some() || self.hollow > 0
     }
@@ -86,6 +87,11 @@ pub(super) struct Press {
     pub drafted_after: Option<Option<Volume>>,
     /// The store lacks some of this edition.
     pub lacking: Option<Volume>,
+    pub lacks_rows: bool,
+    /// An edition, and those of its parts that were listed.
+    pub listed: Option<(Volume, Vec<Part>)>,
+    /// Those that the scrub has found unsound.
+    pub spoilt: BTreeSet<Part>,
     pub rounds_to_stock: usize,
     /// The edition after which the unused volumes were last deleted.
     swept: Option<Volume>,
@@ -103,14 +109,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     pub(super) fn begin_edition(&self, Draft { indexed, edition, new, read }: Draft, mould: Volume) {
         let (known, edition) = (self.known.borrow(), encode(&edition));
         let volume = mould.sibling(digest(&edition)[0], edition.len() as u64, false);
-        let (limit, size) =
-            (indexed.saturating_sub(SEGMENTS_PER_EDITION * self.segment_bytes), self.segment_bytes);
-        // No segment is ever joined across the end of a full one.
-        let full = known.history.iter().filter(|it| it.start.offset / size < it.end.offset / size);
-        let floor = full
-            .map(|it| it.end)
-            .rfind(|end| end.offset <= limit && known.retention.days.is_some())
-            .unwrap_or(known.retention.floor());
+        let floor = known.retention.floor();
         let shelved = Shelved { edition: volume, indexed, previous: known.retention.edition(), floor };
         let parts = new.into_iter().chain([volume]).flat_map(Volume::parts).collect();
         let press = &mut *self.press.borrow_mut();
@@ -130,9 +129,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         if let Some(current) = current.filter(|it| Some(it.edition) != self.press.borrow().swept) {
             match self.sweep(current).await {
                 // Nothing is deleted until an edition has taken its place.
-                Err(BackupError::Missing(_) | BackupError::Damaged(_)) => {
-                    self.press.borrow_mut().rounds_to_stock = 0
-                }
+                Err(error) if error.is_of_object() => self.press.borrow_mut().rounds_to_stock = 0,
                 swept => swept?,
             }
             self.press.borrow_mut().swept = Some(current.edition);
@@ -156,12 +153,20 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         }
         let segments = (current.indexed / self.segment_bytes) as usize;
         self.press.borrow_mut().rounds_to_stock = ROUNDS_PER_LISTING + segments / SEGMENTS_PER_ROUND;
-        let stock = self.shelf.take_stock(current).await;
-        if !stock.as_ref().is_ok_and(|it| !it.lacks_edition) {
-            self.press.borrow_mut().rounds_to_stock = 0;
+        let spoilt = self.press.borrow().spoilt.clone();
+        let inventory = self.shelf.take_stock(current, &spoilt).await;
+        // Rows can be made again only of a whole archive.
+        let can_mend = |it: &Inventory| it.stock.lacks_edition || it.lacks_rows && current.floor.offset == 0;
+        let mut press = self.press.borrow_mut();
+        if inventory.as_ref().map_or(true, can_mend) {
+            press.rounds_to_stock = 0;
         }
-        let stock = stock?;
-        self.press.borrow_mut().lacking = stock.lacks_edition.then_some(current.edition);
+        let inventory = inventory?;
+        let stock = Stock { lacks_edition: can_mend(&inventory), ..inventory.stock };
+        (press.lacking, press.lacks_rows) =
+            (stock.lacks_edition.then_some(current.edition), inventory.lacks_rows);
+        press.listed = Some((current.edition, inventory.parts));
+        drop(press);
         self.source.report(News::Counted(stock));
         Ok(())
     }
@@ -184,7 +189,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         let mut used = BTreeSet::new();
         for edition in previous.into_iter().chain([edition]) {
             match self.shelf.open(edition).await {
-                Err(BackupError::Missing(_) | BackupError::Damaged(_)) if Some(edition) == previous => {}
+                Err(error) if error.is_of_object() && Some(edition) == previous => {}
                 read => used.extend(read?.volumes),
             }
         }

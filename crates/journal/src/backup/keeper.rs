@@ -4,15 +4,16 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::io;
 
 use tallow_wire::{Now, SecretKey, encode};
 
 use super::catalog::Catalog;
 use super::editions::{Press, Retention, SEGMENTS_PER_EDITION};
 use super::objects::{Anchor, Object, Point, Segment, Slice, digest};
+use super::scrub::Scrubs;
 use super::shelf::Shelf;
-use super::tidying::Chores;
-use super::{BackupError, Bucket, News, Shelved, Snapshot, Source, Stored, Volume};
+use super::{BackupError, Bucket, NEW_STORE, News, Shelved, Snapshot, Source, Stored, Volume};
 use crate::Sizes;
 use crate::batches::count_up_to;
 use crate::epoch::Epoch;
@@ -38,7 +39,7 @@ pub struct Keeper<B, S> {
     /// A segment ends with the first group that reaches a multiple of this.
     pub(super) segment_bytes: u64,
     pub(super) known: RefCell<Known>,
-    pub(super) chores: RefCell<Chores>,
+    pub(super) scrubs: Scrubs,
     pub(super) press: RefCell<Press>,
 }
 
@@ -55,6 +56,12 @@ pub(super) struct Known {
     pub named: Option<Shelved>,
     /// A slice of the chain is damaged.
     pub is_broken: bool,
+    /// Damaged slices. They are deleted once a point does without them.
+    pub spoilt: BTreeSet<Slice>,
+    /// What earlier runs left in the store has been looked over.
+    has_inherited: bool,
+    /// [`NEW_STORE`] has been deleted.
+    pub is_settled_in: bool,
     /// There may be too many to list in each round.
     pub segments: BTreeSet<Segment>,
     has_segments: bool,
@@ -79,7 +86,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
             slice_bytes: SLICE_LOGS * sizes.log_bytes,
             segment_bytes: SEGMENT_LOGS * sizes.log_bytes as u64,
             known: RefCell::default(),
-            chores: RefCell::default(),
+            scrubs: Scrubs::default(),
             press: RefCell::default(),
         }
     }
@@ -91,10 +98,15 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
 
     async fn store_point(&self) -> Result<Option<Now>, BackupError> {
         let mut catalog = Catalog(self.shelf.list().await?);
+        self.check_chain(&catalog).await?;
+        catalog.0.retain(|slice| !self.known.borrow().spoilt.contains(slice));
         let Some(mut snapshot) = self.source.snapshot(self.survey(&catalog)).await else { return Ok(None) };
         self.known.borrow_mut().follow(snapshot.retention);
         if !self.known.borrow().has_segments {
             self.list_segments().await?;
+        }
+        if !self.known.borrow().has_inherited {
+            self.inherit(&catalog, &snapshot).await?;
         }
         let history = self.store_history(snapshot.settled).await?;
         let end = history.last().map(|last| last.end).unwrap_or_default();
@@ -103,33 +115,88 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         known.chain = catalog.chain(last).expect("it goes on from slices that were listed");
         (known.catalog, known.history, known.named) = (catalog, history, snapshot.retention.shelved);
         known.is_broken &= !snapshot.tail.is_whole();
+        // A loss that was found meanwhile is mended by the next point.
+        let is_whole = known.has_segments && !known.is_broken;
         drop(known);
         if let Some(draft) = snapshot.draft.take() {
             self.begin_edition(draft, Volume { stored_in: snapshot.tail.epoch, ..Volume::default() });
         }
-        Ok(Some(snapshot.at))
+        Ok(is_whole.then_some(snapshot.at))
+    }
+
+    /// No point counts while a listing hides the one before it, since a restore could not find it either.
+    async fn check_chain(&self, catalog: &Catalog) -> Result<(), BackupError> {
+        let unlisted = self.known.borrow().chain.iter().find(|slice| !catalog.0.contains(slice)).copied();
+        let Some(slice) = unlisted else { return Ok(()) };
+        match self.shelf.get(&slice).await {
+            Ok(_) => Err(BackupError::Store(io::Error::other(
+                "its listing of log/ leaves out an object that it has",
+            ))),
+            Err(error) if error.is_of_object() => {
+                if !std::mem::replace(&mut self.known.borrow_mut().is_broken, true) {
+                    self.note_loss(&slice);
+                }
+                Ok(())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reports what the store has lost while no keeper watched it.
+    async fn inherit(&self, catalog: &Catalog, snapshot: &Snapshot) -> Result<(), BackupError> {
+        let bucket = &self.shelf.bucket;
+        let lost = match catalog.points().next() {
+            Some((last, _)) if catalog.chain(last).is_none() => Some(Slice::FOLDER),
+            Some((_, point)) => {
+                self.lacks_history(point.history, snapshot.settled)?.then_some(Segment::FOLDER)
+            }
+            None if !snapshot.is_backed_up => None,
+            None => bucket
+                .get(NEW_STORE, None)
+                .await
+                .map_err(BackupError::Store)?
+                .is_none()
+                .then_some(Slice::FOLDER),
+        };
+        lost.inspect(|folder| self.source.report(News::Lost(format!("{folder}/"))));
+        self.known.borrow_mut().has_inherited = true;
+        Ok(())
+    }
+
+    /// Whether `end` lies in this archive, and the segments that lead to it have a gap.
+    fn lacks_history(&self, end: Anchor, settled: u64) -> Result<bool, BackupError> {
+        let floor = self.known.borrow().retention.floor().offset;
+        if !(floor + 1..=settled).contains(&end.offset)
+            || !self.is_own(&Segment { end, ..Segment::default() })?
+        {
+            return Ok(false);
+        }
+        let before_end = |it: &Segment| it.end.offset.min(end.offset).saturating_sub(it.start.offset);
+        Ok(self.own_segments(settled)?.iter().map(before_end).sum::<u64>() < end.offset - floor)
     }
 
     fn survey(&self, catalog: &Catalog) -> Stored {
-        let (known, press) = (&mut *self.known.borrow_mut(), &mut *self.press.borrow_mut());
-        if let Some(missing) = known.chain.iter().find(|slice| !catalog.0.contains(slice))
-            && !std::mem::replace(&mut known.is_broken, true)
-        {
-            self.report_lost(missing);
-            // The whole store may have been emptied.
-            (known.has_segments, press.rounds_to_stock) = (false, 0);
-        }
+        let (known, press) = (&mut *self.known.borrow_mut(), self.press.borrow());
+        known.is_broken |= known.chain.iter().any(|slice| !catalog.0.contains(slice));
         let own = known.chain.last().filter(|_| !known.is_broken && known.chain.len() < LONGEST_CHAIN);
         Stored {
             latest: catalog.points().next().and_then(|(last, _)| last.reach()),
+            latest_at: catalog.points().next().map(|(_, point)| point.at),
             own: own.and_then(Slice::reach).map(|reach| reach.mark),
             edition_bytes: SEGMENTS_PER_EDITION * self.segment_bytes,
             drafted_after: press.drafted_after,
             lacking: press.lacking,
+            lacks_rows: press.lacks_rows,
         }
     }
 
-    pub(super) fn report_lost(&self, object: &impl Object) {
+    /// The whole store may have been emptied, so all is listed again.
+    pub(super) fn note_loss(&self, object: &impl Object) {
+        (self.known.borrow_mut().has_segments, self.press.borrow_mut().rounds_to_stock) = (false, 0);
+        self.report_lost(object);
+    }
+
+    fn report_lost(&self, object: &impl Object) {
         self.source.report(News::Lost(self.shelf.name(object)));
     }
 
@@ -148,6 +215,10 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
             let part = Tail { after, batches: batches.into(), ..*tail };
             let (bytes, tip, point) = (encode(&part), part.mark().tip, rest.is_empty().then_some(point));
             let slice = Slice { epoch: tail.epoch, tip, point, after, digest: digest(&bytes) };
+            if self.known.borrow().spoilt.contains(&slice) {
+                self.shelf.delete(&slice).await?;
+                self.known.borrow_mut().spoilt.remove(&slice);
+            }
             self.shelf.put(&slice, bytes).await?;
             catalog.0.insert(slice);
             if rest.is_empty() {
@@ -214,6 +285,15 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
     /// Stores the groups from `start` to the end of a segment, or to `end` if that is sooner.
     pub(super) async fn store_segment(&self, start: Anchor, end: u64) -> Result<Segment, BackupError> {
         let full = end.min((start.offset + 1).next_multiple_of(self.segment_bytes));
+        let bytes = self.read_groups(start, full, end)?;
+        let segment = Segment::new(start, &bytes);
+        self.shelf.put(&segment, bytes).await?;
+        self.known.borrow_mut().segments.insert(segment);
+        Ok(segment)
+    }
+
+    /// Those from `start` to the first that reaches `full`. None reaches beyond `end`.
+    pub(super) fn read_groups(&self, start: Anchor, full: u64, end: u64) -> Result<Vec<u8>, BackupError> {
         // With room for the group that reaches beyond.
         let mut bytes = Vec::with_capacity((end.min(full + COPIED_PIECE_BYTES) - start.offset) as usize);
         while let offset = start.offset + bytes.len() as u64
@@ -224,10 +304,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
                 sound_groups(read, &self.sealer, offset..end, COPIED_PIECE_BYTES.min(full - offset))?;
             bytes.extend(groups.ok_or(BackupError::OwnArchive(offset))?);
         }
-        let segment = Segment::new(start, &bytes);
-        self.shelf.put(&segment, bytes).await?;
-        self.known.borrow_mut().segments.insert(segment);
-        Ok(segment)
+        Ok(bytes)
     }
 
     fn read_archive(&self, offset: u64, length: usize) -> Result<Vec<u8>, BackupError> {

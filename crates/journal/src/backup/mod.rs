@@ -5,9 +5,11 @@
 
 mod catalog;
 mod editions;
+mod ends;
 mod keeper;
 mod objects;
 mod reader;
+mod scrub;
 mod shelf;
 mod stock;
 mod tidying;
@@ -18,10 +20,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tallow_wire::Now;
+use tallow_wire::{Now, WallTime};
 
 use crate::log::{Mark, Tail};
 pub use editions::{Draft, Retention};
+pub use ends::Ends;
 pub use keeper::Keeper;
 pub use reader::{ArchiveFile, Backup, Extent, Folder, Reader};
 pub use stock::Stock;
@@ -36,6 +39,9 @@ pub const POLL: Duration = Duration::from_millis(20);
 /// A backup that is further behind than this is a problem.
 pub const MAX_LAG: Duration = Duration::from_secs(15);
 const _: () = assert!(2 * PERIOD.as_secs() < MAX_LAG.as_secs(), "one round may fail");
+
+/// A store that the operator has just named has this object until its first point, so it is not taken for emptied.
+pub const NEW_STORE: &str = "trial/new";
 
 /// One journal's part of a store. An object appears whole or not at all, and a call that fails may have taken effect.
 pub trait Bucket {
@@ -68,6 +74,7 @@ pub trait Source {
 #[derive(Clone, Copy, Debug)]
 pub struct Stored {
     pub(crate) latest: Option<Reach>,
+    pub(crate) latest_at: Option<WallTime>,
     /// What this keeper can go on from.
     pub(crate) own: Option<Mark>,
     /// It takes a draft of this much more.
@@ -76,6 +83,8 @@ pub struct Stored {
     pub(crate) drafted_after: Option<Option<Volume>>,
     /// The store lacks some of this edition.
     pub(crate) lacking: Option<Volume>,
+    /// Some of that are rows.
+    pub(crate) lacks_rows: bool,
 }
 
 /// How far a point in the store has the journal. All of it was committed.
@@ -97,6 +106,8 @@ pub struct Snapshot {
     pub(crate) at: Now,
     /// As far as that is committed.
     pub(crate) retention: Retention,
+    /// An earlier point has been stored.
+    pub(crate) is_backed_up: bool,
     pub(crate) draft: Option<Draft>,
 }
 
@@ -121,6 +132,8 @@ pub enum BackupError {
     Damaged(String),
     #[error("{0} is missing from the store")]
     Missing(String),
+    #[error("the store lists an object that it does not give ({1}): {0}")]
+    Unreadable(String, String),
     #[error("the data folder's archive is damaged at byte {0}")]
     OwnArchive(u64),
     #[error("cannot use the data folder: {0}")]
@@ -129,4 +142,11 @@ pub enum BackupError {
     NoBackup,
     #[error("{0}")]
     Unusable(String),
+}
+
+impl BackupError {
+    /// Whether the store answers, and the fault lies with one object.
+    fn is_of_object(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Missing(_) | Self::Unreadable(..))
+    }
 }

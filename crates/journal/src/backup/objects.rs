@@ -53,11 +53,18 @@ pub struct Segment {
     pub end: Anchor,
     pub start: Anchor,
     pub digest: Digest,
+    /// A second name for the same bytes, under which they are kept while the first is stored anew.
+    pub is_spare: bool,
 }
 
 impl Segment {
     pub fn new(start: Anchor, groups: &[u8]) -> Self {
-        Self { end: Anchor::after(groups, start.offset + groups.len() as u64), start, digest: digest(groups) }
+        Self {
+            end: Anchor::after(groups, start.offset + groups.len() as u64),
+            start,
+            digest: digest(groups),
+            is_spare: false,
+        }
     }
 }
 
@@ -69,13 +76,14 @@ impl Object for Segment {
     }
 
     fn fields(&self) -> Vec<u64> {
-        vec![self.start.offset, self.end.offset, self.start.tag, self.end.tag]
+        let own = [self.start.offset, self.end.offset, self.start.tag, self.end.tag];
+        own.into_iter().chain(self.is_spare.then_some(1)).collect()
     }
 
     fn from_fields(fields: &[u64], digest: Digest) -> Option<Self> {
-        let [start, end, start_tag, end_tag] = *fields.as_array()?;
+        let (&[start, end, start_tag, end_tag], spare) = fields.split_first_chunk()?;
         let (start, end) = (Anchor { offset: start, tag: start_tag }, Anchor { offset: end, tag: end_tag });
-        Some(Self { end, start, digest })
+        Some(Self { end, start, digest, is_spare: !spare.is_empty() })
     }
 }
 

@@ -9,13 +9,14 @@ use tallow_wire::{SecretKey, WallTime, decode};
 use super::catalog::Catalog;
 use super::objects::{Anchor, Object, Point, Segment, Slice, digest};
 use super::shelf::Shelf;
-use super::volumes::{Part, Volume};
+use super::volumes::Part;
 use super::{BackupError, Bucket, Reach, Retention};
 use crate::epoch::Epoch;
 use crate::failure::Failure;
 use crate::log::{Log, Tail};
 use crate::memory::MemoryDisk;
-use crate::process::read_log;
+use crate::process::{read_log, sound_groups};
+use crate::protocol::COPIED_PIECE_BYTES;
 use crate::seal::{Place, Sealer};
 use crate::store::{Replica, Store};
 use crate::{Disk, Entry, FileId, Machine, Sizes};
@@ -46,6 +47,11 @@ pub struct Reader<B> {
     unsound_segments: BTreeSet<Segment>,
     /// No sound segments lead to these.
     dead_ends: BTreeSet<Anchor>,
+    /// The latest point that any listing has shown.
+    latest: Option<Slice>,
+    /// The last object that the store did not give, and whether it has given any.
+    unreadable: Option<BackupError>,
+    has_read: bool,
     /// What it has met, in sentences.
     pub damage: BTreeSet<String>,
 }
@@ -56,13 +62,15 @@ pub struct Backup {
     log: Log,
     point: Point,
     pub retention: Retention,
+    /// The time of a point with more records, which is not whole.
+    pub passes_over: Option<WallTime>,
 }
 
 /// How much of a backup is read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Extent {
-    /// What a start needs: the history from the floor on, or all of it if the store lacks some of the index.
-    Recent,
+    /// All the history, or as much as a start needs: that from the floor on, if the index is sound.
+    Needed,
     History,
     HistoryAndIndex,
 }
@@ -70,7 +78,7 @@ pub enum Extent {
 /// How a data folder stands to a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Folder {
-    /// Or empty.
+    /// Or empty, or without the archive that its later log needs.
     IsBehind,
     HasAll,
     /// It went on from books that lacked some of the backup.
@@ -81,7 +89,17 @@ impl<B: Bucket> Reader<B> {
     pub fn new(key: &SecretKey, bucket: B) -> Self {
         let (unsound_slices, unsound_segments, dead_ends, damage) = Default::default();
         let shelf = Shelf::new(key, bucket);
-        Self { shelf, key: key.clone(), unsound_slices, unsound_segments, dead_ends, damage }
+        Self {
+            shelf,
+            key: key.clone(),
+            unsound_slices,
+            unsound_segments,
+            dead_ends,
+            latest: None,
+            unreadable: None,
+            has_read: false,
+            damage,
+        }
     }
 
     /// The latest point that is whole. Its history is checked, and goes to `archive`.
@@ -92,27 +110,34 @@ impl<B: Bucket> Reader<B> {
     ) -> Result<Backup, BackupError> {
         loop {
             let backup = self.read_log().await?;
-            let start = match extent {
-                Extent::Recent if self.has_index(&backup).await? => backup.retention.floor().offset,
-                Extent::Recent | Extent::History => 0,
-                Extent::HistoryAndIndex => backup.retention.archive_from,
-            };
-            if self.read_history(start, backup.point.history, archive).await? {
-                if extent == Extent::HistoryAndIndex {
-                    self.check_index().await?;
-                }
+            let (retention, mut way) = (backup.retention, vec![backup.point.history]);
+            let start = if extent == Extent::History { 0 } else { retention.archive_from };
+            let reached = self.read_history(start, &mut way, archive).await?;
+            let least = if extent == Extent::History { 0 } else { retention.floor().offset.max(start) };
+            if reached > least {
+                self.dead_ends.extend(way);
+            } else if extent == Extent::HistoryAndIndex {
+                return self.check_index().await.map(|()| backup);
+            } else if reached == 0 || self.has_index(&backup).await? {
                 return Ok(backup);
+            } else {
+                self.dead_ends.insert(backup.point.history);
             }
         }
     }
 
-    /// Whether every part of its edition is listed, but for rows that nothing could build again.
-    pub async fn has_index(&mut self, backup: &Backup) -> Result<bool, BackupError> {
+    /// Whether every part of its edition is sound, but for rows that nothing could build again.
+    async fn has_index(&mut self, backup: &Backup) -> Result<bool, BackupError> {
         let Some(edition) = backup.retention.edition() else { return Ok(true) };
         let read = self.shelf.open(edition).await;
         let Some(edition) = self.unless_unsound(read)? else { return Ok(false) };
-        let stock = self.shelf.stock_of(&edition).await?;
-        Ok(!stock.lacks_edition && (stock.lost_row_bytes == 0 || backup.retention.archive_from > 0))
+        for part in edition.volumes.iter().flat_map(|volume| volume.parts()) {
+            let read = self.shelf.read(part.0, part.range()).await;
+            if self.unless_unsound(read)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// What has gone is no damage if the latest edition does without it.
@@ -120,9 +145,7 @@ impl<B: Bucket> Reader<B> {
         let mut unsound = Vec::new();
         for part in self.latest_parts().await? {
             match self.shelf.read(part.0, part.range()).await {
-                Err(cause @ (BackupError::Damaged(_) | BackupError::Missing(_))) => {
-                    unsound.push((part, cause))
-                }
+                Err(cause) if cause.is_of_object() => unsound.push((part, cause)),
                 read => drop(read?),
             }
         }
@@ -136,8 +159,7 @@ impl<B: Bucket> Reader<B> {
         let Some(edition) = self.read_log().await?.retention.edition() else { return Ok(Vec::new()) };
         let read = self.shelf.open(edition).await;
         let Some(edition) = self.unless_unsound(read)? else { return Ok(edition.parts().collect()) };
-        let relics = edition.relic_parts().map(|(part, _)| part);
-        Ok(relics.chain(edition.volumes.iter().copied().flat_map(Volume::parts)).collect())
+        Ok(edition.parts().collect())
     }
 
     /// The same, with the files of a [`MemoryDisk`] that has it.
@@ -146,7 +168,7 @@ impl<B: Bucket> Reader<B> {
         sizes: Sizes,
     ) -> Result<(Backup, BTreeMap<FileId, Vec<u8>>), BackupError> {
         let mut archive = Vec::new();
-        let backup = self.read(&mut archive, Extent::Recent).await?;
+        let backup = self.read(&mut archive, Extent::Needed).await?;
         archive.resize(backup.history_bytes() as usize, 0);
         let mut files = backup.log_files(sizes);
         files.insert(FileId::Archive(self.key.public()), archive);
@@ -160,13 +182,25 @@ impl<B: Bucket> Reader<B> {
             let points = Catalog(self.shelf.list().await?);
             let mut catalog = Catalog(self.shelf.list().await?);
             catalog.0.retain(|slice| !self.unsound_slices.contains(slice));
-            let (chain, point) = self.choose(&points, &catalog).ok_or(BackupError::NoBackup)?;
+            self.latest = self.latest.max(points.points().next().map(|(last, _)| last));
+            let (chain, point) = self.choose(&points, &catalog).ok_or_else(|| self.why_none())?;
             if let Some(log) = self.read_chain(&chain, point.base).await? {
                 let read = read_log(&Sealer::new(&self.key, log.epoch), &log, None, |_, _| Ok(()));
                 let retention = read.map_err(unusable)?.roster.retention;
-                return Ok(Backup { key: self.key.clone(), log, point, retention });
+                let later = self.latest.filter(|it| (it.epoch, it.tip) > (log.epoch, log.mark().tip));
+                let passes_over = later.and_then(|it| Some(it.point?.at));
+                return Ok(Backup { key: self.key.clone(), log, point, retention, passes_over });
             }
         }
+    }
+
+    /// A store that refuses its objects may well have a backup.
+    fn why_none(&mut self) -> BackupError {
+        let Some(refusal) = self.unreadable.take() else { return BackupError::NoBackup };
+        if !self.has_read {
+            self.damage.clear();
+        }
+        refusal
     }
 
     fn choose(&mut self, points: &Catalog, catalog: &Catalog) -> Option<(Vec<Slice>, Point)> {
@@ -198,23 +232,27 @@ impl<B: Bucket> Reader<B> {
 
     /// One that has gone since it was listed is no damage, unless nothing has taken its place.
     fn unless_unsound<T>(&mut self, read: Result<T, BackupError>) -> Result<Option<T>, BackupError> {
+        self.has_read |= matches!(read, Ok(_) | Err(BackupError::Damaged(_)));
         match read {
             Err(damage @ BackupError::Damaged(_)) => _ = self.damage.insert(damage.to_string()),
+            Err(refusal @ BackupError::Unreadable(..)) => {
+                _ = self.damage.insert(self.unreadable.insert(refusal).to_string())
+            }
             Err(BackupError::Missing(_)) => {}
             read => return read.map(Some),
         }
         Ok(None)
     }
 
-    /// From the end backwards, since the newest segments are the ones that a keeper joins. Returns whether it is whole.
+    /// From the end backwards, since the newest segments are the ones that a keeper joins. Returns how far back it got.
     async fn read_history(
         &mut self,
         floor: u64,
-        mut end: Anchor,
+        way: &mut Vec<Anchor>,
         archive: &mut impl ArchiveFile,
-    ) -> Result<bool, BackupError> {
-        let (mut segments, mut listings, mut way) = (BTreeSet::new(), 0, vec![end]);
-        while end.offset > floor {
+    ) -> Result<u64, BackupError> {
+        let (mut segments, mut listings, mut end) = (BTreeSet::new(), 0, way[0]);
+        while end.offset > floor && !self.dead_ends.contains(&end) {
             if let Some(start) = self.read_segment(&segments, end, archive).await? {
                 (end, listings) = (start, 0);
                 way.push(end);
@@ -224,14 +262,10 @@ impl<B: Bucket> Reader<B> {
             } else {
                 self.damage
                     .insert(format!("no sound segment has the history just before byte {}", end.offset));
-                self.dead_ends.insert(end);
-            }
-            if self.dead_ends.contains(&end) {
-                self.dead_ends.extend(way);
-                return Ok(false);
+                break;
             }
         }
-        Ok(true)
+        Ok(end.offset)
     }
 
     /// Reads a segment that leads to `end`, and returns its start.
@@ -327,7 +361,20 @@ impl Backup {
         if read.roster.began_after(reach) {
             return Err(BackupError::Unusable(Failure::BackupOfEarlierBooks.to_string()));
         }
-        Ok(if read.roster.lacks(reach, None) { Folder::HasParted } else { Folder::HasAll })
+        if read.roster.lacks(reach, None) {
+            return Ok(Folder::HasParted);
+        }
+        let (sealer, file) = (Sealer::new(&self.key, own.epoch), FileId::Archive(self.key.public()));
+        let mut rest = self.history_bytes().max(read.roster.retention.floor().offset)..read.archive.settled;
+        while !rest.is_empty() {
+            let read = |length| disk.read(file, rest.start, length as usize);
+            match sound_groups(read, &sealer, rest.clone(), COPIED_PIECE_BYTES) {
+                Ok(Some(groups)) => rest.start += groups.len() as u64,
+                Err(error) if !crate::is_damage(&error) => return Err(BackupError::Folder(error)),
+                _ => return Ok(Folder::IsBehind),
+            }
+        }
+        Ok(Folder::HasAll)
     }
 
     /// The files of a data folder that has this log. The archive goes beside them.

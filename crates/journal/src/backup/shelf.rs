@@ -3,6 +3,7 @@
 //! So a name never stands for two things, and a store can only lose objects: it cannot make one up.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use bytes::Bytes;
 use tallow_wire::{SecretKey, hmac};
@@ -49,6 +50,36 @@ impl<B: Bucket> Shelf<B> {
     }
 
     pub async fn get(&self, object: &impl Object) -> Result<Bytes, BackupError> {
+        self.confirm(object, || self.get_once(object)).await
+    }
+
+    /// One answer proves nothing, since it may not be the store's. A listing shows that the store speaks, and a second
+    /// read then decides. An object is missing only if both lack it.
+    pub(super) async fn confirm<T, F: Future<Output = Result<T, BackupError>>>(
+        &self,
+        object: &impl Object,
+        read: impl Fn() -> F,
+    ) -> Result<T, BackupError> {
+        match read().await {
+            Err(BackupError::Store(cause)) if cause.kind() == io::ErrorKind::TimedOut => {
+                return Err(BackupError::Store(cause));
+            }
+            Err(_) => {}
+            sound => return sound,
+        }
+        let name = self.name(object);
+        let listing = self.bucket.list(object.folder(), &name[..name.len() - 1]).await;
+        let is_listed = listing.map_err(BackupError::Store)?.contains(&name);
+        read().await.map_err(|error| match error {
+            BackupError::Missing(_) if is_listed => {
+                BackupError::Unreadable(name, "it says that there is none".into())
+            }
+            BackupError::Store(cause) if is_listed => BackupError::Unreadable(name, cause.to_string()),
+            error => error,
+        })
+    }
+
+    async fn get_once(&self, object: &impl Object) -> Result<Bytes, BackupError> {
         let name = self.name(object);
         match self.bucket.get(&name, None).await.map_err(BackupError::Store)? {
             Some(bytes) if digest(&bytes) == object.digest() => Ok(bytes),

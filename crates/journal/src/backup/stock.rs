@@ -19,13 +19,27 @@ pub struct Stock {
     pub archive_from: u64,
 }
 
+/// What the store lists of an edition.
+pub(super) struct Inventory {
+    pub stock: Stock,
+    pub parts: Vec<Part>,
+    /// Or it cannot say, since the edition's own list is gone.
+    pub lacks_rows: bool,
+}
+
 impl<B: Bucket> Shelf<B> {
-    pub(super) async fn take_stock(&self, shelved: Shelved) -> Result<Stock, BackupError> {
-        let stock = match self.open(shelved.edition).await {
-            Err(BackupError::Missing(_) | BackupError::Damaged(_)) => {
-                Stock { lacks_edition: true, ..Stock::default() }
+    /// Those that are `spoilt` count as missing.
+    pub(super) async fn take_stock(
+        &self,
+        shelved: Shelved,
+        spoilt: &BTreeSet<Part>,
+    ) -> Result<Inventory, BackupError> {
+        let mut inventory = match self.open(shelved.edition).await {
+            Err(error) if error.is_of_object() => {
+                let stock = Stock { lacks_edition: true, ..Stock::default() };
+                Inventory { stock, parts: Vec::new(), lacks_rows: true }
             }
-            edition => self.stock_of(&edition?).await?,
+            edition => self.inventory_of(&edition?, spoilt).await?,
         };
         let (mut segments, mut archive_from) = (BTreeSet::new(), shelved.floor.offset);
         // One listing may miss both a segment that is being joined and its pieces.
@@ -35,15 +49,21 @@ impl<B: Bucket> Shelf<B> {
                 archive_from = first_leading_to(shelved.floor, &segments);
             }
         }
-        Ok(Stock { archive_from, ..stock })
+        inventory.stock.archive_from = archive_from;
+        Ok(inventory)
     }
 
     /// It does not look at the archive.
-    pub(super) async fn stock_of(&self, edition: &Edition) -> Result<Stock, BackupError> {
+    async fn inventory_of(
+        &self,
+        edition: &Edition,
+        spoilt: &BTreeSet<Part>,
+    ) -> Result<Inventory, BackupError> {
         let mut listed: BTreeSet<Part> = self.list().await?;
         listed.append(&mut self.list_from(Part::LASTING_FOLDER, 0).await?);
+        listed.retain(|part| !spoilt.contains(part));
         let lost = edition.relic_parts().filter(|(part, _)| !listed.contains(part));
-        Ok(Stock {
+        let stock = Stock {
             lacks_edition: edition
                 .volumes
                 .iter()
@@ -52,7 +72,9 @@ impl<B: Bucket> Shelf<B> {
                 .any(|part| !listed.contains(&part)),
             lost_row_bytes: lost.map(|(_, bytes)| bytes).sum(),
             archive_from: 0,
-        })
+        };
+        let (parts, lacking): (Vec<_>, Vec<_>) = edition.parts().partition(|part| listed.contains(part));
+        Ok(Inventory { stock, parts, lacks_rows: lacking.iter().any(|part| part.0.is_lasting) })
     }
 }
 

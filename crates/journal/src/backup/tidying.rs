@@ -2,40 +2,11 @@
 //!
 //! History is deleted only where a longer segment, which has just been read back, holds it too.
 
-use super::objects::{Digest, Object, Segment};
-use super::{BackupError, Bucket, Keeper, News, Source};
+use super::objects::Segment;
+use super::{BackupError, Bucket, Keeper, NEW_STORE, News, Source};
 
 /// So many pieces of one segment are joined even before it is full.
 const MOST_PIECES: usize = 256;
-/// The segments are listed again after this many rounds, and one more for every [`SEGMENTS_PER_ROUND`] that there are.
-pub(super) const ROUNDS_PER_LISTING: usize = 12;
-pub(super) const SEGMENTS_PER_ROUND: usize = 10;
-/// What each scrub may read in a round, on average. Stores charge for reads, and this is 1.4 GB a day.
-const SCRUBBED_BYTES: usize = 80 << 10;
-
-#[derive(Default)]
-pub struct Chores {
-    rounds_since_listing: usize,
-    log: Scrub,
-    history: Scrub,
-}
-
-/// Reads objects again in the order of their digests, from a place that differs with each run.
-#[derive(Default)]
-struct Scrub {
-    last: Option<Digest>,
-    /// What it has read beyond its share.
-    debt: usize,
-}
-
-impl Scrub {
-    fn next<O: Object>(&mut self, objects: &[O]) -> Option<O> {
-        self.debt = self.debt.saturating_sub(SCRUBBED_BYTES);
-        let last = self.last.unwrap_or(objects.last()?.digest());
-        let next = objects.iter().min_by_key(|it| (it.digest() <= last, it.digest()));
-        next.copied().filter(|_| self.debt == 0).inspect(|next| self.last = Some(next.digest()))
-    }
-}
 
 impl<B: Bucket, S: Source> Keeper<B, S> {
     /// It does nothing until this keeper has stored a point.
@@ -48,53 +19,24 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         }
     }
 
+    /// Nothing goes while the latest point is not whole, and nothing that it needs.
     async fn prune_log(&self) -> Result<(), BackupError> {
-        let unneeded = self.known.borrow().catalog.unneeded();
+        if !self.known.borrow().is_settled_in {
+            self.shelf.bucket.delete(NEW_STORE).await.map_err(BackupError::Store)?;
+            self.known.borrow_mut().is_settled_in = true;
+        }
+        let mut unneeded = self.known.borrow().catalog.unneeded();
+        unneeded.extend(&self.known.borrow().spoilt);
         for slice in unneeded {
-            self.shelf.delete(&slice).await?;
-            self.known.borrow_mut().catalog.0.remove(&slice);
-        }
-        Ok(())
-    }
-
-    async fn scrub(&self) -> Result<(), BackupError> {
-        let (is_due, slice, segment) = {
-            let (known, chores) = (self.known.borrow(), &mut *self.chores.borrow_mut());
-            chores.rounds_since_listing += 1;
-            let rounds = ROUNDS_PER_LISTING + known.segments.len() / SEGMENTS_PER_ROUND;
-            let slice = chores.log.next(&known.chain).filter(|_| !known.is_broken);
-            (chores.rounds_since_listing >= rounds, slice, chores.history.next(&known.history))
-        };
-        if let Some(slice) = slice {
-            let bytes = self.check(&slice, || self.known.borrow_mut().is_broken = true).await?;
-            self.chores.borrow_mut().log.debt += bytes.unwrap_or(0);
-        }
-        if let Some(segment) = segment.filter(|it| self.known.borrow().segments.contains(it)) {
-            let bytes = self.check_segment(&segment).await?;
-            self.chores.borrow_mut().history.debt += bytes.unwrap_or(0);
-        }
-        if is_due {
-            self.list_segments().await?;
-            self.chores.borrow_mut().rounds_since_listing = 0;
-        }
-        Ok(())
-    }
-
-    /// Returns its length if it is sound. Otherwise the next point stores what it held.
-    async fn check(&self, object: &impl Object, forget: impl FnOnce()) -> Result<Option<usize>, BackupError> {
-        match self.shelf.get(object).await {
-            Err(BackupError::Damaged(_) | BackupError::Missing(_)) => {
-                self.report_lost(object);
-                let deleted = self.shelf.delete(object).await;
-                forget();
-                deleted.map(|()| None)
+            if self.known.borrow().is_broken || self.known.borrow().chain.contains(&slice) {
+                continue;
             }
-            read => read.map(|bytes| Some(bytes.len())),
+            self.shelf.delete(&slice).await?;
+            let known = &mut *self.known.borrow_mut();
+            known.catalog.0.remove(&slice);
+            known.spoilt.remove(&slice);
         }
-    }
-
-    async fn check_segment(&self, segment: &Segment) -> Result<Option<usize>, BackupError> {
-        self.check(segment, || _ = self.known.borrow_mut().segments.remove(segment)).await
+        Ok(())
     }
 
     /// Each point adds a short segment. Those are stored again as one, and then deleted.
@@ -113,8 +55,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         for whole in self.own_segments(end)? {
             let pieces = self.pieces_of(&whole)?;
             // One that an earlier run joined may never have been read back.
-            if !pieces.is_empty() && (joined.contains(&whole) || self.check_segment(&whole).await?.is_some())
-            {
+            if !pieces.is_empty() && (joined.contains(&whole) || self.is_sound(whole).await?) {
                 for piece in pieces {
                     self.known.borrow_mut().segments.remove(&piece);
                     self.shelf.delete(&piece).await?;

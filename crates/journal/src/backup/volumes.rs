@@ -49,12 +49,12 @@ pub struct Shelved {
     pub indexed: u64,
     /// It is kept for whoever has just begun to read it.
     pub(crate) previous: Option<Volume>,
-    /// The archive before this is in the store, and the copies drop it.
+    /// Release 7ee4699c had the copies drop the archive before this. It never rises, since the store is one place.
     pub(crate) floor: super::objects::Anchor,
 }
 
 /// A piece of a volume. Its seals take the place of a digest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Part(pub Volume, pub u64);
 
 impl Volume {
@@ -69,6 +69,10 @@ impl Volume {
 }
 
 impl Edition {
+    pub(super) fn parts(&self) -> impl Iterator<Item = Part> {
+        self.relic_parts().map(|(part, _)| part).chain(self.volumes.iter().copied().flat_map(Volume::parts))
+    }
+
     /// Each with how much of it is used.
     pub(super) fn relic_parts(&self) -> impl Iterator<Item = (Part, u64)> {
         self.relics.iter().flat_map(|&(volume, used)| {
@@ -130,29 +134,34 @@ impl<B: Bucket> Shelf<B> {
     }
 
     pub(super) async fn read(&self, volume: Volume, range: Range<u64>) -> Result<Vec<u8>, BackupError> {
-        let (key, start) = (self.key_of(volume), range.start - range.start % BLOCK_BYTES);
+        let start = range.start - range.start % BLOCK_BYTES;
         let end = volume.bytes.min(range.end.next_multiple_of(BLOCK_BYTES));
         let mut plain = Vec::with_capacity((end - start) as usize);
         for part in (start / PART_BYTES..end.div_ceil(PART_BYTES)).map(|number| Part(volume, number)) {
-            let (whole, name) = (part.range(), self.name(&part));
-            let (from, to) = (start.max(whole.start), end.min(whole.end));
-            let sealed =
-                |at: u64| at - whole.start + (at - whole.start).div_ceil(BLOCK_BYTES) * TAG_BYTES as u64;
-            let read = self.bucket.get(&name, Some(sealed(from)..sealed(to))).await;
-            let bytes =
-                read.map_err(BackupError::Store)?.ok_or_else(|| BackupError::Missing(name.clone()))?;
-            for (number, block) in (from / BLOCK_BYTES..).zip(bytes.chunks(SEALED_BLOCK_BYTES as usize)) {
-                let mut block = block.to_vec();
-                let Ok(opened) = key.open_in_place(nonce(number), Aad::empty(), &mut block) else { break };
-                plain.extend_from_slice(opened);
-            }
-            if start + plain.len() as u64 != to {
-                return Err(BackupError::Damaged(name));
-            }
+            let blocks = start.max(part.range().start)..end.min(part.range().end);
+            plain.extend(self.confirm(&part, || self.read_blocks(part, blocks.clone())).await?);
         }
         plain.truncate((range.end - start) as usize);
         plain.drain(..(range.start - start) as usize);
         Ok(plain)
+    }
+
+    async fn read_blocks(
+        &self,
+        part: Part,
+        Range { start, end }: Range<u64>,
+    ) -> Result<Vec<u8>, BackupError> {
+        let (key, name, first) = (self.key_of(part.0), self.name(&part), part.range().start);
+        let sealed = |at: u64| at - first + (at - first).div_ceil(BLOCK_BYTES) * TAG_BYTES as u64;
+        let read = self.bucket.get(&name, Some(sealed(start)..sealed(end))).await;
+        let bytes = read.map_err(BackupError::Store)?.ok_or_else(|| BackupError::Missing(name.clone()))?;
+        let mut plain = Vec::with_capacity((end - start) as usize);
+        for (number, block) in (start / BLOCK_BYTES..).zip(bytes.chunks(SEALED_BLOCK_BYTES as usize)) {
+            let mut block = block.to_vec();
+            let Ok(opened) = key.open_in_place(nonce(number), Aad::empty(), &mut block) else { break };
+            plain.extend_from_slice(opened);
+        }
+        if start + plain.len() as u64 == end { Ok(plain) } else { Err(BackupError::Damaged(name)) }
     }
 
     /// With its own volume among the others.

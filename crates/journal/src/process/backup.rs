@@ -39,6 +39,8 @@ pub struct Watch {
     objects_lost: u64,
     last_loss: Option<Time>,
     stock: Option<Stock>,
+    /// The operator accepts what the next count finds missing.
+    accepts_loss: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +62,12 @@ pub struct BackupStatus {
     pub edition: Option<(u64, u64)>,
     /// What the store has of old history, once this run has looked.
     pub stock: Option<Stock>,
+    /// The store alone has this much of the archive, which release 7ee4699c dropped from the disks.
+    #[serde(default)]
+    pub dropped_bytes: u64,
+    /// It has lost some of that, and the operator has not accepted it.
+    #[serde(default)]
+    pub lacks_archive: bool,
 }
 
 /// What a restore may have lost: all that was confirmed between these times. Its layout is a stored format.
@@ -134,6 +142,8 @@ impl Watch {
             needs_store: retention.needs_store() || history.needs_store(),
             edition: retention.imprint(),
             stock: self.stock,
+            dropped_bytes: retention.floor().offset,
+            lacks_archive: self.stock.is_some_and(|it| it.archive_from > retention.archive_from),
         }
     }
 }
@@ -157,7 +167,10 @@ impl BackupStatus {
                 "{lost_row_bytes} bytes of old history are neither in the store nor on the disk: `tallow backup verify` names the objects to put back"
             )
         });
-        failure.into_iter().chain(lag).chain(damage).chain(edition).chain(rows)
+        let archive = self.lacks_archive.then(|| {
+            "the store has lost old history that no disk has: put back what `tallow backup verify` names, or accept that with `tallow backup set --old-store-is-lost`".into()
+        });
+        failure.into_iter().chain(lag).chain(damage).chain(edition).chain(rows).chain(archive)
     }
 }
 
@@ -210,6 +223,13 @@ impl<M: Machine> Process<M> {
             self.carry_on(Err(failure));
             return None;
         }
+        // Only their times order the points of one batch. So after the clock has fallen, the next one waits for a batch.
+        if stored.latest.is_some_and(|it| it.mark.end() == log.mark().end())
+            && Some(now.wall) < stored.latest_at
+        {
+            running.swaps.is_unrecorded = true;
+            return None;
+        }
         let committed = self.writer.committed();
         self.writer.offsite.as_mut()?.offered = Some(committed);
         let tail = log.tail(stored.own);
@@ -219,10 +239,14 @@ impl<M: Machine> Process<M> {
             retention.shelved.map_or(0, |it| it.indexed),
             Volume { stored_in: log.epoch, ..Volume::default() },
         );
+        let is_lacking = last.is_some() && stored.lacking == last;
+        let wants_rows = is_lacking && stored.lacks_rows && retention.floor().offset == 0;
+        let has_rows = self.writer.history.regain_rows(wants_rows);
         let draft = match retention.days {
             _ if retention != roster.retention || stored.drafted_after == Some(last) => None,
-            _ if last.is_some() && stored.lacking == last => self.writer.history.redraft(mould, shelved),
-            // An edition makes the store indispensable, so none is made before it would let a row go.
+            _ if wants_rows && !has_rows => None,
+            _ if is_lacking => self.writer.history.redraft(mould, shelved),
+            // An edition doubles the store, so none is made before it would let a row go.
             _ if last.is_none()
                 && !self.writer.history.began_at().is_some_and(|at| retention.is_old(now.wall, at)) =>
             {
@@ -232,7 +256,15 @@ impl<M: Machine> Process<M> {
             None => None,
         };
         let (restored_in, settled) = (roster.restored_in(), running.archive.settled);
-        Some(Snapshot { tail, restored_in, settled, at: now, retention, draft })
+        Some(Snapshot {
+            tail,
+            restored_in,
+            settled,
+            at: now,
+            retention,
+            is_backed_up: roster.is_backed_up,
+            draft,
+        })
     }
 
     pub fn is_committed(&self, snapshot: &Snapshot) -> bool {
@@ -256,7 +288,12 @@ impl<M: Machine> Process<M> {
                 }
                 News::Counted(Stock { archive_from, .. }) => {
                     let recorded = &mut copies.mirrors.roster.retention.archive_from;
-                    running.swaps.is_unrecorded |= std::mem::replace(recorded, archive_from) != archive_from;
+                    let accepted = if std::mem::take(&mut watch.accepts_loss) {
+                        archive_from
+                    } else {
+                        archive_from.min(*recorded)
+                    };
+                    running.swaps.is_unrecorded |= std::mem::replace(recorded, accepted) != accepted;
                 }
                 News::Stored(Err(BackupError::OwnArchive(offset)))
                 | News::Tidied(Err(BackupError::OwnArchive(offset))) => {
@@ -321,6 +358,12 @@ impl<M: Machine> Process<M> {
             running.must_checkpoint = true;
         }
         Ok(first.erased_before())
+    }
+
+    /// The operator's word that the old archive which the store lacks is gone for good.
+    pub fn accept_lost_store(&mut self) {
+        let watch = self.live.as_mut().and_then(|live| live.copies.backup.as_mut());
+        watch.into_iter().for_each(|watch| watch.accepts_loss = true);
     }
 
     /// The operator's word that the journal is to have no backup. Its keeper has been ended.

@@ -44,7 +44,7 @@ use crate::protocol::Run;
 use crate::seal::Sealer;
 use crate::store::Store;
 use crate::{Context, History, Io, JournalSettings, Machine, Service};
-pub(crate) use archive::sound_groups;
+pub(crate) use archive::{index_groups, sound_groups};
 use backup::Watch;
 pub use backup::{BackupStatus, LostWindow};
 pub(crate) use batch::read_log;

@@ -175,6 +175,8 @@ impl<M: Machine> Startup<'_, M> {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
             let unfinished = &mut copies.mirrors.roster.restore;
             let from = unfinished.map_or(settings.lost_from, |earlier| earlier.from.min(settings.lost_from));
+            // A clock that was ahead says nothing of when the loss began.
+            let from = from.filter(|from| *from <= io.now.wall);
             *unfinished = Some(LostWindow { from, until: io.now.wall });
             // A restore that has fetched all the history depends on no edition.
             let (archived, retention) = (copies.own().archived, &mut copies.mirrors.roster.retention);

@@ -5,8 +5,10 @@ use std::sync::{Arc, mpsc};
 use std::task::Waker;
 use std::thread;
 
-use tallow_journal::backup::{BackupError, HURRIED_PERIOD, Keeper, News, PERIOD, Snapshot, Source, Stored};
-use tallow_journal::{FileId, Machine, Process, Service, Sizes};
+use tallow_journal::backup::{
+    BackupError, Ends, HURRIED_PERIOD, Keeper, News, PERIOD, Snapshot, Source, Stored,
+};
+use tallow_journal::{FileId, History, Machine, Process, Service, Sizes, index_more};
 use tallow_wire::{Now, SecretKey, Time};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -61,6 +63,31 @@ impl Keeping {
         };
         keeping.relink();
         keeping
+    }
+
+    /// For [`Surroundings::index_more`](crate::storage::Surroundings::index_more).
+    pub fn archive_indexer(&self) -> impl Fn(&mut dyn History) -> io::Result<()> + use<> {
+        let (key, files, archive) =
+            (self.key.clone(), self.files.clone(), FileId::Archive(self.key.public()));
+        move |history| index_more(&key, |offset, length| files.read(archive, offset, length), history)
+    }
+
+    /// [`Keeping::set`] for an edited config. Only a command checks that another store is a whole copy.
+    pub fn reload<M: Machine>(
+        &mut self,
+        process: &mut Process<M>,
+        now: Time,
+        config: Option<BackupConfig>,
+    ) -> Result<bool, String> {
+        let is_left = |own: &&BackupConfig| !config.as_ref().is_some_and(|it| it.is_same_store(own));
+        if let Some(BackupConfig { store, .. }) =
+            self.config.as_ref().filter(is_left).filter(|_| process.needs_store())
+        {
+            return Err(format!(
+                "old history is in {store}, so that stays the store: only `tallow backup set` can name another"
+            ));
+        }
+        Ok(self.set(process, now, config))
     }
 
     /// Goes on with another store, or with none. Returns whether that is a change.
@@ -142,7 +169,8 @@ impl Keeping {
         source: ToLogic,
         serves: watch::Receiver<bool>,
     ) -> anyhow::Result<()> {
-        let keeper = Keeper::new(&self.key, Sizes::REAL, Store::new(config, self.key.public())?, source);
+        let keeper =
+            Keeper::new(&self.key, Sizes::REAL, Store::new(config, self.key.public(), Ends::Marked)?, source);
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime =
             runtime.thread_name("backup").max_blocking_threads(MAX_BLOCKED_THREADS).enable_all().build()?;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use tallow_journal::backup::{BLOCK_BYTES, BackupError, Volume, Volumes};
+use tallow_journal::backup::{BLOCK_BYTES, BackupError, Ends, Volume, Volumes};
 use tallow_wire::SecretKey;
 use tokio::runtime::{Builder, Runtime};
 
@@ -36,7 +36,7 @@ struct State {
 impl Library {
     /// A config that does not work is the keeper's to report.
     pub fn set(&self, key: &SecretKey, config: Option<&BackupConfig>) {
-        let store = config.and_then(|config| Store::new(config, key.public()).ok());
+        let store = config.and_then(|config| Store::new(config, key.public(), Ends::Checked).ok());
         *lock(&self.0) = State { volumes: store.map(|it| Volumes::new(key, it).into()), ..State::default() };
     }
 
@@ -82,7 +82,7 @@ impl Library {
             .inspect_err(|cause| tracing::error!(%cause, "old history cannot be read"))
             .map_err(|error| match error {
                 BackupError::Missing(_) => io::Error::new(io::ErrorKind::NotFound, error),
-                BackupError::Store(_) => {
+                BackupError::Store(_) | BackupError::Unreadable(..) => {
                     lock(&self.0).failure = Some((Instant::now(), error.to_string()));
                     io::Error::other(error)
                 }

@@ -1,9 +1,11 @@
 //! Backups and restores on real stores, files and clocks. [`tallow_journal::backup`] has their logic.
 
+mod folder;
 mod keeping;
 mod library;
 mod reliance;
 mod restore;
+mod s3;
 mod store;
 
 pub(crate) use keeping::Keeping;

@@ -1,18 +1,19 @@
-//! A store that has the only copy of old history can be left only for a sound copy of it.
+//! A store that old history is read from can be left only for a sound copy of it.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::ensure;
-use tallow_journal::Sizes;
+use serde::{Deserialize, Serialize};
 use tallow_journal::backup::{Extent, Reader, Retention};
+use tallow_journal::{Machine, Process, Sizes};
 use tallow_wire::SecretKey;
 
 use super::Store;
 use crate::storage::{DataFolder, HISTORY, SHELF, ThreadedDisk};
 
 /// What a process needs of its store, by all who can say.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Reliance {
     pub needs_store: bool,
     /// See [`Retention::imprint`].
@@ -20,6 +21,10 @@ pub struct Reliance {
 }
 
 impl Reliance {
+    pub fn of_process(process: &Process<impl Machine>) -> Self {
+        Self { needs_store: process.needs_store(), edition: process.retention().imprint() }
+    }
+
     /// Of a process that is stopped. A standby has no log, so its index is asked too.
     pub fn of_folder(data: &Path, key: &SecretKey) -> anyhow::Result<Self> {
         let mut reliance = Self { needs_store: data.join(HISTORY).join(SHELF).exists(), edition: None };

@@ -66,6 +66,15 @@ pub struct Restored {
 
 struct Staged(File);
 
+impl Staged {
+    fn open(path: &Path) -> anyhow::Result<Self> {
+        if !path.exists() {
+            write_private(path, "")?;
+        }
+        Ok(Self(File::options().read(true).write(true).open(path)?))
+    }
+}
+
 impl ArchiveFile for Staged {
     fn read(&mut self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.0.metadata()?.len().min(range.end).saturating_sub(range.start) as usize];
@@ -94,22 +103,25 @@ impl Restore {
         Acceptance { lost_from: None }.write(&self.path)
     }
 
-    /// `check` replays a backup.
+    /// `admit` may refuse a point, and `check` replays it.
     pub async fn with_backup(
         self,
         reader: &mut Reader<Store>,
         extent: Extent,
+        admit: impl Fn(&Backup) -> anyhow::Result<()>,
         check: impl Fn(&Backup) -> anyhow::Result<()>,
     ) -> anyhow::Result<Restored> {
         let mut backup = reader.read_log().await?;
         if !self.has_all_of(&backup)? {
             // Damage to the history may lead to an earlier point.
             backup = self.stage(reader, extent).await?;
-        } else if extent == Extent::History || !reader.has_index(&backup).await? {
-            let mut own = Staged(File::options().read(true).write(true).open(self.path.join(&self.archive))?);
-            reader.read(&mut own, Extent::History).await?;
+        } else {
+            // Only what its archive lacks is fetched.
+            let mut own = Staged::open(&self.path.join(&self.archive))?;
+            backup = reader.read(&mut own, extent).await?;
             own.0.sync_all()?;
         }
+        admit(&backup)?;
         let was_kept = self.has_all_of(&backup)?;
         let set_aside = if was_kept { None } else { check(&backup).and_then(|()| self.install(&backup))? };
         fs::remove_dir_all(self.path.join(STAGING)).ok();
@@ -129,11 +141,7 @@ impl Restore {
     }
 
     async fn stage(&self, reader: &mut Reader<Store>, extent: Extent) -> anyhow::Result<Backup> {
-        let path = self.path.join(STAGING).join(&self.archive);
-        if !path.exists() {
-            write_private(&path, "")?;
-        }
-        let mut staged = Staged(File::options().read(true).write(true).open(path)?);
+        let mut staged = Staged::open(&self.path.join(STAGING).join(&self.archive))?;
         let backup = reader.read(&mut staged, extent).await?;
         staged.0.set_len(backup.history_bytes()).and_then(|()| staged.0.sync_all())?;
         Ok(backup)

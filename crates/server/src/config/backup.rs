@@ -27,6 +27,10 @@ impl BackupConfig {
         self.store.strip_prefix(S3).map(|rest| rest.split_once('/').unwrap_or((rest, "")))
     }
 
+    pub fn is_same_store(&self, other: &Self) -> bool {
+        (&self.store, &self.endpoint) == (&other.store, &other.endpoint)
+    }
+
     /// The key that is wrong, and why.
     pub fn fault(&self) -> Option<(&'static str, &'static str)> {
         let Self { store, endpoint, region, access_key_id, secret_access_key } = self;

@@ -27,7 +27,7 @@ use tallow_net::{Sockets, Transport};
 use tallow_wire::{Now, SecretKey};
 
 use crate::api::{Monitor, Vitals};
-use crate::backup::{Acceptance, Keeping};
+use crate::backup::{Acceptance, Keeping, Reliance};
 use crate::config::{Config, HubConfig, MirrorConfig, ProcessConfig, random_bytes, read_key};
 use crate::memory;
 use crate::signed::{Order, Orders};
@@ -120,6 +120,11 @@ fn serve_hub(
             }
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+                Order::Reliance => caller.answer(Ok(Reliance::of_process(&process))),
+                Order::AcceptLostStore => {
+                    process.accept_lost_store();
+                    caller.answer(Ok(()))
+                }
                 Order::Backup(config) => changes.make((&mut process, &mut driver), caller, |it, driver| {
                     keeping.obey(it, driver.now().time, config)
                 }),

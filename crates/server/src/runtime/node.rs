@@ -25,7 +25,7 @@ use super::watcher::Watcher;
 use super::{Harness, journalled, look_for_mirrors};
 use crate::Handle;
 use crate::api::{ApiSettings, Local};
-use crate::backup::Keeping;
+use crate::backup::{Keeping, Reliance};
 use crate::config::{Config, NodeConfig, read_key};
 use crate::events::Webhooks;
 use crate::inline::Inline;
@@ -75,7 +75,9 @@ fn serve_node<E: Engine>(
     let listener = crate::api::listen(api.listen)?;
     let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
     let (library, waker) = (keeping.library.clone(), driver.waker());
-    let history = data.history(Surroundings { library, waker, stays: tallow_engine::stays_on_disk })?;
+    let index_more = Box::new(keeping.archive_indexer());
+    let history =
+        data.history(Surroundings { library, waker, stays: tallow_engine::stays_on_disk, index_more })?;
     let (mut dispatcher, access) = Dispatcher::new(&driver, inline, history.reader(), &key, &config);
     let webhooks = Webhooks::open(data.webhooks(), access.events.clone(), access.node.clone());
     let mut process = journalled(engine, key.clone(), &config, history, harness)?;
@@ -130,11 +132,14 @@ fn serve_node<E: Engine>(
                 drain = Some((driver.now().time + DRAIN_TIMEOUT, dispatcher.drain()));
             }
             Some(Signal::Reload(config, reloading)) => {
-                if keeping.set(&mut process, driver.now().time, config.process.backup.clone()) {
+                let store = keeping.reload(&mut process, driver.now().time, config.process.backup.clone());
+                if store == Ok(true) {
                     drop(dispatcher.ask_for_loop(Request::NoteKeyUse("backup")));
                 }
                 let mirrors = look_for_mirrors(&mut process, &mut driver, config.process.clone());
-                reloading.end(mirrors.into_iter().chain(reloader.reload(&mut dispatcher, config)));
+                reloading.end(
+                    mirrors.into_iter().chain(store.err()).chain(reloader.reload(&mut dispatcher, config)),
+                );
             }
             None => {}
         }
@@ -142,6 +147,11 @@ fn serve_node<E: Engine>(
             drop(order.to_note().map(|order| dispatcher.ask_for_loop(Request::NoteKeyUse(order))));
             match order {
                 Order::Journal => caller.answer(Ok(process.status(driver.now().time))),
+                Order::Reliance => caller.answer(Ok(Reliance::of_process(&process))),
+                Order::AcceptLostStore => {
+                    process.accept_lost_store();
+                    caller.answer(Ok(()))
+                }
                 Order::Backup(config) => changes.make((&mut process, &mut driver), caller, |it, driver| {
                     keeping.obey(it, driver.now().time, config)
                 }),

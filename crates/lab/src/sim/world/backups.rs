@@ -9,11 +9,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::future::{join3, select};
 use tallow_engine::{Node, Settings};
+use tallow_journal::Sizes;
 use tallow_journal::backup::{
     Backup, Extent, HURRIED_PERIOD, Keeper, News, Reader, Snapshot, Source, Stored,
 };
 use tallow_journal::memory::{MemoryBucket, Objects};
-use tallow_journal::{FileId, Sizes};
 use tallow_wire::WallTime;
 
 use super::stage::{SECOND, Stage};
@@ -183,9 +183,6 @@ impl<'a> Vault<'a> {
         }
         let (backup, files) = reader.read_to_memory(sizes).await?;
         self.check(&reader, &backup)?;
-        if files.iter().any(|(file, bytes)| matches!(file, FileId::Archive(_)) && bytes.first() == Some(&0)) {
-            self.stage.count("sites restored from an edition");
-        }
         self.stage.mesh().replace_files(instance, files);
         self.reported.set(None);
         Ok(())

@@ -23,7 +23,7 @@ pub async fn play(stage: &Stage, vault: &Vault<'_>) -> Result<Option<Erased>> {
     let Process::Node(node) = vault.process else { return Ok(None) };
     match stage.within(0..4) {
         0 => return erase(stage, vault, node).await,
-        1 => lose_store(stage, vault).await?,
+        1 => lose_store(stage, vault, node).await?,
         2 if vault.can_be_left() && stage.plan().scenario.network.mirrors > 0 => {
             refill_mirrors(stage, vault, node).await?
         }
@@ -62,15 +62,20 @@ impl Erased {
     }
 }
 
-async fn lose_store(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
+async fn lose_store(stage: &Stage, vault: &Vault<'_>, node: usize) -> Result<()> {
     stage.tell(format_args!("the store of {} is lost", vault.process));
     vault.lose();
+    if stage.plan().scenario.network.mirrors > 1 && stage.once_in(2) {
+        stage.touch(vault.process);
+        lose_disks(stage, node).await?;
+        stage.count("stores lost along with a disk");
+    }
     stage.eventually(async |_| vault.verify().await).await?;
     stage.count("lost stores filled again");
     Ok(())
 }
 
-/// As the manual says. The node must then come back from its mirrors alone.
+/// As the manual says.
 async fn refill_mirrors(stage: &Stage, vault: &Vault<'_>, node: usize) -> Result<()> {
     let process = vault.process;
     stage.tell(format_args!("{process} fetches its whole history back"));
@@ -87,10 +92,15 @@ async fn refill_mirrors(stage: &Stage, vault: &Vault<'_>, node: usize) -> Result
     };
     stage.until(&format!("{process} needed its store no more"), is_free).await?;
     vault.lose();
-    let instances = Vec::from_iter(stage.plan().instances_of(process));
-    set(stage, &instances, Some(Disk::Empty));
-    set(stage, &instances, None);
-    stage.must(node, Request::Status).await?;
+    lose_disks(stage, node).await?;
     stage.count("mirrors refilled");
     stage.eventually(async |_| vault.verify().await).await
+}
+
+/// The node must come back from its mirrors alone.
+async fn lose_disks(stage: &Stage, node: usize) -> Result<()> {
+    let instances = Vec::from_iter(stage.plan().instances_of(Process::Node(node)));
+    set(stage, &instances, Some(Disk::Empty));
+    set(stage, &instances, None);
+    stage.must(node, Request::Status).await.map(drop)
 }

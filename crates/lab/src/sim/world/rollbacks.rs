@@ -142,7 +142,7 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
     stage.take_halt(process);
     stage.sleep(stage.millis(&[1, 500, 6_000])).await;
     vault.is_down.set(false);
-    accept_loss(stage, process, Some((vault, Extent::Recent))).await?;
+    accept_loss(stage, process, Some((vault, Extent::Needed))).await?;
     if let Some(window) = window.take_if(|_| stage.once_in(2)) {
         window.repeat(stage).await?;
     }

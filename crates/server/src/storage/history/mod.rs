@@ -70,11 +70,20 @@ pub struct Surroundings {
     pub waker: Waker,
     /// Whether an entry must stay on the disk, however old it is.
     pub stays: fn(&Entry) -> bool,
+    pub index_more: Box<IndexMore>,
 }
+
+/// [`tallow_journal::index_more`], on the data folder's archive.
+type IndexMore = dyn Fn(&mut dyn History) -> io::Result<()> + Send + Sync;
 
 impl Default for Surroundings {
     fn default() -> Self {
-        Self { library: Arc::default(), waker: Waker::noop().clone(), stays: |_| true }
+        Self {
+            library: Arc::default(),
+            waker: Waker::noop().clone(),
+            stays: |_| true,
+            index_more: Box::new(|_| Err(io::ErrorKind::Unsupported.into())),
+        }
     }
 }
 
@@ -339,6 +348,13 @@ impl History for HistoryIndex {
         let list = stored.shelf.list();
         ((last.is_none() || list.edition == last) && stored.can_draft(least))
             .then(|| stored.draft(mould, last.is_some(), list.rows_end()))?
+    }
+
+    fn regain_rows(&mut self, is_wanted: bool) -> bool {
+        if self.upkeep.regains_rows.swap(is_wanted, Relaxed) != is_wanted {
+            self.shelved = None;
+        }
+        !self.needs_store()
     }
 
     fn redraft(&mut self, mould: Volume, least: u64) -> Option<Draft> {

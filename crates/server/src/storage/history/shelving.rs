@@ -2,26 +2,39 @@
 //!
 //! Each step first writes what it needs, then the list that says so, and only then frees anything.
 
-use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{fs, io};
 
+use tallow_journal::History;
 use tallow_journal::backup::{PART_BYTES, Retention};
 use tallow_wire::WallTime;
 
-use super::editions;
 use super::kept::Kept;
+use super::reach::Reach;
 use super::stored::{Stored, replace_file};
 use super::upkeep::Upkeep;
+use super::{HistoryIndex, editions};
 use crate::clock::wall_time;
 
 /// Rows leave in stretches of between these lengths, each of which may leave a file behind.
 const STRETCH_BYTES: [u64; 2] = [8 << 20, 64 << 20];
 /// Few enough to follow the next edition in time.
 const STEPS_AT_ONCE: usize = 32;
+/// The folder of an index that is built only for its rows.
+const REMADE: &str = "remade";
 
 impl Upkeep {
     /// Returns whether nothing is left to do for now.
     pub fn shelve(&self, retention: Retention) -> io::Result<bool> {
         let stored = self.stored();
+        if self.regains_rows.load(Relaxed) {
+            // Damage in the second index is none in this one.
+            return self
+                .regain_rows(&stored)
+                .map(|()| false)
+                .map_err(|error| io::Error::other(error.to_string()));
+        }
+        fs::remove_dir_all(stored.folder.join(REMADE)).ok();
         // Its volumes are deleted once two later editions do without them.
         let gone =
             |error: io::Error| if error.kind() == io::ErrorKind::NotFound { stored.damaged() } else { error };
@@ -42,6 +55,39 @@ impl Upkeep {
             }
         }
         Ok(false)
+    }
+
+    /// Every index of one archive has its rows at the same offsets, so they are taken from a second one.
+    fn regain_rows(&self, stored: &Stored) -> io::Result<()> {
+        let (end, folder) = (stored.shelf.local_from(), stored.folder.join(REMADE));
+        if end == 0 {
+            return Ok(());
+        }
+        let mut second = HistoryIndex::open(&folder)?;
+        while second.upkeep.stored().empty_successor().start < end {
+            self.check_running()?;
+            if second.indexed() >= stored.empty_successor().indexed {
+                second.finish_flush().and_then(|()| second.upkeep.flush())?;
+                break;
+            }
+            (self.history.shared.surroundings.index_more)(&mut second)?;
+        }
+        let remade = second.upkeep.stored();
+        drop(second);
+        if remade.empty_successor().start != end && remade.row(end, Reach::ANYWHERE)?.is_none() {
+            return Err(io::Error::other("the archive gives other rows than the index has"));
+        }
+        for offset in (0..end).step_by(PART_BYTES as usize) {
+            self.check_running()?;
+            stored.write_rows(&remade.rows_from(offset, PART_BYTES.min(end - offset) as usize)?, offset)?;
+        }
+        let kept = stored.shelf.list().kept.clone();
+        stored.shelf.amend(|list| {
+            list.salts.push(remade.salt());
+            (list.kept, list.local_from) = (Vec::new(), 0);
+        })?;
+        kept.iter().for_each(|kept| drop(fs::remove_file(stored.folder.join(kept.file_name()))));
+        fs::remove_dir_all(folder)
     }
 
     /// The shortest first: filters soon make new keys cheap, and small runs are the first to be deleted.

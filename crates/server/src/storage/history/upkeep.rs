@@ -30,6 +30,8 @@ pub struct Upkeep {
     pub is_stopping: AtomicBool,
     /// The last shelving left nothing to do.
     pub has_shelved: AtomicBool,
+    /// See [`tallow_journal::History::regain_rows`].
+    pub regains_rows: AtomicBool,
 }
 
 struct Merge {
@@ -41,8 +43,8 @@ struct Merge {
 
 impl Upkeep {
     pub fn new(history: HistoryReader) -> Arc<Self> {
-        let (publishing, merges, is_stopping, has_shelved) = Default::default();
-        Arc::new(Self { history, publishing, merges, is_stopping, has_shelved })
+        let (publishing, merges, is_stopping, has_shelved, regains_rows) = Default::default();
+        Arc::new(Self { history, publishing, merges, is_stopping, has_shelved, regains_rows })
     }
 
     pub fn spawn(
