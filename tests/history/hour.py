@@ -1,4 +1,4 @@
-"""With retention on, a mirror's disk is flat, and a node's grows by at most 40 bytes a payment.
+"""With retention on, each disk grows by its archive, and a node's by at most 40 bytes a payment more.
 
 The argument is how many minutes to pay for, at a thousand payments a second. An hour takes 4 GB of disk.
 """
@@ -29,7 +29,7 @@ with network() as net:
         if second >= FILLING_S and second % SAMPLE_S == 0:
             paid.append(second * BATCH)
             for disk, folder in disks.items():
-                sizes[disk].append(megabytes(folder))
+                sizes[disk].append(megabytes(folder) - sum(map(megabytes, folder.glob("archive-*"))))
         if second % FILLING_S == 0:
             print(f"{second // 60} min: {[megabytes(folder) for folder in disks.values()]} MB")
     holds = nodes[1].balance() == 1_000_000 + seconds * BATCH * CENT
@@ -37,6 +37,6 @@ with network() as net:
     for (name, kind), taken in sizes.items():
         each = statistics.linear_regression(paid, taken).slope * 1e6
         holds &= each <= MOST_BYTES_EACH[kind]
-        print(f"{name}'s {kind}: {min(taken)} to {max(taken)} MB, and {each:.1f} bytes a payment")
+        print(f"{name}'s {kind}: {min(taken)} to {max(taken)} MB, and {each:.1f} bytes a payment, beside the archive")
     print(f"the store: {megabytes(net.folder / 'store')} MB")
 sys.exit(not holds)

@@ -91,7 +91,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         note("views", **ids, old_names=old, new_names=new, count=len(RECORD["paid"]), balance=site.balance("shop"))
 
     def dropped_mib() -> int:
-        files = [os.stat(it) for it in site.instances[0].data.rglob("*archive*")]
+        files = [os.stat(it) for it in site.instances[0].data.glob("history/rows")]
         return sum(it.st_size - it.st_blocks * 512 for it in files) >> 20
 
     faults = [] if control else [site.suffer, lose_store]

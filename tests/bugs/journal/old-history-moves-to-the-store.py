@@ -1,18 +1,21 @@
-"""With retention on, old history leaves every disk, and is still found by key, search and statement.
+"""With retention on, old rows leave the disk, and are still found by key, search and statement.
 
 That must hold while the store is away, after a start on an empty disk, and after the site is restored. Then all of it is
-fetched back, and the store is given up.
+fetched back, and the store is given up. With --released, 7ee4699c moves the history, and drops it from every archive too.
 """
 
 import shutil
+import sys
 from decimal import Decimal
 
 from frame import run
 from long_history import PAYER, PAYMENTS, order, pay_all, share_on_disk
-from operators import Network, Node, need
+from operators import Network, Node, need, within
+from releases import on_released, upgrade
 from restores import copies, restore_site
 
 COUNT = 36_000
+IS_RELEASED = "--released" in sys.argv
 
 
 def reading(node: Node, to: str) -> object:
@@ -25,15 +28,23 @@ def reading(node: Node, to: str) -> object:
 
 
 def case(net: Network, _control: bool) -> tuple[bool, str]:
-    a, store = net.node("a", net.hub("york", "USD:2"), "1000 USD"), net.folder / "store"
-    to, data = a.open_account("shop", "USD"), a.folder / "data"
-    other = a.open_account("other", "USD")
-    a.must("backup", "set", store)
-    pay_all(a, to, range(COUNT))
-    before = reading(a, to)
-    a.must("backup", "retain", "0")
-    files = [data / "history/rows", *(folder / f"archive-{a.key}" for folder in copies(a))]
-    need("every disk to drop old history", lambda: all(share_on_disk(file) < 0.5 for file in files), 120)
+    with on_released(net, not IS_RELEASED):
+        a, store = net.node("a", net.hub("york", "USD:2"), "1000 USD"), net.folder / "store"
+        to, data = a.open_account("shop", "USD"), a.folder / "data"
+        other = a.open_account("other", "USD")
+        a.must("backup", "set", store)
+        pay_all(a, to, range(COUNT))
+        before = reading(a, to)
+        a.must("backup", "retain", "0")
+        files = [data / "history/rows", *(folder / f"archive-{a.key}" for folder in copies(a))]
+        need(
+            "old history to be dropped",
+            lambda: all(share_on_disk(file) < 0.5 for file in (files if IS_RELEASED else files[:1])),
+            120,
+        )
+    if IS_RELEASED:
+        upgrade(a)
+        need("the upgrade", a.ready)
     seen = {"dropped": reading(a, to) == before, "kept": a.run("backup", "off").code != 0}
 
     store.rename(net.folder / "away")
@@ -45,11 +56,13 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a.stop()
     shutil.rmtree(data)
     a.start()
-    seen["empty disk"] = reading(a, to) == before and share_on_disk(files[0]) < 0.5
-    # A point from before the floor would be restored with all its history.
+    seen["empty disk"] = reading(a, to) == before and within(
+        0 if IS_RELEASED else 60, lambda: share_on_disk(files[0]) < 0.5
+    )
     need("a point of this run", lambda: a.get("/v1/status")["journal"]["backup"]["stored_at"], 60)
     restore_site(a)
-    seen["restored"], seen["fetched little"] = reading(a, to) == before, share_on_disk(files[1]) < 0.5
+    seen["restored"] = reading(a, to) == before
+    seen["whole archives"] = within(60, lambda: all(share_on_disk(file) >= 1 for file in files[1:]))
 
     a.must("backup", "retain", "--off")
     a.stop()

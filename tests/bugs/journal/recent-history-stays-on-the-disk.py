@@ -25,7 +25,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a.must("backup", "retain", "30")
     seen = {"nothing is old": not within(20, lambda: a.get("/v1/status")["journal"]["backup"]["needs_store"])}
     clock.set_ahead(31 * DAY_S)
-    need("the archive to be dropped", lambda: share_on_disk(data / f"archive-{a.key}") < 0.9, 120)
+    need("a point with an edition", lambda: a.get("/v1/status")["journal"]["backup"]["stock"], 120)
     seen["stays"] = share_on_disk(data / "history/rows") >= 1
 
     a.stop()

@@ -1,4 +1,7 @@
-"""The only store of old history is left only for a sound copy, or once every mirror has that history again."""
+"""The only store of old history is left only for a sound copy, or once every mirror has that history again.
+
+Release 7ee4699c (TALLOW_RELEASED) moves the history, since only that leaves the store with the only copy.
+"""
 
 import os
 import shutil
@@ -6,19 +9,23 @@ import shutil
 from frame import run
 from long_history import PAYMENTS, order, pay_all, share_on_disk
 from operators import Network, need, within
+from releases import on_released, upgrade
 from restores import copies
 
 COUNT = 18_000
 
 
 def case(net: Network, _control: bool) -> tuple[bool, str]:
-    a = net.node("a", net.hub("york", "USD:2"), "1000 USD")
-    store, copy, away = (net.folder / name for name in ["store", "copy", "away"])
-    to, archives = a.open_account("shop", "USD"), [folder / f"archive-{a.key}" for folder in copies(a)]
-    pay_all(a, to, range(COUNT))
-    a.must("backup", "set", store)
-    a.must("backup", "retain", "0")
-    need("every disk to drop old history", lambda: all(share_on_disk(file) < 0.9 for file in archives), 120)
+    with on_released(net):
+        a = net.node("a", net.hub("york", "USD:2"), "1000 USD")
+        store, copy, away = (net.folder / name for name in ["store", "copy", "away"])
+        to, archives = a.open_account("shop", "USD"), [folder / f"archive-{a.key}" for folder in copies(a)]
+        pay_all(a, to, range(COUNT))
+        a.must("backup", "set", store)
+        a.must("backup", "retain", "0")
+        need("every disk to drop old history", lambda: all(share_on_disk(file) < 0.9 for file in archives), 120)
+    upgrade(a)
+    need("the upgrade", a.ready)
     a.must("backup", "retain", "--off")
     a.restart()
     need("a point of this run", lambda: a.get("/v1/status")["journal"]["backup"]["stored_at"], 60)

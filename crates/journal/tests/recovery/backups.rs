@@ -1,5 +1,7 @@
 //! A keeper beside a journal under load, and restores from what it has stored.
 
+mod false_answers;
+
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -12,13 +14,14 @@ use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join3};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tallow_journal::backup::{Folder, Keeper, News, Reader, Snapshot, Source, Stored};
+use tallow_journal::backup::{Ends, Folder, Keeper, News, Reader, Snapshot, Source, Stored};
 use tallow_journal::memory::{MemoryBucket, Objects, ShelvedHistory};
 use tallow_journal::{BackupStatus, Disk, Eager, FileId, JournalSettings, Process, Sizes};
 
 use crate::chain::Chain;
 use crate::host::Host;
 use crate::world::World;
+use false_answers::{Liar, Proven};
 
 /// Segments and slices of 16 KiB, so that a short run joins many.
 const KEEPER_SIZES: Sizes = Sizes { log_bytes: 1024, ..Sizes::SMALL };
@@ -29,6 +32,8 @@ struct Shared {
     objects: Objects,
     /// The chance that a call to the store, or its answer, is lost.
     failures: Cell<f64>,
+    /// The chance that an answer is false.
+    lies: Cell<f64>,
     /// How many links had been confirmed at the last snapshot that was reported as stored.
     promised: Cell<usize>,
 }
@@ -85,8 +90,8 @@ impl Site {
     fn new(seed: u64, mirrors: usize) -> Self {
         let mut world = World::new(seed, 1, mirrors, Eager::Mirrors);
         (world.journals[0].settings.has_backup, world.load) = (true, 0.5);
-        let (objects, failures, promised) = Default::default();
-        let shared = Rc::new(Shared { world: world.into(), objects, failures, promised });
+        let (objects, failures, lies, promised) = Default::default();
+        let shared = Rc::new(Shared { world: world.into(), objects, failures, lies, promised });
         let mut site = Self { shared, keepers: BTreeMap::new() };
         site.restart(0);
         site
@@ -113,6 +118,7 @@ impl Site {
             if fails { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
         };
         let bucket = MemoryBucket { objects: self.shared.objects.clone(), travel };
+        let bucket = Proven(Liar(bucket, self.shared.clone()), Ends::Marked);
         let keeper = Keeper::new(&key, KEEPER_SIZES, bucket, link);
         async fn repeat(round: impl AsyncFn()) {
             loop {
@@ -301,7 +307,9 @@ fn a_kill_at_any_step_of_moving_history_to_the_store_loses_nothing() {
         for (_, archive) in archives {
             let dropped = archive.iter().take_while(|byte| **byte == 0).count();
             assert!(
-                kills > 5 && dropped > archive.len() * 3 / 4,
+                kills > 5
+                    && dropped < 8
+                    && site.status().edition.is_some_and(|(end, _)| end as usize > archive.len() * 3 / 4),
                 "{kills} kills, {dropped} of {}",
                 archive.len()
             );
