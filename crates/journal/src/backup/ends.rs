@@ -20,9 +20,13 @@ pub enum Ends {
 }
 
 impl Ends {
+    pub fn name_in(folder: &str) -> String {
+        format!("{folder}/{END}")
+    }
+
     /// [`Bucket::list`], without the end.
     pub async fn list(self, bucket: &impl Bucket, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        let (end, mut names) = (format!("{folder}/{END}"), bucket.list(folder, after).await?);
+        let (end, mut names) = (Self::name_in(folder), bucket.list(folder, after).await?);
         let must_show = match self {
             _ if names.contains(&end) => false,
             Self::Marked => bucket.put(&end, END.into()).await.map(|()| true)?,
@@ -43,7 +47,7 @@ impl Ends {
     /// Stores those that the store lacks.
     pub async fn mark_all(bucket: &impl Bucket) -> io::Result<()> {
         for folder in FOLDERS {
-            bucket.put(&format!("{folder}/{END}"), END.into()).await?;
+            bucket.put(&Self::name_in(folder), END.into()).await?;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use object_store::path::Path;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
-use tallow_journal::backup::Bucket;
+use tallow_journal::backup::{Bucket, Ends};
 use tallow_wire::sha256;
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +29,8 @@ const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
 /// The waits before each further try. S3 expects its clients to repeat what it fails.
 const RETRIES_MS: [u64; 3] = [100, 200, 400];
 const MAX_PAGE_BYTES: usize = 8 << 20;
+/// SeaweedFS ends a listing at a page that deleted names have used up, and takes any length. Other stores may refuse it.
+const LONG_PAGES: &str = "&max-keys=65000";
 const MAX_PAGES: usize = 10_000;
 const MAX_NAME_BYTES: usize = 255;
 const LONGEST_LISTING: Duration = Duration::from_secs(300);
@@ -119,9 +121,30 @@ impl S3 {
         in_time(body.len() as u64, tries).await?.map_err(failure)
     }
 
-    async fn page(&self, prefix: &str, (from, place): &(&str, String)) -> io::Result<Page> {
+    async fn list_pages(&self, folder: &str, after: &str, length: &str) -> io::Result<Vec<String>> {
+        let (prefix, give_up) = (format!("{}/{folder}/", self.prefix), Instant::now() + LONGEST_LISTING);
+        let mut place = ("start-after", format!("{}/{after}", self.prefix));
+        let (mut names, mut tokens) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            let Page { contents, is_truncated, next_continuation_token: token } =
+                self.page(&prefix, length, &place).await?;
+            let listed = contents.iter().filter_map(|it| it.key.strip_prefix(&prefix));
+            let own = listed.filter(|name| name.len() <= MAX_NAME_BYTES && !name.contains('/'));
+            names.extend(own.map(|name| format!("{folder}/{name}")));
+            if token.is_empty() && !is_truncated {
+                return Ok(Vec::from_iter(names));
+            }
+            let goes_on = !token.is_empty() && tokens.insert(sha256(token.as_bytes()));
+            if !goes_on || tokens.len() >= MAX_PAGES || names.len() > MAX_NAMES || Instant::now() >= give_up {
+                return Err(io::Error::other(format!("its listing of {folder}/ does not come to an end")));
+            }
+            place = ("continuation-token", token);
+        }
+    }
+
+    async fn page(&self, prefix: &str, length: &str, (from, place): &(&str, String)) -> io::Result<Page> {
         let [prefix, place] = [prefix, place].map(|it| utf8_percent_encode(it, IN_QUERY));
-        let url = format!("{}?list-type=2&prefix={prefix}&{from}={place}", self.url);
+        let url = format!("{}?list-type=2{length}&prefix={prefix}&{from}={place}", self.url);
         let answer = self.send(self.client.get(url), Bytes::new()).await?;
         let (status, text) = (answer.status(), text_of(answer).await?);
         match quick_xml::de::from_str(&text) {
@@ -158,24 +181,11 @@ async fn expect_absence(answer: Response) -> io::Result<()> {
 
 impl Bucket for S3 {
     async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        let (prefix, give_up) = (format!("{}/{folder}/", self.prefix), Instant::now() + LONGEST_LISTING);
-        let mut place = ("start-after", format!("{}/{after}", self.prefix));
-        let (mut names, mut tokens) = (BTreeSet::new(), BTreeSet::new());
-        loop {
-            let Page { contents, is_truncated, next_continuation_token: token } =
-                self.page(&prefix, &place).await?;
-            let listed = contents.iter().filter_map(|it| it.key.strip_prefix(&prefix));
-            let own = listed.filter(|name| name.len() <= MAX_NAME_BYTES && !name.contains('/'));
-            names.extend(own.map(|name| format!("{folder}/{name}")));
-            if token.is_empty() && !is_truncated {
-                return Ok(Vec::from_iter(names));
-            }
-            let goes_on = !token.is_empty() && tokens.insert(sha256(token.as_bytes()));
-            if !goes_on || tokens.len() >= MAX_PAGES || names.len() > MAX_NAMES || Instant::now() >= give_up {
-                return Err(io::Error::other(format!("its listing of {folder}/ does not come to an end")));
-            }
-            place = ("continuation-token", token);
+        let names = self.list_pages(folder, after, "").await?;
+        if names.contains(&Ends::name_in(folder)) {
+            return Ok(names);
         }
+        Ok(self.list_pages(folder, after, LONG_PAGES).await.unwrap_or(names))
     }
 
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
