@@ -1,6 +1,7 @@
 //! Reads a backup's objects again, and mends those that are unsound. None is deleted before its replacement is stored.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
 
 use super::objects::{Object, Segment, Slice};
 use super::volumes::Part;
@@ -37,7 +38,8 @@ impl<O: Object> Scrub<O> {
         self.debt = self.debt.saturating_sub(SCRUBBED_BYTES);
         let last = self.last.unwrap_or(*objects.last()?);
         if self.failures.is_none() || !objects.contains(&last) {
-            let place = |it: &O| (it.digest(), *it);
+            // An idle journal's slices share a digest, and each new one must not be next again.
+            let place = |it: &O| (it.digest(), Reverse(*it));
             let next = objects.iter().min_by_key(|it| (place(it) <= place(&last), place(it)));
             (self.last, self.failures) = (Some(*next.filter(|_| self.debt == 0)?), Some(0));
         }
