@@ -6,3 +6,4 @@
 - **Fix:** `set` goes by the journal, and a reload keeps a store that old history is read from. A restart with another store makes the rows again from the archive.
 - **Test:** `tests/bugs/stores/empty-store-is-taken-for-old-history.py`.
 - **Cost:** Such a restart is not refused, so what 7ee4699c dropped gets 503 until its objects are copied over.
+- **Still open:** The empty store is refused, but so is the right one if no point names the latest edition yet. `check_copy` should look for that edition itself.
