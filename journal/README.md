@@ -41,6 +41,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Size](size.md) | Routing among 10,000 and 100,000 nodes |
 | [Runs at full size](full-size-runs.md) | What 256 cores showed |
 | [The fourth release](fourth-release.md) | Its figures beside those of the third |
+| [A record of clients' requests](record-check.md) | Nine runs with faults, restores, approvals and retention |
 | [The check of the promises](promise-check.md) | Every run of it, and the verdict |
 | [All or nothing](all-or-nothing.md) | Returns against held Fulfills, their model, and firm quotes |
 | [Payees](payees.md) | Checks, payouts and signed statuses |
@@ -63,7 +64,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Clocks](clocks.md) | What a clock may decide, and what a wrong one can still do |
 | [Records of deliveries](delivery-records.md) | Journalling each packet that a client is given, and paying only against that |
 | [Cost of the fixes](cost-of-fixes.md) | Speed and memory against the second release |
-| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md), [sixth](changed-checks-6.md), [seventh](changed-checks-7.md), [eighth](changed-checks-8.md) and [ninth](changed-checks-9.md), [tenth](changed-checks-10.md) readings | Each check that a fix changed, and a second reader's verdict on it |
+| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md), [sixth](changed-checks-6.md), [seventh](changed-checks-7.md), [eighth](changed-checks-8.md) and [ninth](changed-checks-9.md), [tenth](changed-checks-10.md), [eleventh](changed-checks-11.md) readings | Each check that a fix changed, and a second reader's verdict on it |
 | [Strict checks](strict-checks.md) | Restoring the checks that were eased, and the allowances that stay |
 | [Formats](formats.md) | Changing what is stored and sent, while old folders still open |
 | [The config's baseline](config-baseline.md) | Telling an edit from a fresh or restored config |
