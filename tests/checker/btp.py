@@ -56,7 +56,7 @@ async def _receive(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -
 
 class Btp:
     def __init__(self, node: Node, account: str, handler: Handler, record: Record) -> None:
-        self.node, self._account, self._handler, self._record = node, account, handler, record
+        self.node, self.account, self._handler, self._record = node, account, handler, record
         self._api = node.api
         self._writer: asyncio.StreamWriter | None = None
         self._asked: dict[int, asyncio.Future[bytes]] = {}
@@ -72,6 +72,7 @@ class Btp:
 
     def hang_up(self) -> None:
         if self._writer:
+            self._record.add("lapse", node=self.node.name, account=self.account)
             self._writer.close()
         self._writer = None
 
@@ -111,13 +112,13 @@ class Btp:
 
     async def _sign_in(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         key = base64.b64encode(secrets.token_bytes(16)).decode()
-        head = f"GET {path_of(self._account)}/btp HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\n"
+        head = f"GET {path_of(self.account)}/btp HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\n"
         writer.write(
             f"{head}Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n".encode()
         )
         if (await reader.readuntil(b"\r\n\r\n")).split()[1] != b"101":
             raise EOFError
-        token = self.node.token(self._account).encode()
+        token = self.node.token(self.account).encode()
         writer.write(_frame(_message(MESSAGE, 0, {"auth": b"", "auth_username": b"", "auth_token": token})))
         if (await _receive(reader, writer))[0] != RESPONSE:
             raise EOFError
@@ -138,4 +139,4 @@ class Btp:
             await asyncio.sleep(READ_S)
             if writer is self._writer and time.time() < prepare.expiry:
                 facts = {"condition": prepare.condition.hex(), "since": since, "expiry": prepare.expiry}
-                self._record.add("timely", node=self.node.name, account=self._account, **facts)
+                self._record.add("timely", node=self.node.name, account=self.account, **facts)

@@ -6,7 +6,7 @@ from decimal import Decimal
 
 from check_lanes import CLOCK_SLACK_S
 from customers import SHUT, error_code, is_final, is_unknown, state_of, stated
-from evidence import Case, Evidence
+from evidence import AFTERMATH_S, Case, Evidence
 from orders import BILLIONTH, NO_ACCOUNT, order_id
 from plan import BILLER, FIRM, LEAVER, STORE, WALLET, hub_of
 from record import Event
@@ -119,6 +119,19 @@ def invoices_paid_at(evidence: Evidence) -> dict[str, float]:
     return times
 
 
+def _was_written_off_for_cause(evidence: Evidence, case: Case, result: Event) -> bool:
+    """By the operator, after a fault, or after its wallet hung up or dawdled. A plain refusal leaves no doubt."""
+    if case.order["payee"] != WALLET or all(it["id"] != case.order["id"] for it in evidence.of("writing off")):
+        return False
+    since = case.order["t"]
+    until = min((it["t"] for it in case.accepted if it["answer"]["state"] == "abandoned"), default=since)
+    lapses = (it["t"] for it in evidence.of("lapse") if (it["node"], it["account"]) == (case.order["receiver"], WALLET))
+    has_cause = evidence.was_disturbed(evidence.plan.processes, since, until) or any(
+        since - AFTERMATH_S < at < until + clock_slack(evidence) for at in lapses
+    )
+    return has_cause and Decimal(result["written_off"]) > 0 == Decimal(result["in_doubt"])
+
+
 def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
     """A part of an invoice costs less than its amount only if the invoice was paid when that part ended."""
     paid_at, slack = invoices_paid_at(evidence), clock_slack(evidence)
@@ -133,7 +146,8 @@ def states_mean_what_they_say(evidence: Evidence) -> Iterator[str]:
         sound = {
             "complete": sent <= amount if exact else sent == amount and "deliver" not in case.body,
             "partial": 0 < sent < amount and "mode" in case.body,
-            "abandoned": case.order["payee"] == WALLET and sent + Decimal(result.get("written_off", 0)) <= amount,
+            "abandoned": _was_written_off_for_cause(evidence, case, result)
+            and sent + Decimal(result.get("written_off", 0)) <= amount,
             "failed": sent == 0 == Decimal(result["delivered"]),
         }
         explained = (result["state"] == "complete") == (result["failure"] is None)

@@ -85,6 +85,7 @@ class Connectors:
     async def _dawdle(self, handler: Handler, link: Btp, prepare: Prepare) -> bytes:
         answer = await handler(link, prepare)
         if time.time() < self._trades_until and self._rng.random() < LATE_SHARE:
+            self._machine.record.add("lapse", node=link.node.name, account=link.account)
             await asyncio.sleep(prepare.expiry - time.time() + self._rng.uniform(-LATE_S, LATE_S))
         return answer
 

@@ -55,7 +55,8 @@ def is_unknown(answer: Event) -> bool:
 
 def is_final(answer: Event) -> bool:
     """Every receiver keeps a total, so a doubt must clear, unless a wallet's total lacks the packet."""
-    is_open = answer.get("state") in ("pending", "abandoned") and not Decimal(answer.get("written_off", 0))
+    is_written_off = Decimal(answer.get("written_off", 0)) > 0 == Decimal(answer.get("in_doubt", 0))
+    is_open = answer.get("state") == "pending" or (answer.get("state") == "abandoned" and not is_written_off)
     return error_code(answer) not in ("unavailable", *SHUT) and not is_open
 
 
@@ -145,6 +146,8 @@ class Customers:
 
     async def _write_off(self, order: Event) -> None:
         """This wallet forgets nothing, so the packet has not arrived. If it has, the check of wallets fails."""
+        self._machine.record.add("writing off", id=order["id"])
+        await self._machine.record.sync()
         request = f"POST {path_of(order['account'])}/payments/{order['body']['key']}/abandon?doubt=write_off"
         await call(self._nodes[order["node"]], request)
 

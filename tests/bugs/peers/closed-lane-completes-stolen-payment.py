@@ -40,7 +40,8 @@ def case(net: Network) -> tuple[bool, str, str]:
     time.sleep(1)
     arrived, balance, held = c.balance("shop"), a.balance("honest"), a.balance("honest", field="unanswered")
     return (
-        (payment()["state"], arrived, balance, held) == ("failed", 0, 100, 0 if CONTROL else 100),
+        (payment()["state"], arrived, balance, held) == ("failed", 0, 100, 0 if CONTROL else 100)
+        and a.balance("honest", field="reserved") == held,
         "the payment fails, and its amount is the customer's until the operator charges it",
         f"it is {told(payment())}; the receiver has {arrived}; the customer has {balance}, of which {held} is unanswered",
     )

@@ -5,6 +5,8 @@ use std::sync::Mutex;
 use tallow_lab::sim::{Counts, World, sweep};
 
 const SEEDS: u64 = 350;
+/// Three times in every 140 worlds.
+const LEAST_TIMES: u64 = (3 * SEEDS).div_ceil(140);
 
 /// A check proves nothing about what never happens.
 const MUST_HAPPEN: &[&str] = &[
@@ -86,6 +88,9 @@ fn no_world_breaks_a_promise() {
     let (violations, sums) = found.into_inner().unwrap();
     assert!(violations.is_empty(), "{}", violations.join("\n"));
     for what in MUST_HAPPEN {
-        assert!(sums.get(what).is_some_and(|sum| *sum >= 3), "too few {what} to prove anything: {sums:?}");
+        assert!(
+            sums.get(what).is_some_and(|sum| *sum >= LEAST_TIMES),
+            "too few {what} to prove anything: {sums:?}"
+        );
     }
 }

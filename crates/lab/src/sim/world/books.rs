@@ -125,7 +125,8 @@ fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers:
         overdue += plan.most_paid_usd(lane.method, lane.overdue.value);
         lost += plan.most_paid_usd(lane.method, lane.counters.lost + lane.counters.written_off);
         if lane.limits.is_none() {
-            taken += plan.most_paid_usd(lane.method, lane.loss + lane.counters.written_off);
+            let forgiven = stage.forgiven((node, peer, lane.method)).min(lane.counters.written_off);
+            taken += plan.most_paid_usd(lane.method, lane.loss.saturating_sub(lane.counters.lost) + forgiven);
         }
     }
     for (name, it) in accounts.iter().flat_map(|account| account.balances.iter().map(|it| (account.name, it)))

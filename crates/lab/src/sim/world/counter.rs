@@ -73,10 +73,14 @@ async fn serve(stage: &Stage, node: usize) {
 
 async fn write_offs(stage: &Stage, node: usize) -> Vec<Request> {
     let Some(Ok(Reply::Peers(peers))) = stage.ask_once(node, Request::Peers).await else { return Vec::new() };
-    let lanes = peers.iter().flat_map(|peer| peer.lanes.iter().filter_map(|lane| Some((peer.name?, lane))));
-    let lost = lanes.filter(|(_, lane)| lane.loss > Total::ZERO);
-    lost.map(|(peer, lane)| Request::WriteOff { key: None, peer, method: lane.method, amount: lane.loss })
-        .collect()
+    let mut requests = Vec::new();
+    for (view, peer) in peers.iter().filter_map(|view| Some((view, view.name?))) {
+        for lane in view.lanes.iter().filter(|lane| lane.loss > Total::ZERO) {
+            stage.forgive((node, view.key, lane.method), lane.loss.saturating_sub(lane.counters.lost));
+            requests.push(Request::WriteOff { key: None, peer, method: lane.method, amount: lane.loss });
+        }
+    }
+    requests
 }
 
 /// On the deposits that are held. Other scripts decide on their own payments.

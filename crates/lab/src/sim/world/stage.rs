@@ -12,8 +12,8 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Output, Refusal, Reply, Request};
-use tallow_money::{Name, Total};
-use tallow_wire::{NodeId, WallTime};
+use tallow_money::{Method, Name, Total};
+use tallow_wire::{NodeId, PublicKey, WallTime};
 
 use super::troupe::{Act, Shared};
 use crate::plan::{Episode, HEALING, Instance, Plan, Process};
@@ -375,6 +375,15 @@ impl Stage {
         let mut state = self.shared.state.borrow_mut();
         let sums = state.findings.flows.entry(node).or_default();
         *sums = (sums.0 + paid, sums.1 + got);
+    }
+
+    /// The operator asks to write off this much on a node's lane that no Fulfill explains.
+    pub fn forgive(&self, lane: (usize, PublicKey, Method), amount: Total) {
+        self.shared.state.borrow_mut().forgiven.push((lane, amount));
+    }
+
+    pub fn forgiven(&self, lane: (usize, PublicKey, Method)) -> Total {
+        self.shared.state.borrow().forgiven.iter().filter(|it| it.0 == lane).map(|it| it.1).sum()
     }
 
     /// For a script that goes on. Any other returns its error.

@@ -9,8 +9,8 @@ use futures_channel::{mpsc, oneshot};
 use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
 use tallow_engine::{Output, Request, Ticket};
-use tallow_money::Total;
-use tallow_wire::Time;
+use tallow_money::{Method, Total};
+use tallow_wire::{PublicKey, Time};
 
 use super::stage::{Answer, Stage};
 use super::{Counts, Script, World};
@@ -50,6 +50,8 @@ pub(super) struct Shared {
 
 #[derive(Default)]
 pub(super) struct State {
+    /// What each node's operator has asked to write off on a lane, beyond what Fulfills had made lost.
+    pub forgiven: Vec<((usize, PublicKey, Method), Total)>,
     running: Vec<&'static str>,
     /// What scripts have paid in for each node's customers, until the treasury is told.
     pub banked: Vec<(usize, Total)>,

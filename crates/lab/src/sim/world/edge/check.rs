@@ -208,10 +208,17 @@ impl Edge<'_> {
             losses.contains(&lost.saturating_amount().0),
             "the client has lost {lost}, and not one of {losses:?}"
         );
+        let judged: u32 = stage.mesh().node(self.client.0).layer.tallies().map(|(.., it)| it.judged).sum();
+        // The hub shows only the sum that a peer took, so among others' flights the client may answer for theirs.
+        let is_among_others = judged as usize > open.clone().count();
         let (lost, open) = (lost + unanswered, open.map(|(prepare, _)| Amount(prepare.amount).total()).sum());
-        let was_closed = stage.mesh().node(self.client.0).layer.tallies().any(|(.., it)| it.judged > 0);
+        let most = lost + self.unseen_loss();
         ensure!(
-            unanswered == Total::ZERO || (was_closed && lost <= open),
+            is_among_others || losses.iter().any(|sum| (lost..=most).contains(&Amount(*sum).total())),
+            "the client answers for {lost}, and not one of {losses:?}"
+        );
+        ensure!(
+            unanswered == Total::ZERO || (judged > 0 && lost <= open),
             "{unanswered} of {open} is unanswered"
         );
         let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance - lost;
@@ -221,6 +228,15 @@ impl Edge<'_> {
             "the client was charged {charged}, and not one of {charges:?}"
         );
         Ok(())
+    }
+
+    /// A closing judges a lane's overdue flights by its hub, which shows only whole units.
+    fn unseen_loss(&self) -> Total {
+        let (plan, node, mesh) = (self.stage.plan(), self.client.0, self.stage.mesh());
+        let judged = mesh.node(node).layer.tallies().filter(|(.., tally)| tally.judged > 0);
+        let methods = judged.map(|(_, name, _)| plan.method(name));
+        let usd: f64 = methods.map(|method| method.in_usd(method.unit())).sum();
+        Total((usd * (1.0 + MARKET_PLAY) / plan.home(node).usd * Total::whole(1).0 as f64) as u128)
     }
 
     async fn unpaid(&self) -> Result<Vec<UnpaidPacket>> {
