@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Amount, Method, Name, Signed, Total};
+use tallow_money::{Amount, Method, Name, Round, Signed, Total};
 use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
@@ -28,6 +28,15 @@ pub struct Fill {
     pub sequence: u64,
     /// How much more than `given` the mid prices would have given.
     pub spread: Amount,
+}
+
+impl Fill {
+    /// As much of it as took `taken`.
+    pub(crate) fn part(self, taken: Amount) -> Self {
+        let [given, value, spread] =
+            [self.given, self.value, self.spread].map(|it| it.share(taken, self.taken, Round::Down));
+        Self { taken, given, value, spread, ..self }
+    }
 }
 
 /// An operator's word that stops a maker, or lets a stopped one go on.

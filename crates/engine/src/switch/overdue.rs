@@ -174,7 +174,8 @@ impl Switch {
         };
         FlightRecord::Ended(id).append(cx);
         passage.fill.into_iter().for_each(|fill| parts.prices.cancel(fill));
-        if let Some(fill) = passage.fill.filter(|_| unearned == taken) {
+        if let Some(fill) = passage.fill.filter(|_| unearned > Total::ZERO) {
+            let fill = fill.part(fill.taken.total().share(unearned, taken, Round::Up).saturating_amount());
             Record::LateFill(fill).append(cx, Urgency::Now);
             parts.prices.count_late(fill);
         }
