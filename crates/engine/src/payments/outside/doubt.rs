@@ -44,11 +44,10 @@ const MAX_REIMBURSEMENT_TRIES: u32 = 12;
 const UNTOLD: u64 = 0;
 
 const CARRIER_UNPAID: &str = "a packet has arrived, and the connector that carried it cannot be paid yet: a charge lets it be paid less";
-const RECEIVER_SILENT: &str =
-    "the answer to a packet was lost, and the receiver has not said whether it arrived";
+const RECEIVER_SILENT: &str = "the receiver has not said whether it arrived";
 const NEXT_HOP_SILENT: &str =
     "the answer to a packet was lost, and the next hop has not said whether it arrived";
-const NOT_SHOWN: &str = "the answer to a packet was lost, and the receiver's total does not show that it arrived: ask the receiver";
+const NOT_SHOWN: &str = "the receiver's total does not show that it arrived";
 const FORGOTTEN: &str = "the node was restored while it was pending, and the lost books may have paid it";
 const CLEARED: &str = "the answer to a packet was lost, and the payment stopped while that was in doubt";
 
@@ -107,6 +106,35 @@ impl Outside {
     /// A total that has once not added up settles nothing any more.
     pub(super) fn check_total(&mut self, reply: &Packet) {
         self.total = self.total.filter(|known| packets::total(reply).is_none_or(|total| total == *known));
+    }
+
+    /// By how much the receiver's total has grown, in its units. `None` if it has fallen, or is not known.
+    fn growth(&self, reply: &Packet) -> Option<u64> {
+        packets::total(reply)?.checked_sub(self.total?)
+    }
+
+    /// How the doubt arose, and the `sequel` that keeps it open.
+    fn cause(&self, sequel: &str) -> String {
+        match self.stage {
+            Stage::Checking => format!("a hop said that it refused a packet, but {sequel}"),
+            _ => format!("the answer to a packet was lost, and {sequel}"),
+        }
+    }
+
+    /// What a total that settles nothing does say. The operator decides by these words.
+    fn describe_total(&self, reply: &Packet) -> String {
+        let why = if self.details.may_be_shared {
+            "others may pay with the same details"
+        } else {
+            "that is not what the packet should bring"
+        };
+        match self.growth(reply) {
+            Some(0) => NOT_SHOWN.into(),
+            Some(grown) => {
+                format!("the receiver's total has grown by {}, though {why}", self.in_billionths(grown))
+            }
+            None => "the receiver's total is missing or no longer adds up".into(),
+        }
     }
 
     fn is_asking(&self) -> bool {
@@ -176,9 +204,15 @@ impl Sending {
         let has_left = self.progress.payment.hops > 0 || self.outside().has_carrier();
         let expires = self.packet_expires;
         let outside = self.outside();
-        let growth = outside.total.zip(packets::total(reply)).and_then(|(known, now)| now.checked_sub(known));
+        let growth = outside.growth(reply);
+        let is_refused_among_others = outside.stage == Stage::Checking && outside.details.may_be_shared;
         match growth {
             Some(0) if outside.stage == Stage::Checking || !has_left => Finding::Lost,
+            // The receiver takes no less than the packet's minimum, so this is others' money and the refusal stands.
+            Some(grown) if is_refused_among_others && outside.in_billionths(grown) < least => {
+                outside.total = packets::total(reply);
+                Finding::Lost
+            }
             // Another payer may have brought just as much, or have closed the connection, which begins the total again.
             _ if outside.details.may_be_shared => Finding::Unanswerable,
             Some(0) if !outside.has_carrier() && asked_at >= expires => Finding::Lost,
@@ -261,7 +295,8 @@ impl Payments {
             Stage::Forgotten | Stage::Undecided => return false,
             Stage::Checking | Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
                 if is_unanswerable || is_overdue {
-                    self.report_doubt(cx, host, key, sending, RECEIVER_SILENT);
+                    let cause = sending.outside().cause(RECEIVER_SILENT);
+                    self.report_doubt(cx, host, key, sending, &cause);
                 }
                 if is_unanswerable {
                     self.give_up_place(cx.now.time, sending);
@@ -332,11 +367,13 @@ impl Payments {
             }
             Finding::NotYetKnown => sending.setbacks += 1,
             Finding::Unanswerable => {
-                sending.outside().stage = Stage::Unanswerable;
-                self.report_doubt(cx, host, sending.key, sending, NOT_SHOWN);
+                let outside = sending.outside();
+                let cause = outside.cause(&format!("{}: ask the receiver", outside.describe_total(reply)));
+                outside.stage = Stage::Unanswerable;
+                self.report_doubt(cx, host, sending.key, sending, &cause);
                 // An earlier report said that the receiver was silent.
                 if sending.outside().has_reported_doubt {
-                    sending.progress.payment.failure = Some(doubt_for(NOT_SHOWN));
+                    sending.progress.payment.failure = Some(doubt_for(&cause));
                 }
                 sending.record(cx);
             }
