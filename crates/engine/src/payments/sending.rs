@@ -341,9 +341,14 @@ impl Sending {
     pub fn halve(&mut self, value: Amount) {
         if value > Amount::ZERO && self.progress.mode() != Mode::Whole {
             self.narrowest = self.narrowest.max(Amount(value.0.div_ceil(MAX_NARROWING)));
-            self.window =
-                Amount(value.0.div_ceil(2)).max(self.narrowest).max(self.progress.narrowest_packet());
+            self.window = Amount(value.0.div_ceil(2)).max(self.narrowest).max(self.narrowest_packet());
         }
+    }
+
+    /// Packets of the present width bring an outside receiver nothing.
+    pub fn outgrow_window(&mut self) {
+        self.window = Amount(self.window.0.saturating_mul(2));
+        self.narrowest = self.window;
     }
 
     /// A hop has refused packets of `part` as too large.

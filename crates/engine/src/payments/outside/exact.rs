@@ -85,7 +85,7 @@ impl Progress {
     }
 
     pub(super) fn needs_rate(&self) -> bool {
-        self.goal().is_some() && self.outside.as_ref().is_some_and(|it| it.cost.is_none() || it.needs_probe)
+        self.outside.as_ref().is_some_and(|it| it.needs_probe || (it.cost.is_none() && self.goal().is_some()))
     }
 
     /// What must have arrived once `sent` has left.
@@ -99,8 +99,8 @@ impl Progress {
         }
     }
 
-    /// How far a lack of room may narrow packets. At the minimum's rate, half of this brings one of the receiver's units.
-    pub(in crate::payments) fn narrowest_packet(&self) -> Amount {
+    /// Even at the minimum's rate, half of this brings one of the receiver's units.
+    fn surely_wide_packet(&self) -> Amount {
         // A quote gives the rate itself, and [`Host::in_whole_units`] goes by that.
         let units = self
             .outside
@@ -179,6 +179,20 @@ impl Progress {
 }
 
 impl Sending {
+    /// How far a lack of room may narrow packets. At the rate that the receiver has shown, half of this brings one of
+    /// its units. Until it has shown one, narrow packets are probes, and need no limit.
+    pub(in crate::payments) fn narrowest_packet(&self) -> Amount {
+        let shown = self.sample.value.scale(Total(2), self.sample.arrived, Round::Up);
+        shown.unwrap_or_default().saturating_amount().min(self.progress.surely_wide_packet())
+    }
+
+    /// Whether packets have become so narrow that, for all that is known, the next would bring nothing.
+    pub(super) fn may_bring_nothing(&self) -> bool {
+        self.sample.arrived == Total::ZERO
+            && self.window.total() < self.progress.unsent()
+            && self.window < self.progress.surely_wide_packet()
+    }
+
     /// A receiver that counts in cents shows its rate rounded down. A last packet that was larger than this one would
     /// multiply that error and bring too much, so most of such a rest goes first.
     /// But one that was itself meant as the last has shown the rate at about that size. A flat fee leaves it a little
@@ -242,7 +256,11 @@ impl Sending {
         let is_unsure = !self.has_rate && self.progress.goal().is_some() && is_between_packets;
         // After a restart nothing says what the route cost that showed the rate.
         let has_sample = self.sample.value > Total::ZERO;
+        let (is_narrow, has_goal) = (self.may_bring_nothing(), self.progress.goal().is_some());
         let outside = self.outside();
+        if is_between_packets {
+            outside.needs_probe = is_narrow || (has_goal && outside.needs_probe);
+        }
         outside.needs_probe |= is_unsure && outside.scale.is_some_and(|scale| scale < SCALE || !has_sample);
     }
 }

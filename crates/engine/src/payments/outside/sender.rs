@@ -261,6 +261,15 @@ impl Sending {
         self.fit_window(attempt, reply);
         let arrived = self.outside().in_billionths(reply.amount);
         let (is_probe, least) = (self.progress.needs_rate(), self.progress.least_to_reach(attempt.end()));
+        if is_probe && reply.amount == 0 && self.may_bring_nothing() {
+            return self.outgrow_window();
+        }
+        // With no goal, a probe only shows how narrow packets may be.
+        if is_probe && self.progress.goal().is_none() {
+            self.learn_rate(attempt, reply);
+            self.window = self.window.max(self.narrowest_packet());
+            return;
+        }
         let was_last = attempt.end() >= self.progress.expected_cost();
         // If the packet before has shown that the limit is enough, only rounding or a flat fee has left this one short.
         let keeps_rate = self.progress.rest_between(Sample::of(attempt, reply), self.sample).is_some()
