@@ -4,11 +4,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::failure::{AdvisedFailure, Failure};
 use crate::history::{Payment, PaymentState};
+use crate::outcome::PaymentOutcome;
 
 impl Payment {
     /// What to do next. That of its failure is right only if nothing has arrived, and nothing may.
     pub fn advice(&self) -> Option<&'static str> {
-        match self.state {
+        match self.standing() {
             PaymentState::Partial | PaymentState::Failed if self.order.is_way_back() => Some(
                 "Ask for it again, with a minimum or another address if need be. Only what is left goes.",
             ),
@@ -31,14 +32,15 @@ impl Serialize for Payment {
         struct Advised<'a> {
             #[serde(flatten, with = "Payment")]
             payment: &'a Payment,
-            failure: AdvisedFailure,
+            outcome: PaymentOutcome,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            failure: Option<AdvisedFailure>,
         }
 
-        let Some(Failure { code, message }) = self.failure.clone() else {
-            return Self::serialize(self, serializer);
-        };
-        let failure = AdvisedFailure { code, message, advice: self.advice().unwrap_or_default() };
-        Advised { payment: self, failure }.serialize(serializer)
+        let advice = self.advice().unwrap_or_default();
+        let failure =
+            self.failure.clone().map(|Failure { code, message }| AdvisedFailure { code, message, advice });
+        Advised { payment: self, outcome: self.outcome(), failure }.serialize(serializer)
     }
 }
 

@@ -14,6 +14,7 @@ pub(crate) use crate::failure::Failure;
 use crate::failure::{LoggedAttempt, OVERTAKEN};
 use crate::order::Order;
 use crate::origin::Origin;
+use crate::outcome::{Derived, PaymentOutcome};
 use crate::prices::{Hedge, Trade};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -54,7 +55,12 @@ pub struct Payment {
     /// Absent until it has ended, and if an earlier release ended it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ended_at: Option<WallTime>,
+    /// How its sending ended. One that arrived stays `complete` even if it comes back.
     pub state: PaymentState,
+    /// What has become of it, by its state, its status and its return together.
+    #[serde(default, skip_serializing_if = "Derived::is_skipped")]
+    #[schema(value_type = PaymentOutcome)]
+    pub outcome: Derived,
     /// Unknown until the first quote, if the order gave a slippage.
     pub minimum: Option<Total>,
     /// Taken from the account. Once the payment has ended, it includes `fee`.
@@ -108,6 +114,9 @@ pub struct Payment {
     /// What the receiver's node took beyond `sent`, by fulfilling both copies of a late piece. The operator bears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub taken_twice: Option<Box<Total>>,
+    /// What left the node, if a firm price made that differ from what the account paid.
+    #[serde(skip)]
+    pub cost: Option<Box<Total>>,
 }
 
 /// How far a payment has come back. All but `reached` are in the method that it was paid from.
@@ -121,6 +130,9 @@ pub struct Returned {
     /// What the account has been given of `sent`. Absent until then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<Total>,
+    /// The part of `restored` that is its fee. 7ee4699c did not record it.
+    #[serde(skip)]
+    pub fee: Option<Total>,
 }
 
 /// Why a payment's row was last written, and so which event that is.

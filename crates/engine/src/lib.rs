@@ -26,6 +26,7 @@ mod link;
 mod node;
 mod order;
 mod origin;
+mod outcome;
 mod payee;
 mod payments;
 pub mod prices;
@@ -54,6 +55,7 @@ pub use history::{
 };
 pub use likeness::Sums;
 pub use node::{Engine, Node};
+pub use outcome::PaymentOutcome;
 pub use payee::{Bill, Payee};
 pub use payments::{Invitations, MOST_SUPERSEDED, PreparedOrder, Preparer, StreamDetails, key_of_try};
 pub use request::{

@@ -80,7 +80,7 @@ impl Activity {
 
     pub fn state(&self) -> State {
         match self {
-            Self::Sent(payment) => match payment.state {
+            Self::Sent(payment) => match payment.standing() {
                 PaymentState::Pending | PaymentState::Returning => State::Pending,
                 PaymentState::Returned => State::Returned,
                 PaymentState::Complete => State::Complete,

@@ -36,7 +36,7 @@ pub(crate) enum Cause<'a> {
     /// A payment has come back, and its row has this key.
     Return(&'a Credit, EntryKey),
     /// Its fee comes from the account that collected it.
-    FeeRefund(&'a Credit),
+    FeeRefund(&'a Credit, EntryKey),
     /// The operator gains this, or loses it, by a firm quote or a return. The payment's rows show the account's side.
     Underwriting(Signed),
     /// Money enters or leaves screening, and this is its review now.
@@ -110,7 +110,7 @@ impl Cause<'_> {
                     && (amount.0, amount.1 + last) == (receipt.method, receipt.delivered)
             }
             Self::Return(row, _) => is_of(row, (Customer(own_account()), Customer(row.account))),
-            Self::FeeRefund(row) => is_of(row, (Customer(row.account), Customer(own_account()))),
+            Self::FeeRefund(row, _) => is_of(row, (Customer(row.account), Customer(own_account()))),
             Self::Underwriting(gain) => match (from, to) {
                 (Customer(_), Equity) => gain == amount.1.into(),
                 (Equity, Customer(_)) => gain == -amount.1,
@@ -237,9 +237,9 @@ impl Accounts {
             Cause::Credit(row, _) => (Activity::Credit(row.clone()), key_of("credit", row)),
             Cause::Reversal(row) => (Activity::Reversal(row.clone()), key_of("reversal", row)),
             Cause::Return(row, key) => (Activity::Return(row.clone()), key),
-            Cause::FeeRefund(row) => {
+            Cause::FeeRefund(row, key) => {
                 booking = Some(self.booking(row.account, method, -amount));
-                (Activity::Reversal(row.clone()), key_of("fee refund", row))
+                (Activity::Reversal(row.clone()), key)
             }
             Cause::Gathered(..) | Cause::Underwriting(_) => return,
             Cause::Deposit(row) => (Activity::Credit(row.clone()), key_of("deposit", row)),

@@ -131,7 +131,7 @@ impl Reviews {
                 _ => self.returning.remove(&refund),
             };
         }
-        match review.awaits_payout() {
+        match review.awaits_payout() || review.awaits_return() {
             true => self.awaiting_payout.insert((review.account, review.cursor())),
             false => self.awaiting_payout.remove(&(review.account, review.cursor())),
         };

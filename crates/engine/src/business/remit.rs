@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_money::{Method, Total};
 
-use super::{Finding, FirmOrder, Id, PayeeDetails, ReviewCursor, WayBack};
+use super::{Finding, FirmOrder, Id, PayeeDetails, RemittanceState, ReviewCursor, WayBack};
 use crate::address::Address;
 
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ pub enum Remit {
     /// Answers [`crate::Reply::OpenChecks`] as soon as there is one, or after this long.
     OpenChecks(Duration),
     AnswerCheck(Id, Finding),
-    /// A page of those that wait or are taken, oldest first. Answers [`crate::Reply::Reviews`].
+    /// A page of those that wait, are taken or may need returning again, oldest first. Answers [`crate::Reply::Reviews`].
     List {
         after: Option<ReviewCursor>,
         limit: usize,
@@ -47,5 +47,8 @@ pub enum Remit {
         id: Id,
         reason: String,
         way: WayBack,
+        /// The state in which its asker saw it. It is refused if that has changed.
+        seen: Option<RemittanceState>,
+        wait: Duration,
     },
 }

@@ -37,8 +37,14 @@ pub struct Review {
     /// If it came through the hub, and not as a payment.
     pub deposit: Option<HubDeposit>,
     /// The node is sending it back by itself, to the node that it came from.
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) goes_to_origin: bool,
+    /// The address that the payer gave, if a return has been sent to another since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payers_address: Option<Box<Address>>,
+    /// When it was released, or began to go back by itself.
+    #[serde(skip)]
+    pub(crate) decided_at: Option<WallTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -94,6 +100,8 @@ impl Review {
             invoice,
             deposit,
             goes_to_origin: false,
+            payers_address: None,
+            decided_at: None,
         }
     }
 
@@ -105,6 +113,13 @@ impl Review {
     /// It is for its account to decide on, and not for the operator.
     pub fn awaits_payout(&self) -> bool {
         self.state == ReviewState::Held && self.payout.as_ref().is_some_and(|payout| !payout.screened)
+    }
+
+    /// Its account has returned it, and must ask again if that try fails.
+    pub(crate) fn awaits_return(&self) -> bool {
+        self.state == ReviewState::Returning
+            && !self.is_on_its_way()
+            && self.payout.as_ref().is_some_and(|payout| !payout.screened)
     }
 
     pub fn cursor(&self) -> ReviewCursor {

@@ -70,7 +70,9 @@ impl Node {
                 }
             }
             Remit::PaidOut { id, reference } => self.note_paid_out(cx, (account, id), reference).map(shown),
-            Remit::Return { id, reason, way } => self.give_back(cx, ticket, (account, id), reason, way),
+            Remit::Return { id, reason, way, seen, wait } => {
+                self.give_back(cx, ticket, (account, id), (reason, seen), way, wait)
+            }
         }
     }
 
@@ -145,24 +147,25 @@ impl Node {
         cx: &mut Context<'_>,
         ticket: Ticket,
         (account, id): (Name, Id),
-        reason: String,
+        (reason, seen): (String, Option<RemittanceState>),
         way: WayBack,
+        wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
         check_note("reason", &reason)?;
         let (review, mut payout) = find(cx, account, id)?;
+        let is_taken = payout.state == RemittanceState::Taken || payout.key.is_some();
         match payout.state {
             RemittanceState::PaidOut => return Err(too_late(payout.state)),
             state if state.goes_back() => {}
+            _ if seen.is_some_and(|seen| seen != RemittanceState::Taken) && is_taken => {
+                return Err(Refusal::Invalid(
+                    "it has been taken, and its payee may have the money: ask whoever took it, and only then return it as taken".into(),
+                ));
+            }
             _ => payout.advance(RemittanceState::Returned, reason, cx.now.wall),
         }
         self.check_may_decide(account, id)?;
-        self.send_review_back(
-            cx,
-            ticket,
-            Review { payout: Some(payout.into()), ..review },
-            way,
-            Duration::ZERO,
-        )
+        self.send_review_back(cx, ticket, Review { payout: Some(payout.into()), ..review }, way, wait)
     }
 
     /// A return goes again under the keys of the lost one, so it arrives only once.

@@ -68,7 +68,7 @@ impl Node {
             None if let Some(back @ Activity::Return(_)) = Activity::find(cx, &id.bytes) => back,
             None => Activity::Received(Receipt { withheld: Total::ZERO, ..closed_receipt(cx, id) }),
         };
-        review.state = ReviewState::Released;
+        (review.state, review.decided_at) = (ReviewState::Released, Some(cx.now.wall));
         // A payee already has what is paid out, so no term of the account can refuse that.
         let terms = || self.settings.accounts.get(&account).ok_or_else(|| Refusal::no_account(account));
         let terms = review.payout.is_none().then(terms).transpose()?;
@@ -177,6 +177,8 @@ impl Node {
         }
         let order = self.with_payments(|payments, host| payments.return_of(cx, host, &review, way))?;
         let address = order.to.address().copied().map(Box::new);
+        review.payers_address =
+            closed_receipt(cx, id).return_address.filter(|own| Some(own) != address.as_ref());
         if state == ReviewState::Held {
             close(cx, &mut review)?;
             Activity::Received(closed_receipt(cx, id)).archive(cx, id.bytes);

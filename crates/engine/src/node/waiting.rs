@@ -163,9 +163,7 @@ impl Node {
                 needs.review(cx, *account, *id)
             }
             Business::Return { account, id, .. } => needs.return_of(cx, *account, *id),
-            Business::Awaited { after, limit } => {
-                self.payments.awaited_keys(*after, *limit).into_iter().for_each(|key| _ = needs.row(cx, key))
-            }
+            Business::Awaited { after, limit } => self.payments.list_awaited_needs(cx, needs, *after, *limit),
             Business::Receipt { id, .. } => _ = needs.row(cx, id.bytes),
             Business::Refund { account, id, .. } => {
                 needs.receipt(cx, *id);

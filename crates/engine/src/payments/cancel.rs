@@ -12,7 +12,6 @@ use tallow_wire::{Time, WallTime};
 use super::Payments;
 use super::host::Host;
 use super::sending::Phase;
-use crate::business::RemittanceState;
 use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::history::PaymentState;
@@ -34,12 +33,9 @@ impl Payments {
         let Reply::Payment(payment) = self.find(cx, account, key)? else { unreachable!("it finds payments") };
         let is_in_pieces = payment.order.mode == Mode::Atomic && payment.state != PaymentState::Complete;
         let entry = payment.order.entry_key();
-        if payment.state == PaymentState::Complete && payment.order.payee.is_some() {
-            if payment.status.as_ref().is_none_or(|it| it.state == RemittanceState::Waiting)
-                && payment.returned.is_none()
-            {
-                self.waive_cover(cx, host, entry, !keeps_cover);
-            }
+        self.note_cancel(cx, host, entry, (payment.may_await_payee(), keeps_cover));
+        let may_have_arrived = matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned);
+        if may_have_arrived && payment.order.payee.is_some() && !self.sending.contains_key(&entry) {
             return self.ask_status(cx, host, ticket, payment, true);
         }
         if payment.sent > Total::ZERO && !payment.cancelled && !is_in_pieces {
@@ -47,6 +43,13 @@ impl Payments {
                 "money has already arrived, so it is too late to cancel: ask the receiver for a refund"
                     .into(),
             ));
+        }
+        if let Some(sending) =
+            self.sending.get_mut(&entry).filter(|it| keeps_cover && !it.progress.is_granted)
+        {
+            (sending.progress.is_granted, sending.progress.payment.covered) =
+                (true, sending.progress.cover.is_some());
+            sending.record(cx);
         }
         if let Some(sending) = self.sending.get_mut(&entry).filter(|_| !payment.cancelled) {
             // One that had already given up would have come back anyway.

@@ -46,6 +46,7 @@ impl Recourse {
             method: order.from,
             cover,
             is_waived,
+            is_granted: false,
             until: now + LIFETIME,
             gain,
             is_awaited,
@@ -136,6 +137,7 @@ impl Progress {
         let (cover, cost, charged) = (*self.cover.take()?, self.payment.sent, self.charged());
         let is_paid = state == PaymentState::Complete && self.payment.order.firm_quote().is_some();
         self.payment.sent = if is_paid { self.net_amount() } else { charged };
+        self.payment.cost = (cost != self.payment.sent).then(|| cost.into());
         let Payment { order, sent, .. } = &self.payment;
         host.underwrite(cx, (order.account, order.from), (*sent - charged).into());
         Some((cover, Signed::from(*sent) - cost))
@@ -174,7 +176,7 @@ impl Payments {
         host: &mut Host<'_>,
         (key, payment): (EntryKey, &mut Payment),
         cover: Option<(Cover, Signed)>,
-        voucher: Option<Voucher>,
+        (voucher, is_granted): (Option<Voucher>, bool),
     ) {
         if payment.sent == Total::ZERO && payment.state == PaymentState::Failed {
             return;
@@ -196,6 +198,7 @@ impl Payments {
         payment.covered = stays && (is_complete || payment.covered);
         let blank = Recourse {
             voucher: voucher.filter(|_| is_awaited),
+            is_granted,
             ..Recourse::uncovered(&payment.order, cx.now.wall)
         };
         let recourse = Recourse { cover: kept, is_waived: !payment.covered, gain, is_awaited, ..blank };
@@ -210,17 +213,19 @@ impl Payments {
         }
     }
 
-    /// Whether the customer bears the cost of a return, or with `false` the operator again.
-    pub(super) fn waive_cover(
+    /// Records who has asked for it back. What that costs whom follows once its receiver has decided.
+    pub(super) fn note_cancel(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
-        is_waived: bool,
+        (waives, grants): (bool, bool),
     ) {
         let recourses = &mut self.remittances.recourses;
-        if let Some(&recourse) = recourses.get(&key).filter(|it| it.is_waived != is_waived) {
-            recourses.put(cx, host.parts.accounts, key, Recourse { is_waived, ..recourse });
+        let Some(&before) = recourses.get(&key) else { return };
+        let (is_waived, is_granted) = (before.is_waived || waives, before.is_granted || grants);
+        if (is_waived, is_granted) != (before.is_waived, before.is_granted) {
+            recourses.put(cx, host.parts.accounts, key, Recourse { is_waived, is_granted, ..before });
         }
     }
 

@@ -62,12 +62,16 @@ pub(super) enum Answer {
     Recorded(Vec<Heard>),
     /// For how long it has been.
     Outage(Option<std::time::Duration>),
+    /// In place of a status: this node has only pieces of the payment, and is sending them back.
+    OnlyPieces,
 }
 
 /// What waits for an answer.
 #[derive(Debug)]
 pub(super) enum Asker {
     Return(EntryKey),
+    /// The payment with this key, whose return waits for its status.
+    Word(EntryKey),
     Inquiry(Ticket),
     LostStatus(EntryKey),
     Statuses(Vec<(EntryKey, u64)>),
@@ -119,8 +123,12 @@ impl Payments {
                 let Some((key, payment)) = self.returnable(cx, (&from, &delivery.to), &recall) else {
                     return Answer::Unknown;
                 };
-                // It ended without the receiver's word, so this is the first news that it fell short.
-                if payment.state == PaymentState::Abandoned {
+                if self.awaits_word(&key, &payment) {
+                    self.ask_for_word(cx, host, (key, &payment), recall);
+                    return Answer::Unknown;
+                }
+                // This may be the first news that it comes back.
+                if matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned) {
                     self.expect_return(cx, host, key, &payment);
                 }
                 Answer::Minimum(self.lacking(cx, &key, payment))
@@ -163,6 +171,7 @@ impl Payments {
             Asker::Return(id) => self.try_return(cx, host, id, answer),
             Asker::Quote(enquiry) => self.hear_decimals(cx, host, *enquiry, answer),
             Asker::LostStatus(key) => self.hear_lost_status(cx, host, key, answer),
+            Asker::Word(key) => self.hear_word(cx, host, key, answer),
             Asker::Nobody => {}
         }
     }

@@ -384,7 +384,7 @@ impl Payments {
         }
         let twice = host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let cover = sending.progress.settle_price(cx, host, state);
-        let voucher = sending.progress.voucher.as_deref().copied();
+        let kept = (sending.progress.voucher.as_deref().copied(), sending.progress.is_granted);
         if sending.progress.repeat == Repeat::Completed
             && sending.progress.payment.order.payee.is_some()
             && !self.aftermath.is_restoring()
@@ -427,7 +427,7 @@ impl Payments {
             }
         }
         if payment.order.is_remittance() {
-            self.keep_recourse(cx, host, (key, &mut payment), cover, voucher);
+            self.keep_recourse(cx, host, (key, &mut payment), cover, kept);
         }
         host.note_return(cx, &payment);
         host.count_row(cx.now.time, &payment);

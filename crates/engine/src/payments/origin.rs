@@ -32,7 +32,7 @@ impl Receipt {
 
 impl Order {
     /// Whether it asks for more than a receiver of 0873548 can do.
-    pub(crate) fn is_remittance(&self) -> bool {
+    pub fn is_remittance(&self) -> bool {
         self.mode == Mode::Atomic || self.payee.is_some()
     }
 }

@@ -70,6 +70,8 @@ impl Progress {
             news: News::Ended,
             covered: false,
             taken_twice: None,
+            cost: None,
+            outcome: Default::default(),
             returned: None,
         };
         let (reached, told) = (Total::ZERO, Total::ZERO);
@@ -90,6 +92,7 @@ impl Progress {
             is_disputed,
             is_remittance: false,
             cover: None,
+            is_granted: false,
             max_fee: None,
             recall: None,
             voucher: None,
@@ -158,7 +161,20 @@ impl Progress {
     /// What the payment may still cost its account.
     pub(super) fn reserved(&self) -> Total {
         let unspent = self.net_amount().saturating_sub(self.payment.sent);
-        self.payment.fee + if self.is_abandoned() { self.doubt().min(unspent) } else { unspent }
+        let in_doubt = || self.doubt().max(self.price_in_doubt()).min(unspent);
+        self.payment.fee + if self.is_abandoned() { in_doubt() } else { unspent }
+    }
+
+    /// A firm quote that completes costs its whole amount, however little its bundles cost.
+    pub(super) fn price_in_doubt(&self) -> Total {
+        let Payment { order, sent, in_doubt, .. } = &self.payment;
+        let may_complete =
+            self.reached > self.told.min(*sent) || *in_doubt > Total::ZERO || self.remaining() == Total::ZERO;
+        if may_complete && order.firm_quote().is_some() {
+            self.net_amount().saturating_sub(*sent)
+        } else {
+            Total::ZERO
+        }
     }
 
     /// The share of the minimum that falls to this much of the amount.

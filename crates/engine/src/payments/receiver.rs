@@ -138,7 +138,9 @@ impl Payments {
         let returned = opened
             .terms
             .recall
-            .and_then(|it| Some(self.returnable(cx, (&sender_of(destination)?, to), &it)?.0));
+            .and_then(|it| self.returnable(cx, (&sender_of(destination)?, to), &it))
+            .filter(|(key, payment)| !self.awaits_word(key, payment))
+            .map(|(key, _)| key);
         let has_account = host.parts.settings.accounts.contains_key(&to.account) || returned.is_some();
         let gathered = self.remittances.gatherings.get(&key).map(|it| it.total);
         let pieces = opened.terms.pieces.filter(|_| would_begin || gathered.is_some());

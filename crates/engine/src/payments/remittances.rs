@@ -1,6 +1,6 @@
 //! What remittances keep beside their payments, and where a payment's life touches that.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Signed};
 use tallow_wire::{NodeId, Now, Time, earliest};
@@ -26,6 +26,8 @@ pub(crate) struct Remittances {
     pub quotes: Table<Box<FirmQuote>>,
     /// The key of the pending try of each return that has one.
     pub(super) tries: HashMap<EntryKey, EntryKey>,
+    /// The payments whose return waits for a status, and for which a note is away.
+    pub(super) asked: HashSet<EntryKey>,
     /// The decimals that receivers have named for their hubs.
     pub(super) decimals: HashMap<(NodeId, Method), u8>,
     pub(super) walk: Walk,

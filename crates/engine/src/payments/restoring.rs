@@ -13,11 +13,11 @@ use super::host::Host;
 use super::orders::KIND;
 use crate::accounts::Cause;
 use crate::address::Address;
-use crate::business::{Earnings, Id, Review, USUAL_COVER};
+use crate::business::{Earnings, Id, RemittanceState, Review, USUAL_COVER};
 use crate::history::{Activity, Credit, News, Payment, PaymentState, Receipt, Returned, own_account};
 use crate::origin::Recall;
 use crate::refusal::Refusal;
-use crate::store::{Party, Recourse, Side, entry_key};
+use crate::store::{Needs, Party, Recourse, Side, entry_key};
 
 impl Payment {
     /// Whether its customer has been given what came back.
@@ -27,16 +27,18 @@ impl Payment {
 
     /// What a return must bring to earn the whole cover and fee: all that left the node, less the cover's share of it.
     fn whole_return(&self, recourse: &Recourse) -> Total {
-        let cost = Total((Signed::from(self.sent - self.fee) - recourse.gain).0.unsigned_abs());
+        let by_gain = Total((Signed::from(self.sent - self.fee) - recourse.gain).0.unsigned_abs());
+        let cost = self.cost.as_deref().copied().unwrap_or(by_gain);
         let cover = recourse.cover.map(|cover| share_of(cost, cover.share).min(cover.amount));
         cost - cover.unwrap_or_else(|| share_of(cost, USUAL_COVER))
     }
 
     /// Adds what has happened since its row was written.
     pub(super) fn show_return(&mut self, recourse: &Recourse) -> &mut Returned {
-        self.covered = recourse.cover.is_some() && !recourse.is_waived;
+        let is_by_choice = recourse.is_waived && self.said() != Some(RemittanceState::Returned);
+        self.covered = recourse.cover.is_some() && (recourse.is_granted || !is_by_choice);
         let (reached, whole) = (self.delivered, self.whole_return(recourse));
-        let blank = Returned { reached, minimum: whole, came_back: Total::ZERO, restored: None };
+        let blank = Returned { reached, minimum: whole, came_back: Total::ZERO, restored: None, fee: None };
         let returned = self.returned.get_or_insert_with(|| blank.into());
         returned.minimum = recourse.accepted.unwrap_or(returned.minimum);
         returned.came_back += recourse.waiting;
@@ -60,14 +62,38 @@ impl Payments {
         after: Option<Id>,
         limit: usize,
     ) -> (Vec<Payment>, Option<Id>) {
-        let keys = self.awaited_keys(after, limit);
+        let keys = Vec::from_iter(self.awaited_keys(after).take(limit));
         let next = keys.last().filter(|_| keys.len() == limit).map(|key| Id { bytes: *key });
         (keys.iter().map(|key| *self.with_return(key, ended(cx, key))).collect(), next)
     }
 
-    pub(crate) fn awaited_keys(&self, after: Option<Id>, limit: usize) -> Vec<EntryKey> {
-        let all = self.remittances.recourses.after(after.map(|id| id.bytes)).filter(|(_, it)| it.is_awaited);
-        all.map(|(key, _)| key).take(limit).collect()
+    pub(crate) fn list_awaited_needs(
+        &self,
+        cx: &mut Context<'_>,
+        needs: &mut Needs,
+        after: Option<Id>,
+        limit: usize,
+    ) {
+        self.awaited_keys(after).take(limit).for_each(|key| _ = needs.row(cx, key));
+    }
+
+    fn awaited_keys(&self, after: Option<Id>) -> impl Iterator<Item = EntryKey> {
+        let all = self.remittances.recourses.after(after.map(|id| id.bytes));
+        all.filter(|(_, it)| it.is_awaited).map(|(key, _)| key)
+    }
+
+    /// Whether the books know that it comes back, or has.
+    pub(super) fn expects_return(&self, key: &EntryKey, payment: &Payment) -> bool {
+        payment.returned.is_some() || self.remittances.recourses.get(key).is_some_and(|it| it.is_awaited)
+    }
+
+    /// Nothing of a remittance that arrived is taken back before its receiver's signed word. That word decides who bears
+    /// the cost, and is what stops a restored receiver from paying it out as well.
+    pub(super) fn awaits_word(&self, key: &EntryKey, payment: &Payment) -> bool {
+        let has_arrived = payment.state == PaymentState::Complete || payment.status.is_some();
+        let is_announced =
+            payment.said().is_some_and(RemittanceState::goes_back) || self.expects_return(key, payment);
+        payment.order.payee.is_some() && has_arrived && !is_announced
     }
 
     fn recourse_of(&self, cx: &Context<'_>, key: &EntryKey, payment: &Payment) -> Recourse {
@@ -185,7 +211,7 @@ impl Payments {
         }
     }
 
-    /// The cover and the fee are given only the first time.
+    /// Gives what all that has come back has earned, less what has been given. The cover ends with the first time.
     fn restore(
         &mut self,
         cx: &mut Context<'_>,
@@ -198,25 +224,29 @@ impl Payments {
         let returned = **payment.returned.as_ref().expect("it was just shown");
         let (whole, net) = (payment.whole_return(&recourse), payment.sent - payment.fee);
         let earned = |all: Total| all.share(returned.came_back.min(whole), whole, Round::Down);
-        let (principal, fee) = match returned.restored {
-            Some(restored) => (waiting.min(payment.sent - restored), Total::ZERO),
-            None if payment.covered => (earned(net), earned(payment.fee)),
+        let given = returned.restored.unwrap_or_default();
+        let fee_given = returned.fee.unwrap_or_else(|| {
+            let before = (returned.came_back - waiting).min(whole);
+            payment.fee.share(before, whole, Round::Down).min(given)
+        });
+        let fee = earned(payment.fee).saturating_sub(fee_given).min(payment.sent - given);
+        let principal = match returned.restored {
+            Some(_) => waiting.min(payment.sent - given - fee),
+            None if payment.covered => earned(net),
             // What the operator gained or added on the way out is undone too.
-            None => {
-                let at_cost = Total((recourse.gain + waiting).0.max(0).cast_unsigned());
-                (at_cost.min(earned(net)), earned(payment.fee))
-            }
+            None => Total((recourse.gain + waiting).0.max(0).cast_unsigned()).min(earned(net)),
         };
         let gain = Signed::from(waiting) - principal;
         if recourse.cover.is_some() {
             host.parts.accounts.budgets.count(cx, method, recourse.gain + gain);
         }
-        let unrefunded = fee - host.refund_fee(cx, &payment, fee);
+        let unrefunded = fee - host.refund_fee(cx, &payment, fee, fee_given);
         host.underwrite(cx, (own_account(), method), gain - unrefunded);
-        let restored = returned.restored.unwrap_or_default() + principal + fee;
+        let restored = given + principal + fee;
         host.give_back(cx, &payment, principal + fee, restored);
 
-        payment.returned = Some(Returned { restored: Some(restored), ..returned }.into());
+        payment.returned =
+            Some(Returned { restored: Some(restored), fee: Some(fee_given + fee), ..returned }.into());
         if payment.state == PaymentState::Returning {
             payment.state = PaymentState::Returned;
         }
@@ -228,7 +258,13 @@ impl Payments {
 
 impl Host<'_> {
     /// Moves it to the node's own account, as far as its collector still has it. Returns how much that was.
-    fn refund_fee(&mut self, cx: &mut Context<'_>, Payment { order, .. }: &Payment, fee: Total) -> Total {
+    fn refund_fee(
+        &mut self,
+        cx: &mut Context<'_>,
+        Payment { order, .. }: &Payment,
+        fee: Total,
+        before: Total,
+    ) -> Total {
         let Some(Activity::Fee(row)) = Activity::find(cx, &entry_key("fee", order.account, &order.key))
         else {
             return Total::ZERO;
@@ -236,12 +272,13 @@ impl Host<'_> {
         let (method, amount) = (row.method, fee.min(self.parts.accounts.available(row.account, row.method)));
         if amount > Total::ZERO {
             let (from, row) = (Side::Customer(row.account), Credit { amount, at: cx.now.wall, ..row });
+            let key = entry_key("fee refund", row.account, &format!("{before} {}", row.key));
             self.parts.accounts.post(
                 cx,
                 from,
                 Side::Customer(own_account()),
                 (method, amount),
-                Cause::FeeRefund(&row),
+                Cause::FeeRefund(&row, key),
             );
             self.parts.books.earn(cx, method, Earnings { customer_fees: -amount, ..Earnings::default() });
         }

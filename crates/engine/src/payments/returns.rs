@@ -68,6 +68,7 @@ impl Payments {
             state: ReviewState::Returning,
             is_arriving: false,
             goes_to_origin: true,
+            decided_at: Some(cx.now.wall),
             ..review.clone()
         };
         host.begin_return(cx, &review);
@@ -92,6 +93,11 @@ impl Payments {
         }
         if self.may_give_up(cx, host, &id) {
             return self.give_up_return(cx, host, id, back);
+        }
+        // Its status goes first, or a restore could find money gone that no sender knows to be returned.
+        let is_news = host.parts.accounts.reviews.news.iter().any(|(of, _)| of.bytes == id);
+        if self.untold.hurry(cx.now.time, id) || is_news {
+            return self.remittances.returns.pause(cx.now.time, id);
         }
         let note = Note::Minimum(Recall { id: Id { bytes: id }, ticket: origin.ticket });
         if back.is_inherited

@@ -7,13 +7,14 @@ use tallow_wire::{ExchangeKey, SecretKey, Signature, sha256};
 
 use super::Payments;
 use super::host::Host;
-use super::notes::Answer;
+use super::notes::{Answer, Asker, Note};
 use super::untold::PER_NOTE;
 use crate::address::Address;
 use crate::business::{PaymentStatus, RemittanceState, Review, ReviewState, SignedStatus};
 use crate::history::{Activity, News, Payment, Receipt};
 use crate::origin::{Origin, Recall};
 use crate::request::LONGEST_MEMO;
+use crate::store::{Needs, Return};
 
 /// That of a payment which names a payee, and has arrived whole. A stranger may have chosen the id.
 fn remittance(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
@@ -31,15 +32,16 @@ pub(super) fn status_of(
 ) -> Option<(Origin, SignedStatus)> {
     let Receipt { id, account, method, at, delivered: amount, payee, origin, .. } = remittance(cx, id)?;
     let (id, payee, origin) = (id?, *payee?, *origin?);
-    let (state, note, at) =
-        match Review::find(cx, account, id).ok().map(|review| (review.payout, review.state)) {
-            Some((Some(payout), _)) => (payout.state, payout.note, payout.at),
-            Some((None, ReviewState::Held)) => (RemittanceState::Waiting, String::new(), at),
-            Some((None, ReviewState::Returning | ReviewState::Returned)) => {
-                (RemittanceState::Returned, String::new(), at)
-            }
-            Some((None, ReviewState::Released)) | None => (RemittanceState::Credited, String::new(), at),
-        };
+    let review = Review::find(cx, account, id).ok();
+    let at = review.as_ref().and_then(|review| review.decided_at).unwrap_or(at);
+    let (state, note, at) = match review.map(|review| (review.payout, review.state)) {
+        Some((Some(payout), _)) => (payout.state, payout.note, payout.at),
+        Some((None, ReviewState::Held)) => (RemittanceState::Waiting, String::new(), at),
+        Some((None, ReviewState::Returning | ReviewState::Returned)) => {
+            (RemittanceState::Returned, String::new(), at)
+        }
+        Some((None, ReviewState::Released)) | None => (RemittanceState::Credited, String::new(), at),
+    };
     let (sender, to) = (origin.node, Address { node: key.public().node_id(), method, account });
     let (number, signature) = (state.number(), Signature([0; 64]));
     let status =
@@ -64,6 +66,12 @@ impl Payments {
         // Hashed, so that the time that a comparison takes says nothing of the ticket.
         let is_senders =
             |it: &Receipt| it.recall().is_some_and(|own| sha256(&own.ticket) == sha256(&recall.ticket));
+        let is_own = |it: &Return| sha256(&it.origin.ticket) == sha256(&recall.ticket);
+        if self.remittances.returns.get(&recall.id.bytes).is_some_and(is_own)
+            && remittance(cx, &recall.id.bytes).is_none()
+        {
+            return Answer::OnlyPieces;
+        }
         let Some(receipt) = remittance(cx, &recall.id.bytes)
             .filter(|it| is_senders(it) && !self.may_have_old_books() && !self.untold.may_be_old(recall.id))
         else {
@@ -109,6 +117,55 @@ impl Payments {
         Answer::Recorded(recorded)
     }
 
+    /// A receiver tells a status only for a day, and one of 7ee4699c sends the money without waiting for that.
+    pub(super) fn ask_for_word(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (key, payment): (EntryKey, &Payment),
+        recall: Recall,
+    ) {
+        let is_open = payment.said().is_none_or(|said| !said.is_decided());
+        if let Some(to) =
+            payment.order.to.address().filter(|_| is_open && !self.remittances.asked.contains(&key))
+            && self.send_note(
+                cx,
+                host,
+                payment.order.from,
+                to,
+                Note::Status { recall, cancels: false },
+                Asker::Word(key),
+            )
+        {
+            self.remittances.asked.insert(key);
+        }
+    }
+
+    pub(super) fn hear_word(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        key: EntryKey,
+        answer: Option<Answer>,
+    ) {
+        self.remittances.asked.remove(&key);
+        let mut needs = Needs::default();
+        needs.payment(cx, key);
+        let Some(Activity::Sent(payment)) =
+            (!needs.is_in_store()).then(|| Activity::find(cx, &key)).flatten()
+        else {
+            return;
+        };
+        match answer {
+            Some(Answer::Status(status)) => _ = self.record_status(cx, host, (key, payment), *status),
+            // A restore has lost the rest, so the receiver can neither sign for it nor pay it out.
+            Some(Answer::OnlyPieces) if payment.said().is_none_or(|said| !said.is_decided()) => {
+                self.expect_return(cx, host, key, &payment)
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn record_status(
         &mut self,
         cx: &mut Context<'_>,
@@ -121,17 +178,19 @@ impl Payments {
         }
         let state = status.state;
         let known = payment.status.as_ref().map(|it| &it.receipt).filter(|it| it.number >= status.number);
-        if let Some(later) = known.filter(|it| it.number > status.number) {
-            return Heard::Later(later.clone().into());
+        if let Some(own) = known {
+            return if own.state == state { Heard::Known } else { Heard::Later(own.clone().into()) };
         }
-        let is_coming_back = payment.returned.is_some()
-            || self.remittances.recourses.get(&key).is_some_and(|it| it.is_awaited);
-        if known.is_some() || (is_coming_back && !state.goes_back()) {
-            return Heard::Known;
+        // To a restored receiver, any other answer would be leave to pay it out.
+        if self.expects_return(&key, &payment) && !state.goes_back() {
+            return Heard::Early;
         }
         let order = &payment.order;
         let erased = order.payee.as_deref().filter(|payee| payee.is_erased()).cloned();
-        let payee = if erased.is_some() { Some(&status.payee) } else { order.payee.as_deref() };
+        // No erasure at the receiver may keep the money from coming back.
+        let is_nameless =
+            erased.is_some() || state.goes_back() && status.payee.is_erased() && order.payee.is_some();
+        let payee = if is_nameless { Some(&status.payee) } else { order.payee.as_deref() };
         let is_of_payment = (status.sender, Some(&status.to), Some(status.id), Some(&status.payee))
             == (host.parts.id, order.to.address(), payment.id, payee);
         let is_well_formed = status.number == state.number()
@@ -145,9 +204,6 @@ impl Payments {
         payment.status = Some(PaymentStatus { state, receipt }.into());
         payment.settle_status();
         payment.news = News::Status;
-        if matches!(state, RemittanceState::Taken | RemittanceState::Returned) {
-            self.waive_cover(cx, host, key, false);
-        }
         if state.goes_back() {
             self.expect_return(cx, host, key, &payment);
         } else if state.is_decided() {
@@ -164,7 +220,7 @@ pub(super) enum Heard {
     Known,
     /// The receiver has signed this since, which it may have lost in a restore.
     Later(Box<SignedStatus>),
-    /// Its payment has yet to end.
+    /// Its payment has yet to end, or is coming back.
     Early,
     False,
 }

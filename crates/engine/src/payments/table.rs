@@ -179,6 +179,13 @@ impl<T: Entry> Table<T> {
         }
     }
 
+    /// One whose time has come already is left as it is.
+    pub fn end_pause(&mut self, now: Time, key: EntryKey) {
+        if self.slots.get(&key).is_some_and(|slot| slot.due > Some(now)) {
+            self.put_off(key, now);
+        }
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.timers.next()
     }

@@ -60,6 +60,7 @@ impl Sending {
     pub(super) fn reserve_only_doubt(&mut self, host: &mut Host<'_>) {
         let in_doubt = self.progress.doubt().max(self.unsettled.overdue);
         (self.progress.payment.state, self.progress.payment.in_doubt) = (PaymentState::Abandoned, in_doubt);
+        self.progress.payment.in_doubt = in_doubt.max(self.progress.price_in_doubt());
         self.hold(host);
     }
 }

@@ -94,6 +94,14 @@ impl Untold {
         }
     }
 
+    /// Tells it now, if it is still untold. Returns whether it is.
+    pub(super) fn hurry(&mut self, now: Time, id: EntryKey) -> bool {
+        let entry =
+            self.entries.get(&id).map(|entry| Entry { due: entry.due.min(tick_after(now)), ..*entry });
+        self.set(id, entry);
+        entry.is_some()
+    }
+
     pub(super) fn deadline(&self) -> Option<Time> {
         self.due.first().map(|(at, _)| *at)
     }
@@ -186,7 +194,12 @@ impl Payments {
                 Heard::Early => {}
                 // The entry stays, so nobody decides on it before that has been applied.
                 Heard::Later(status) if entry.may_be_old && is_own(&status) => untold.recovered.push(*status),
-                _ => untold.end(cx, id),
+                _ => {
+                    untold.end(cx, id);
+                    if !self.remittances.tries.contains_key(&id) {
+                        self.remittances.returns.end_pause(cx.now.time, id);
+                    }
+                }
             }
         }
     }

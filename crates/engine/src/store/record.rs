@@ -247,6 +247,8 @@ pub(crate) struct Progress {
     /// Its order asks for what only a remittance has, and its receiver has announced that it knows them.
     pub is_remittance: bool,
     pub cover: Option<Box<Cover>>,
+    /// As in its recourse.
+    pub is_granted: bool,
     /// Of a firm quote: the most that its relays may take together. Or a dear one would get the cover.
     pub max_fee: Option<Ppm>,
     /// The remittance that it sends back.

@@ -49,8 +49,10 @@ pub(crate) struct Recourse {
     pub account: Name,
     pub method: Method,
     pub cover: Option<Cover>,
-    /// Its customer has asked for it back, so the cover pays nothing towards that.
+    /// Its customer has asked for it back, so the cover pays nothing if that is why it comes.
     pub is_waived: bool,
+    /// The operator has said that the cover pays even so. Nothing takes that back.
+    pub is_granted: bool,
     /// The cover ends then, and so does the rest unless it is awaited.
     pub until: WallTime,
     /// What the operator gained on the way out. The budget counts it when the cover ends.

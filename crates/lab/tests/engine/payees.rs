@@ -91,7 +91,13 @@ fn paid_out(id: Id) -> Remit {
 }
 
 fn give_back(id: Id) -> Remit {
-    Remit::Return { id, reason: "closed wallet".into(), way: WayBack::default() }
+    Remit::Return {
+        id,
+        reason: "closed wallet".into(),
+        way: WayBack::default(),
+        seen: None,
+        wait: Duration::ZERO,
+    }
 }
 
 fn cancel(key: &str) -> Request {

@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{PayeeDetails, RemittanceState};
+use tallow_engine::business::PayeeDetails;
 use tallow_engine::{Doubt, Mode, Payee, Payment, PaymentState, Quote, Reply, Request, business};
 use tallow_money::{Method, Name, Total};
 use utoipa::IntoParams;
@@ -205,8 +205,7 @@ async fn cancel(
     let request =
         business::Request::Cancel { account, key, keeps_cover: cover, wait: Wait { wait_s }.duration()? };
     let payment = *ask!(ask_about(&api, request.into()) => Payment);
-    let still_waits = payment.status.as_ref().is_none_or(|status| status.state == RemittanceState::Waiting);
-    if payment.state == PaymentState::Complete && payment.order.payee.is_some() && still_waits {
+    if payment.may_await_payee() {
         return Ok((StatusCode::ACCEPTED, Json(payment)));
     }
     Ok(answer(payment))

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{self, Id, Remit, Review, WayBack};
+use tallow_engine::business::{self, Id, Remit, RemittanceState, Review, WayBack};
 use tallow_engine::{Address, Minimum, Payment, Request};
 use tallow_money::{Name, Total};
 use utoipa::ToSchema;
@@ -12,6 +12,7 @@ use utoipa_axum::routes;
 use super::auth::{Operator, Viewer};
 use super::extract::{Json, KeyHeader, Path, Query};
 use super::paging::Paging;
+use super::payments::Wait;
 use super::{ApiError, Cause, ReviewPage, Routes, Shared, ask};
 
 pub fn routes() -> Routes {
@@ -64,6 +65,9 @@ pub struct NotPaidOut {
     pub to: Option<Address>,
     /// For a plain payment: the least that must arrive, if not 1% under the quote.
     pub minimum: Option<Total>,
+    /// The `payout.state` that you saw. Unless that is `taken`, it is refused if anybody has taken it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state: Option<RemittanceState>,
 }
 
 /// Set the name that payers' checks of an account are held against
@@ -88,7 +92,7 @@ async fn set_paying_out(
     api.order(Request::Remit(account, Remit::SetPaysOut(pays_out))).await
 }
 
-/// A page of what the account is to pay out: those that wait, and those that it has taken
+/// A page of what the account is to pay out: those that wait, those that it has taken, and plain payments whose return has yet to arrive
 #[utoipa::path(get, path = "/v1/accounts/{account}/remittances", params(Paging), responses((status = OK, body = ReviewPage)))]
 async fn remittances(
     viewer: Viewer,
@@ -137,15 +141,24 @@ async fn paid_out(
 /// Say that the payee will not get the money. It goes back to its sender
 ///
 /// The answer comes once that is durable. The review is `returning` until the money has arrived.
-#[utoipa::path(post, path = "/v1/accounts/{account}/remittances/{id}/returned", request_body = NotPaidOut, responses((status = OK, body = Review)))]
+/// Unless it `goes_to_origin`, each request makes one try, so ask again while it is listed.
+#[utoipa::path(
+    post,
+    path = "/v1/accounts/{account}/remittances/{id}/returned",
+    params(("wait_s" = Option<u32>, Query, description = "How long to wait for that try to end. Defaults to 0.")),
+    request_body = NotPaidOut,
+    responses((status = OK, body = Review)),
+)]
 async fn returned(
     _: Viewer,
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
-    Json(NotPaidOut { reason, to, minimum }): Json<NotPaidOut>,
+    Query(Wait { wait_s }): Query<Wait>,
+    Json(NotPaidOut { reason, to, minimum, state: seen }): Json<NotPaidOut>,
 ) -> Result<Json<Review>, ApiError> {
     let way = WayBack { to, minimum: minimum.map(Minimum::Amount) };
-    api.ask(Request::Remit(account, Remit::Return { id, reason, way })).await?;
+    let wait = Wait { wait_s: wait_s.or(Some(0)) }.duration()?;
+    api.ask(Request::Remit(account, Remit::Return { id, reason, way, seen, wait })).await?;
     // It has been decided, so no answer from here on may say that nothing changed.
     let review = async { Ok(Json(*ask!(api, business::Request::Review { account, id }.into() => Review))) };
     review.await.map_err(|it: ApiError| ApiError::new(Cause::Unavailable, it.error))

@@ -28,6 +28,7 @@ impl Search {
     pub(super) fn may_match(&self, activity: &Activity) -> bool {
         let is_final = matches!(activity.state(), State::Complete | State::Partial | State::Failed)
             && !matches!(activity.kind(), Kind::Payout | Kind::Invoice)
+            && !matches!(activity, Activity::Sent(payment) if payment.order.is_remittance())
             // Screening may yet release the rest.
             && (activity.kind(), activity.state()) != (Kind::Received, State::Partial);
         self.fits_words(activity) && (!is_final || self.fits_state(activity))

@@ -186,9 +186,9 @@ impl Preview {
         };
         let (state, error) = match tries.latest {
             None => (None, (tries.key != payment.key && !retries).then(|| "rejected".into())),
-            Some(latest) if latest.state.is_void() => (Some(latest.state), None),
+            Some(latest) if latest.standing().is_void() => (Some(latest.standing()), None),
             Some(latest) => match compare(node, &payment, latest).await {
-                Ok(sent) => (Some(sent.payment.state), None),
+                Ok(sent) => (Some(sent.payment.standing()), None),
                 Err(ClientError::Refused(Problem { code: Cause::KeyReused, message, .. })) => {
                     (None, Some(message))
                 }

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use tallow_engine::business::RemittanceState;
 use tallow_engine::statement::{Kind, State};
 use tallow_engine::{Activity, Order, Payment, PaymentState, WaitingPayment};
 use tallow_money::Total;
@@ -159,18 +158,17 @@ impl OnePayment {
 fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     match payment.state {
         PaymentState::Failed => node.format.show(payment, |_| STOPPED),
-        PaymentState::Complete => {
-            sent::report(node, payment)?;
-            match payment.status.as_ref().map(|status| status.state) {
-                Some(state) if state.goes_back() => Ok(()),
-                None | Some(RemittanceState::Waiting) if payment.order.payee.is_some() => {
-                    Err(Exit::Unknown
-                        .because("the receiver has not said that it is cancelled: run this again"))
-                }
-                _ => Err(Exit::Refused.because("it was too late to cancel: ask the receiver for a refund")),
-            }
+        _ if payment.status.as_ref().is_some_and(|status| status.state.goes_back()) => {
+            sent::describe(node, payment, String::new())
         }
-        _ => sent::report(node, payment),
+        _ if payment.may_await_payee() => {
+            sent::describe(node, payment, String::new())?;
+            Err(Exit::Unknown.because("the receiver has not said that it is cancelled: run this again"))
+        }
+        _ => {
+            sent::report(node, payment)?;
+            Err(Exit::Refused.because("it was too late to cancel: ask the receiver for a refund"))
+        }
     }
 }
 

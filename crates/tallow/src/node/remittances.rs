@@ -2,17 +2,18 @@
 
 use clap::Subcommand;
 use tallow_engine::Address;
-use tallow_engine::business::{Id, Review};
+use tallow_engine::business::{Id, RemittanceState, Review, ReviewState};
 use tallow_money::Total;
 use tallow_server::api::{NotPaidOut, PaidOut, Taking};
 
 use super::remote::{Node, explain, explain_with_key};
 use super::{reviews, way_back};
+use crate::exit::Exit;
 use crate::key::Key;
 
 #[derive(Subcommand)]
 pub enum RemittanceAction {
-    /// List what waits or is taken, oldest first
+    /// List what waits, is taken, or may need returning again, oldest first
     List,
     /// Show one, with its payer and payee
     Show { id: Id },
@@ -38,6 +39,9 @@ pub enum RemittanceAction {
         /// The sender is told it
         #[arg(long)]
         reason: String,
+        /// It has been taken, and you know that nothing was handed over
+        #[arg(long)]
+        taken: bool,
         /// For a plain payment that came with no return address
         #[arg(long, value_name = "ADDRESS")]
         to: Option<Address>,
@@ -61,11 +65,19 @@ impl RemittanceAction {
             Self::PaidOut { id, reference } => {
                 node.client.post(&path(id, "paid-out"), &PaidOut { reference }).await.map_err(explain)?
             }
-            Self::Return { id, reason, to, min: minimum } => node
-                .client
-                .post(&path(id, "returned"), &NotPaidOut { reason, to, minimum })
-                .await
-                .map_err(explain)?,
+            Self::Return { id, reason, taken, to, min: minimum } => {
+                let state = Some(if taken { RemittanceState::Taken } else { RemittanceState::Waiting });
+                let asked = NotPaidOut { reason, to, minimum, state };
+                let review: Review =
+                    node.client.post(&path(id, "returned?wait_s=35"), &asked).await.map_err(explain)?;
+                if review.state == ReviewState::Returning && !review.is_on_its_way() {
+                    node.format.show(&review, reviews::describe)?;
+                    return Err(Exit::Unknown.because(
+                        "it has not reached its payer: run this again, with --to if it must go elsewhere",
+                    ));
+                }
+                review
+            }
         };
         node.format.show(&review, reviews::describe)
     }

@@ -71,7 +71,7 @@ async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {
         "the rest was written off and may have arrived: it goes again only with --to another address",
     );
     let Some(last) = answer.payment else { return Err(on_its_way) };
-    Err(match (last.state, sent::exit_for(last.state)) {
+    Err(match (last.state, sent::exit_for(&last)) {
         (PaymentState::Pending, _) => on_its_way,
         (PaymentState::Abandoned, _) if last.in_doubt > Total::ZERO => {
             let Order { key, account, .. } = last.order;

@@ -52,7 +52,7 @@ pub fn unknown(error: ClientError) -> ClientError {
 
 /// Refused, unless the payment that was made in place of `new` is of as much, to the same receiver.
 pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<Sent, ClientError> {
-    check_same(node, new, &payment.order, &format!("{:?}", payment.state)).await?;
+    check_same(node, new, &payment.order, &format!("{:?}", payment.standing())).await?;
     Ok(Sent { payment, is_earlier: true })
 }
 
@@ -108,9 +108,9 @@ pub fn report_in_full(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     show(node, payment, way(payment))
 }
 
-fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
+pub fn describe(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
     node.format.show(payment, |payment| {
-        let Payment { order, sent, delivered, state, .. } = payment;
+        let (Payment { order, sent, delivered, .. }, state) = (payment, payment.standing());
         let (key, to) = (printable(&order.key), payment.delivered_in());
         let doubts = [(payment.in_doubt, "in doubt and reserved"), (payment.written_off, "written off")];
         let doubts = doubts.iter().filter(|(amount, _)| *amount > Total::ZERO);
@@ -125,8 +125,12 @@ fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
             "{state:?}: sent {sent} {}{fee}, delivered {delivered} {to}{doubt} (key {key}){id}{way}",
             order.from
         )
-    })?;
-    match exit_for(payment.state) {
+    })
+}
+
+fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
+    describe(node, payment, way)?;
+    match exit_for(payment) {
         None => Ok(()),
         Some(_) if payment.state == PaymentState::Pending => {
             Err(Exit::Unknown.because(format!("{PENDING}: to learn the outcome, run the command again")))
@@ -136,7 +140,7 @@ fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
 }
 
 fn way_back(payment: &Payment) -> String {
-    let Some(&Returned { reached, minimum, came_back, restored }) = payment.returned.as_deref() else {
+    let Some(&Returned { reached, minimum, came_back, restored, .. }) = payment.returned.as_deref() else {
         return String::new();
     };
     let (from, to) = (payment.order.from, payment.delivered_in());
@@ -188,8 +192,8 @@ fn way(payment: &Payment) -> String {
     format!("{ended}\n\n{}", table(header, payment.attempt_log.iter().map(cells)))
 }
 
-pub fn exit_for(state: PaymentState) -> Option<Exit> {
-    match state {
+pub fn exit_for(payment: &Payment) -> Option<Exit> {
+    match payment.standing() {
         PaymentState::Complete => None,
         PaymentState::Failed | PaymentState::Returned => Some(Exit::Refused),
         PaymentState::Partial => Some(Exit::Partial),
@@ -197,8 +201,14 @@ pub fn exit_for(state: PaymentState) -> Option<Exit> {
     }
 }
 
+/// Why the receiver lacks it.
+pub fn cause(payment: &Payment) -> Option<String> {
+    let said = payment.status.as_deref().filter(|status| status.state.goes_back());
+    let said = said.map(|status| format!("its status is {}", words_of(status)));
+    let failure = payment.failure.as_ref().map(|it| format!("{} ({})", it.message, it.code));
+    said.or(failure).or_else(|| payment.returned.as_ref().map(|_| "its receiver has turned it down".into()))
+}
+
 pub fn failure(payment: &Payment) -> String {
-    payment.failure.as_ref().map_or(String::new(), |failure| {
-        format!("{} ({}). {}", failure.message, failure.code, payment.advice().unwrap_or_default())
-    })
+    cause(payment).map_or(String::new(), |cause| format!("{cause}. {}", payment.advice().unwrap_or_default()))
 }

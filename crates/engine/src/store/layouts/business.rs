@@ -166,6 +166,10 @@ layout!(
         payee: Option<Box<PayeeDetails>>,
         #[since(4, None)]
         payout: Option<Box<Disbursement>>,
+        #[since(5, None)]
+        payers_address: Option<Box<Address>>,
+        #[since(5, None)]
+        decided_at: Option<WallTime>,
     }
 );
 layout!(enum ReviewState { 0 => Held, 1 => Released, 2 => Returning, 3 => Returned });

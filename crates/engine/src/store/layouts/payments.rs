@@ -8,6 +8,7 @@ use crate::frame::PacketId;
 use crate::history::{Failure, News, Payment, PaymentState, Returned};
 use crate::order::{Minimum, Mode, Order};
 use crate::origin::{Recall, Voucher};
+use crate::outcome::Derived;
 use crate::payee::{Bill, Payee, StreamDetails};
 use crate::store::Repeat;
 use crate::store::{Attempt, Cover, Outside, Stage, Stripe};
@@ -86,8 +87,20 @@ layout!(
         status: Option<Box<PaymentStatus>>,
         #[since(4, None)]
         taken_twice: Option<Box<Total>>,
+        #[since(5, None)]
+        cost: Option<Box<Total>>,
+        outcome: Derived,
     }
 );
+
+impl Stored<'_> for Derived {
+    fn write(&self, _: &mut Vec<u8>) {}
+
+    fn read(_: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self)
+    }
+}
+
 layout!(enum News { 0 => Ended, 1 => Returned, 2 => Status, 9 => TakenTwice });
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned, 5 => Returning, 6 => Returned });
 layout!(
@@ -121,6 +134,8 @@ layout!(
         is_remittance: bool,
         #[since(4, None)]
         cover: Option<Box<Cover>>,
+        #[since(5, false)]
+        is_granted: bool,
         #[since(4, None)]
         max_fee: Option<Ppm>,
         #[since(4, None)]

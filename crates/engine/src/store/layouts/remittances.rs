@@ -53,6 +53,8 @@ layout!(
         waiting: Total,
         accepted: Option<Total>,
         voucher: Option<Voucher>,
+        #[since(5, false)]
+        is_granted: bool,
     }
 );
 layout!(
@@ -67,6 +69,8 @@ layout!(
         minimum: Total,
         came_back: Total,
         restored: Option<Total>,
+        #[since(5, None)]
+        fee: Option<Total>,
     }
 );
 layout!(

@@ -67,7 +67,10 @@ requests! {
     12 => [Request::Adjust(Adjustment::Resume)];
     13 => [Request::Adjust(Adjustment::ResetLoss)];
     14 => [Request::Adjust(Adjustment::ClearPosition(asset))] asset: Name;
-    15 => [Request::Remit(account, Remit::Return { id, reason, way })] account: Name, id: Id, reason: String, way: WayBack;
+    15 => [Request::Remit(account, Remit::Return { id, reason, way, seen: None, wait })]
+        account: Name, id: Id, reason: String, way: WayBack;
+    227 => [Request::Remit(account, Remit::Return { id, reason, way, seen: Some(seen), wait })]
+        account: Name, id: Id, reason: String, way: WayBack, seen: business::RemittanceState;
     20 => [Request::Claim { key, peer, method, owed }] key: String, peer: Name, method: Method, owed: Total;
 
     32 => [Request::Business(business::Request::Freeze { account, frozen })] account: Name, frozen: bool;

@@ -27,7 +27,9 @@ struct Remittance<'a> {
     firm: Firm<'a>,
     key: &'a str,
     id: Id,
-    is_covered: Cell<bool>,
+    is_covered: bool,
+    /// The operator has covered a cancellation before the money was back.
+    is_granted: Cell<bool>,
     last_status: RefCell<Option<SignedStatus>>,
 }
 
@@ -111,7 +113,8 @@ async fn remit(
     let is_covered = firm.had_room();
     let payment = follow(stage, firm, key, is_covered).await?;
     let (PaymentState::Complete, Some(id)) = (payment.state, payment.id) else { return Ok(Total::ZERO) };
-    let it = Remittance { stage, firm, key, id, is_covered: is_covered.into(), last_status: None.into() };
+    let it =
+        Remittance { stage, firm, key, id, is_covered, is_granted: false.into(), last_status: None.into() };
     let (first, second, (), ()) =
         try_join4(it.serve("first"), it.serve("second"), it.cancel(), it.watch()).await?;
     ensure!(first.is_none() || second.is_none(), "two clerks took {payment:?}");
@@ -126,16 +129,20 @@ impl Remittance<'_> {
         let Self { stage, firm: Firm { to: (node, account), is_to_liar, .. }, id, .. } = *self;
         stage.sleep(stage.millis(&[0, 20, 600, 2_000])).await;
         let take = Remit::Take { id, key: clerk.into(), amount: None };
+        let give_back = |seen| Remit::Return {
+            id,
+            reason: "closed".into(),
+            way: WayBack::default(),
+            seen: Some(seen),
+            wait: SECOND,
+        };
         if is_to_liar || stage.insist(node, Request::Remit(account, take)).await?.is_err() {
             return Ok(None);
         }
         stage.sleep(stage.millis(&[0, 1_000])).await;
         let mut decisions = [
             (RemittanceState::PaidOut, Remit::PaidOut { id, reference: clerk.into() }),
-            (
-                RemittanceState::Returned,
-                Remit::Return { id, reason: "closed".into(), way: WayBack::default() },
-            ),
+            (RemittanceState::Returned, give_back(RemittanceState::Taken)),
         ];
         decisions.rotate_left(stage.within(0..2));
         let [(state, decision), (_, opposite)] = decisions;
@@ -150,13 +157,13 @@ impl Remittance<'_> {
 
     async fn cancel(&self) -> Result<()> {
         let Self { stage, firm: Firm { from: (node, account), .. }, key, .. } = *self;
-        for _ in 0..stage.within(0..3) {
+        for turn in 0..stage.within(0..3) {
             stage.sleep(stage.millis(&[0, 0, 600])).await;
             let keeps_cover = stage.once_in(2);
-            self.is_covered.set(self.is_covered.get() && keeps_cover);
-            stage
-                .must(node, Business::Cancel { account, key: key.into(), keeps_cover, wait: SECOND })
-                .await?;
+            let cancel = Business::Cancel { account, key: key.into(), keeps_cover, wait: SECOND };
+            let payment = reply!(Payment, stage.must(node, cancel).await?);
+            let is_in_time = turn == 0 || !payment.is_restored();
+            self.is_granted.set(self.is_granted.get() || keeps_cover && is_in_time);
         }
         Ok(())
     }
@@ -219,7 +226,8 @@ impl Remittance<'_> {
         }
         ensure!(state(&payment) == Some(truth), "{payment:?} is not {truth:?}");
         if truth.goes_back() {
-            self.firm.check_whole(stage, &payment, self.is_covered.get())?;
+            let keeps_cover = truth == RemittanceState::Returned || self.is_granted.get();
+            self.firm.check_whole(stage, &payment, self.is_covered && keeps_cover)?;
         }
         stage.count(match truth {
             RemittanceState::PaidOut => "remittances paid out",

@@ -74,7 +74,7 @@ pub(super) async fn pay(
 }
 
 fn is_like(order: &Order, payment: &Payment) -> bool {
-    !payment.state.is_void() && !payment.is_restored() && order.may_repeat(payment)
+    !payment.standing().is_void() && order.may_repeat(payment)
 }
 
 /// With how it stands. Payments are read in the order of their life, so that one which moves on meanwhile is not missed.

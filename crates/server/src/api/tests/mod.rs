@@ -202,6 +202,8 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         news: Default::default(),
         covered: false,
         taken_twice: None,
+        cost: None,
+        outcome: Default::default(),
         returned: None,
     };
     caller.send(Ok(Reply::Payment(Box::new(payment)))).unwrap();

@@ -67,8 +67,8 @@ impl PaidRows {
         Ok(paid)
     }
 
-    fn note(&mut self, batch: &str, Payment { order, state, .. }: &Payment) {
-        if !state.is_void() {
+    fn note(&mut self, batch: &str, payment @ Payment { order, .. }: &Payment) {
+        if !payment.standing().is_void() {
             self.note_order(batch, order);
         }
     }

@@ -9,7 +9,7 @@ use tallow_server::api::ClientError;
 
 use crate::exit::Exit;
 use crate::node::remote::is_refusal;
-use crate::node::sent::{EARLIER, Sent, exit_for, failure, words_of};
+use crate::node::sent::{EARLIER, Sent, cause, exit_for, failure, words_of};
 use crate::output::row;
 
 #[derive(Serialize)]
@@ -32,7 +32,7 @@ impl Outcome {
     pub fn new(line: u64, result: Result<Sent, ClientError>) -> Self {
         match result {
             Ok(Sent { payment, is_earlier: earlier }) => {
-                Self { line, earlier, exit: exit_for(payment.state), payment: Some(payment), error: None }
+                Self { line, earlier, exit: exit_for(&payment), payment: Some(payment), error: None }
             }
             // The node advises a new key, which for a file would pay every row again.
             Err(error) if error.is_rejected() => Self::unanswered(
@@ -69,18 +69,18 @@ impl Outcome {
         };
         let sent = format!("{} {}", payment.sent, payment.order.from);
         let delivered = format!("{} {}", payment.delivered, payment.delivered_in());
-        let cause = match (self.earlier, payment.state) {
+        let cause = match (self.earlier, payment.standing()) {
             (true, PaymentState::Complete) => "paid before, with another memo or other terms".into(),
             (true, _) => format!("{EARLIER}. {}", cause_of(payment)),
             (false, _) => cause_of(payment),
         };
-        row![self.line, format!("{:?}", payment.state), sent, delivered, cause]
+        row![self.line, format!("{:?}", payment.standing()), sent, delivered, cause]
     }
 }
 
 /// The node advises a new key, which for a file would pay every row again.
 fn cause_of(payment: &Payment) -> String {
-    let advice = match payment.state {
+    let advice = match payment.standing() {
         PaymentState::Failed | PaymentState::Returned => {
             "Remove the cause, and run the same command with --retry-failed."
         }
@@ -89,7 +89,7 @@ fn cause_of(payment: &Payment) -> String {
         PaymentState::Complete if let Some(status) = &payment.status => return words_of(status),
         _ => return failure(payment),
     };
-    payment.failure.as_ref().map_or(String::new(), |it| format!("{} ({}). {advice}", it.message, it.code))
+    cause(payment).map_or(String::new(), |cause| format!("{cause}. {advice}"))
 }
 
 #[derive(Default)]
@@ -103,7 +103,8 @@ pub struct Tally {
 impl Tally {
     pub fn add(&mut self, outcome: &Outcome) {
         *self.exits.entry(outcome.exit).or_default() += 1;
-        let is_settled = |it: &Payment| it.state == PaymentState::Abandoned && it.in_doubt == Total::ZERO;
+        let is_settled =
+            |it: &Payment| it.standing() == PaymentState::Abandoned && it.in_doubt == Total::ZERO;
         self.settled += usize::from(outcome.payment.as_ref().is_some_and(is_settled));
     }
 

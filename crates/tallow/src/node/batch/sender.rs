@@ -148,7 +148,7 @@ impl<'a> Sender<'a> {
         answer: Result<Payment, ClientError>,
     ) -> Result<Sent, ClientError> {
         let may_have_tries = match &answer {
-            Ok(payment) => payment.state.is_void(),
+            Ok(payment) => payment.standing().is_void(),
             Err(error) => {
                 error.is_rejected()
                     || matches!(error, ClientError::Refused(Problem { code: Cause::KeyReused, .. }))

@@ -18,7 +18,7 @@ impl Tries {
         let mut tries = Self { latest: None, key: row_key.into() };
         for next in 2.. {
             match node.client.payment(node.account, &tries.key).await {
-                Ok(payment) if payment.state.is_void() => {
+                Ok(payment) if payment.standing().is_void() => {
                     tries = Self { latest: Some(payment), key: key_of_try(row_key, next) };
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
