@@ -92,6 +92,7 @@ test("under a policy a large withdrawal fails only once a second person agrees",
   await settle(page, "200.00", "Fail", { reason: "no such bank" });
   await shown(page, "dialog", "It will be done once it is approved");
   assert.equal(await amina.balance(), units("270"));
+  await shown(await pageOf(t, token), "#withdrawals tr", /waits to be given back.*200\.00/);
 
   const second = await pageOf(t, ann.token);
   await goTo(second, "Approvals");
@@ -99,4 +100,12 @@ test("under a policy a large withdrawal fails only once a second person agrees",
   await shown(second, "dialog", /200\.00 USD.*west-ltd/);
   await confirm(second, "Approve");
   await eventually(async () => assert.equal(await amina.balance(), units("470")));
+});
+
+test("a last page that has been settled steps back to the withdrawals that still wait", async (t) => {
+  for (let cents = 10; cents < 60; cents++) await withdraw(`1.${cents}`);
+  const page = await pageOf(t, token);
+  await press(page, "Next");
+  await settle(page, "1.59", "Confirm", { reference: "last" });
+  await shown(page, "#withdrawals tr", "1.10");
 });

@@ -62,7 +62,8 @@ function row({ name, closed, frozen, screened, pays_out: paysOut, holder, balanc
       Number(overdrawn) > 0 ? el("span.bad", "−", money(overdrawn)) : money(balance),
       " ",
       el("span.note", method),
-      Number(held) > 0 && el("div.warn", money(held), paysOut ? " to pay out" : " held for review"),
+      Number(held) > 0 &&
+        el("div.warn", money(held), paysOut ? " held for review or payout" : " held for review"),
     ),
   );
   const fixed = Object.entries(fee?.fixed ?? {}).map(([method, amount]) => inFull(amount, method));
@@ -141,8 +142,10 @@ function nameHolder(name) {
   const value = listed.find((account) => account.name === name)?.holder ?? "";
   const text = "Payers' checks are held against this name. One who gives a close name is told it.";
   const fields = [{ name: "holder", label: "Name", value, isText: true, isOptional: true }];
-  ask({ title: `Holder of account ${name}`, text, verb: "Save", fields }, ({ holder = value }) =>
-    call(`${accountPath(name)}/holder`, { holder: holder || null }, "PUT"),
+  ask(
+    { title: `Holder of account ${name}`, text, verb: "Save", fields },
+    async ({ holder }) =>
+      holder !== undefined && call(`${accountPath(name)}/holder`, { holder: holder || null }, "PUT"),
   );
 }
 

@@ -226,6 +226,7 @@ declare namespace Api {
     at: number;
     id: string | null;
     state: string;
+    outcome: string;
     fee: Amount;
     minimum: Amount | null;
     outside_asset: string | null;
@@ -286,7 +287,9 @@ declare namespace Api {
     state: string;
     is_arriving: boolean;
     payee?: PayeeDetails;
-    payout?: Word & { screened: boolean };
+    payout?: Word & { screened: boolean; key: string | null };
+    goes_to_origin?: boolean;
+    payers_address?: string | null;
     deposit: { from: string | null } | null;
     memo: string;
     payer: Payer | null;

@@ -31,6 +31,9 @@ export class Refused extends Error {
 /** Nothing has changed yet, but it will if a second person approves. */
 export class Awaiting extends Refused {}
 
+/** A second person has said no to the request with this key. */
+export class Rejected extends Refused {}
+
 /** @param {string} account */
 export const accountPath = (account) => `/v1/accounts/${encodeURIComponent(account)}`;
 
@@ -42,7 +45,9 @@ export async function call(path, body, method = "POST") {
   const how = body
     ? { method, body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) }
     : { signal: AbortSignal.timeout(READ_TIMEOUT_MS) };
-  const response = await fetch(`..${path}`, { headers, cache: "no-store", ...how });
+  // A page that is closing frees what it has reserved.
+  const keepalive = method === "DELETE";
+  const response = await fetch(`..${path}`, { headers, keepalive, cache: "no-store", ...how });
   if (response.ok) {
     noteAccepted();
     return response.status === 204 ? undefined : response.json();
@@ -50,6 +55,7 @@ export async function call(path, body, method = "POST") {
   const answer = await response.json().catch(() => undefined);
   const message = answer?.error?.message ?? `the server answered ${response.status}`;
   if (answer?.error?.approval) throw new Awaiting(response.status, message);
+  if (answer?.error?.rejection) throw new Rejected(response.status, message);
   throw new Refused(response.status, message.replace(PARSERS_WORDS, ""), answer?.earlier);
 }
 

@@ -2,7 +2,7 @@
 
 import { periodOf } from "./books.js";
 import { call, refreshNow } from "./client.js";
-import { ask } from "./dialog.js";
+import { askOnce } from "./dialog.js";
 import { badge, button, byId, card, el, onPress, show, table, tile } from "./dom.js";
 import {
   figure,
@@ -117,7 +117,6 @@ export async function showDesk() {
 
 /** @param {"buy" | "sell"} side @param {string} asset */
 function record(side, asset) {
-  const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
   const fields = [
     { name: "amount", label: `Amount, in ${asset}`, value: "" },
     { name: "price", label: `Price of 1 ${asset}, in ${risk?.unit}`, value: "", isRate: true },
@@ -128,11 +127,13 @@ function record(side, asset) {
       isOptional: true,
       isText: true,
     },
+    { name: "settled", label: "Its money has already moved at the hubs", value: "", isCheck: true },
+    { name: "force", label: "Force it, even if the node doubts its price or size", value: "", isCheck: true },
   ];
   const title = `Record a ${side === "buy" ? "purchase" : "sale"} of ${asset}`;
-  const text = "The positions move now, and not again when its money moves at the hubs.";
-  ask({ title, text, verb: "Record", fields }, (typed) =>
-    call("/v1/maker/hedges", { key, side, asset, ...typed }),
+  const text = "The positions move once: now, unless its money has already moved them.";
+  askOnce({ title, text, verb: "Record", fields }, ({ settled, force, ...typed }) =>
+    call("/v1/maker/hedges", { side, asset, ...typed, settled: !!settled, force: !!force }),
   );
 }
 

@@ -43,10 +43,12 @@ function attemptItem({ at, count, took_ms: took, route, refused_by: by, code, me
 }
 
 /** What to do about one that fell short. The node's words are for programs, which have keys and modes. @param {Api.Payment} payment */
-export function adviceFor({ state, order, sent: paid, delivered, outside_asset, failure }) {
-  if (state === "abandoned") return "Do not pay again until the receiver has told you how much arrived.";
-  if (state === "returning") return "The receiver gets nothing, and what was sent is on its way back.";
-  if (state === "returned") return "The receiver got nothing. Get a new quote to try again.";
+export function adviceFor({ state, outcome, order, sent: paid, delivered, outside_asset, failure }) {
+  if (outcome === "arrived" || outcome === "paid_out") return "";
+  if (outcome === "in_doubt" || outcome === "given_up")
+    return "Do not pay again until the receiver has told you how much arrived.";
+  if (outcome === "coming_back") return "The receiver gets nothing, and what was sent is on its way back.";
+  if (outcome === "back") return "The receiver got nothing. Get a new quote to try again.";
   // A refund or a return is asked for again, and must not be finished by hand.
   if (failure?.advice?.startsWith("Ask for it again")) return failure.advice;
   // The amount of an order for an exact sum is only a limit.
@@ -62,8 +64,12 @@ export function adviceFor({ state, order, sent: paid, delivered, outside_asset, 
 }
 
 /** A remittance's status says more than that it arrived. @param {Api.Payment} payment */
-const fateOf = ({ state, status, return: back }) =>
-  back?.restored && status?.state !== "cancelled" ? "returned" : (status?.state.replace("_", " ") ?? state);
+function fateOf({ state, outcome, status }) {
+  if (outcome === "coming_back") return "returning";
+  if (outcome === "given_up") return "given up";
+  if (outcome === "back") return status?.state === "cancelled" ? "cancelled" : "returned";
+  return status?.state.replace("_", " ") ?? state;
+}
 
 /** @param {Api.Payment} payment @returns {Entry} */
 function sent(payment) {
@@ -221,12 +227,16 @@ export const payeeOf = (details) => apart([details?.name, details?.account]);
 /** @param {Api.Word} word */
 const wordOf = ({ state, at, note }) => apart([`${state.replace("_", " ")} at ${when(at)}`, note]);
 
+/** It is not returned until the money has arrived. @param {Api.Review} review */
+export const payoutStateOf = ({ state, payout }) =>
+  state === "returning" ? state : (payout?.state.replace("_", " ") ?? state);
+
 /** Once it is released, its receipt has the money. @param {Api.Review} review @returns {Entry} */
 const reviewed = (review) => ({
   id: `review ${review.id}`,
   at: review.at,
   ...(review.payout?.screened === false
-    ? { kind: "Remittance", state: review.payout.state.replace("_", " ") }
+    ? { kind: "Remittance", state: payoutStateOf(review) }
     : { kind: "Review", state: review.state }),
   method: review.method,
   amount: review.amount,

@@ -82,7 +82,7 @@ async function readPending({ filter: { search = "", state, since, until }, curso
 /** A row of the history does not follow a return that is under way. @param {Api.Activity} entry @param {string} path */
 async function withReturn(entry, path) {
   const { sent } = entry;
-  if (!sent || (sent.status ?? sent).state !== "returning") return entry;
+  if (sent?.outcome !== "coming_back") return entry;
   return { sent: await call(`${path}/payments?${new URLSearchParams({ key: sent.order.key })}`) };
 }
 

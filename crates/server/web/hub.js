@@ -1,6 +1,6 @@
 // A hub's console: the withdrawals to pay, the days, the members and approvals.
 
-import { showApprovals } from "./approvals.js";
+import { allWaiting, showApprovals } from "./approvals.js";
 import { call, ignoreUnknownName, keepFresh, refreshNow } from "./client.js";
 import { ask } from "./dialog.js";
 import { badge, button, byId, card, el, elWith, facts, onPress, revealPage, show, table } from "./dom.js";
@@ -18,6 +18,8 @@ function pager(parent) {
   });
   return {
     query: () => (cursors.length > 0 ? `?after=${cursors.at(-1)}` : ""),
+    /** Returns whether there was an earlier page. */
+    stepBack: () => cursors.pop() !== undefined,
     /** @param {string[]} ids Of all that the hub gave, which may be more than is shown. @param {unknown} next */
     buttons: (ids, next) =>
       el(
@@ -36,11 +38,14 @@ const textField = (name, label, value = "") => [{ name, label, value, isText: tr
 
 /** @type {Hub.Withdrawal[]} */
 let withdrawals = [];
+/** The numbers of those whose Fail waits for a second person. @type {Set<number>} */
+let failing = new Set();
 const withdrawalPages = pager(byId("withdrawals"));
 
 /** @param {Hub.Withdrawal} withdrawal */
-const owedTo = ({ name, member, returns }) => [
+const owedTo = ({ number, name, member, returns }) => [
   name ?? shortId(member),
+  failing.has(number) && el("div.warn", "Do not pay it: it waits to be given back."),
   returns !== null &&
     el("span.memo.note", "refused the deposit ", el("bdi", returns), ", which is its payer's"),
 ];
@@ -66,12 +71,18 @@ const dayRows = ({ day, closed_at: at, assets }) =>
     inFull(it.owed, it.asset),
   ]);
 
+/** @returns {Promise<void>} */
 async function showDay() {
-  /** @type {[{ withdrawals: Hub.Withdrawal[], next: number | null, owed: Record<string, string> }, Hub.Day[]]} */
-  const [page, days] = await Promise.all([
+  /** @type {[{ withdrawals: Hub.Withdrawal[], next: number | null, owed: Record<string, string> }, Hub.Day[], Api.Approval[]]} */
+  const [page, days, waiting] = await Promise.all([
     call(`/v1/withdrawals${withdrawalPages.query()}`),
     call("/v1/days"),
+    allWaiting(),
   ]);
+  if (page.withdrawals.length === 0 && withdrawalPages.stepBack()) return showDay();
+  failing = new Set(
+    waiting.map(({ summary }) => Number(/^Give \S+ \S+ of withdrawal (\d+) back/.exec(summary)?.[1])),
+  );
   withdrawals = page.withdrawals.slice(0, ROWS);
   show(
     byId("withdrawals"),
@@ -210,7 +221,7 @@ onPress(byId("member-list"), {
     };
     ask(
       { ...question, subject: [el("code.memo", key)], fields: textField("name", "Name", old) },
-      ({ name = old }) => call(`/v1/members/${key}`, { name }, "PUT"),
+      async ({ name }) => name && call(`/v1/members/${key}`, { name }, "PUT"),
     );
   },
   statement(key) {

@@ -41,7 +41,9 @@ export function checkCanPay({ address, frozen, balances }, { from, to, amount })
   )
     throw new Refused(400, "it would come back to the same balance, so choose another receiver or currency");
   if (frozen) throw new Refused(403, "the account is frozen, so ask the node's operator");
-  const balance = balances.find(({ method }) => method === from)?.balance ?? "0.00";
-  if (toUnits(balance) < toUnits(amount))
-    throw new Refused(422, `the account has only ${inFull(balance, from)}`);
+  const { balance = "0.00", reserved = "0.00" } = balances.find(({ method }) => method === from) ?? {};
+  if (toUnits(balance) - toUnits(reserved) < toUnits(amount)) {
+    const part = Number(reserved) > 0 ? `, of which ${inFull(reserved, from)} is reserved` : "";
+    throw new Refused(422, `the account has only ${inFull(balance, from)}${part}`);
+  }
 }

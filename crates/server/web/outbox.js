@@ -3,7 +3,7 @@
 // Each is written to local storage before it is sent. So its key outlives a lost answer, a reload and a closed tab,
 // and every tab shows it. Signing out leaves little but the key, for which the node tells the rest to its owner.
 
-import { accountPath, Awaiting, call, explain, Refused } from "./client.js";
+import { accountPath, Awaiting, call, explain, Refused, Rejected } from "./client.js";
 import { byId, card, el, elWith, onPress, show } from "./dom.js";
 import { adviceFor } from "./entries.js";
 import { inFull, methodOf, moneyIn, when } from "./format.js";
@@ -26,6 +26,7 @@ const TOLD = `outcome at ${location.pathname}`;
  * @property {Api.Payment} [payment] As the node last gave it.
  * @property {string} [refusal] Why the node did not take it.
  * @property {boolean} [awaitsApproval] It will yet be paid, if a second person says so.
+ * @property {"rejected" | "lapsed"} [unapproved] How that wait ended, if not in a payment.
  * @property {boolean} [isLost] The node had no record of it, long after it was sent.
  * @property {string} [trouble] Why the last send had no outcome.
  */
@@ -57,7 +58,15 @@ const orderOf = ({ order, payment }) => order ?? payment?.order;
 const hasEnded = (payment) => !!payment && payment.state !== "pending" && !(Number(payment.in_doubt) > 0);
 
 /** @param {Entry} entry */
-const isOver = ({ payment, refusal }) => !!refusal || hasEnded(payment);
+const isOver = ({ payment, refusal, awaitsApproval }) =>
+  payment ? hasEnded(payment) : !!refusal && !awaitsApproval;
+
+/** A remittance that has arrived may yet be paid out or come back. @param {Entry} entry */
+function mayChange(entry) {
+  const { outcome, order, status } = entry.payment ?? {};
+  const waits = outcome === "arrived" && !!order?.payee && status?.state !== "credited";
+  return !isOver(entry) || waits || outcome === "coming_back" || (!!order && !outcome);
+}
 
 function stored() {
   const keys = isAccepted() ? Object.keys(localStorage).filter((name) => name.startsWith(PREFIX)) : [];
@@ -92,9 +101,9 @@ recallOutcome();
 
 addEventListener("signout", () => {
   noteOutcomeSeen();
-  for (const { key, node: to, sentAt, account, refusal } of entries()) {
+  for (const { key, node: to, sentAt, account, refusal, awaitsApproval } of entries()) {
     const whose = customer() ? { account: "", owner: markOf(key, account) } : { account };
-    if (refusal) forget(key);
+    if (refusal && !awaitsApproval) forget(key);
     else save({ key, node: to, sentAt, ...whose });
   }
 });
@@ -105,28 +114,30 @@ addEventListener("signout", () => {
  */
 function update(key, news) {
   const entry = load(key);
-  if (entry?.account && isAccepted() && !isOver(entry)) save({ ...entry, ...news });
+  if (!entry?.account || !isAccepted()) return;
+  if (!isOver(entry) || (mayChange(entry) && hasEnded(news.payment))) save({ ...entry, ...news });
 }
 
 /** Whether a payment that may be between these two has an outcome that nobody has seen. @param {string} account @param {string} to */
 export function isOutstanding(account, to) {
   adopt(account);
-  return entries().some((entry) => entry.account === account && (orderOf(entry)?.to ?? to) === to);
+  // The node itself asks about a repeat of one that waits.
+  const mayHavePaid = entries().filter((it) => it.payment || !(it.awaitsApproval || it.unapproved));
+  return mayHavePaid.some((entry) => entry.account === account && (orderOf(entry)?.to ?? to) === to);
 }
 
 /** @param {Api.Payment} payment */
 export function describe(payment) {
-  const { state, sent, delivered, in_doubt, failure, order } = payment;
+  const { state, outcome, status, sent, delivered, in_doubt, failure, order } = payment;
   const [cost, arrived] = [inFull(sent, order.from), moneyIn(delivered, methodOf(order.to))];
-  if (state === "complete") return el("span.good", `Paid ${cost}, and `, arrived, " arrived.");
-  if (payment.return) {
-    const { restored } = payment.return;
+  if (outcome === "coming_back" || outcome === "back" || outcome === "given_up") {
+    const restored = payment.return?.restored;
     const end = restored ? `and ${inFull(restored, order.from)} is back` : "which is on its way back";
-    return el(
-      "span.bad",
-      `Nothing arrived${failure ? `: ${failure.message}` : ""}. It took ${cost}, ${end}.`,
-    );
+    const stopped = failure ? `Nothing arrived: ${failure.message}` : "It was returned";
+    const what = status?.receipt.state === "cancelled" ? "It was cancelled" : stopped;
+    return el("span.bad", `${what}. It took ${cost}, ${end}.`);
   }
+  if (state === "complete") return el("span.good", `Paid ${cost}, and `, arrived, " arrived.");
   if (state === "pending") return el("span.warn", "It is still pending.");
   return el(
     "span.bad",
@@ -174,22 +185,46 @@ export async function send(account, order) {
   const isAwaitedElsewhere = watched.delete(key) || document.hidden || byId("pay-page").hidden;
   // A repeat is asked about beside the form.
   const isRepeat = isRefused && error.earlier;
-  if (isRepeat || ((isRefused || hasEnded(payment)) && !isAwaitedElsewhere)) {
+  const isFinal = isRefused ? !(error instanceof Awaiting) : hasEnded(payment);
+  if (isRepeat || (isFinal && !isAwaitedElsewhere)) {
     if (!isRepeat && load(key)?.account) sessionStorage.setItem(TOLD, JSON.stringify(load(key)));
     forget(key);
   }
   showOutbox();
-  if (isRefused) throw error;
+  if (isRefused && isFinal) throw error;
   if (hasEnded(payment)) return payment;
   byId("outbox").scrollIntoView();
+}
+
+/** @param {Entry} entry @returns {Promise<Api.Payment>} */
+const read = (entry) => call(`${pathOf(entry)}/${encodeURIComponent(entry.key)}`);
+
+/** The outcome beside the form has no card, but must not go stale either. */
+async function followOutcome() {
+  const told = sessionStorage.getItem(TOLD);
+  /** @type {Entry | undefined} */
+  const entry = told ? JSON.parse(told) : undefined;
+  const payment = entry && mayChange(entry) && (await read(entry).catch(() => undefined));
+  if (!payment || sessionStorage.getItem(TOLD) !== told) return;
+  sessionStorage.setItem(TOLD, JSON.stringify({ ...entry, payment }));
+  show(byId("outcome"), describe(payment));
 }
 
 /** @param {Entry} entry */
 async function lookUp(entry) {
   const [{ key }, askedAt] = [entry, Date.now()];
   try {
-    update(key, { payment: await call(`${pathOf(entry)}/${encodeURIComponent(key)}`) });
+    update(key, { payment: await read(entry) });
   } catch (error) {
+    const refusal = explain(error);
+    if (error instanceof Awaiting) return update(key, { refusal, awaitsApproval: true });
+    if (
+      error instanceof Rejected ||
+      (entry.awaitsApproval && error instanceof Refused && error.status === 404)
+    ) {
+      const unapproved = error instanceof Rejected ? "rejected" : "lapsed";
+      return update(key, { refusal, awaitsApproval: false, unapproved });
+    }
     const isLate = askedAt - (load(key)?.sentAt ?? askedAt) > IN_TRANSIT_MS;
     update(key, { isLost: isLate && error instanceof Refused && error.status === 404 });
   }
@@ -200,15 +235,17 @@ export async function followOutbox(id) {
   node = id;
   const own = customer();
   if (own) adopt(own);
-  const open = entries().filter((entry) => !isOver(entry));
-  await Promise.all(open.map(lookUp));
+  await Promise.all([followOutcome(), ...entries().filter(mayChange).map(lookUp)]);
   showOutbox();
 }
 
 /** @param {Entry} entry */
-function news({ key, order, payment, refusal, awaitsApproval, isLost, trouble }) {
+function news({ key, order, payment, refusal, awaitsApproval, unapproved, isLost, trouble }) {
   if (payment) return describe(payment);
   if (awaitsApproval) return el("span.warn", `It will be paid once it is approved: ${refusal}.`);
+  if (unapproved === "rejected") return el("span.bad", "It was rejected, and nothing has been paid.");
+  if (unapproved)
+    return el("span.bad", "It no longer waits for approval, and the node has no record of paying it.");
   if (refusal) return el("span.bad", `It was refused, and nothing has been paid: ${refusal}.`);
   if (sending.has(key)) return el("span.warn", "It is being sent.");
   if (isLost) return el("span.warn", "The node has no record of it, so nothing has been paid.");

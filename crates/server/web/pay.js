@@ -2,7 +2,6 @@
 
 import {
   accountPath,
-  Awaiting,
   call,
   explain,
   ignoreUnknownName,
@@ -10,7 +9,7 @@ import {
   refuseAmbiguous,
   Refused,
 } from "./client.js";
-import { ask } from "./dialog.js";
+import { ask, newKey } from "./dialog.js";
 import { badge, byId, el, facts, offer as offerOptions, show, tile } from "./dom.js";
 import { fromUnits, inFull, methodOf, methodsOf, money, toUnits, when } from "./format.js";
 import { showHistory } from "./history.js";
@@ -24,7 +23,7 @@ import { customer } from "./session.js";
 const MILLION = 1_000_000n;
 /** How long the list of accounts is reused. */
 const LIST_MS = 10_000;
-/** A firm quote reserves its money, and a tab that is closed cannot withdraw it. */
+/** A firm quote reserves its money, and a browser that crashes cannot withdraw it. */
 const FIRM_S = 300;
 
 const form = /** @type {HTMLFormElement} */ (byId("order"));
@@ -94,7 +93,7 @@ async function quote() {
   const mode = isFirm || details ? "atomic" : "auto";
   refuseAmbiguous(amount);
   checkTyped(to, memo);
-  const key = `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
+  const key = newKey();
   const query = {
     from,
     to,
@@ -102,13 +101,14 @@ async function quote() {
     mode,
     ...(details && { payee_name: details.name, payee_account: details.account }),
   };
+  // Its answer may be lost.
+  if (isFirm) firmPath = `${accountPath(name)}/quotes/${key}`;
   const asking = isFirm
     ? call(`${accountPath(name)}/quotes`, { key, from, to, amount, payee: details, expires_in_s: FIRM_S })
     : call(`${accountPath(name)}/quote?${new URLSearchParams(query)}`);
   /** @type {Api.Quote} */
   const quoted = await asking.catch(explainNoQuote);
-  if (isFirm) firmPath = `${accountPath(name)}/quotes/${key}`;
-  else checkCanPay(account, quoted);
+  if (!isFirm) checkCanPay(account, quoted);
   const minimum = isFirm
     ? undefined
     : fromUnits((toUnits(quoted.delivered) * (MILLION - BigInt(slippage))) / MILLION);
@@ -145,12 +145,15 @@ async function pay() {
   }
   withdrawOffer();
   say(`Paying ${inFull(order.amount, order.from)}…`, "plain");
+  // One that waits for approval, or may have to be sent again, needs its quote whatever becomes of the form.
+  const lent = firmPath;
+  firmPath = undefined;
   try {
     const payment = await send(account, order);
-    // One whose outcome is unknown may be sent again, and then needs its quote.
-    if (!payment) firmPath = undefined;
+    if (payment) firmPath = lent;
     show(byId("outcome"), payment && describe(payment));
   } catch (error) {
+    firmPath = lent;
     if (!(error instanceof Refused && error.earlier)) throw error;
     show(byId("outcome"));
     askAboutRepeat(error.earlier, offered);
@@ -184,11 +187,7 @@ async function locked(work, failure) {
   fields.disabled = confirmation.disabled = true;
   noteOutcomeSeen();
   show(byId("outcome"));
-  await work().catch((error) =>
-    error instanceof Awaiting
-      ? say(`It will be paid once it is approved: ${error.message}.`, "warn")
-      : say(`${failure}: ${explain(error)}.`, "bad"),
-  );
+  await work().catch((error) => say(`${failure}: ${explain(error)}.`, "bad"));
   fields.disabled = confirmation.disabled = false;
   // Disabling took the focus away. It never goes to Pay, or a second Enter would pay unseen.
   if (document.activeElement !== document.body && document.activeElement !== focused) return;
@@ -217,6 +216,8 @@ export function chooseAccount(name) {
 
 chooser.addEventListener("input", () => chooseAccount(chooser.value));
 form.addEventListener("input", noteEdit);
+addEventListener("pagehide", withdrawFirmQuote);
+addEventListener("signout", withdrawFirmQuote);
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -262,7 +263,7 @@ function summary({ name, address, balances, frozen, closed, pays_out: paysOut })
               Number(held) > 0 && [
                 ", and ",
                 money(held),
-                paysOut ? " more to pay out" : " more held for review",
+                paysOut ? " more held for review or payout" : " more held for review",
               ],
             ),
           ),

@@ -1,7 +1,7 @@
 // Each peer's and each lane's exposure against its bound, and the operator's controls over them.
 
 import { call, Refused } from "./client.js";
-import { ask } from "./dialog.js";
+import { ask, askToEdit } from "./dialog.js";
 import { aimedSubjects, button, byId, el, onPress, show, table } from "./dom.js";
 import { assetOf, figure, money, moneyIn, sum, toUnits, total } from "./format.js";
 import { exposureBar, laneLabel, lanesByUrgency, NAMES, shareOf } from "./lanes.js";
@@ -224,12 +224,14 @@ function changeLimits(nameAndMethod) {
     { name: "largest_packet", label: "Largest packet", value: limits.largest_packet },
   ];
   const text = `In ${assetOf(method)}. The most that the peer can cost is the hold limit plus the cap, or plus cap_in if that is set.`;
-  ask({ title: `Limits of ${name} in ${method}`, text, verb: "Save", fields }, async (edits) => {
-    // The request sets every limit, and must not undo what someone else has changed meanwhile.
+  async function read() {
     const latest = limitsIn(await readPeers());
     if (!latest) throw new Refused(404, "the lane has been closed");
-    await call(`/v1/peers/${name}/lanes/${method}`, { ...latest, ...edits }, "PUT");
-  });
+    return latest;
+  }
+  askToEdit({ title: `Limits of ${name} in ${method}`, text, verb: "Save", fields }, read, (entry) =>
+    call(`/v1/peers/${name}/lanes/${method}`, entry, "PUT"),
+  );
 }
 
 filter.addEventListener("input", () => byId("lanes").hasChildNodes() && draw());

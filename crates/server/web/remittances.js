@@ -1,14 +1,14 @@
 // What an account is to pay out, and its word on each.
 
-import { accountPath, call, refreshNow } from "./client.js";
-import { ask } from "./dialog.js";
+import { accountPath, call, refreshNow, Refused } from "./client.js";
+import { ask, newKey, Unfinished } from "./dialog.js";
 import { badge, button, byId, card, el, facts, onPress, show, table } from "./dom.js";
-import { payeeOf, payerOf, shortfallOf } from "./entries.js";
+import { payeeOf, payerOf, payoutStateOf, shortfallOf } from "./entries.js";
 import { inFull, money, when } from "./format.js";
 
 const ROWS = 25;
 /** Of two clerks who take one remittance, only one gets it. */
-const CLERK = `console-${crypto.getRandomValues(new BigUint64Array(1))}`;
+const CLERK = newKey();
 
 /** @type {Api.Review[]} */
 let listed = [];
@@ -18,12 +18,13 @@ let view = { cursors: [] };
 /** @param {Api.Review} it */
 const row = (it) => [
   el("span.note", when(it.at)),
-  badge(it.payout?.state ?? "", "warn"),
+  badge(payoutStateOf(it), "warn"),
   el("span.memo", payeeOf(it.payee) || el("span.note", "not given")),
   el("bdi.memo", it.memo),
   [money(it.amount), " ", el("span.note", it.method), shortfallOf(it, it.is_arriving)],
   [
-    it.payout?.state === "taken" ? button("Paid out", "paidOut", it.id) : button("Take", "take", it.id),
+    it.state === "held" &&
+      (it.payout?.state === "taken" ? button("Paid out", "paidOut", it.id) : button("Take", "take", it.id)),
     button("Return", "return", it.id),
   ],
 ];
@@ -34,7 +35,8 @@ export async function showRemittances(account) {
     view = { account: account?.name, cursors: [] };
     show(byId("remittances"));
   }
-  if (!account?.balances.some(({ held }) => Number(held) > 0)) return show(byId("remittances"));
+  if (!account?.pays_out && !account?.balances.some(({ held }) => Number(held) > 0))
+    return show(byId("remittances"));
   const [asked, after] = [view, view.cursors.at(-1)];
   const query = new URLSearchParams({ limit: String(ROWS), ...(after && { after }) });
   /** @type {{ reviews: Api.Review[], next: string | null }} */
@@ -60,27 +62,86 @@ function turnTo(cursors) {
   refreshNow();
 }
 
-/**
- * @param {string} step The end of its route.
- * @param {(it: Api.Review) => { verb: string, text: string, fields?: import("./dialog.js").Field[], body?: object }} questionOf
- */
+/** @param {Api.Review} it */
+function takerOf({ payout }) {
+  if (payout?.state !== "taken") return;
+  if (payout.key === CLERK) return el("p", `You took it at ${when(payout.at)}.`);
+  return el(
+    "p.warn",
+    `It was taken at ${when(payout.at)}, elsewhere or before this page was loaded. Its payee may have the money: ask whoever took it.`,
+  );
+}
+
+/** @typedef {(it: Api.Review) => { verb: string, text: string, fields?: import("./dialog.js").Field[], body?: object }} QuestionOf */
+
+/** @param {string} step The end of its route. @param {QuestionOf} questionOf */
 const deciding = (step, questionOf) => (/** @type {string} */ id) => {
   const it = listed.find((it) => it.id === id);
-  if (!it) return;
+  if (it) decide(it, step, questionOf);
+};
+
+/** @param {Api.Review} it @param {string} step @param {QuestionOf} questionOf @param {string} [warning] */
+function decide(it, step, questionOf, warning) {
+  const [{ id }, path] = [it, accountPath(it.account)];
   const { body, ...question } = questionOf(it);
   const subject = [
+    warning && el("p.bad", warning),
+    takerOf(it),
     shortfallOf(it, it.is_arriving),
     facts([
       ["Payee", payeeOf(it.payee) || "not given"],
       ["Payer, by its own word", payerOf(it)],
       ["Memo", it.memo && el("bdi", it.memo)],
+      ["Last sent to", it.state === "returning" && el("code", it.return_address)],
       ["Id", el("code", id)],
     ]),
   ];
-  ask({ ...question, title: `${question.verb} ${inFull(it.amount, it.method)}`, subject }, (typed) =>
-    call(`${accountPath(it.account)}/remittances/${id}/${step}`, { ...body, ...typed }),
-  );
-};
+  ask({ ...question, title: `${question.verb} ${inFull(it.amount, it.method)}`, subject }, async (typed) => {
+    try {
+      /** @type {Api.Review} */
+      const { state, goes_to_origin: goesByItself } = await call(`${path}/remittances/${id}/${step}`, {
+        ...body,
+        ...typed,
+      });
+      if (state === "returning" && !goesByItself)
+        throw new Unfinished(
+          "It has not reached its payer, and stays listed. Return it again, to another address if need be.",
+        );
+    } catch (error) {
+      /** @type {Api.Review | false} */
+      const latest =
+        error instanceof Refused &&
+        error.status === 400 &&
+        step !== "take" &&
+        (await call(`${path}/reviews/${id}`).catch(() => false));
+      if (!latest || latest.payout?.state !== "taken" || it.payout?.state === "taken") throw error;
+      decide(latest, step, questionOf, "Nothing was changed: it has been taken since you opened this.");
+    }
+  });
+}
+
+/** The node is told the state that the dialog shows, and refuses if it has been taken since. @type {QuestionOf} */
+function returning({ state, payee, payout, return_address: last, payers_address: own }) {
+  const isAgain = state === "returning";
+  const to = (isAgain && (own ?? last)) || undefined;
+  const label = isAgain ? "Return address" : "Return address, if it needs one";
+  return {
+    verb: "Return",
+    text: "It goes back to its sender, and can no longer be paid out.",
+    body: { state: payout?.state, to, reason: payout?.note },
+    fields: [
+      {
+        name: "reason",
+        label: "The reason, which the sender is told",
+        value: payout?.note ?? "",
+        isText: true,
+      },
+      ...(payee || (last && !isAgain)
+        ? []
+        : [{ name: "to", label, value: to ?? "", isText: true, isOptional: !to }]),
+    ],
+  };
+}
 
 onPress(byId("remittances"), {
   take: deciding("take", ({ amount }) => ({
@@ -93,24 +154,7 @@ onPress(byId("remittances"), {
     text: "The sender is told that the payee has the money. It goes into the balance, and cannot be returned.",
     fields: [{ name: "reference", label: "Your reference for the payout", value: "", isText: true }],
   })),
-  return: deciding("returned", ({ payee, return_address: address }) => ({
-    verb: "Return",
-    text: "It goes back to its sender, and can no longer be paid out.",
-    fields: [
-      { name: "reason", label: "The reason, which the sender is told", value: "", isText: true },
-      ...(payee || address
-        ? []
-        : [
-            {
-              name: "to",
-              label: "Return address, if it needs one",
-              value: "",
-              isText: true,
-              isOptional: true,
-            },
-          ]),
-    ],
-  })),
+  return: deciding("returned?wait_s=35", returning),
   newer: (next) => turnTo([...new Set([...view.cursors, next])]),
   older: () => turnTo(view.cursors.slice(0, -1)),
 });

@@ -65,7 +65,11 @@ function turnTo(path) {
 }
 
 /** @param {Api.Review} review @param {"release" | "return"} action @param {Record<string, string>} typed */
-function questionOf({ account, deposit, payee, payout, return_address: address }, action, typed) {
+function questionOf(
+  { account, deposit, payee, payout, return_address: last, payers_address: address = last },
+  action,
+  typed,
+) {
   if (action === "release" && payout)
     return { verb: "Release", text: `It then waits for ${account} to pay it out.` };
   if (action === "release") return { verb: "Release", text: `It goes into the balance of ${account}.` };
@@ -97,7 +101,16 @@ function questionOf({ account, deposit, payee, payout, return_address: address }
  * @param {Record<string, string>} [earlier] What was typed before it was asked again.
  */
 function decide(review, action, warning, earlier = {}) {
-  const { account, id, at, amount, method, memo, return_address: address } = review;
+  const {
+    account,
+    id,
+    at,
+    amount,
+    method,
+    memo,
+    return_address: last,
+    payers_address: address = last,
+  } = review;
   const [path, question] = [`${accountPath(account)}/reviews/${id}`, questionOf(review, action, earlier)];
   const subject = [
     warning && el("p.warn", warning),
@@ -107,6 +120,7 @@ function decide(review, action, warning, earlier = {}) {
       ["Payer, by its own word", payerOf(review) || "not given"],
       ["Payee", payeeOf(review.payee)],
       ["Memo", memo && el("bdi", memo)],
+      ["Last sent to", address !== last && el("code", last)],
       ["Time", when(at)],
       ["Id", el("code", id)],
     ]),

@@ -1,7 +1,7 @@
 // How long the node's money lasts, what to move, and the demand that it has turned away.
 
 import { call } from "./client.js";
-import { ask } from "./dialog.js";
+import { askToEdit } from "./dialog.js";
 import { badge, button, byId, card, el, onPress, show, table } from "./dom.js";
 import { exact, figure, money, moneyIn, signed, when } from "./format.js";
 
@@ -79,15 +79,23 @@ export async function showTreasury() {
 
 /** @param {string} method */
 function changeBand(method) {
-  const { min = "", max = "", notice_s } = known.find((it) => it.method === method)?.band ?? {};
+  /** @param {Api.Funds[]} all */
+  const bandIn = (all) => ({
+    min: "",
+    max: "",
+    notice_s: undefined,
+    ...all.find((it) => it.method === method)?.band,
+  });
+  const { min, max } = bandIn(known);
   const text =
     "You are warned when the funds leave it, with the amount that brings them back to its middle. Leave both empty for no band.";
   const fields = [
     { name: "min", label: "Least", value: min, isOptional: true },
     { name: "max", label: "Most", value: max, isOptional: true },
   ];
-  ask({ title: `Band of ${method}`, text, verb: "Save", fields }, (typed) => {
-    const edges = Object.entries({ min, max, ...typed }).filter(([, amount]) => amount);
+  const read = async () => bandIn((await call("/v1/treasury")).methods);
+  askToEdit({ title: `Band of ${method}`, text, verb: "Save", fields }, read, ({ notice_s, ...band }) => {
+    const edges = Object.entries(band).filter(([, amount]) => amount);
     const path = `/v1/bands/${method}`;
     return edges.length > 0
       ? call(path, { notice_s, ...Object.fromEntries(edges) }, "PUT")

@@ -1,9 +1,9 @@
 // The operator's budgets for firm quotes and returns, and the returns that have yet to come.
 
-import { call } from "./client.js";
-import { ask } from "./dialog.js";
+import { call, Refused } from "./client.js";
+import { ask, askToEdit } from "./dialog.js";
 import { button, byId, card, el, onPress, show, table } from "./dom.js";
-import { money, moneyIn, percent, when } from "./format.js";
+import { inFull, money, moneyIn, percent, when } from "./format.js";
 import { payee, readNames } from "./names.js";
 import { RECOURSE } from "./recourse.js";
 
@@ -15,7 +15,9 @@ let budgets = [];
 let awaited = [];
 
 /** @param {string} method */
-const budgetIn = (method) => budgets.find((it) => it.method === method);
+const budgetIn = (method, all = budgets) => all.find((it) => it.method === method);
+/** @param {string} method */
+const readBudget = async (method) => budgetIn(method, await call("/v1/budgets"));
 
 /** @param {string} method */
 function budgetRow(method) {
@@ -70,19 +72,25 @@ export async function showUnderwriting(methods) {
 
 onPress(byId("underwriting"), {
   set(method) {
-    const { amount = "", cover_ppm, margin_ppm } = budgetIn(method) ?? {};
+    const { amount = "" } = budgetIn(method) ?? {};
     const text =
       "It is set aside from your equity, and is the most that firm quotes and returns can cost you.";
     const fields = [{ name: "amount", label: "Budget", value: amount }];
-    ask({ title: `Budget in ${method}`, text, verb: "Save", fields }, (typed) =>
-      call(`/v1/budgets/${method}`, { amount, cover_ppm, margin_ppm, ...typed }, "PUT"),
+    askToEdit(
+      { title: `Budget in ${method}`, text, verb: "Save", fields },
+      async () => ({ ...(await readBudget(method)) }),
+      ({ amount, cover_ppm, margin_ppm }) =>
+        call(`/v1/budgets/${method}`, { amount, cover_ppm, margin_ppm }, "PUT"),
     );
   },
   renew(method) {
-    const text = "What has been lost is forgotten, so all of the budget can be lost again.";
-    ask({ title: `Renew the budget in ${method}`, text, verb: "Renew" }, () =>
-      call(`/v1/budgets/${method}/renew`, {}),
-    );
+    const lost = budgetIn(method)?.lost ?? "0.00";
+    const text = `The loss of ${inFull(lost, method)} is forgotten, so all of the budget can be lost again.`;
+    ask({ title: `Renew the budget in ${method}`, text, verb: "Renew", isUnrepeatable: true }, async () => {
+      if ((await readBudget(method))?.lost !== lost)
+        throw new Refused(409, "the loss has changed since this opened");
+      await call(`/v1/budgets/${method}/renew`, {});
+    });
   },
   accept: (id) => awaited.filter((it) => it.id === id).forEach(RECOURSE.accept),
 });

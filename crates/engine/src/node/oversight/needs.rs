@@ -244,10 +244,11 @@ impl Node {
                 )?
             }
             Request::Release { account, id, .. } => {
-                let Review { amount, method, state, payout, .. } = Review::find(cx, account, id)?;
-                let meaning = format!("Release {amount} {method} to {account}, from the review {id}");
+                let review @ Review { amount, method, state, .. } = Review::find(cx, account, id)?;
+                let summary = format!("Release {amount} {method} to {account}, from the review {id}");
+                let meaning = naming(summary.into(), particulars(&review));
                 Need::counted(Accounts, Purse::Moves, (method.asset(), amount), meaning)
-                    .unless(state != ReviewState::Held || payout.is_some_and(|it| !it.screened))
+                    .unless(state != ReviewState::Held || review.payout.is_some_and(|it| !it.screened))
             }
             Request::Return { account, id, ref way, .. } => returning(cx, Accounts, (account, id), way)?,
             Request::Refund { account, id, way, .. } => {
@@ -256,7 +257,7 @@ impl Node {
                     self.with_payments(|payments, host| payments.refund_order(cx, host, (account, id), way))?;
                 let (order, what) = (order.order(), format!("the receipt {id} of {account}"));
                 let way = WayBack { to: order.to.address().copied(), ..way };
-                sending_back(Payments, &what, (order.from, order.amount), &way, payer.as_deref())
+                sending_back(Payments, &what, (order.from, order.amount), &way, payer.as_deref(), Vec::new())
                     .unless(self.payments.method_of(cx, order).is_some())
             }
             Request::Reverse { account, ref key } => {
@@ -403,7 +404,8 @@ fn returning(
     (account, id): (Name, Id),
     way: &WayBack,
 ) -> Result<Need, Refusal> {
-    let Review { amount, method, state, return_address, .. } = Review::find(cx, account, id)?;
+    let review = Review::find(cx, account, id)?;
+    let Review { amount, method, state, ref return_address, .. } = review;
     let is_as_before =
         way.minimum.is_none() && way.to.is_none_or(|to| Some(&to) == return_address.as_deref());
     let is_repeat = match state {
@@ -412,7 +414,20 @@ fn returning(
         ReviewState::Released | ReviewState::Returned => true,
     };
     let what = format!("the review {id} of {account}");
-    Ok(sending_back(role, &what, (method, amount), way, return_address.as_deref()).unless(is_repeat))
+    Ok(sending_back(role, &what, (method, amount), way, return_address.as_deref(), particulars(&review))
+        .unless(is_repeat))
+}
+
+/// What tells a review from another of the same amount.
+fn particulars(Review { payer, payee, memo, .. }: &Review) -> Vec<String> {
+    let payer = payer.iter().map(|it| format!("payer, by its own word: {:?}, of {:?}", it.name, it.country));
+    let payee = payee.iter().map(|it| format!("payee: {:?}", it.to_string()));
+    payer.chain(payee).chain((!memo.is_empty()).then(|| format!("memo: {memo:?}"))).collect()
+}
+
+fn naming(mut meaning: Meaning, personal: Vec<String>) -> Meaning {
+    meaning.personal = personal;
+    meaning
 }
 
 fn sending_back(
@@ -421,9 +436,11 @@ fn sending_back(
     (method, amount): (Method, Total),
     way: &WayBack,
     payer: Option<&Address>,
+    personal: Vec<String>,
 ) -> Need {
     let meaning = |to: &str| {
-        Meaning::with(format!("Send {amount} {method} from {what} {to}"), way.minimum.map(describe))
+        let summary = format!("Send {amount} {method} from {what} {to}");
+        naming(Meaning::with(summary, way.minimum.map(describe)), personal)
     };
     match way.to.filter(|to| Some(to) != payer) {
         Some(to) => Need::two(role, meaning(&format!("to {to}, which its payer did not name"))),
