@@ -44,6 +44,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [A record of clients' requests](record-check.md) | Nine runs with faults, restores, approvals and retention |
 | [The check of the promises](promise-check.md) | Every run of it, and the verdict |
 | [All or nothing](all-or-nothing.md) | Returns against held Fulfills, their model, and firm quotes |
+| [One outcome](one-outcome.md) | What became of a remittance, for every reader |
 | [Payees](payees.md) | Checks, payouts and signed statuses |
 | [The store is one place](the-store-is-one-place.md) | Why every copy keeps the archive, and what counts as proof from a store |
 | [Backups](backups.md) | Who stores, and what a restore holds back |
