@@ -24,8 +24,12 @@ fn remittances_are_checked_paid_out_returned_and_cancelled_as_the_guide_says() {
     {
         assert!(printed.contains(words), "{words:?} is not in {printed}");
     }
-    await_output(&world, "carol", "tallow payment books", "returned: not collected");
-    await_output(&world, "carol", "tallow payment mistake", "cancelled");
+    for (key, words) in [("books", "returned: not collected"), ("mistake", "cancelled")] {
+        eventually(&format!("{key} says {words:?}, and does not exit as paid"), || {
+            let shown = world.output_of("carol", &format!("tallow payment {key}"));
+            shown.status.code() == Some(3) && String::from_utf8_lossy(&shown.stdout).contains(words)
+        });
+    }
     assert_eq!(world.balance("carol"), "475.00");
     let delivered = world.json("carol", "tallow payment school")["delivered"].take();
     assert_eq!(
