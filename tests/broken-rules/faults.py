@@ -367,7 +367,7 @@ PATCHES = [
     ),
     (
         "payments/orders.rs",
-        "order.check()?;",
+        "let until = cx.now.time + wait;\n        if let Some(sending) = self.sending.get_mut(&key) {",
         """let mut order = order;
         if crate::broken("pay-half-and-call-it-whole") { order.amount.0 /= 2; }
         $0""",
