@@ -3,8 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::failure::{AdvisedFailure, Failure};
+use crate::history::PaymentOutcome;
 use crate::history::{Payment, PaymentState};
-use crate::outcome::PaymentOutcome;
 
 impl Payment {
     /// What to do next. That of its failure is right only if nothing has arrived, and nothing may.

@@ -1,5 +1,7 @@
 //! What an account's history lists.
 
+mod outcome;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,8 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
+pub(crate) use self::outcome::Derived;
+pub use self::outcome::PaymentOutcome;
 use crate::address::Address;
 use crate::business::{Action, Id, Invoice, Review};
 use crate::business::{PayeeDetails, Payer, PaymentStatus};
@@ -14,7 +18,6 @@ pub(crate) use crate::failure::Failure;
 use crate::failure::{LoggedAttempt, OVERTAKEN};
 use crate::order::Order;
 use crate::origin::Origin;
-use crate::outcome::{Derived, PaymentOutcome};
 use crate::prices::{Hedge, Trade};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -26,7 +26,6 @@ mod link;
 mod node;
 mod order;
 mod origin;
-mod outcome;
 mod payee;
 mod payments;
 pub mod prices;
@@ -50,12 +49,12 @@ pub use band::{Band, Move, MoveAction};
 pub use event::Event;
 pub use failure::{Failure, LoggedAttempt, RouteHop};
 pub use folding::fold;
+pub use history::PaymentOutcome;
 pub use history::{
     Activity, Credit, News, Payment, PaymentState, Payout, PayoutState, Receipt, Returned, own_account,
 };
 pub use likeness::Sums;
 pub use node::{Engine, Node};
-pub use outcome::PaymentOutcome;
 pub use payee::{Bill, Payee};
 pub use payments::{Invitations, MOST_SUPERSEDED, PreparedOrder, Preparer, StreamDetails, key_of_try};
 pub use request::{

@@ -6,8 +6,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tallow_money::Total;
 use utoipa::ToSchema;
 
+use super::{Payment, PaymentState, Returned};
 use crate::business::RemittanceState;
-use crate::history::{Payment, PaymentState, Returned};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
