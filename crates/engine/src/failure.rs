@@ -98,6 +98,10 @@ impl Failure {
         }
     }
 
+    pub fn awaits_store(&self) -> bool {
+        self.message == AWAITS_STORE
+    }
+
     /// A failed payment keeps its key, so paying again always takes a new one.
     pub fn advice(&self) -> &'static str {
         let says = |words| self.message.contains(words);

@@ -25,8 +25,9 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
 
     away.rename(store)
     is_back = within(60, lambda: it.status("school") == "returned")
-    seen = steps, exits, refusal, is_early, is_back, it.receiver.run("token", "reset").code
-    expected = [200, 200], [4, 4, 4], 401, False, True, 0
+    repeats = [it.receiver.run("token", *command).code for command in (["revoke", "carol"], ["reset"])]
+    seen = steps, exits, refusal, is_early, is_back, repeats
+    expected = [200, 200], [4, 4, 4], 401, False, True, [0, 0]
     return seen == expected, f"expected {expected}; saw {seen}"
 
 

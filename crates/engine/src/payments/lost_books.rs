@@ -137,7 +137,7 @@ impl Sending {
         let failure = &mut self.progress.payment.failure;
         match state {
             BackedUp::Yes => {
-                failure.take_if(|it| it.message == AWAITS_STORE);
+                failure.take_if(|it| it.awaits_store());
                 None
             }
             BackedUp::Soon => Some(POLL),
@@ -152,7 +152,7 @@ impl Sending {
     }
 
     pub(super) fn awaits_dead_store(&self) -> bool {
-        self.progress.payment.failure.as_ref().is_some_and(|it| it.message == AWAITS_STORE)
+        self.progress.payment.failure.as_ref().is_some_and(Failure::awaits_store)
     }
 
     pub(super) fn ask_only(&mut self, cx: &Context<'_>) {

@@ -40,6 +40,9 @@ pub async fn play(stage: Stage) -> Result<()> {
     vault.keep_during(check).await
 }
 
+/// A point that has taken this long shows a slow store. A request waits 8 s, for the one under way and its own.
+const SLOW_POINT: Duration = Duration::from_secs(4);
+
 /// One process's store.
 pub struct Vault<'a> {
     stage: &'a Stage,
@@ -56,6 +59,8 @@ pub struct Vault<'a> {
     /// The keys of the payments that have left Tallow while the journal had a backup.
     pub exits: RefCell<Vec<String>>,
     pub is_down: Cell<bool>,
+    /// When the point that is under way was begun.
+    point_begun: Cell<Option<Duration>>,
 }
 
 /// One run of the process.
@@ -78,6 +83,7 @@ impl<'a> Vault<'a> {
             has_edition: Cell::new(false),
             exits: RefCell::default(),
             is_down: Cell::new(false),
+            point_begun: Cell::new(None),
         }
     }
 
@@ -96,6 +102,7 @@ impl<'a> Vault<'a> {
 
     pub fn lose(&self) {
         self.objects.take();
+        self.stage.begin_store_trouble(self.process);
         self.was_lost.set(true);
         self.reported.set(None);
     }
@@ -118,6 +125,7 @@ impl<'a> Vault<'a> {
         };
         let outcome = select(Box::pin(work), Box::pin(keep)).await.factor_first().0;
         // The store ends with this script, and without `backup off` much would wait for it for ever.
+        self.stage.begin_store_trouble(self.process);
         let turn_off = async || {
             let primary = self.stage.mesh().primary(self.process);
             let status = self.stage.mesh().journal_status(primary).filter(|it| it.waiting_for.is_none());
@@ -129,7 +137,9 @@ impl<'a> Vault<'a> {
             }
             Ok(is_off.then_some(()))
         };
-        outcome.and(self.stage.until("the backup was turned off", turn_off).await)
+        let turned_off = self.stage.until("the backup was turned off", turn_off).await;
+        self.stage.end_store_trouble(self.process);
+        outcome.and(turned_off)
     }
 
     async fn keep_one_run(&self) {
@@ -144,11 +154,11 @@ impl<'a> Vault<'a> {
                 .sleep(stage.millis(if stage.once_in(trouble) { &[1, 1, 10, 10, 50, 300] } else { &[1] }))
                 .await;
             run.check_alive()?;
-            if self.is_down.get() || stage.once_in(40 * trouble) {
-                Err(io::ErrorKind::TimedOut.into())
-            } else {
-                Ok(())
+            let fails = self.is_down.get() || stage.once_in(40 * trouble);
+            if fails || self.point_begun.get().is_some_and(|at| at + SLOW_POINT < stage.now()) {
+                stage.begin_store_trouble(self.process);
             }
+            if fails { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
         };
         stage.mesh().set_keeper(instance, true);
         // A paused process has not heard that.
@@ -243,6 +253,7 @@ impl Source for &Run<'_> {
         let Vault { stage, reported, retains, .. } = self.vault;
         stage.mesh().retain(self.instance, retains.get().then_some(0));
         let snapshot = stage.mesh().snapshot(self.instance, stored)?;
+        self.vault.point_begun.set(Some(stage.now()));
         while !stage.mesh().is_committed(self.instance, &snapshot) {
             self.check_alive().ok()?;
             stage.sleep(COMMIT_POLL).await;
@@ -258,8 +269,14 @@ impl Source for &Run<'_> {
 
     fn report(&self, news: News) {
         let Vault { stage, process, reported, .. } = self.vault;
+        if let News::Stored(_) = news {
+            self.vault.point_begun.set(None);
+        }
         match &news {
-            News::Stored(Ok(Some(at))) => reported.set(Some((at.wall, 0))),
+            News::Stored(Ok(Some(at))) => {
+                reported.set(Some((at.wall, 0)));
+                stage.end_store_trouble(*process);
+            }
             News::Lost(name) if !self.vault.was_lost.get() => {
                 stage.fail(format_args!("the keeper of {process} misses {name}"))
             }

@@ -1,6 +1,8 @@
 //! Invoices that are paid over STREAM, as an Open Payments client pays them. A first payment leaves a rest of any size,
 //! from a billionth up, and a second brings that.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use tallow_engine::business::{Invoice, InvoiceState, Request as Business};
 use tallow_engine::{
@@ -40,11 +42,13 @@ pub async fn play(stage: Stage) -> Result<()> {
             let details = invite(&stage, to, &invoice);
             stage.mesh().node(to).layer.deliveries.borrow_mut().watch(&details.destination);
             destinations.push(details.destination.clone());
+            let since = stage.now();
             let (payment, before) =
                 (pay(&stage, *payer, (&invoice, details), (part, wanted)).await?, invoice.received);
             invoice = *reply!(Invoice, stage.must(to, Business::Invoice { account, id: invoice.id }).await?);
             let is_complete = payment.state == PaymentState::Complete;
-            let is_excused = !stage.must_pass(payer.0, to) || waited_for_its_store(&stage, payer.0, &payment);
+            let is_excused =
+                !stage.must_pass(payer.0, to) || waited_for_its_store(&stage, payer.0, &payment, since);
             ensure!(is_complete || is_excused, "nothing was in the way of {payment:?}");
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
             let (told, gifts) = (before + payment.delivered, Total(wanted.0 * replayable(&stage, &payment)));
@@ -114,9 +118,9 @@ async fn pay(
     stage.await_end(payer.0, *reply!(Payment, stage.must(payer.0, request).await?)).await
 }
 
-/// It sent nothing, and its node has stored no point since its order.
-fn waited_for_its_store(stage: &Stage, node: usize, payment: &Payment) -> bool {
-    let primary = stage.mesh().primary(crate::plan::Process::Node(node));
-    let backup = stage.mesh().journal_status(primary).and_then(|it| it.backup);
-    payment.attempts == 0 && backup.is_some_and(|it| it.stored_at < Some(payment.at))
+/// It failed for want of its store with nothing sent, and that store did fail.
+fn waited_for_its_store(stage: &Stage, node: usize, payment: &Payment, since: Duration) -> bool {
+    (payment.state, payment.attempts, payment.sent) == (PaymentState::Failed, 0, Total::ZERO)
+        && payment.failure.as_ref().is_some_and(|it| it.awaits_store())
+        && stage.had_store_trouble(node, since)
 }

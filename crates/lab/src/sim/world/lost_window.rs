@@ -23,7 +23,7 @@ pub struct LostWindow {
 impl LostWindow {
     /// It leaves the store down.
     pub async fn fill(stage: &Stage, vault: &Vault<'_>) -> Option<Self> {
-        // The others are destroyed at once, amid a payment's pieces.
+        // The others are destroyed with a store that works.
         let (Process::Node(node), false) = (vault.process, stage.once_in(3)) else { return None };
         let frozen = freeze(stage, node).await;
         vault.is_down.set(true);
@@ -41,13 +41,13 @@ impl LostWindow {
         if let Some(first) = pay(stage, self.node, Order { key: key.clone(), ..paid.order.clone() }).await {
             ensure!(first.sent == Total::ZERO, "{first:?} was sent, though {paid:?} had arrived");
         }
-        let Some(again) = pay(stage, self.node, paid.order.clone()).await else { return Ok(()) };
-        if !matches!(again.state, PaymentState::Pending | PaymentState::Abandoned) {
-            // A hop may have cut the receiver's total from the first answer.
-            let is_same = again.delivered == paid.delivered || stage.has_hostile_nodes();
-            ensure!(again.state == PaymentState::Complete && is_same, "{paid:?} was repeated as {again:?}");
-            stage.count("lost payments repeated");
-        }
+        let request = Request::Pay { order: paid.order.clone(), wait: 4 * SECOND };
+        let again =
+            stage.await_end(self.node, *reply!(Payment, stage.must(self.node, request).await?)).await?;
+        // A hop may have cut the receiver's total from the first answer.
+        let is_same = again.delivered == paid.delivered || stage.has_hostile_nodes();
+        ensure!(again.state == PaymentState::Complete && is_same, "{paid:?} was repeated as {again:?}");
+        stage.count("lost payments repeated");
         Ok(())
     }
 }

@@ -85,8 +85,9 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()
         if let Some(vault) = vault.filter(|vault| vault.process == process) {
             if vault.has_point() && (!vault.awaits_edition() || stage.once_in(4)) {
                 let erased = old_history::play(stage, vault).await?;
+                let window = LostWindow::fill(stage, vault).await;
                 pieces.extend(Pieces::send(stage, process).await);
-                destroy(stage, vault).await?;
+                destroy(stage, vault, window).await?;
                 if let Some(erased) = erased {
                     erased.check(stage).await?;
                 }
@@ -130,9 +131,8 @@ pub(super) fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
         .for_each(|it| stage.mesh().set_condition(*it, Condition { dead, ..Condition::default() }));
 }
 
-async fn destroy(stage: &Stage, vault: &Vault<'_>) -> Result<()> {
+async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow>) -> Result<()> {
     let (process, copies) = (vault.process, copies_of(stage, vault.process));
-    let mut window = LostWindow::fill(stage, vault).await;
     let exit = LostExit::make(stage, vault).await;
     stage.tell(format_args!("{process} is destroyed, and restored from its backup"));
     stage.count("sites restored");

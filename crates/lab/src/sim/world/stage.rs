@@ -257,13 +257,23 @@ impl Stage {
 
     /// What the backup lacks is as unconfirmed as what got no answer.
     async fn send(&self, node: usize, request: Request, is_repeated: bool) -> Option<Answer> {
-        loop {
-            match self.hand_in(node, request.clone(), is_repeated).await? {
-                Err(Refusal::NotBackedUp) if is_repeated => self.sleep(SECOND).await,
-                Err(Refusal::NotBackedUp) => return None,
-                answer => return Some(answer),
-            }
+        let mut answer = self.hand_in(node, request.clone(), is_repeated).await;
+        let is_lacking = |answer: &Option<Answer>| matches!(answer, Some(Err(Refusal::NotBackedUp)));
+        if !is_lacking(&answer) {
+            return answer;
         }
+        if !is_repeated {
+            return None;
+        }
+        self.sleep(SECOND).await;
+        let repeat = async || {
+            answer = self.hand_in(node, request.clone(), true).await;
+            Ok((!is_lacking(&answer)).then_some(()))
+        };
+        if let Err(error) = self.until("the backup had a request", repeat).await {
+            self.fail(format_args!("node{node} {error}: {request:?}"));
+        }
+        answer
     }
 
     async fn hand_in(&self, node: usize, request: Request, is_repeated: bool) -> Option<Answer> {
@@ -281,8 +291,38 @@ impl Stage {
         {
             self.fail(format_args!("node{node} says that the sound hub {hub} is down"));
         }
+        if let Some(Err(Refusal::NotBackedUp)) = answer
+            && !self.had_store_trouble(node, since)
+            && self.faults_since(Process::Node(node), since) == 0
+        {
+            self.fail(format_args!("node{node} says that its sound store is down"));
+        }
         tracing::trace!(at = ?self.now(), script = self.name, node, ?answer);
         answer
+    }
+
+    /// The world has made a call to the process's store fail, or a point slow.
+    pub fn begin_store_trouble(&self, process: Process) {
+        self.shared.state.borrow_mut().store_troubled_until.insert(process, Duration::MAX);
+    }
+
+    pub fn end_store_trouble(&self, process: Process) {
+        let now = self.now();
+        self.shared
+            .state
+            .borrow_mut()
+            .store_troubled_until
+            .entry(process)
+            .and_modify(|it| *it = now.min(*it));
+    }
+
+    pub fn had_store_trouble(&self, node: usize, since: Duration) -> bool {
+        self.shared
+            .state
+            .borrow()
+            .store_troubled_until
+            .get(&Process::Node(node))
+            .is_some_and(|it| *it >= since)
     }
 
     /// Whether a fault has struck the hub, or an end of the payment.

@@ -68,6 +68,8 @@ pub(super) struct State {
     pub troubled_from: Duration,
     /// When a script last did something else to a process that may take its links down.
     pub touched: BTreeMap<Process, Duration>,
+    /// Until when a process's store last failed or was slow. `Duration::MAX` while no point has been stored since.
+    pub store_troubled_until: BTreeMap<Process, Duration>,
     pub has_stalled: bool,
     pub findings: Findings,
 }
