@@ -25,7 +25,8 @@ A refund, a return and a payroll's row give each try a new key, and a restore lo
 
 ## Limits
 
-- A receiver on 7ee4699c keeps no such number.
+- A receiver on 7ee4699c keeps no such number, and a sender on it sent none.
+- A repeat for more than its lost payment completes, and costs what was taken. A quoted or exact one completes whatever its amount.
 - A refund or row whose lost try went to another node is paid again if it is repeated with its first address.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
 - A backup does not show that `backup off` followed it. A return that left after that is known only to its sender, and an outside payment to nobody.

@@ -19,7 +19,7 @@ pub(crate) const AWAITS_STORE: &str =
 pub(crate) const INHERITED: &str = "the node has been restored, which stops the payments that were under way";
 pub(crate) const SUPERSEDED: &str = "a later try of this payment has arrived, and a restore has lost it";
 pub(crate) const PAID_ELSEWHERE: &str =
-    "this try has arrived at another of the receiver's addresses, and a restore has lost it";
+    "this try has arrived with another address or amount, and a restore has lost it";
 pub(crate) const UNDECIDED: &str =
     "the node has been restored, and may have paid this before: see `tallow restore --undecided`";
 /// A hub's name goes between these.
@@ -108,7 +108,7 @@ impl Failure {
         match self.code.as_str() {
             "F00" if says(CANCELLED) || says(INHERITED) => "To pay after all, use a new key.",
             "F00" if says(SUPERSEDED) || says(PAID_ELSEWHERE) => {
-                "Do not pay under a new key: it has been paid."
+                "Do not pay under a new key: it has been paid. To book it, repeat the run that paid it."
             }
             "F00" if says("frozen") || says("closed") => "Ask the node's operator about the account.",
             "F02" => "Check the address. If it is right, ask the node's operator for a peer that reaches it.",

@@ -23,6 +23,11 @@ use crate::voters::{process_in, send};
 pub trait Overseer {
     async fn set_token(&mut self, name: Name, terms: TokenTerms) -> anyhow::Result<TokenView>;
     async fn ask(&mut self, request: Request) -> anyhow::Result<Reply>;
+
+    /// Whether its latest actions include this name's revocation. `None` if it keeps no such record.
+    async fn has_revoked(&mut self, _name: Name) -> anyhow::Result<Option<bool>> {
+        Ok(None)
+    }
 }
 
 macro_rules! ask {
@@ -130,9 +135,12 @@ impl TokenAction {
             }
             Self::Revoke { name } => {
                 let is_known = ask!(at, Request::Tokens => Tokens).iter().any(|(known, _)| *known == name);
-                // It may repeat a revocation that the backup still lacks.
-                at.ask(Request::RevokeToken(name)).await?;
-                if !is_known {
+                let was_token = if is_known { Some(true) } else { at.has_revoked(name).await? };
+                // It may repeat a revocation that the backup still lacks. A mistyped name must leave no record of one.
+                if was_token != Some(false) {
+                    at.ask(Request::RevokeToken(name)).await?;
+                }
+                if was_token != Some(true) {
                     return Err(Exit::Refused.because(format!("there is no token {name}")));
                 }
                 say(format, &format!("Revoked the token {name}"))

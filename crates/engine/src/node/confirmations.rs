@@ -10,6 +10,7 @@ use tallow_wire::Time;
 
 use super::Node;
 use crate::business::{Remit, Request as Business};
+use crate::prices::Adjustment;
 use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::settings::Change;
 
@@ -62,7 +63,10 @@ impl Node {
             Request::Change(_)
             | Request::Changes { .. }
             | Request::ResetTokens(_)
-            | Request::Business(Business::ReplaceToken { .. } | Business::SetBudget(..))
+            | Request::Business(
+                Business::ReplaceToken { .. } | Business::SetBudget(..) | Business::VoidInvoice { .. },
+            )
+            | Request::Adjust(Adjustment::Pause)
             | Request::Oversight(
                 Oversight::RevokeToken(_) | Oversight::SetPolicy(_) | Oversight::Reject(_),
             )

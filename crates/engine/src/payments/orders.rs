@@ -50,7 +50,9 @@ impl Payments {
             sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
             return Ok(());
         }
-        if let Some(Activity::Sent(payment)) = Activity::find(cx, &key) {
+        if let Some(Activity::Sent(payment)) = Activity::find(cx, &key)
+            && !self.gives_way(cx, &payment, &order)
+        {
             order.check_repeats(&payment.order)?;
             host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(self.with_return(&key, payment))));
             return Ok(());
@@ -198,9 +200,17 @@ impl Payments {
         }
     }
 
-    /// The method that the order's key was first used with.
+    /// The method that the order's key was first used with. `None` if the order is new, and so needs every check.
     pub(crate) fn method_of(&self, cx: &mut Context<'_>, order: &Order) -> Option<Method> {
-        self.method_under(cx, order.entry_key())
+        let entry = order.entry_key();
+        if self.aftermath.expects_repeats(cx.now.wall)
+            && !self.sending.contains_key(&entry)
+            && let Some(Activity::Sent(first)) = Activity::find(cx, &entry)
+            && self.gives_way(cx, &first, order)
+        {
+            return None;
+        }
+        self.method_under(cx, entry)
     }
 
     pub(crate) fn method_under(&self, cx: &mut Context<'_>, entry: EntryKey) -> Option<Method> {

@@ -72,7 +72,7 @@ impl Payments {
         }
         let (now, sent, setbacks) = (cx.now.time, sending.progress.payment.sent, sending.setbacks);
         let open = |kind, data| keys.1.open_reply(kind, attempt.first_sequence(), data);
-        let reply = match &outcome {
+        let mut reply = match &outcome {
             Outcome::Fulfilled(data) => {
                 // The switch has charged the account, in the record that counted the Fulfill.
                 sending.progress.count_fulfilled(&attempt);
@@ -83,9 +83,11 @@ impl Payments {
         };
         sending.envelope = Some(keys);
         if let Some((tally, _)) = reply
+            .as_mut()
             .filter(|_| sending.progress.repeat == Repeat::Maybe && sending.unsettled.total() == Total::ZERO)
         {
-            sending.progress.follow_lost_books(&tally);
+            *tally = sending.progress.own_part_of(*tally);
+            sending.progress.follow_lost_books(tally);
             sending.hold(host);
         }
         let reply = reply.filter(|(tally, _)| sending.progress.could_have_taken(tally.taken));

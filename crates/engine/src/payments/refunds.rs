@@ -90,6 +90,17 @@ impl Payments {
         let (first, mut latest, mut written_off) = (number, None, Vec::new());
         let (mut usual, mut completed) = (return_address.map(|it| *it), None);
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
+            if it.is_paid_otherwise() {
+                let to = to.map_or_else(|| it.order.to.clone(), Into::into);
+                let order = Order { to, ..it.order.clone() };
+                if !self.gives_way(cx, &it, &order) {
+                    return Ok(it.order);
+                }
+                let order = Order { minimum: minimum.unwrap_or(order.minimum), ..order };
+                order.check()?;
+                self.check_capacity(host, account)?;
+                return Ok(order);
+            }
             if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
                 // To answer with this try would pass for having sent it to the address that is named.
                 if to.is_some_and(|to| Some(&to) != it.order.to.address()) {

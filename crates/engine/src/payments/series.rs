@@ -4,12 +4,14 @@
 
 use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey};
+use tallow_money::Total;
 use tallow_wire::{ExchangeKey, sha256};
 
-use super::envelope::Try;
+use super::envelope::{Earlier, Tally, Try};
 use super::{Payments, Progress};
 use crate::failure::{PAID_ELSEWHERE, SUPERSEDED};
 use crate::history::{Payment, PaymentState, own_account};
+use crate::order::Order;
 use crate::refusal::LONGEST_KEY;
 use crate::store::{Memo, Repeat, entry_key};
 
@@ -40,6 +42,15 @@ impl Try {
 }
 
 impl Payments {
+    /// A wrong repeat leaves its key to the order that did arrive. Its receiver lets no other pass while repeats are expected.
+    pub(super) fn gives_way(&self, cx: &Context<'_>, first: &Payment, order: &Order) -> bool {
+        let receiver = |order: &Order| order.to.address().map(|to| to.node);
+        first.is_paid_otherwise()
+            && self.aftermath.expects_repeats(cx.now.wall)
+            && receiver(order) == receiver(&first.order)
+            && order.check_repeats(&first.order).is_err()
+    }
+
     /// `None` if its receiver has nothing to remember or to look up.
     pub(super) fn try_of(&self, progress: &Progress) -> Option<Try> {
         let ((stem, number), may_be_old) = (progress.place_in_series(), progress.repeat != Repeat::No);
@@ -64,6 +75,22 @@ impl Progress {
         parts.and_then(|(stem, number)| Some((stem, number.parse().ok()?))).unwrap_or((&order.key, 1))
     }
 
+    /// A receiver that took more under this key than the order could send has closed another order, and none of this one.
+    pub(super) fn own_part_of(&self, tally: Tally) -> Tally {
+        let is_untouched = self.payment.sent.max(self.told) == Total::ZERO;
+        let order = &self.payment.order;
+        // What a quoted or exact order costs goes by the price, and a return is no caller's order.
+        if !(is_untouched && tally.closed && tally.taken > order.amount)
+            || order.quote.is_some()
+            || order.exact().is_some()
+            || self.recall.is_some()
+        {
+            return tally;
+        }
+        let earlier = Some(Earlier::ReplacedBy(self.place_in_series().1));
+        Tally { taken: Total::ZERO, delivered: Total::ZERO, packets: 0, voucher: None, earlier, ..tally }
+    }
+
     pub(super) fn why_replaced(&self, by: u32) -> &'static str {
         if by > self.place_in_series().1 { SUPERSEDED } else { PAID_ELSEWHERE }
     }
@@ -73,6 +100,12 @@ impl Payment {
     /// Whether a restore has lost a later try that arrived. The next try then gets nearer to that one.
     pub fn is_superseded(&self) -> bool {
         self.state == PaymentState::Failed && self.failure.as_ref().is_some_and(|it| it.message == SUPERSEDED)
+    }
+
+    /// Whether a restore has lost another order with this key, which arrived. No later try may follow it.
+    pub fn is_paid_otherwise(&self) -> bool {
+        self.state == PaymentState::Failed
+            && self.failure.as_ref().is_some_and(|it| it.message == PAID_ELSEWHERE)
     }
 }
 

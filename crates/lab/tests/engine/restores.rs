@@ -144,6 +144,20 @@ fn a_lost_try_closes_the_earlier_ones_of_its_row() {
 }
 
 #[test]
+fn a_repeat_for_too_little_leaves_its_key_to_the_order_that_arrived() {
+    for mode in [Mode::Whole, Mode::Auto, Mode::Streamed, Mode::Atomic] {
+        let (mut pair, wage) = (Pair::new(0), Order { mode, ..order(&key_of_try("may/17", 3)) });
+        pair.copy();
+        let first = pair.pay(&wage);
+        pair.restore();
+        let wrong = pair.pay(&Order { amount: Total::whole(80), ..wage.clone() });
+        assert!(wrong.is_paid_otherwise() && wrong.sent == Total::ZERO, "{wrong:?}");
+        let again = pair.pay(&wage);
+        assert_eq!((again.state, again.sent, again.id), (PaymentState::Complete, first.sent, first.id));
+    }
+}
+
+#[test]
 fn a_lost_try_closes_the_earlier_ones_of_its_refund() {
     let mut pair = Pair::new(1);
     let id = pair.pay(&Order { refundable: true, ..order("shoes") }).id.unwrap();

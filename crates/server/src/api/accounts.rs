@@ -219,9 +219,9 @@ async fn set_terms(
     would_set: bool,
 ) -> Result<Json<OpenedAccount>, ApiError> {
     let with_token = |refusal: Refusal| {
-        let would_set = would_set && matches!(refusal, Refusal::Waits(_));
+        let is_promised = would_set && matches!(refusal, Refusal::Waits(_));
         let mut refusal = api.explain(refusal);
-        if let Some(approval) = refusal.error.approval.as_mut().filter(|_| would_set) {
+        if let Some(approval) = refusal.error.approval.as_mut().filter(|_| is_promised) {
             approval.token = Some(token.as_str().into());
             refusal.error.message += &format!(", and then the account's token is {}", token.as_str());
         }

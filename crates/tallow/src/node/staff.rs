@@ -58,6 +58,12 @@ impl Overseer for &Node {
         };
         reply.map_err(explain)
     }
+
+    async fn has_revoked(&mut self, name: Name) -> anyhow::Result<Option<bool>> {
+        let HistoryPage { entries, .. } = self.get(&format!("/v1/actions?limit={MAX_PAGE}")).await?;
+        let request = format!("DELETE /v1/tokens/{name}");
+        Ok(Some(entries.iter().any(|it| matches!(it, Activity::Action(action) if action.request == request))))
+    }
 }
 
 impl Actions {

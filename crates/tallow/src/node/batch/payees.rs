@@ -36,7 +36,11 @@ pub async fn check(sender: &Sender<'_>, rows: impl Iterator<Item = Row>) -> anyh
 /// One that has failed or come back is left out, since its account may have been corrected.
 async fn order_of(sender: &Sender<'_>, key: &str) -> Result<Option<Order>, ClientError> {
     match sender.tries_of(key).await {
-        Ok(tries) => Ok(tries.latest.map(|it| it.order).filter(|order| order.key == tries.key)),
+        Ok(tries) => Ok(tries
+            .latest
+            .filter(|it| !it.standing().is_void())
+            .map(|it| it.order)
+            .filter(|order| order.key == tries.key)),
         Err(ClientError::Refused(Problem { approval: Some(approval), .. })) => {
             Ok(approval.order.map(|it| Order::clone(&it)))
         }

@@ -32,7 +32,10 @@ impl<'a> Sender<'a> {
 
     /// Gives one outcome for each row, in their order.
     pub async fn send(&self, rows: Vec<Row>) -> Vec<Outcome> {
-        let mut outcomes = self.send_tries(rows.clone(), self.retries_failed).await;
+        let mut outcomes = self.send_tries(rows.clone()).await;
+        if !self.retries_failed {
+            return outcomes;
+        }
         for _ in 0..MOST_SUPERSEDED {
             let (places, rows): (Vec<_>, Vec<_>) = (outcomes.iter_mut().zip(&rows))
                 .filter(|(outcome, _)| outcome.payment.as_ref().is_some_and(|it| it.is_superseded()))
@@ -41,15 +44,15 @@ impl<'a> Sender<'a> {
             if rows.is_empty() {
                 break;
             }
-            places.into_iter().zip(self.send_tries(rows, true).await).for_each(|(place, next)| *place = next);
+            places.into_iter().zip(self.send_tries(rows).await).for_each(|(place, next)| *place = next);
         }
         outcomes
     }
 
-    async fn send_tries(&self, rows: Vec<Row>, retries_failed: bool) -> Vec<Outcome> {
+    async fn send_tries(&self, rows: Vec<Row>) -> Vec<Outcome> {
         let (mut outcomes, mut ready) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
         for mut row in rows {
-            if retries_failed && !self.is_silent.get() {
+            if self.retries_failed && !self.is_silent.get() {
                 match self.tries_of(&row.payment.key).await {
                     Ok(tries) => row.payment.key = tries.key,
                     Err(error) => {

@@ -9,7 +9,7 @@ use crate::node::remote::Node;
 
 pub struct Tries {
     pub latest: Option<Payment>,
-    /// That of the try which has not failed, or else of the next.
+    /// That of the try which has not failed or has arrived as another order, or else of the next.
     pub key: String,
 }
 
@@ -18,7 +18,7 @@ impl Tries {
         let mut tries = Self { latest: None, key: row_key.into() };
         for next in 2.. {
             match node.client.payment(node.account, &tries.key).await {
-                Ok(payment) if payment.standing().is_void() => {
+                Ok(payment) if payment.standing().is_void() && !payment.is_paid_otherwise() => {
                     tries = Self { latest: Some(payment), key: key_of_try(row_key, next) };
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
