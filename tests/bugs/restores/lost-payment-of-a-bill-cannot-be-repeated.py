@@ -1,0 +1,28 @@
+"""The repeat of a lost payment of a wallet's bill is refused during the restore, so nobody is charged for it.
+
+The control pays the wallet's address instead of the bill's URL.
+"""
+
+from unbacked import finish_and_charge, lost_window
+
+from frame import run
+from operators import Network
+from outside import wallet_behind_a_peer
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    a, wallet = wallet_behind_a_peer(net)
+    pay = ("pay", wallet.address if control else wallet.open("40"), "40", "USD", "--key=rent", "--timeout=5", "--auto")
+    before = a.balance()
+    with lost_window(a):
+        a.must(*pay)
+    repeat = a.run(*pay)
+    listed = finish_and_charge(a)
+    charged = before - a.balance()
+    return repeat.code not in (1, 3) and charged == 40, (
+        f"expected the repeat to wait and be charged 40; it exited with {repeat.code} ({repeat.last_line}), "
+        f"{listed} was undecided, the customer paid {charged} and the wallet has {sum(wallet.got.values())}"
+    )
+
+
+run(case)

@@ -1,0 +1,31 @@
+"""A node pays a wallet while its store is down, and then loses every machine."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from operators import Node
+from outside import allow_loopback_pointers
+from restores import restore_site
+
+PAYMENTS = "/v1/accounts/main/payments"
+
+
+@contextmanager
+def lost_window(node: Node) -> Iterator[None]:
+    """On the way out the node is restored by the guide, and its restore is not yet finished."""
+    store, away = node.net.folder / "store", node.net.folder / "away"
+    node.must("backup", "set", store)
+    store.rename(away)
+    yield
+    node.stop()
+    away.rename(store)
+    restore_site(node)
+    allow_loopback_pointers(node)
+
+
+def finish_and_charge(node: Node) -> int:
+    """The guide's last steps, when all that is listed had been paid. Gives how many were charged."""
+    node.must("restore", "--finish")
+    file = node.net.folder / "paid"
+    file.write_text("\n".join(it["id"] for it in node.must("restore", "--undecided", "--json").json()))
+    return int(node.must("restore", "--charge", file, "--json").json()["decided"])
