@@ -1,4 +1,4 @@
-"""A node pays a wallet while its store is down, and then loses every machine."""
+"""A node pays a wallet after `backup off`, and then loses every machine."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,6 +16,7 @@ def lost_window(node: Node) -> Iterator[None]:
     store, away = node.net.folder / "store", node.net.folder / "away"
     node.must("backup", "set", store)
     store.rename(away)
+    node.must("backup", "off")
     yield
     node.stop()
     away.rename(store)
