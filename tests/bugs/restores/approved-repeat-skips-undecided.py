@@ -3,12 +3,11 @@
 In the control the approval comes just before `--finish`.
 """
 
-from unbacked import PAYMENTS, finish_and_charge, lost_window
-
 from approvers import require_approval, waiting
 from frame import run
 from operators import Network, need, within
 from outside import wallet_behind_a_peer
+from unbacked import PAYMENTS, finish_and_charge, lost_window
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:

@@ -8,10 +8,9 @@ The control does not erase. Needs `cc`.
 import sys
 from datetime import UTC, datetime, timedelta
 
-from releases import PAYMENTS, open_bureau, remittance
-
 from frame import run
 from operators import Clock, Network, need, within
+from releases import PAYMENTS, open_bureau, remittance
 from restores import back_up_once, restore_site
 
 

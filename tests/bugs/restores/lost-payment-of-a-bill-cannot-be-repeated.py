@@ -3,11 +3,10 @@
 The control pays the wallet's address instead of the bill's URL.
 """
 
-from unbacked import finish_and_charge, lost_window
-
 from frame import run
 from operators import Network
 from outside import wallet_behind_a_peer
+from unbacked import finish_and_charge, lost_window
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:

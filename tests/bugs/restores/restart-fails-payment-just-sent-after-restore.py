@@ -5,11 +5,10 @@ The connector is away for the first 2 s of the payment's 15. The control does no
 
 import time
 
-from unbacked import PAYMENTS, lost_window
-
 from frame import run
 from operators import Network, need
 from outside import reject, wallet_behind_a_peer
+from unbacked import PAYMENTS, lost_window
 
 TIMEOUT_S = 15
 

@@ -3,11 +3,10 @@
 The control pays the same 30 as a plain amount.
 """
 
-from unbacked import PAYMENTS, finish_and_charge, lost_window
-
 from frame import run
 from operators import Network, need
 from outside import wallet_behind_a_peer
+from unbacked import PAYMENTS, finish_and_charge, lost_window
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
