@@ -11,7 +11,7 @@ use utoipa::{PartialSchema, ToSchema};
 
 pub const PREFIX: &str = "g.tallow";
 /// Starts the last segment of a Tallow payment's destination. It is also the version of what its two ends say to each other.
-pub(crate) const PAYMENT_MARK: &str = "~1";
+pub const PAYMENT_MARK: &str = "~1";
 /// Starts the segment after the account in an address that this node gave out.
 pub(crate) const INVITATION_MARK: &str = "~s";
 const MAX_LENGTH: usize = 101;

@@ -44,7 +44,7 @@ pub mod treasury;
 mod upstream;
 mod view;
 
-pub use address::{Address, AddressError, PREFIX as MESH_PREFIX};
+pub use address::{Address, AddressError, PAYMENT_MARK, PREFIX as MESH_PREFIX};
 pub use band::{Band, Move, MoveAction};
 pub use event::Event;
 pub use failure::{Failure, LoggedAttempt, RouteHop};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tallow_engine::MARGIN;
-use tallow_engine::frame::{Bundle, BundleId, Proof, Timing, Wait};
+use tallow_engine::frame::{Bundle, BundleId, Features, Proof, Timing, Wait};
+use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, PAYMENT_MARK};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Now, Time};
 
@@ -27,13 +27,15 @@ pub struct Bundles {
     flights: Flights,
     /// Honest peers' early bundles, until their marks come.
     unmarked: FxHashSet<Key>,
+    /// The peers that can wait longer after a `Delayed`.
+    patient: FxHashSet<usize>,
     /// `None` until the node's first step with this record.
     next_sweep: Option<Time>,
 }
 
 impl Bundles {
     pub fn new(lanes: Vec<Lane>, prices: PriceWatch, first_fee: Ppm) -> Self {
-        let (arrivals, flights, unmarked, next_sweep) = Default::default();
+        let (arrivals, flights, unmarked, patient, next_sweep) = Default::default();
         Self {
             record: Record::new(lanes.len()),
             lanes,
@@ -42,6 +44,7 @@ impl Bundles {
             arrivals,
             flights,
             unmarked,
+            patient,
             next_sweep,
         }
     }
@@ -119,6 +122,8 @@ impl Bundles {
         } else {
             expiry
         };
+        let converts = source.is_some_and(|it| it.is_certain && self.lanes[it.lane].method != bundle.method);
+        let longest = now + if converts { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
         let (stage, is_heard, is_forgotten) = (Stage::Flying, false, false);
         let flight = Flight {
             lane,
@@ -132,7 +137,7 @@ impl Bundles {
             is_forgotten,
             is_early,
             is_noticed: false,
-            is_delayed: false,
+            longest: bundle.destination.contains(PAYMENT_MARK).then_some(longest),
         };
         let (flights, books) = &mut self.split();
         flights.send(now, key, flight, books);
@@ -185,8 +190,14 @@ impl Bundles {
         self.flights.drop_notice(key);
     }
 
+    pub fn hear_hello(&mut self, peer: usize, features: Features) {
+        self.patient.remove(&peer);
+        self.patient.extend(features.has(Features::DELAYS).then_some(peer));
+    }
+
     pub fn hear_delayed(&mut self, key: Key) {
-        Flights::delay(key, &mut self.record);
+        let can_wait = |source: Source| !source.is_certain || self.patient.contains(&source.key.peer);
+        self.flights.delay(key, can_wait, &mut self.record);
     }
 
     pub fn hear_reject(&mut self, key: Key) {

@@ -3,9 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallow_engine::frame::Bundle;
+use tallow_ilp::Code;
 use tallow_money::{Amount, Method, Total};
 
 use super::record::Key;
+
+/// A node's answers about a bundle that it does not know: with whole books, and without.
+const NEVER_ARRIVED: [Code; 2] = [Code::T01_PEER_UNREACHABLE, Code::R00_TRANSFER_TIMED_OUT];
 
 #[derive(Default)]
 pub struct Deliveries {
@@ -20,8 +24,10 @@ struct Packet {
     method: Method,
     amount: Amount,
     is_fulfilled: bool,
-    /// Its sender has had the node forget the answer, so a later Reject says nothing of it.
+    /// Its sender has had the node forget the answer too soon.
     is_forgotten: bool,
+    /// It has then asked for that answer, so the node may say that the packet never arrived.
+    is_asked_again: bool,
 }
 
 impl Deliveries {
@@ -51,6 +57,7 @@ impl Deliveries {
                 amount,
                 is_fulfilled: false,
                 is_forgotten: false,
+                is_asked_again: false,
             };
             let packet = self.packets.entry(key).or_insert(new);
             if !packet.is_fulfilled {
@@ -67,8 +74,13 @@ impl Deliveries {
         self.packets.entry(key).and_modify(|packet| packet.is_forgotten = true);
     }
 
-    pub(super) fn reject(&mut self, key: Key) {
-        if self.packets.get(&key).is_some_and(|packet| !packet.is_fulfilled && !packet.is_forgotten) {
+    pub(super) fn ask(&mut self, key: Key) {
+        self.packets.entry(key).and_modify(|packet| packet.is_asked_again = packet.is_forgotten);
+    }
+
+    pub(super) fn reject(&mut self, key: Key, code: Code) {
+        let is_unknown = |packet: &Packet| packet.is_asked_again && NEVER_ARRIVED.contains(&code);
+        if self.packets.get(&key).is_some_and(|packet| !packet.is_fulfilled && !is_unknown(packet)) {
             self.packets.remove(&key);
         }
     }

@@ -44,7 +44,8 @@ pub struct Flight {
     pub is_early: bool,
     /// Only a notice has come, so the next hop may still reject it.
     pub is_noticed: bool,
-    pub is_delayed: bool,
+    /// How far a `Delayed` may put off its expiry, if one still may.
+    pub longest: Option<Time>,
     /// The node has shown that its end is durable. Until then a crash can bring it back, however old it is.
     pub is_forgotten: bool,
 }
@@ -203,6 +204,7 @@ impl Flights {
             if let Stage::Fulfilled { surely_counts } = &mut flight.stage {
                 *surely_counts = false;
             }
+            flight.longest = None;
             flights.revived.extend(flight.source.map(|_| key));
             books.record.set_flight(key, Some(flight));
             books.weigh(&flight, add);
@@ -310,10 +312,16 @@ impl Flights {
     }
 
     /// The next hop says that its Fulfill is delayed. That lets the node wait longer, but only once.
-    pub fn delay(key: Key, record: &mut Record) {
-        if let Some(mut flight) = record.flight(&key).filter(|it| !it.is_delayed) {
-            flight.expiry.latest = flight.expiry.latest + EXTRA_TIME;
-            record.set_flight(key, Some(Flight { is_delayed: true, ..flight }));
+    pub fn delay(&self, key: Key, can_wait: impl Fn(Source) -> bool, record: &mut Record) {
+        let Some(mut flight) = record.flight(&key) else { return };
+        let latest = flight.expiry.latest;
+        if flight.is_unanswered()
+            && self.last_round.time <= latest + GRACE
+            && flight.source.is_none_or(can_wait)
+            && let Some(longest) = flight.longest.take()
+        {
+            flight.expiry.latest = latest.max(longest.min(latest + EXTRA_TIME));
+            record.set_flight(key, Some(flight));
         }
     }
 
@@ -397,7 +405,7 @@ impl Flights {
                 is_forgotten,
                 is_early: false,
                 is_noticed: false,
-                is_delayed: false,
+                longest: None,
             };
             books.put(key, Some(flight));
         }

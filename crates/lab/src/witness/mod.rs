@@ -226,11 +226,14 @@ impl Witness {
         let Ok(Some(frame)) = Frame::read(frame) else { return };
         tracing::trace!(peer, heard = ?frame);
         let (key, bundles) = (|id| Key { peer, id }, &mut self.bundles);
-        if let Frame::Forget(ids) | Frame::Marks(_, ids) = &frame {
+        if let Frame::Forget(ids) | Frame::Marks(_, ids) = &frame
+            && !self.peers[peer].honest
+        {
             ids.iter().for_each(|id| self.deliveries.get_mut().forget(key(*id)));
         }
         let Peer { honest, lanes, clock, .. } = &mut self.peers[peer];
         match frame {
+            Frame::Hello(features) => bundles.hear_hello(peer, features),
             Frame::Ping(reading) | Frame::Pong(reading) => clock.read(now.time, reading),
             // The previous release asks for one bundle at a time, by sending it again.
             Frame::Prepare(Bundle { id, deadline, timing: Timing::Resent, .. }) => {
@@ -242,6 +245,7 @@ impl Witness {
                 lane.into_iter().for_each(|&lane| bundles.receive(now.time, key(bundle.id), lane, &bundle));
             }
             Frame::Open(Open { flights, is_last }) => {
+                flights.iter().for_each(|(id, _)| self.deliveries.get_mut().ask(key(*id)));
                 bundles.hear_open(now.time, peer, &flights);
                 if is_last {
                     bundles.hear_last_page(now.time, peer, *honest);
@@ -293,8 +297,8 @@ impl Witness {
                 self.deliveries.get_mut().fulfil(key(id));
                 bundles.fulfil(now, key(id), counted, &proofs);
             }
-            Frame::Reject(id, _) => {
-                self.deliveries.get_mut().reject(key(id));
+            Frame::Reject(id, rejection) => {
+                self.deliveries.get_mut().reject(key(id), rejection.reject.code);
                 bundles.reject(now, key(id));
             }
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.forget(key(id))),

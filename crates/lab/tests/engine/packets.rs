@@ -171,15 +171,17 @@ fn an_amount_that_the_fee_rounds_to_nothing_gets_r01() {
 
 #[test]
 fn one_peer_cannot_fill_a_lanes_slots_for_the_others() {
-    let mut layout = Layout::new(&[(0, 2), (1, 2), (2, 3)]);
-    limits(&mut layout, 2, 3).count = 16;
-    let mut rig = layout.start(8);
-    let held: Vec<_> = (0..20).map(|_| send(&mut rig, 0, 3, units(1))).collect();
-    assert!(refusal(&mut rig, held[19]).code.is_temporary());
-    assert_eq!(rig.lane(2, 3).flying_out.count, 14);
+    for (amount, slots) in [(Amount::ZERO, 11), (units(1), 14)] {
+        let mut layout = Layout::new(&[(0, 2), (1, 2), (2, 3)]);
+        limits(&mut layout, 2, 3).count = 16;
+        let mut rig = layout.start(8);
+        let held: Vec<_> = (0..20).map(|_| send(&mut rig, 0, 3, amount)).collect();
+        assert!(refusal(&mut rig, held[19]).code.is_temporary());
+        assert_eq!(rig.lane(2, 3).flying_out.count, slots);
 
-    send(&mut rig, 1, 3, units(1));
-    rig.run_until(|rig| rig.lane(2, 3).flying_out.count == 15);
+        send(&mut rig, 1, 3, units(1));
+        rig.run_until(|rig| rig.lane(2, 3).flying_out.count == 15);
+    }
 }
 
 #[test]
