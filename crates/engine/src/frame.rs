@@ -56,6 +56,8 @@ pub enum Frame<'a> {
     Notice(BundleId, #[serde(borrow)] Vec<Proof<'a>>),
     /// These bundles were taken, and their Fulfills wait for a slow commit.
     Delayed(Vec<BundleId>),
+    /// The answer to `Delayed`: every hop back to the sender waits so many milliseconds longer.
+    Extended(Vec<(BundleId, u16)>),
 }
 
 /// What a node can do on a link, as bits.
@@ -70,7 +72,7 @@ impl Features {
     /// It knows [`Handover::OneSeal`].
     pub const ONE_SEAL: Self = Self(1 << 2);
     pub const NOTICES: Self = Self(1 << 3);
-    /// It waits longer after a [`Frame::Delayed`].
+    /// It knows [`Frame::Delayed`] and [`Frame::Extended`].
     pub const DELAYS: Self = Self(1 << 4);
     /// All that this release has.
     pub const OWN: Self =
@@ -215,7 +217,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 18;
+    const KINDS: u32 = 19;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

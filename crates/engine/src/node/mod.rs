@@ -222,6 +222,9 @@ impl Node {
                 self.with_switch(|switch, parts| switch.on_notice(cx, parts, link, id, proofs))
             }
             Frame::Delayed(ids) => self.with_switch(|switch, parts| switch.on_delayed(cx, parts, link, ids)),
+            Frame::Extended(grants) => {
+                self.with_switch(|switch, parts| switch.on_extended(cx, parts, link, grants))
+            }
             Frame::Open(open) => self.on_open(cx, (link, conn), open)?,
             Frame::Fulfill(id, _, proofs) => self.on_answer(cx, link, id, Ok(proofs)),
             Frame::Reject(id, rejection) => self.on_answer(cx, link, id, Err(rejection)),

@@ -1,7 +1,8 @@
 //! More time for a Fulfill that waits for a slow disk.
 //!
 //! No node can foresee that its disk will slow down, nor take back a Fulfill that it has begun to commit. So it says that
-//! the Fulfill is delayed, and each hop back to the sender puts off its deadline, once. See `journal/delayed-fulfills.md`.
+//! the Fulfill is delayed, and the word goes back to the sender. From there each hop puts off its deadline, once, and by no
+//! more than its source has: to outwait a source would pass the loss to it. See `journal/delayed-fulfills.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,20 +11,28 @@ use tallow_journal::{Context, Position};
 use tallow_wire::{NodeId, Time};
 
 use super::flights::State;
-use super::{Flight, MARGIN, Parts, Switch};
+use super::{Downstream, Flight, MARGIN, Parts, Switch};
 use crate::address::{Address, PAYMENT_MARK};
 use crate::frame::{BundleId, Features, Frame};
 use crate::link::{LinkId, Links};
 use crate::upstream::Upstream;
 
-/// The same at every hop, so that their margins stay. A commit may take two syncs, each as long as a bundle's first life.
+/// The most that a hop adds. A commit may take two syncs, each as long as a bundle's first life.
 pub const EXTRA_TIME: Duration = Duration::from_secs(5);
 /// Every bundle that is admitted has a margin left. The other half of it is for the word to travel.
 const TELL_AFTER: Duration = MARGIN.checked_div(2).unwrap();
 const IDS_PER_FRAME: usize = 1_024;
 
-/// The ids that each peer is to be told of.
-type Words = BTreeMap<NodeId, Vec<BundleId>>;
+/// What each peer is to be told.
+type Words<T> = BTreeMap<NodeId, Vec<T>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Delay {
+    None,
+    /// The next hop has said that its Fulfill is delayed, and the source has been told.
+    Asked,
+    Granted,
+}
 
 /// The Fulfills that wait for a commit, and of which their peers have had no word. Oldest first.
 #[derive(Debug, Default)]
@@ -53,7 +62,7 @@ impl Committing {
         while let Some(Untold { peer, id, .. }) = self.0.pop_front_if(|it| it.tell_at <= cx.now.time) {
             words.entry(peer).or_default().push(id);
         }
-        tell(cx, links, words);
+        tell(cx, links, words, Frame::Delayed);
     }
 }
 
@@ -65,29 +74,65 @@ impl Switch {
         link: LinkId,
         ids: Vec<BundleId>,
     ) {
-        let (now, mut words) = (cx.now.time, Words::new());
+        let (now, mut asked, mut granted) = (cx.now.time, Words::new(), Words::new());
         let is_open = |it: &Flight| {
-            it.is_bound_for(link) && matches!(it.state, State::Flying) && !it.is_delayed && now <= it.deadline
+            it.is_bound_for(link) && it.is_waiting(now, Delay::None) && it.has_patient_source(parts.links)
         };
         for id in ids {
             let Some(mut flight) = self.flights.remove_if(id, is_open) else { continue };
-            flight.is_delayed = true;
-            if flight.has_patient_source(parts.links) {
-                flight.deadline = (flight.deadline + EXTRA_TIME)
-                    .min(flight.since + flight.passage.longest_life())
-                    .max(flight.deadline);
-                if let Upstream::Peer { link, id, .. } = flight.passage.upstream {
-                    words.entry(parts.links[link].node).or_default().push(id);
-                }
+            if let Upstream::Peer { link, id, .. } = flight.passage.upstream {
+                flight.delay = Delay::Asked;
+                asked.entry(parts.links[link].node).or_default().push(id);
+            } else {
+                flight.extend(id, EXTRA_TIME, parts.links, &mut granted);
             }
             self.flights.insert(id, flight);
         }
-        tell(cx, parts.links, words);
+        tell(cx, parts.links, asked, Frame::Delayed);
+        tell(cx, parts.links, granted, Frame::Extended);
+    }
+
+    pub(crate) fn on_extended(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        link: LinkId,
+        grants: Vec<(BundleId, u16)>,
+    ) {
+        let (now, mut granted) = (cx.now.time, Words::new());
+        for (source, extra_ms) in grants {
+            let Some(&id) = self.sources.get(&(link, source)) else { continue };
+            if let Some(mut flight) = self.flights.remove_if(id, |it| it.is_waiting(now, Delay::Asked)) {
+                flight.extend(id, Duration::from_millis(extra_ms.into()), parts.links, &mut granted);
+                self.flights.insert(id, flight);
+            }
+        }
+        tell(cx, parts.links, granted, Frame::Extended);
     }
 }
 
 impl Flight {
-    /// Only a payment between Tallow nodes has an expiry that can move. To outwait a source would pass the loss to it.
+    fn is_waiting(&self, now: Time, delay: Delay) -> bool {
+        matches!(self.state, State::Flying) && self.delay == delay && now <= self.deadline
+    }
+
+    /// Takes what it may of the time that its source offers, and offers that to the next hop.
+    fn extend(
+        &mut self,
+        id: BundleId,
+        offered: Duration,
+        links: &Links,
+        granted: &mut Words<(BundleId, u16)>,
+    ) {
+        let left = self.passage.longest_life().saturating_sub(self.deadline.since(self.since));
+        let extra = offered.min(EXTRA_TIME).min(left);
+        (self.deadline, self.delay) = (self.deadline + extra, Delay::Granted);
+        if let Downstream::Peer { link, .. } = self.downstream {
+            granted.entry(links[link].node).or_default().push((id, extra.as_millis() as u16));
+        }
+    }
+
+    /// Only a payment between Tallow nodes has an expiry that can move.
     fn has_patient_source(&self, links: &Links) -> bool {
         let can_wait = match self.passage.upstream {
             Upstream::Peer { link, .. } => links[link].has(Features::DELAYS),
@@ -102,8 +147,13 @@ impl Flight {
     }
 }
 
-fn tell(cx: &mut Context<'_>, links: &mut Links, words: Words) {
+fn tell<T: Clone>(
+    cx: &mut Context<'_>,
+    links: &mut Links,
+    words: Words<T>,
+    frame: fn(Vec<T>) -> Frame<'static>,
+) {
     for (peer, ids) in words {
-        ids.chunks(IDS_PER_FRAME).for_each(|ids| links.send_to(cx, peer, &Frame::Delayed(ids.to_vec())));
+        ids.chunks(IDS_PER_FRAME).for_each(|ids| links.send_to(cx, peer, &frame(ids.to_vec())));
     }
 }

@@ -11,6 +11,7 @@ use tallow_money::Amount;
 use tallow_wire::{Conn, NodeId, Time, decode};
 
 use super::conditions::Fingerprint;
+use super::delays::Delay;
 use super::previous::{Question, bundle_in};
 use super::{Downstream, Passage};
 use crate::frame::{Bundle, BundleId, Frame, Proof, Tail};
@@ -52,8 +53,7 @@ pub(super) struct Flight {
     pub deadline: Time,
     /// The time that it had at first. A start gives it no more.
     pub life: Duration,
-    /// The next hop has said that its Fulfill is delayed.
-    pub is_delayed: bool,
+    pub delay: Delay,
     /// A customer's ILP packet, of which only the next hop can say whether it arrived.
     pub is_packet: bool,
     pub conditions: Fingerprint,
@@ -85,7 +85,7 @@ impl Flight {
             since,
             deadline,
             life: deadline.since(since),
-            is_delayed: false,
+            delay: Delay::None,
             is_packet: false,
             conditions,
             question: None,

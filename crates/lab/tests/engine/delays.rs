@@ -45,4 +45,5 @@ fn no_relay_outwaits_a_source_that_knows_no_delays() {
         })
     };
     assert_eq!(losers(Rig::line(4).layer(1, older), 7), [2]);
+    assert_eq!(losers(Rig::line(4).layer(0, older), 7), [2]);
 }
