@@ -27,6 +27,6 @@ The wrong guesses were that the burst or the freed places were the cause, that a
 
 ## What is left
 
-- Far receivers behind near peers show no distance. A machine that is full from its start sends less to them than it could.
+- Far receivers behind near peers show their distance [only by steady trips](bugs/far-receiver-gets-busy-on-full-machine.md).
 - A payment that has been sent once cannot get `busy`. In the worst surge the last took 4 to 11 s.
 - The window acts only where the sender's own machine is full.

@@ -6,4 +6,4 @@
 - **Fix:** A corridor that falls silent again before its backlog has begun is crawling, for as long as it answers at all. A payment that has waited 3 s there gets `busy`. Then 5 of 659 waited over 7 s, against 50 with [extra time](../delayed-fulfills.md) and the surges' fix alone.
 - **Tried:** Refusing also those that had met a setback of their own. In the random world, a payment with no open lane then got `busy` for ever.
 - **Test:** `load/slow-relay-makes-payments-queue`.
-- **Cost:** Two outages in quick succession can give `busy`.
+- **Cost:** Two silences in quick succession can give `busy`, [unless a hop says that the way is down](two-restarts-turn-waiting-payments-away.md).

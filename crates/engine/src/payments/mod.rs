@@ -15,6 +15,7 @@ mod charges;
 mod checks;
 mod corridor;
 mod cover;
+mod distance;
 mod drought;
 mod dust;
 mod envelope;

@@ -170,6 +170,7 @@ impl Payments {
         // A refusal waits for no commit on its way back, so beside it every delivery would look late.
         if let (Some(plan), Outcome::Fulfilled(_)) = (&plan, &outcome) {
             self.note_round_trip(now, sending.progress.corridor(), &plan.path, now.since(since));
+            self.note_distance(now, sending, now.since(since));
         }
         self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none() && !is_back));
         if let Some(plan) = plan.as_ref().filter(|_| !is_back) {

@@ -88,6 +88,10 @@ pub(super) struct Sending {
     pub has_place: bool,
     /// Since when it has had one in the node's.
     pub admitted_at: Option<Time>,
+    /// How many were in the node's window once it had entered.
+    pub crowd: usize,
+    /// It is old because its receiver was down, so its age is no sign of an overload.
+    pub has_met_outage: bool,
     pub place: Option<(Bottleneck, Place)>,
     /// The room that it needs on the lane that it waits for.
     pub load: Load,
@@ -212,6 +216,8 @@ impl Sending {
             thirst: Thirst::default(),
             has_place: false,
             admitted_at: None,
+            crowd: 1,
+            has_met_outage: false,
             avoid: Vec::new(),
             stalled_at: None,
             proven: None,
