@@ -180,7 +180,7 @@ fn one_peer_cannot_fill_a_lanes_slots_for_the_others() {
         assert_eq!(rig.lane(2, 3).flying_out.count, slots);
 
         send(&mut rig, 1, 3, units(1));
-        rig.run_until(|rig| rig.lane(2, 3).flying_out.count == 15);
+        rig.run_until(|rig| rig.lane(2, 3).flying_out.count == slots + 1);
     }
 }
 
