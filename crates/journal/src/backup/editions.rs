@@ -90,7 +90,7 @@ pub(super) struct Press {
     pub lacks_rows: bool,
     /// An edition, and those of its parts that were listed.
     pub listed: Option<(Volume, Vec<Part>)>,
-    /// Those that the scrub has found unsound.
+    /// Those that the scrub has found unsound, until they are stored again.
     pub spoilt: BTreeSet<Part>,
     pub rounds_to_stock: usize,
     /// The edition after which the unused volumes were last deleted.
@@ -154,7 +154,10 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         let segments = (current.indexed / self.segment_bytes) as usize;
         self.press.borrow_mut().rounds_to_stock = ROUNDS_PER_LISTING + segments / SEGMENTS_PER_ROUND;
         let spoilt = self.press.borrow().spoilt.clone();
-        let inventory = self.shelf.take_stock(current, &spoilt).await;
+        let inventory = match self.open_edition(current.edition).await {
+            Ok(edition) => self.shelf.take_stock(current, edition, &spoilt).await,
+            Err(error) => Err(error),
+        };
         // Rows can be made again only of a whole archive.
         let can_mend = |it: &Inventory| it.stock.lacks_edition || it.lacks_rows && current.floor.offset == 0;
         let mut press = self.press.borrow_mut();
@@ -179,6 +182,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
                 false => (job.read)(part.0, range).map_err(BackupError::Folder)?,
             };
             self.shelf.put_part(part, plain).await?;
+            self.press.borrow_mut().spoilt.remove(&part);
             job.parts.pop_front();
         }
         Ok(())
@@ -189,7 +193,7 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
         let mut used = BTreeSet::new();
         for edition in previous.into_iter().chain([edition]) {
             match self.shelf.open(edition).await {
-                Err(error) if error.is_of_object() && Some(edition) == previous => {}
+                Err(BackupError::Damaged(_) | BackupError::Missing(_)) if Some(edition) == previous => {}
                 read => used.extend(read?.volumes),
             }
         }

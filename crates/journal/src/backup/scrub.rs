@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::cmp::Reverse;
 
 use super::objects::{Object, Segment, Slice};
-use super::volumes::Part;
+use super::volumes::{Edition, Part, Volume};
 use super::{BackupError, Bucket, Keeper, Source};
 
 /// The segments are listed again after this many rounds, and one more for every [`SEGMENTS_PER_ROUND`] that there are.
@@ -21,6 +21,8 @@ pub struct Scrubs {
     log: RefCell<Scrub<Slice>>,
     history: RefCell<Scrub<Segment>>,
     edition: RefCell<Scrub<Part>>,
+    /// Only counts the failures to read the edition's own list.
+    list: RefCell<Scrub<Part>>,
 }
 
 /// Goes in the order of the digests, from a place that differs with each run.
@@ -104,6 +106,20 @@ impl<B: Bucket, S: Source> Keeper<B, S> {
                 .extend((!matches!(fault, BackupError::Missing(_))).then_some(part));
         }
         Ok(())
+    }
+
+    /// `None` once it is certain that the edition's own list is lost.
+    pub(super) async fn open_edition(&self, volume: Volume) -> Result<Option<Edition>, BackupError> {
+        match self.shelf.open(volume).await {
+            Ok(edition) => {
+                self.scrubs.list.take();
+                Ok(Some(edition))
+            }
+            Err(fault) if fault.is_of_object() => {
+                self.judge(&self.scrubs.list, Err(fault)).await.map(|_| None)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// What is wrong with the object that a scrub has just read, once that is certain.

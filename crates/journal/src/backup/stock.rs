@@ -28,18 +28,19 @@ pub(super) struct Inventory {
 }
 
 impl<B: Bucket> Shelf<B> {
-    /// Those that are `spoilt` count as missing.
+    /// There is no `edition` if its own list is lost. Parts that are `spoilt` count as missing.
     pub(super) async fn take_stock(
         &self,
         shelved: Shelved,
+        edition: Option<Edition>,
         spoilt: &BTreeSet<Part>,
     ) -> Result<Inventory, BackupError> {
-        let mut inventory = match self.open(shelved.edition).await {
-            Err(error) if error.is_of_object() => {
+        let mut inventory = match edition {
+            None => {
                 let stock = Stock { lacks_edition: true, ..Stock::default() };
                 Inventory { stock, parts: Vec::new(), lacks_rows: true }
             }
-            edition => self.inventory_of(&edition?, spoilt).await?,
+            Some(edition) => self.inventory_of(&edition, spoilt).await?,
         };
         let (mut segments, mut archive_from) = (BTreeSet::new(), shelved.floor.offset);
         // One listing may miss both a segment that is being joined and its pieces.
