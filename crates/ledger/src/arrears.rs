@@ -4,7 +4,7 @@
 //! what it has yet to pay and to capture, and the hub carries out as much of all that as leaves no account overdrawn.
 //! These are only orders that their givers could have made one by one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::Context;
@@ -15,6 +15,8 @@ use crate::ledger::Change;
 use crate::{Hold, HoldId, Hub, Line, Movement, MovementKey, Order, PAGE, Posting};
 
 const PACE: Duration = Duration::from_millis(500);
+/// A ring needs no money, so only this bounds the sum of an account's hold counters. The rest is room for real money.
+const MOST_TURNOVER: Total = Total(Total::MAX.0 / 2);
 
 #[derive(Default)]
 pub(crate) struct Arrears {
@@ -64,14 +66,27 @@ impl Hub {
             self.arrears.due = Some(self.arrears.settled_at + PACE);
         }
         let lists = self.arrears.lists.iter().filter(|(_, (conn, _))| self.sessions.subscribes(*conn));
-        let orders = lists.flat_map(|(payer, (_, orders))| orders.iter().map(move |order| (*payer, order)));
-        let lines = orders.filter_map(|(payer, order)| {
-            let (key, movement) = order.movement()?;
-            let posting = self.posting(payer, movement).ok().filter(|it| it.to == Some(caller))?;
-            Some((payer, Line { memo: movement.memo(), ..Line::new(cx.now.wall, key, posting) }))
+        let (mut payers, wall) = (VecDeque::new(), cx.now.wall);
+        for (payer, (_, orders)) in lists {
+            let own = orders.iter().filter_map(|order| {
+                let (key, movement) = order.movement()?;
+                let posting = self.posting(*payer, movement).ok().filter(|it| it.to == Some(caller))?;
+                Some((*payer, Line { memo: movement.memo(), ..Line::new(wall, key, posting) }))
+            });
+            payers.push_back(own);
+        }
+        // Payers take turns, so that a long list crowds out no short one.
+        let in_turn = std::iter::from_fn(|| {
+            loop {
+                let mut own = payers.pop_front()?;
+                if let Some(line) = own.next() {
+                    payers.push_back(own);
+                    return Some(line);
+                }
+            }
         });
         let unpaid =
-            lines.take(PAGE).filter(|(payer, line)| self.done(cx.journal, *payer, line.key).is_none());
+            in_turn.take(PAGE).filter(|(payer, line)| self.done(cx.journal, *payer, line.key).is_none());
         unpaid.map(|(_, line)| line).collect()
     }
 
@@ -145,7 +160,24 @@ impl Hub {
                 && self.fits_a_method(asset)
                 && self.check_amount(asset, amount).is_ok()
         };
-        debts.filter(is_valid).collect()
+        let mut turnovers = BTreeMap::new();
+        debts.filter(is_valid).filter(|debt| self.add_turnover(&mut turnovers, debt)).collect()
+    }
+
+    /// False if either end has no room for it. Both ends list a hold's debt, so nobody can use up another's room.
+    fn add_turnover(&self, turnovers: &mut BTreeMap<Account, Total>, debt: &Debt) -> bool {
+        let Means::Hold = debt.means else { return true };
+        let raised = [debt.payer(), debt.payee()].map(|account @ (key, asset)| {
+            let so_far = turnovers.entry(account).or_insert_with(|| {
+                self.ledger.summary(key).assets.get(&asset).map_or(Total::ZERO, |it| it.funded + it.captured)
+            });
+            (account, *so_far + debt.amount)
+        });
+        let fits = raised.iter().all(|(_, sum)| *sum <= MOST_TURNOVER);
+        if fits {
+            turnovers.extend(raised);
+        }
+        fits
     }
 
     /// Drops the last debts of each account that they would overdraw, until there is none.

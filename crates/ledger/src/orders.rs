@@ -106,7 +106,9 @@ impl Hub {
         self.check_amount(asset, amount)?;
         // A restored balance may have been withdrawn already, so what has been handed out is booked before any more is.
         let is_handed_out = turn == Turn::Again
-            || (caller == self.settings.operator && matches!(movement, Movement::Withdraw { .. }));
+            || (caller == self.settings.operator
+                && matches!(movement, Movement::Withdraw { .. })
+                && Self::corrects_a_loss(cx, key));
         if to.is_none() && !is_handed_out && cx.journal.is_restoring() {
             return Err(Refusal::restoring());
         }

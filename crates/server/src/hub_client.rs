@@ -99,9 +99,13 @@ impl HubClient {
     }
 
     pub fn make(&mut self, key: MovementKey, movement: Movement) -> Result<Total, HubError> {
+        self.order(Order::Move { key, movement })
+    }
+
+    pub fn order(&mut self, order: Order) -> Result<Total, HubError> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            match self.orders(&[Order::Move { key, movement }])?[0] {
+            match self.orders(&[order])?[0] {
                 Err(Refusal::Busy) if has_time(deadline) => thread::sleep(BUSY_PAUSE),
                 outcome => return Ok(outcome?),
             }

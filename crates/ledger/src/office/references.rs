@@ -57,6 +57,11 @@ impl Hub {
         }
     }
 
+    /// Whether the operator's reference says that the movement makes good what a restore lost.
+    pub(crate) fn corrects_a_loss(cx: &mut Context<'_>, key: MovementKey) -> bool {
+        office::reference(key).find(cx).is_some_and(|text| text.starts_with(MAKE_GOOD))
+    }
+
     /// On the account's last line.
     pub(super) fn remark(&self, cx: &mut Context<'_>, account: PublicKey, remark: Remark) {
         office::remark(account, self.ledger.account(account).expect("it has a line").lines).keep(cx, &remark);

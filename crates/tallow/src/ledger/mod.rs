@@ -74,7 +74,13 @@ enum Action {
         customer: Option<Name>,
     },
     /// Record money that left the hub
-    Withdraw(MovementArgs),
+    Withdraw {
+        #[command(flatten)]
+        movement: MovementArgs,
+        /// It repeats one that a restore has lost, so it does not wait for `tallow restore --finish`
+        #[arg(long, requires = "key")]
+        again: bool,
+    },
     /// Put another key in the operator's office. It needs the hub's secret.key, and the machine that serves
     Operator {
         /// The public key that `tallow keygen` printed
@@ -190,7 +196,7 @@ impl Ledger {
             Action::Deposit { movement, customer: Some(customer) } => {
                 operator.deposit_for(movement, customer)
             }
-            Action::Withdraw(movement) => operator.withdraw(movement),
+            Action::Withdraw { movement, again } => operator.withdraw(movement, again),
             Action::Balances { owner } => operator.balances(owner),
             Action::Holds { owner } => operator.holds(owner),
             Action::Statement { owner, totals, day } => operator.find(owner).and_then(|owner| match day {

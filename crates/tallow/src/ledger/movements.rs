@@ -8,7 +8,7 @@ use clap::Args;
 use serde_json::json;
 use tallow_engine::Payout;
 use tallow_ledger::office::{self, MAKE_GOOD, keys_of_reference};
-use tallow_ledger::{CustomerDeposit, Fate, Movement, Refusal, Request};
+use tallow_ledger::{CustomerDeposit, Fate, Movement, MovementKey, Order, Refusal, Request};
 use tallow_money::{Name, Total};
 use tallow_server::{HubError, office};
 use tallow_wire::PublicKey;
@@ -16,7 +16,7 @@ use tallow_wire::PublicKey;
 use super::Operator;
 use crate::exit::Exit;
 use crate::key::Key;
-use crate::output::spinner_with_key;
+use crate::output::{remark, spinner_with_key};
 use crate::setup::Invite;
 use crate::sum::SumWords;
 
@@ -73,7 +73,7 @@ impl Booking {
     fn explain(&self, error: HubError) -> anyhow::Error {
         match error {
             HubError::Refused(refusal) if refusal == Refusal::restoring() => Exit::Refused
-                .because("the hub has been restored: withdrawals wait for `tallow restore --finish`"),
+                .because("the hub has been restored: new withdrawals wait for `tallow restore --finish`. If this one was booked before the restore, add --again"),
             // A hub that is busy or stopped has not looked at the key, under which an earlier try may have been booked.
             HubError::Refused(refusal)
                 if !matches!(refusal, Refusal::Busy | Refusal::Other { temporary: true, .. }) =>
@@ -87,6 +87,10 @@ impl Booking {
             HubError::Declined(_) => super::explain(error),
             other => Exit::unknown(other, &self.key),
         }
+    }
+
+    fn movement_key(&self) -> MovementKey {
+        keys_of_reference(&self.key)[0]
     }
 
     fn json(&self) -> serde_json::Value {
@@ -108,17 +112,21 @@ impl Operator {
                 Exit::Refused.because(format!("that key has no account, and looks like a slip for {meant}"))
             );
         }
-        self.make(
-            booking,
-            "Deposited",
-            Movement::Deposit { account: owner.key, asset: *asset, amount: *amount },
-        )
+        let movement = Movement::Deposit { account: owner.key, asset: *asset, amount: *amount };
+        self.make(booking, "Deposited", Order::Move { key: booking.movement_key(), movement })
     }
 
-    pub(super) fn withdraw(&mut self, args: MovementArgs) -> anyhow::Result<()> {
+    pub(super) fn withdraw(&mut self, args: MovementArgs, again: bool) -> anyhow::Result<()> {
         let booking = self.booking(args)?;
         let Booking { owner, asset, amount, .. } = booking;
-        self.make(&booking, "Withdrew", Movement::Withdraw { account: owner.key, asset, amount })
+        let (key, movement) =
+            (booking.movement_key(), Movement::Withdraw { account: owner.key, asset, amount });
+        if !again {
+            return self.make(&booking, "Withdrew", Order::Move { key, movement });
+        }
+        self.make(&booking, "Withdrew", Order::MoveAgain { key, movement })?;
+        remark("It may have been paid before the restore: check your records before you hand it out");
+        Ok(())
     }
 
     pub(super) fn deposit_for(&mut self, args: MovementArgs, customer: Name) -> anyhow::Result<()> {
@@ -237,20 +245,16 @@ impl Operator {
         let note = Request::Office(office::Request::NoteReference(booking.key.clone()));
         match self.hub.request(if is_reference { note } else { Request::Ping }) {
             // No order has left, and nothing is known of an earlier run's.
-            Err(error @ (HubError::UnknownToken | HubError::Refused(Refusal::NotAllowed))) => {
-                Err(error.into())
-            }
+            Err(error @ HubError::UnknownToken) => Err(error.into()),
             // A hub of the release before keeps no references.
             Ok(_) | Err(HubError::Refused(Refusal::Unsupported)) => Ok(booking),
             Err(error) => Err(booking.explain(error)),
         }
     }
 
-    fn make(&mut self, booking: &Booking, verb: &str, movement: Movement) -> anyhow::Result<()> {
+    fn make(&mut self, booking: &Booking, verb: &str, order: Order) -> anyhow::Result<()> {
         let waiting = spinner_with_key("Recording", &booking.key);
-        self.hub
-            .make(keys_of_reference(&booking.key)[0], movement)
-            .map_err(|error| booking.explain(error))?;
+        self.hub.order(order).map_err(|error| booking.explain(error))?;
         drop(waiting);
         self.format.show(&booking.json(), |_| booking.text(verb))
     }

@@ -218,7 +218,7 @@ fn only_a_command_replaces_a_hubs_operator_key() {
     assert!(world.run("hub", "tallow status").contains(&mend));
     world.run("hub", &mend);
     world.run("hub", "tallow reload");
-    world.fail("hub", &format!("{deposit} --key stolen"), 1);
+    world.fail("hub", &format!("{deposit} --key stolen"), 3);
     assert!(world.fail("hub", &format!("tallow ledger operator {old}"), 3).contains("--reinstate"));
 
     fs::remove_file(&file).unwrap();
