@@ -19,7 +19,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     need("its line", lambda: a.get("/v1/books")[0]["at_hub"] == "100.00")
     hub.restart() if control else restore_site(hub)
     need("the hub", lambda: has_hub(a) and hub.run("ledger", "balances").code == 0, 90)
-    new, repeat = hub.run(*withdraw, "second"), hub.run(*withdraw, "first")
+    new, repeat = hub.run(*withdraw, "second"), hub.run(*withdraw, "first", "--again")
     return new.code != 0 and repeat.code == 0, (
         f"expected the new withdrawal to be refused and the lost one booked; saw exit {new.code} for the new one "
         f"({(new.out + new.err).strip()!r}), and exit {repeat.code} for the lost one ({repeat.last_line})"

@@ -77,7 +77,8 @@ fn a_withdrawal_from_before_a_restore_has_a_warning_and_no_number_is_given_again
     hub.restore();
     assert_eq!(hub.order(ALICE, once(3, withdraw(ALICE, 3))), Err(Refusal::restoring()));
     hub.order(ALICE, again(2, withdraw(ALICE, 2))).unwrap();
-    hub.order(OPERATOR, once(1, withdraw(BOB, 9))).unwrap();
+    assert_eq!(hub.order(OPERATOR, once(2, withdraw(BOB, 9))), Err(Refusal::restoring()));
+    hub.order(OPERATOR, again(1, withdraw(BOB, 9))).unwrap();
     hub.0.journal.is_restoring = false;
     hub.order(ALICE, once(3, withdraw(ALICE, 3))).unwrap();
     let Reply::Office(office::Reply::Withdrawals(page)) =
