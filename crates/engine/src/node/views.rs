@@ -53,6 +53,10 @@ impl Node {
         self.funding.awaited_hubs()
     }
 
+    pub fn down_hubs(&self) -> Vec<Name> {
+        self.funding.down_hubs()
+    }
+
     /// It may show what is not yet durable.
     pub fn status(&self, cx: &Context<'_>) -> Status {
         let open = || self.books.iter().filter(|(_, lane)| lane.open_limits().is_some());

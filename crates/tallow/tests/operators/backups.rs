@@ -188,15 +188,21 @@ fn a_destroyed_hub_comes_back() {
     let mut guide = set_up(&mut world);
     let deposit = |key| format!("tallow ledger deposit $BOB_INVITE 7 KES --customer main --key {key}");
     world.run("hub", &deposit("kept"));
-    world.run("hub", "tallow ledger deposit $ALICE_INVITE 100 KES");
-    let confirmed = destroy_under_load(&mut world, "hub", |world| drop(world.run("hub", &deposit("lost"))));
+    world.run("hub", "tallow ledger deposit $ALICE_INVITE 120 KES");
+    let lost = "tallow ledger withdraw $ALICE_INVITE 20 KES --key wire";
+    let confirmed = destroy_under_load(&mut world, "hub", |world| {
+        // Otherwise the withdrawal is confirmed only once the backup has it.
+        world.run("hub", "tallow backup off");
+        world.run("hub", &deposit("lost"));
+        world.run("hub", lost);
+    });
     let destroyed_at = wall_time().0;
 
     guide.skip_to("## Restore a hub");
     assert!(guide.follow_until(&mut world, "Its nodes make").contains("what was confirmed from"));
     lost_window(&world, "hub", destroyed_at);
     let withdraw = "tallow ledger withdraw $ALICE_INVITE 30 KES --key cash";
-    world.run("hub", withdraw);
+    assert!(world.fail("hub", withdraw, 3).contains("tallow restore --finish"));
     eventually("Alice's withdrawal waits", || {
         world.output_of("alice", "timeout 1 tallow withdraw 70 KES --key capital");
         world.json("alice", "tallow status")["pending_payouts"] == 1
@@ -207,11 +213,16 @@ fn a_destroyed_hub_comes_back() {
     assert_eq!(total(&world.balance("bob")), total(&"5041.50".into()) + paid);
     let withdrawn =
         |world: &World| world.json("hub", "tallow ledger balances $ALICE_INVITE")[0][1]["withdrawn"].take();
-    assert_eq!(withdrawn(&world), "30.00");
+    assert_eq!(withdrawn(&world), "0.00");
+    for _ in 0..2 {
+        let said = world.output("hub", &format!("{lost} --again"), 0).stderr;
+        assert!(String::from_utf8_lossy(&said).contains("may have been paid"));
+        assert_eq!(withdrawn(&world), "20.00");
+    }
 
     guide.finish(&mut world);
     world.run("hub", withdraw);
-    eventually("both withdrawals are made", || withdrawn(&world) == "100.00");
+    eventually("all withdrawals are made", || withdrawn(&world) == "120.00");
     for node in ["alice", "bob"] {
         eventually("the nodes have lost nothing", || {
             world.json(node, "tallow books")[0]["equity"] == "0.00"

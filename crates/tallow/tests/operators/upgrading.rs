@@ -62,13 +62,28 @@ fn start(world: &mut World, operator: &str) {
     if operator == "hub" {
         return launch(world, operator);
     }
-    // Since version 4 the config has no settings, so the node cannot find its hub before it serves.
-    let names_hub = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap().contains("\n[node");
-    if names_hub {
-        launch(world, operator)
-    } else {
-        start_alone(world, operator)
+    begin(world, operator);
+    if names_hub(world, operator) {
+        redirect(world, operator);
     }
+}
+
+fn names_hub(world: &World, node: &str) -> bool {
+    fs::read_to_string(world.path(node).join("tallow.toml")).unwrap().contains("\n[node")
+}
+
+/// Does no more than the node needs to call its hub.
+fn begin(world: &mut World, node: &str) {
+    if names_hub(world, node) {
+        return launch(world, node);
+    }
+    // Since version 4 the config has no settings, so the node cannot find its hub before it serves.
+    start_alone(world, node);
+    redirect(world, node);
+}
+
+fn redirect(world: &World, operator: &str) {
+    let names_hub = names_hub(world, operator);
     let read = |file: &str| fs::read_to_string(world.path(file)).unwrap();
     let ports: Vec<(u16, u16)> = serde_json::from_str(&read("ports.json")).unwrap();
     let config = read(&format!("{operator}/tallow.toml"));
@@ -95,20 +110,29 @@ fn launch(world: &mut World, operator: &str) {
 /// With no hub to ask, a node whose mirrors restart with it waits for its operator's word that no disk went back.
 fn start_alone(world: &mut World, operator: &str) {
     launch(world, operator);
-    let config = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
-    let config: toml::Table = config.parse().unwrap();
     eventually(&format!("{operator} is ready"), || {
-        let Ok(mut stream) = TcpStream::connect(config["api"]["listen"].as_str().unwrap()) else {
-            return false;
-        };
-        let mut answer = String::new();
-        write!(stream, "GET /ready HTTP/1.0\r\n\r\n").unwrap();
-        stream.read_to_string(&mut answer).ok();
+        let answer = readiness(world, operator);
         if answer.contains("to show that the books are not old") {
             world.run(operator, "tallow vouch");
         }
-        answer.split(' ').nth(1) == Some("204")
+        is_ready(&answer)
     });
+}
+
+/// Empty if the node does not answer.
+fn readiness(world: &World, operator: &str) -> String {
+    let config = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
+    let config: toml::Table = config.parse().unwrap();
+    let mut answer = String::new();
+    if let Ok(mut stream) = TcpStream::connect(config["api"]["listen"].as_str().unwrap()) {
+        write!(stream, "GET /ready HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).ok();
+    }
+    answer
+}
+
+fn is_ready(answer: &str) -> bool {
+    answer.split(' ').nth(1) == Some("204")
 }
 
 /// Asks with the admin token until the node answers.
@@ -412,11 +436,30 @@ fn goes_on(version: u8, at_hub: [u64; 2]) {
     // Dora's payment in doubt would reach Carol, whose balance is to show only Alice's.
     start(&mut world, "hub");
     // So the hub, whose voters have all restarted on one machine, waits for her, and the nodes for it. Version 1 has no Dora.
-    if version > 1 {
-        await_output(&world, "hub", "tallow status", "tallow vouch");
-        world.run("hub", "tallow vouch");
+    let nodes = ["alice", "bob", "carol"];
+    for node in nodes {
+        begin(&mut world, node);
     }
-    OPERATORS.iter().filter(|it| !["hub", "dora"].contains(it)).for_each(|node| start(&mut world, node));
+    std::thread::scope(|scope| {
+        let world = &world;
+        // A node may need this to find its hub, or answer only once the hub has ended its wait.
+        for node in nodes.into_iter().filter(|node| names_hub(world, node)) {
+            scope.spawn(move || redirect(world, node));
+        }
+        if version > 1 {
+            let dora = tallow_server::config::read_key(&world.path("dora/secret.key")).unwrap().public();
+            let absent = match version {
+                2 => format!("; 1 of them have yet to call, such as {dora}."),
+                _ => format!("; {} of them have yet to call", 1 + LINE.len()),
+            };
+            await_output(world, "hub", "tallow status", &absent);
+            await_output(world, "hub", "tallow status", "tallow vouch");
+            world.run("hub", "tallow vouch");
+        }
+    });
+    for node in nodes {
+        eventually(&format!("{node} gets ready by itself"), || is_ready(&readiness(&world, node)));
+    }
     let name = |operator: &str, label: &str| shown["names"][operator][label].as_str().unwrap().to_owned();
     let before = |operator: &str| dollars(&shown["nodes"][operator]["accounts"]["main"]["balances"]);
     let balance = |operator| dollars(&get(&world, operator, "/accounts/main")["balances"]);

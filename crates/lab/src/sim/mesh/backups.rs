@@ -114,6 +114,11 @@ impl Mesh {
         self.wake(id);
     }
 
+    pub fn take_vouch_answer(&mut self, instance: Instance) -> Option<bool> {
+        let id = self.id_of(instance);
+        self.hosts[id].life.as_mut()?.rounds.vouch_answer.take()
+    }
+
     pub fn finish_restore(&mut self, instance: Instance) {
         call!(self, instance, |process, _| process.finish_restore().ok());
     }

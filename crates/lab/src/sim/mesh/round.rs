@@ -26,6 +26,8 @@ pub(super) struct Rounds {
     /// Each with what the API has yet to spend on it, unless it is refused.
     pub requests: VecDeque<(Ticket, Request, Duration)>,
     pub is_vouched_for: bool,
+    /// Whether the last vouch ended a wait.
+    pub vouch_answer: Option<bool>,
     pace: Pace,
     intake: Intake,
     /// Whether a step is on the agenda.
@@ -64,6 +66,7 @@ impl Rounds {
         Self {
             edges_paid: 0,
             is_vouched_for: false,
+            vouch_answer: None,
             requests,
             pace,
             intake,
@@ -244,12 +247,13 @@ impl Mesh {
         let Host { running: Running::Node(process), disk, life: Some(life), .. } = &mut self.hosts[id] else {
             return cost;
         };
-        let Rounds { requests, intake, pace, edges_paid, is_vouched_for, .. } = &mut life.rounds;
+        let Rounds { requests, intake, pace, edges_paid, is_vouched_for, vouch_answer, .. } =
+            &mut life.rounds;
         process.machine_mut().set_shortage(pace.shortage());
         let allowance = intake.allowance(now.time, process.machine().node().has_backlog());
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
         if std::mem::take(is_vouched_for) {
-            process.call(io, tallow_journal::Machine::vouch);
+            process.call(io, |node, cx| *vouch_answer = Some(tallow_journal::Machine::vouch(node, cx)));
         }
         while let Some((ticket, request, unspent)) = requests.pop_front_if(|_| cost < allowance) {
             let refusals = process.machine().node().overload_refusals();

@@ -32,6 +32,7 @@ mod trading;
 mod treasurer;
 mod troupe;
 mod underwriting;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

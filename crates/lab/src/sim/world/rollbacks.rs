@@ -20,13 +20,16 @@ use super::lost_pieces::Pieces;
 use super::lost_window::LostWindow;
 use super::old_history;
 use super::stage::{SECOND, Stage};
+use super::vouching::Contacts;
 use crate::plan::{Condition, Instance, Process, customer};
 use crate::scenario::Disk;
 
 pub async fn play(stage: Stage) -> Result<()> {
     let vault = stage.once_in(3).then(|| Vault::new(&stage, stage.one_of(&stage.act.put_back)));
     let senders = (0..stage.plan().nodes.len()).map(|node| trade(&stage, node, vault.as_ref()));
-    let work = async { join(put_back_in_turn(&stage, vault.as_ref()), join_all(senders)).await.0 };
+    let contacts = Contacts::default();
+    let rollbacks = contacts.watch_during(&stage, put_back_in_turn(&stage, vault.as_ref(), &contacts));
+    let work = async { join(rollbacks, join_all(senders)).await.0 };
     match &vault {
         Some(vault) => vault.keep_during(work).await,
         None => work.await,
@@ -75,7 +78,7 @@ async fn trade(stage: &Stage, node: usize, vault: Option<&Vault<'_>>) {
     }
 }
 
-async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()> {
+async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &Contacts) -> Result<()> {
     // Whether each has a copy to go back to. An acceptance is final, so one from before it does not count.
     let mut has_copy = BTreeMap::from_iter(stage.act.put_back.iter().map(|it| (*it, false)));
     let mut pieces = Vec::new();
@@ -87,6 +90,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()
                 let erased = old_history::play(stage, vault).await?;
                 let window = LostWindow::fill(stage, vault).await;
                 pieces.extend(Pieces::send(stage, process).await);
+                contacts.note_loss(stage, process);
                 destroy(stage, vault, window).await?;
                 if let Some(erased) = erased {
                     erased.check(stage).await?;
@@ -94,6 +98,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()
             }
         } else if has_copy[&process] {
             pieces.extend(Pieces::send(stage, process).await);
+            contacts.note_loss(stage, process);
             put_back(stage, process).await?;
         } else {
             copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
@@ -101,23 +106,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>) -> Result<()
         has_copy.entry(process).and_modify(|has| *has = !*has);
     }
     let pieces = try_join_all(pieces.into_iter().map(|it| it.follow(stage)));
-    try_join(pieces, vouch_for_members(stage)).await.map(drop)
-}
-
-/// A hub that was restored cannot show that a node which restarted meanwhile has its latest books. Its operator does.
-async fn vouch_for_members(stage: &Stage) -> Result<()> {
-    let is_exposed = |node: &usize| {
-        stage.plan().hubs_of(*node).into_iter().any(|hub| stage.act.put_back.contains(&Process::Hub(hub)))
-    };
-    for node in (0..stage.plan().nodes.len()).filter(is_exposed).map(Process::Node) {
-        stage.await_healing().await;
-        stage
-            .until(&format!("{node} was up"), async || Ok(stage.mesh().is_ready(node).then_some(())))
-            .await?;
-        let primary = stage.mesh().primary(node);
-        stage.mesh().vouch(primary);
-    }
-    Ok(())
+    try_join(pieces, contacts.vouch_where_needed(stage)).await.map(drop)
 }
 
 fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {

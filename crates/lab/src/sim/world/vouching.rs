@@ -1,0 +1,89 @@
+//! A node needs its operator's word only if each of its hubs has accepted a loss since they last met.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::{select, try_join_all};
+use tallow_engine::Engine;
+
+use super::stage::Stage;
+use crate::plan::Process;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Contacts {
+    /// Each node, with a hub that has accepted a loss since the node last had it up.
+    parted: RefCell<BTreeSet<(usize, usize)>>,
+    restored_hubs: RefCell<BTreeSet<usize>>,
+}
+
+fn memberships(stage: &Stage) -> impl Iterator<Item = (usize, usize)> {
+    let plan = stage.plan();
+    (0..plan.nodes.len()).flat_map(move |node| plan.hubs_of(node).into_iter().map(move |hub| (node, hub)))
+}
+
+impl Contacts {
+    /// A node's loss may take with it that it has met a restored hub.
+    pub fn note_loss(&self, stage: &Stage, process: Process) {
+        let mut restored = self.restored_hubs.borrow_mut();
+        if let Process::Hub(hub) = process {
+            restored.insert(hub);
+        }
+        self.parted.borrow_mut().extend(memberships(stage).filter(|&(node, hub)| {
+            restored.contains(&hub) && [Process::Node(node), Process::Hub(hub)].contains(&process)
+        }));
+    }
+
+    pub async fn watch_during(&self, stage: &Stage, work: impl Future<Output = Result<()>>) -> Result<()> {
+        select(pin!(work), pin!(self.watch(stage))).await.factor_first().0
+    }
+
+    async fn watch(&self, stage: &Stage) -> Result<()> {
+        let mut were_up = BTreeMap::new();
+        loop {
+            for pair @ (node, hub) in memberships(stage) {
+                let mesh = stage.mesh();
+                let is_up = mesh.is_ready(Process::Node(node))
+                    && !mesh.node(node).node().down_hubs().contains(&stage.plan().hubs[hub].name);
+                // A connection that was up already may be one to the hub that is gone.
+                if were_up.insert(pair, is_up) == Some(false) && is_up {
+                    self.parted.borrow_mut().remove(&pair);
+                }
+            }
+            stage.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    pub async fn vouch_where_needed(&self, stage: &Stage) -> Result<()> {
+        stage.await_healing().await;
+        try_join_all((0..stage.plan().nodes.len()).map(|node| self.end_doubt(stage, node))).await.map(drop)
+    }
+
+    async fn end_doubt(&self, stage: &Stage, node: usize) -> Result<()> {
+        let (process, plan) = (Process::Node(node), stage.plan());
+        let is_parted = |name: &_| {
+            self.parted.borrow().iter().any(|&(member, hub)| member == node && plan.hubs[hub].name == *name)
+        };
+        let look = async || {
+            let mesh = stage.mesh();
+            let awaited = mesh.is_ready(process).then(|| mesh.node(node).node().awaited_hubs());
+            Ok(awaited.filter(|hubs| hubs.iter().all(is_parted)))
+        };
+        if stage.until(&format!("{process} waited for no hub that can end its doubt"), look).await?.is_empty()
+        {
+            return Ok(());
+        }
+        let primary = stage.mesh().primary(process);
+        stage.mesh().vouch(primary);
+        let answer = async || Ok(stage.mesh().take_vouch_answer(primary));
+        ensure!(
+            stage.until(&format!("{process} took its vouch"), answer).await?,
+            "{process} needed no vouch"
+        );
+        Ok(())
+    }
+}
