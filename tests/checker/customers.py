@@ -32,6 +32,21 @@ def state_of(result: Event) -> str:
     return str(result["state"] if isinstance(result["state"], str) else next(iter(result["state"])))
 
 
+def _outcome_of(payment: Event) -> str:
+    """What its other fields say."""
+    state, back = payment["state"], payment.get("return")
+    said = (payment.get("status") or {}).get("receipt", {}).get("state")
+    if own := {"pending": "under_way", "failed": "nothing", "partial": "partial"}.get(state):
+        return own
+    if back and back.get("restored") is not None:
+        return "back" if float(back["came_back"]) else "given_up"
+    if state == "returned":
+        return "back"
+    if back or state == "returning" or said in ("returning", "returned", "cancelled"):
+        return "coming_back"
+    return "paid_out" if said == "paid_out" else "arrived" if said or state == "complete" else "in_doubt"
+
+
 def stated(value: object) -> object:
     """What an older release states too: no ids, no advice, and no fields that say nothing."""
     if not isinstance(value, dict):
@@ -40,6 +55,7 @@ def stated(value: object) -> object:
         ("refundable", False),
         ("short", False),
         *((field, "0.00") for field in ("in_doubt", "written_off", "fee", "withheld")),
+        *([("outcome", _outcome_of(value))] if "outcome" in value and "order" in value else []),
     ]
     return {
         field: stated(part)
