@@ -184,6 +184,15 @@ fn a_destroyed_node_comes_back_from_s3() {
 
 #[test]
 fn a_destroyed_hub_comes_back() {
+    restore_hub(false);
+}
+
+#[test]
+fn a_destroyed_hub_books_a_lost_withdrawal_once() {
+    restore_hub(true);
+}
+
+fn restore_hub(loses_withdrawal: bool) {
     let mut world = with_folder();
     let mut guide = set_up(&mut world);
     let deposit = |key| format!("tallow ledger deposit $BOB_INVITE 7 KES --customer main --key {key}");
@@ -192,9 +201,11 @@ fn a_destroyed_hub_comes_back() {
     let lost = "tallow ledger withdraw $ALICE_INVITE 20 KES --key wire";
     let confirmed = destroy_under_load(&mut world, "hub", |world| {
         // Otherwise the withdrawal is confirmed only once the backup has it.
-        world.run("hub", "tallow backup off");
+        if loses_withdrawal {
+            world.run("hub", "tallow backup off");
+            world.run("hub", lost);
+        }
         world.run("hub", &deposit("lost"));
-        world.run("hub", lost);
     });
     let destroyed_at = wall_time().0;
 

@@ -120,7 +120,10 @@ async fn pay(
 
 /// It failed for want of its store with nothing sent, and that store did fail.
 fn waited_for_its_store(stage: &Stage, node: usize, payment: &Payment, since: Duration) -> bool {
+    let primary = stage.mesh().primary(crate::plan::Process::Node(node));
+    let backup = stage.mesh().journal_status(primary).and_then(|it| it.backup);
     (payment.state, payment.attempts, payment.sent) == (PaymentState::Failed, 0, Total::ZERO)
         && payment.failure.as_ref().is_some_and(|it| it.awaits_store())
         && stage.had_store_trouble(node, since)
+        && backup.is_some_and(|it| it.stored_at < Some(payment.at))
 }

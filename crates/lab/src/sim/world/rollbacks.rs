@@ -88,8 +88,14 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
         if let Some(vault) = vault.filter(|vault| vault.process == process) {
             if vault.has_point() && (!vault.awaits_edition() || stage.once_in(4)) {
                 let erased = old_history::play(stage, vault).await?;
+                let is_early = stage.once_in(2);
+                if is_early {
+                    pieces.extend(Pieces::send(stage, process).await);
+                }
                 let window = LostWindow::fill(stage, vault).await;
-                pieces.extend(Pieces::send(stage, process).await);
+                if !is_early {
+                    pieces.extend(Pieces::send(stage, process).await);
+                }
                 contacts.note_loss(stage, process);
                 destroy(stage, vault, window).await?;
                 if let Some(erased) = erased {
