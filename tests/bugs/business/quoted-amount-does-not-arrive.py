@@ -61,7 +61,8 @@ def case(net: Network) -> tuple[bool, str, str]:
     back = events_until(sender, "payment_returned")[-1]["data"]
     seen["invoice"] = back["attempts"] > 1 and receiver.get(f"/v1/accounts/main/invoices/{invoice}")["state"] == "open"
     seen["return"] = sender.balance() == 9_400 - Decimal(back["sent"]) + Decimal(back["return"]["restored"]) > 9_380
-    seen["shown"] = f"has {back['return']['restored']} USD@york back" in sender.must("payment", "i").out
+    shown = sender.run("payment", "i")
+    seen["shown"] = shown.code == 3 and f"has {back['return']['restored']} USD@york back" in shown.out
     lines = [(it["kind"], it["amount"]) for it in sender.get("/v1/accounts/main/statement")["lines"]]
     seen["statement"] = lines[2:] == [("sent", "-200.00")] * 3 + [("credit", "10000.00")]
     return all(seen.values()), "each to hold", str(seen)

@@ -18,7 +18,7 @@ COUNT = 36_000
 IS_RELEASED = "--released" in sys.argv
 
 
-def reading(node: Node, to: str) -> object:
+def reading(node: Node, to: str) -> tuple:
     """It repeats some keys too."""
     pay_all(node, to, range(0, COUNT, 37))
     first = node.get(f"{PAYMENTS}/key-0.")
@@ -35,6 +35,8 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
         a.must("backup", "set", store)
         pay_all(a, to, range(COUNT))
         before = reading(a, to)
+        for payment in [before[0], *(entry["sent"] for entry in before[1])]:
+            payment.setdefault("outcome", "arrived")  # 7ee4699c has no such field.
         a.must("backup", "retain", "0")
         files = [data / "history/rows", *(folder / f"archive-{a.key}" for folder in copies(a))]
         need(

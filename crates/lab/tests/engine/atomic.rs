@@ -314,10 +314,11 @@ fn a_customer_who_gives_up_on_its_return_gets_no_cover_and_later_what_arrives() 
     assert_eq!((restored(&corridor.read("big")), corridor.budget().free), (Total::ZERO, Total::whole(1_000)));
     corridor.resume();
     let payment = corridor.until("big", |it| restored(it) > Total::ZERO);
-    assert_eq!(
-        (restored(&payment), corridor.underwriting()),
-        (payment.returned.unwrap().came_back, Signed::ZERO)
-    );
+    let came_back = payment.returned.as_ref().unwrap().came_back;
+    // 97% earns the whole fee.
+    let whole = Total((payment.sent - payment.fee).0 * 97 / 100);
+    let fee = payment.fee.share(came_back.min(whole), whole, tallow_money::Round::Down);
+    assert_eq!((restored(&payment), corridor.underwriting()), (came_back + fee, Signed::ZERO));
 }
 
 #[test]
