@@ -80,6 +80,8 @@ def pay_out() -> None:
     while True:
         # What this worker had taken before a crash is still listed, and its key takes it again.
         for it in must(call(remittances)).reviews:
+            if it.state == "returning":
+                continue
             if not it.payee or it.payee.account not in HOLDERS.keys() - CLOSED:
                 call(returned, it.id, body=models.NotPaidOut(reason="there is no such open wallet"))
             elif isinstance(call(take, it.id, body=models.Taking(key="worker-1")), models.Review):

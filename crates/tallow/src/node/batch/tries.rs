@@ -2,6 +2,7 @@
 //!
 //! A try begins only when the one before it has failed or come back, which is final. So a row is paid once, whichever runs overlap.
 
+use tallow_engine::business::RemittanceState;
 use tallow_engine::{Payment, key_of_try};
 use tallow_server::api::{Cause, ClientError};
 
@@ -18,7 +19,7 @@ impl Tries {
         let mut tries = Self { latest: None, key: row_key.into() };
         for next in 2.. {
             match node.client.payment(node.account, &tries.key).await {
-                Ok(payment) if payment.standing().is_void() && !payment.is_paid_otherwise() => {
+                Ok(payment) if may_be_tried_again(&payment) => {
                     tries = Self { latest: Some(payment), key: key_of_try(row_key, next) };
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
@@ -29,6 +30,13 @@ impl Tries {
         }
         Ok(tries)
     }
+}
+
+/// Its payer meant a cancelled row not to be paid.
+fn may_be_tried_again(payment: &Payment) -> bool {
+    let is_cancelled =
+        payment.status.as_ref().is_some_and(|it| it.receipt.state == RemittanceState::Cancelled);
+    payment.standing().is_void() && !payment.is_paid_otherwise() && !is_cancelled
 }
 
 pub fn is_try_of(key: &str, row_key: &str) -> bool {
