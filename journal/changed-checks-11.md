@@ -117,3 +117,36 @@ The test of an emptied mirror was put back as it was, and the product mended. Th
 | c77078c3 Release a remittance after a restore without a backup, in the test of advice | As strict | It still demands the advice and `taken`, and adds a refusal before the release, by the plan's rule 2(c). The refusal's reason is not checked, but the release that follows must succeed. |
 | e7e82f17 Allow no fencing in the test of an emptied mirror, and tighten two others | Stricter | The same 8 s without restarting a fenced instance, a bound on the redial, and a state that must be `waiting` or `expired`. It stops comparing `ended_at`, which an expiry must change. Only "a waiting request has no `ended_at`" is lost, and the state's check outweighs that. |
 | 84c0e8f0 Run the scripts of overload after the other stages, and simulations apart | As strict | Each case has one size, each size has a stage, and the six parts cover one deterministic order. Failures of both plans are kept, and a failing `lint_builds` fails the run. No threshold changes. The scripts of load get quieter cores, which no check relied on. |
+
+## Remittances, and the strict forms
+
+| Commit | Verdict | Why |
+|---|---|---|
+| Give the steps for upgrading from 7ee4699c, and record the check of clients' requests | as strict | Documents only. |
+| Schedule the new slow scripts first | as strict | `times.tsv` only schedules. |
+| Give the checks of doubts and losses their strict forms | stricter | `unanswered` has a lower ceiling, the edge's sum is checked again, 3 events become 8, an `abandoned` needs a write-off and a cause, and both scripts demand more facts. Nothing is dropped. |
+| Book the part of a swap that a closed lane leaves unanswered | as strict | `one_way_line` moves unchanged. One new script. |
+| Say what a receiver's total shows, and let no small sum undo a refusal | as strict | Only new scripts. |
+| Narrow outside packets by the rate that the receiver shows | as strict | Only new scripts. |
+| Give a remittance one outcome, and take no return before its status | stricter | The world demands the cover after any `returned` and after a timely grant, where any plain cancel excused it. Other edits fill in new fields. It still follows only `complete` payments, and never returns with `seen: Waiting`. |
+| Keep the console's decisions, edits and keys true to what was seen | stricter | One more assertion, and new tests. |
+| Record the fixes to remittances and the console | stricter | Entries only leave `open.toml`. |
+| Expect exit 3 for a remittance that is back, in the guide's test | as strict | The same words, with exactly the exit code of rule 6. |
+| Move the broken rule for half payments with its code | as strict | The same fault, still at the head of `pay`. |
+| Keep a payment's outcome with its history, so that imports go one way | as strict | No check changes. |
+| Record the second readings of changed checks | as strict | Journal only. |
+| Add six scripts that show faults around restores | as strict | (`restores`) Only new files. |
+| Open the lost window of these scripts by `backup off` | as strict | Rule 2(a) closes the old window. The same payment is lost, and the verdicts are unchanged. |
+| List eight open bugs of restores | as strict | Imports are sorted. `open.toml` excuses only scripts that are new on the branch. |
+| Add the open bugs of restores to the known issues | as strict | README only. |
+| List twelve open bugs of restores | as strict | (`tries`) Twelve new scripts, and their entries. |
+| Give three checks of restores their strict forms | weaker | Stricter for `NotBackedUp`, the repeat and the revocation, but two things go. (1) A bill's excuse no longer needs "no point stored since its order". One failed call, which the store makes at random, now excuses a payment that stayed asleep after a later point or `backup off`. (2) Pieces now always follow `fill`, so either the store is down before the first, or the site dies at once. No point is forced amid them any more (the freeze did that), nor has the rest time to arrive in the lost window: the case of 2(c) and `OnlyPieces`. Patch 1. |
+| Leave a lost try's key to the order that arrived | stricter | One new test, and seven entries leave `open.toml`. |
+| Book no new withdrawal at a restored hub, and bound arrears | as strict | (`ledger`) Exit 1 becomes exactly 3. New entries of `open.toml` are for new scripts. |
+| Declare the operator's repeated withdrawal in two checks | stricter | The same verdict with `--again`, and an undeclared one must be refused. But `hubs/unread-lost-withdrawal-is-not-listed.py` still repeats without `--again`: run it before merging. |
+| Make three checks of restored and waiting hubs strict again | weaker | Stricter for the vouches, Dora and the withdrawals. But `a_destroyed_hub_comes_back` now always turns the backup off, so it no longer destroys a loaded hub whose keeper runs, and `MOST_LOST_MS` measures only the test's own pace. Patch 2 keeps both. |
+| Make four eased checks strict again | stricter | (`surges`) Every old case stays, and the witness excuses less. |
+| Grant a delayed Fulfill's extra time from the sender forwards | stricter | One more assertion. The witness is unchanged, and so still allows a relay its time at `Delayed`, where the new rule needs the source's `Extended`. It should learn that frame. |
+| Tell distance and outages from an overload | as strict | The model calls `Distance` as the product does. No assertion changes. |
+
+Both patches of that reader were applied, as was the one for `hour.py`.

@@ -10,3 +10,10 @@
 | 553210 | An outside payment stays in doubt, and a lost store is not filled again in two minutes | It follows a restore from a backup. Not traced |
 | 555069 | A sender cannot pay again, long after the last fault | Not traced |
 | 555259 | An atomic payment does not end | Not traced |
+
+Two of the test's 350 seeds have failed since, and passed again once a later change drew them anew. Neither is traced.
+
+| Seed | Build | Shows |
+|---|---|---|
+| 261 | aac93412 | An atomic payment does not end. The audit then says that node1 gave out 19.74 USD more than it took in, so a loss is not ruled out |
+| 74 | Shortly before 78d7fbc4 | An outside payment's doubt never ends |
