@@ -11,9 +11,11 @@
 | 555069 | A sender cannot pay again, long after the last fault | Not traced |
 | 555259 | An atomic payment does not end | Not traced |
 
-Two of the test's 350 seeds have failed since, and passed again once a later change drew them anew. Neither is traced.
+Four of the test's 350 seeds have failed since. None is traced. The first passed again once a later change drew it anew, and the test expects the others to fail.
 
 | Seed | Build | Shows |
 |---|---|---|
 | 261 | aac93412 | An atomic payment does not end. The audit then says that node1 gave out 19.74 USD more than it took in, so a loss is not ruled out |
-| 74 | Shortly before 78d7fbc4 | An outside payment's doubt never ends |
+| 74 | Today's | An outside payment's doubt never ends |
+| 86 | Today's | The operator cannot settle a doubt |
+| 109 | Today's | A keeper misses `log/` |

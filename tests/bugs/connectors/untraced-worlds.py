@@ -1,4 +1,4 @@
-"""Five random worlds each break a promise. A change to the engine can move a seed, so holding shows no fix.
+"""These random worlds each break a promise. A change to the engine can move a seed, so holding shows no fix.
 
 --control runs a seed that passes.
 """
@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 
-SEEDS = [1] if "--control" in sys.argv else [552584, 553038, 553210, 555069, 555259]
+SEEDS = [1] if "--control" in sys.argv else [74, 86, 109, 552584, 553038, 553210, 555069, 555259]
 
 
 def fails(seed: int) -> bool:
