@@ -27,8 +27,12 @@ BEYOND_THE_WORLD = {
     "funding/own_doubts.rs hold 1": "capital_that_may_repeat_an_earlier_releases_lost_deposit",
     "funding/own_doubts.rs end_own_doubt 1": "capital_that_may_repeat_an_earlier_releases_lost_deposit",
 }
-# Nor does a world's operator claim what lost books had earned. This script's does, on real processes.
-IN_SCRIPTS = {"node/operator.rs claim 1": "journal/restore-strands-what-peers-paid.py"}
+# Nor does a world's operator claim what lost books had earned, or rejoin a retired hub. These scripts' do.
+IN_SCRIPTS = {
+    "node/operator.rs claim 1": "journal/restore-strands-what-peers-paid.py",
+    "funding/hub_client/reading.rs on_line 2": "hubs/returned-hub-shows-payout-made-after-all.py",
+    "funding/own_doubts.rs note_paid_twice 1": "hubs/returned-hub-shows-payout-made-after-all.py",
+}
 
 
 def postings() -> dict[str, str]:

@@ -1,0 +1,42 @@
+"""A retired hub returns and shows that it had made a payout which the node gave back. The node must list that.
+
+With --control the guess is `paid`, which is right.
+"""
+
+import signal
+
+from frame import run
+from operators import Network, need, within
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    lima, york = net.hub("lima", "USD:2"), net.hub("york", "USD:2")
+    a, b = net.node("a", lima, "1 USD"), net.node("b", york, "1 USD")
+    a.must("join", york.invite)
+    york.must("ledger", "deposit", a.invite, "500", "USD")
+    york.must("ledger", "deposit", a.invite, "100", "USD", "--customer", "main")
+    need("the deposit", lambda: a.balance(asset="USD@york") == 100 and a.get("/v1/books")[1]["reconciled"])
+    york.process.send_signal(signal.SIGSTOP)
+    order = {"key": "rent", "method": "USD@york", "amount": "100", "to": b.key, "memo": "main"}
+    a.api("POST", "/v1/accounts/main/payouts", order)
+    # Its answer comes from a later round than the one that wrote the order to the hub.
+    need("the debit", lambda: a.balance(asset="USD@york") == 0)
+    a.process.send_signal(signal.SIGSTOP)
+    york.process.send_signal(signal.SIGCONT)
+    need("the payout", lambda: b.balance() == 101)
+    a.stop()
+    york.stop(signal.SIGTERM)
+    a.start()
+    guess = "paid" if control else "returned"
+    need("the retirement", lambda: a.run("retire-hub", "york", "--payouts", guess).code == 0)
+    york.start()
+    a.must("join", york.invite)
+
+    def seen() -> tuple[int, str]:
+        return len(a.get("/v1/reviews")["reviews"]), a.get("/v1/books")[1]["equity"]
+
+    expected = (0, "500.00") if control else (1, "400.00")
+    return within(20, lambda: seen() == expected), f"expected reviews and an equity of {expected}; saw {seen()}"
+
+
+run(case)
