@@ -18,8 +18,8 @@ from run import ENGINE, ENGINE_TESTS, build
 from runs import COPY, ROOT, TALLOW
 
 SEEDS, TRIES = 420, 3
-# The legs of a bundle enter the sums directly.
-POSTING = re.compile(r"\.(?:try_)?post\(|self\.enter\((?!from, to, method)")
+# The legs of a bundle enter the sums directly. A posting of a constant zero only writes a row, and has nothing to spoil.
+POSTING = re.compile(r"\.(?:try_)?post\((?![^;]*method, Total::ZERO\),)|self\.enter\((?!from, to, method)")
 ASSERTION = re.compile(r"differs from its row|the books do not balance|has under way")
 # No world has a hub that lies, or books that an earlier release wrote. These tests of the engine have, and the same assertions.
 BEYOND_THE_WORLD = {
