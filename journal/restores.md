@@ -10,7 +10,16 @@ Payments outside Tallow, and money that the node sends back, now wait for as lon
 
 Revocations, freezes and changes of limits act at once, and only their answer waits. So does that of a `take`. While the store is down, the sender's record of the signed `taken` stands in, so remittances are still paid out.
 
-Outside payments that are asked for during a restore still wait for `restore --send`. After `backup off`, without a backup, or with one by 7ee4699c, nothing else guards them.
+Outside payments that are asked for during a restore still wait for `restore --send`. After `backup off`, without a backup, or with one by 7ee4699c, nothing else guards them, so they then wait for another day.
+
+## Who remembers `backup off`
+
+| Option | Why not, or why |
+|---|---|
+| The store | It is usually down then |
+| The operator, at `--finish` | The safe default would hold outside payments for a day after every restore |
+| A new record at the hub | A hub on 7ee4699c would keep none |
+| **The batch number that each hub already keeps** | It leaps to the next multiple of 2^40, and nothing leaves Tallow until a hub has confirmed that. Restored books see the leap |
 
 ## Tries
 
@@ -29,5 +38,5 @@ A refund, a return and a payroll's row give each try a new key, and a restore lo
 - A repeat for more than its lost payment completes, and costs what was taken. A quoted or exact one completes whatever its amount.
 - A refund or row whose lost try went to another node is paid again if it is repeated with its first address.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
-- A backup does not show that `backup off` followed it. A return that left after that is known only to its sender, and an outside payment to nobody.
+- A backup does not show that `backup off` followed it. A return that left after that is known only to its sender. An outside payment is paid again if it is first repeated over a day after the finish.
 - A lost receipt is known only to its payer and to whoever had the event.

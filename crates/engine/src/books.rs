@@ -62,6 +62,8 @@ pub struct Books {
     earnings: Totals,
     /// The sum of [`Counters::net`] over each method's lanes.
     net: BTreeMap<Method, Signed>,
+    /// What this run has learnt that lost books had earned.
+    found: BTreeMap<Method, Signed>,
 }
 
 impl Books {

@@ -42,6 +42,15 @@ impl StreamDetails {
         Self { destination, secret, bill: None, may_be_shared: false }
     }
 
+    /// For a URL that takes no payment now. The `due` of a `bill` is then what has filled it.
+    pub fn unpayable(bill: Option<Bill>) -> Self {
+        Self { bill, ..Self::new(String::new(), [0; 32]) }
+    }
+
+    pub fn is_payable(&self) -> bool {
+        !self.destination.is_empty()
+    }
+
     pub fn due(&self) -> Option<Total> {
         self.bill?.due
     }

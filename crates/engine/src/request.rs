@@ -57,6 +57,21 @@ pub enum Doubt {
     Charge,
 }
 
+/// The operator's word on an outside payment that books which a restore has lost may have made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ruling {
+    Send,
+    Charge(Paid),
+}
+
+/// The figures of a lost payment, as far as the operator gives them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paid {
+    /// With the fee.
+    pub sent: Option<Total>,
+    pub delivered: Option<Total>,
+}
+
 /// A place in the list of pending payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PendingCursor(pub(crate) Name, pub(crate) WallTime, pub(crate) EntryKey);
@@ -221,10 +236,10 @@ pub enum Request {
     Undecided {
         after: Option<PendingCursor>,
     },
-    /// Charges one of those if it `was_paid`, and otherwise sends it. Answers [`Reply::Payment`].
+    /// Charges or sends one of those, or charges one that a restore has left in doubt. Answers [`Reply::Payment`].
     Decide {
         id: business::Id,
-        was_paid: bool,
+        ruling: Ruling,
     },
 
     Change(Change),

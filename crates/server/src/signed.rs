@@ -68,8 +68,8 @@ pub enum Order {
     FinishRestore,
     /// Answers a page of [those payments](tallow_engine::Request::Undecided), and the cursor of the next.
     Undecided(Option<PendingCursor>),
-    /// Answers how many of them were still undecided.
-    Decide { ids: Vec<Id>, was_paid: bool },
+    /// Answers how many of them it has decided, and why each was refused that still waits.
+    Decide { lines: Vec<(Id, tallow_engine::Paid)>, was_paid: bool },
     /// Answers the time before which all personal details are erased, if any are.
     Erase(tallow_wire::WallTime),
     /// For how many days history stays on the disks. With none, for good.

@@ -4,17 +4,18 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tallow_engine::business::Id;
-use tallow_engine::{Payment, PendingCursor};
+use tallow_engine::{Paid, Payment, PendingCursor};
 use tallow_server::config::ProcessConfig;
 use tallow_server::signed::Order;
 
-use crate::output::{Format, remark, row, table, timestamp};
+use crate::exit::Exit;
+use crate::output::{Format, or_dash, printable, remark, row, table, timestamp};
 use crate::voters::send;
 
-const IDS_PER_ORDER: usize = 64;
+const LINES_PER_ORDER: usize = 64;
 /// More than the list of all the payments that can be pending.
 const MAX_FILE_BYTES: u64 = 512 << 20;
 
@@ -42,11 +43,15 @@ pub fn list(process: &ProcessConfig, format: &Format) -> anyhow::Result<()> {
             order.key,
             order.amount,
             order.from,
+            or_dash(order.exact()),
             order.to
         ]
     };
     format.show(&named, |_| {
-        table(["id", "asked", "account", "key", "amount", "method", "to"], payments.iter().map(cells))
+        table(
+            ["id", "asked", "account", "key", "amount", "method", "deliver", "to"],
+            payments.iter().map(cells),
+        )
     })
 }
 
@@ -57,28 +62,54 @@ pub fn remind(process: &ProcessConfig) {
 }
 
 pub fn decide(process: &ProcessConfig, file: &Path, was_paid: bool, format: &Format) -> anyhow::Result<()> {
-    let ids = ids_in(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let mut decided = 0;
-    for ids in ids.chunks(IDS_PER_ORDER) {
-        decided += send::<usize>(process, &Order::Decide { ids: ids.into(), was_paid })?;
+    let lines = lines_in(file).with_context(|| format!("cannot read {}", file.display()))?;
+    ensure!(
+        was_paid || lines.iter().all(|(_, paid)| *paid == Paid::default()),
+        "a line says what its payment has sent, so it is for --charge"
+    );
+    let (mut decided, mut refused) = (0, 0);
+    for lines in lines.chunks(LINES_PER_ORDER) {
+        let (count, refusals): (usize, Vec<String>) =
+            send(process, &Order::Decide { lines: lines.into(), was_paid })?;
+        refusals.iter().for_each(|refusal| remark(printable(refusal)));
+        (decided, refused) = (decided + count, refused + refusals.len());
     }
-    let (verb, others) = (if was_paid { "Charged" } else { "Sending" }, ids.len() - decided);
+    if refused > 0 {
+        return Err(
+            Exit::Refused.because(format!("charged {decided}, and {refused} still wait: mend their lines"))
+        );
+    }
+    let (verb, others) = (if was_paid { "Charged" } else { "Sending" }, lines.len() - decided);
     format.show(&json!({"decided": decided, "not_waiting": others}), |_| match others {
         0 => format!("{verb} {decided}."),
         _ => format!("{verb} {decided}. {others} waited for no decision, and stay as they are."),
     })
 }
 
-fn ids_in(file: &Path) -> anyhow::Result<Vec<Id>> {
+fn lines_in(file: &Path) -> anyhow::Result<Vec<(Id, Paid)>> {
     let source: Box<dyn Read> = if file == "-" { Box::new(io::stdin()) } else { Box::new(File::open(file)?) };
     let text = io::read_to_string(source.take(MAX_FILE_BYTES + 1))?;
     ensure!(text.len() as u64 <= MAX_FILE_BYTES, "it is over {} MiB", MAX_FILE_BYTES >> 20);
-    let words =
-        (1..).zip(text.lines()).filter_map(|(number, line)| Some((number, line.split_whitespace().next()?)));
-    let parse = |(number, word): (u64, &str)| {
-        word.parse().ok().with_context(|| {
-            format!("line {number} does not begin with an id from `tallow restore --undecided`")
-        })
-    };
-    words.filter(|(_, word)| *word != "ID").map(parse).collect()
+    let lines = (1..)
+        .zip(text.lines())
+        .filter(|(_, line)| line.split_whitespace().next().is_some_and(|it| it != "ID"));
+    lines.map(|(number, line)| parse(number, line)).collect()
+}
+
+/// The figures come straight after the id, since the rest of a listed line is a customer's text.
+fn parse(number: u64, line: &str) -> anyhow::Result<(Id, Paid)> {
+    let (mut words, mut paid) = (line.split_whitespace(), Paid::default());
+    let id = words.next().and_then(|word| word.parse().ok()).with_context(|| {
+        format!("line {number} does not begin with an id from `tallow restore --undecided`")
+    })?;
+    for (name, value) in words.map_while(|word| word.split_once('=')) {
+        let figure = match name {
+            "sent" => &mut paid.sent,
+            "delivered" => &mut paid.delivered,
+            _ => bail!("line {number} has {name:?}, where only sent= and delivered= may follow the id"),
+        };
+        *figure =
+            Some(value.parse().ok().with_context(|| format!("line {number} has no amount after {name}="))?);
+    }
+    Ok((id, paid))
 }

@@ -59,6 +59,20 @@ impl Books {
         totals
     }
 
+    pub(crate) fn note_found(&mut self, (method, earned): (Method, Signed)) {
+        *self.found.entry(method).or_default() += earned;
+    }
+
+    /// What the lanes have brought, less what they have cost, that no packet and no customer's charge explains. Only its
+    /// changes within one run mean anything.
+    pub(crate) fn unexplained(&self) -> std::collections::BTreeMap<Method, Signed> {
+        let mut sums = self.found.clone();
+        for (method, Earnings { recovered, losses, .. }) in self.earned_and_lost() {
+            *sums.entry(method).or_default() += recovered - losses;
+        }
+        sums
+    }
+
     /// What the method's lanes have earned, less what they owe. The postings to [`Side::Lanes`] must come to the same.
     ///
     /// [`Side::Lanes`]: crate::store::Side::Lanes

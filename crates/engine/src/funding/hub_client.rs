@@ -1,6 +1,7 @@
 //! All of a node's business at one hub: what to ask next, and what the answers mean.
 
 mod arrears;
+mod backup_off;
 mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -83,6 +84,8 @@ pub struct HubClient {
     /// It is of a release that knows [`Order::MoveAgain`].
     takes_repeats: bool,
     told_went_back: bool,
+    /// See [`Funding::take_news_of_backup_off`](super::Funding::take_news_of_backup_off).
+    shows_backup_off: bool,
     pub deposits: Deposits,
     pub trail: Trail,
     crumbs: Crumbs,
@@ -123,6 +126,7 @@ impl HubClient {
             has_new_mark: false,
             takes_repeats: false,
             told_went_back: false,
+            shows_backup_off: false,
             deposits: Deposits::default(),
             trail: Trail::new(hub),
             crumbs: Crumbs::default(),
@@ -373,6 +377,7 @@ impl HubClient {
                 if !orders.is_empty() {
                     self.progress.confirmed = sequence;
                 }
+                self.note_batch_kept(cx, sequence);
                 // A lost order on a hold shows in the hold's counters.
                 if orders.iter().any(|order| order.movement().is_some()) {
                     Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
@@ -427,6 +432,7 @@ impl HubClient {
         let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
         let was_lost_whole = own_sequence == 0 && sequence > 0 && super::accepted_loss().find(cx).is_some();
         let HubProgress { may_be_behind, is_awaited, .. } = self.progress;
+        self.compare_eras(sequence);
         if sequence > own_sequence && (cx.journal.has_accepted_loss() || may_be_behind || was_lost_whole) {
             tracing::error!(
                 %hub,
@@ -602,6 +608,7 @@ impl HubClient {
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
+        self.follow_backup(cx);
         self.is_unmarked = self.is_up() && height(cx, parts) > self.marked;
         if std::mem::take(&mut self.has_new_mark) {
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);

@@ -114,6 +114,7 @@ impl Parts<'_> {
         let before = self.books[lane].counters().net();
         observe(self.books, cx);
         let earned = (self.books[lane].method, self.books[lane].counters().net() - before);
+        self.books.note_found(earned);
         self.accounts.post(cx, Side::Lanes, Side::Equity, earned, Cause::LostRecords);
     }
 }

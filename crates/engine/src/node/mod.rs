@@ -111,6 +111,8 @@ pub struct Node {
     periods: Option<Periods>,
     oversight: Oversight<InJournal>,
     file_turns: Turns,
+    /// [`Books::unexplained`], as far as the maker's positions count it. Only after a restore.
+    unexplained: Option<std::collections::BTreeMap<tallow_money::Method, tallow_money::Signed>>,
     /// Not known until the log has been read.
     api_tokens: Option<ApiTokens>,
     /// Before the start: those in the last log that was checked, and those that the API was last told of.
@@ -160,6 +162,7 @@ impl Node {
             periods: None,
             oversight: Oversight::default(),
             file_turns: Turns::default(),
+            unexplained: None,
             api_tokens: None,
             tokens_in_log: Cell::default(),
             previewed_tokens: None,
@@ -405,8 +408,8 @@ impl Node {
             Request::Abandon { account, key, doubt } => self
                 .with_payments(|payments, host| payments.abandon(cx, host, ticket, (account, &key), doubt)),
             Request::Undecided { after } => Ok(Some(self.payments.list_undecided(after))),
-            Request::Decide { id, was_paid } => {
-                self.with_payments(|payments, host| payments.decide(cx, host, ticket, id, was_paid))
+            Request::Decide { id, ruling } => {
+                self.with_payments(|payments, host| payments.decide(cx, host, id, ruling)).map(Some)
             }
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)
@@ -569,6 +572,7 @@ impl Machine for Node {
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
         self.current_period(cx);
+        self.hear_hubs_on_backup(cx);
         self.finish_restore(cx);
         self.resume_waiting(cx);
         self.release(cx);
@@ -580,6 +584,7 @@ impl Machine for Node {
         self.judge_closed_lanes(cx);
         self.review_memory(cx);
         self.with_payments(|payments, host| payments.step(cx, host));
+        self.follow_lost_swaps(cx);
         self.poll_prices(cx);
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
         self.repeat_lost_decisions(cx);

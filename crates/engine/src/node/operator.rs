@@ -328,6 +328,7 @@ impl Node {
             )));
         }
         self.books.claim(cx, lane, missing);
+        self.books.note_found((method, missing.into()));
         self.accounts.post(cx, Side::Lanes, Side::Equity, (method, missing), Cause::LostRecords);
         memo.write(cx, &terms);
         Ok(())

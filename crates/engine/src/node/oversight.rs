@@ -96,6 +96,18 @@ impl Node {
         id: Name,
         resolved: Option<Box<StreamDetails>>,
     ) -> Result<Option<Reply>, Refusal> {
+        self.payments.aftermath.asked_at = self.oversight.request(id).map(|kept| kept.at);
+        let outcome = self.serve_approved(cx, id, resolved);
+        self.payments.aftermath.asked_at = None;
+        outcome
+    }
+
+    fn serve_approved(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: Name,
+        resolved: Option<Box<StreamDetails>>,
+    ) -> Result<Option<Reply>, Refusal> {
         let kept = self.oversight.request(id).expect("it waits");
         let (asker, mut request) = (kept.caller, Request::from_stored(kept.request));
         let need = self.need(cx, &request)?;

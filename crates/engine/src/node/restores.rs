@@ -1,15 +1,19 @@
 //! The beginning and the end of a restore. Nothing that came with restored books moves by itself.
 
+use std::collections::BTreeSet;
+
 use tallow_journal::Context;
 
 use super::Node;
 use crate::business::{RemittanceState, Review};
+use crate::payments::HubsWord;
 
 impl Node {
     /// Before payments resume. Returns whether all that the books have open came with a restore.
     pub(super) fn begin_restore(&mut self, cx: &mut Context<'_>) -> bool {
+        self.hear_hubs_on_backup(cx);
         let payments = &mut self.payments;
-        let is_first_start = payments.aftermath.begin(cx);
+        let is_first_start = payments.aftermath.begin(cx, self.funding.would_tell_of_backup_off());
         for review in self.accounts.reviews.all_held().filter(|_| is_first_start) {
             if review.payee.is_some() {
                 payments.untold.doubt(cx, review.id);
@@ -21,7 +25,27 @@ impl Node {
         if payments.aftermath.expects_repeats(cx.now.wall) && !payments.aftermath.is_restoring() {
             payments.lost_statuses.seek();
         }
+        self.follow_lost_swaps(cx);
         is_first_start
+    }
+
+    pub(super) fn hear_hubs_on_backup(&mut self, cx: &mut Context<'_>) {
+        let was_off = self.funding.take_news_of_backup_off();
+        let of_lost_books = (was_off || self.funding.has_heard_of_lost_books()).then_some(was_off);
+        let remembers = self.funding.is_backup_off_remembered();
+        self.payments.aftermath.hear_hubs(cx, HubsWord { remembers, of_lost_books });
+    }
+
+    /// A maker's lost swaps show only as money that its lanes have gained and lost without a packet. What was merely
+    /// forwarded cancels out, and so does a customer's payment once it is repeated.
+    pub(super) fn follow_lost_swaps(&mut self, cx: &Context<'_>) {
+        let follows = self.settings.maker.is_some() && self.payments.aftermath.expects_repeats(cx.now.wall);
+        let before = std::mem::replace(&mut self.unexplained, follows.then(|| self.books.unexplained()));
+        let Some((before, now)) = before.zip(self.unexplained.as_ref()) else { return };
+        for method in BTreeSet::from_iter(before.keys().chain(now.keys())) {
+            let [before, now] = [&before, now].map(|sums| sums.get(method).map_or(0, |sum| sum.0));
+            self.prices.note_lost_swaps(*method, now - before);
+        }
     }
 
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_journal::Context;
 
 use super::Node;
-use crate::payee::StreamDetails;
+use crate::payee::{Bill, StreamDetails};
 use crate::request::{Minimum, Order, Refusal, Reply, Ticket};
 
 impl Node {
@@ -18,11 +18,18 @@ impl Node {
         details: Option<Box<StreamDetails>>,
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
-        let due = match (self.payments.find(cx, order.account, &order.key), &details) {
+        // A payment that a restore has lost may be just why its URL would refuse the repeat.
+        let may_be_repeat = self.payments.aftermath.expects_outside_repeats(cx.now.wall);
+        let mut details = details.filter(|it| it.is_payable() || may_be_repeat);
+        let due = match (self.payments.find(cx, order.account, &order.key), &mut details) {
             (Ok(Reply::Payment(first)), _) => first.order.exact().filter(|_| first.is_for_due),
             (_, Some(details)) => match (details.due(), order.minimum) {
                 (Some(due), Minimum::Exact(least) | Minimum::Amount(least)) if least > due => {
-                    return Err(Refusal::Invalid(format!("the incoming payment lacks only {due}")));
+                    if !may_be_repeat {
+                        return Err(Refusal::Invalid(format!("the incoming payment lacks only {due}")));
+                    }
+                    **details = StreamDetails::unpayable(details.bill.map(|bill| Bill { due: None, ..bill }));
+                    None
                 }
                 (due, _) => due,
             },

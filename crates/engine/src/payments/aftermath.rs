@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_journal::{BackedUp, Context, EntryKey, Urgency};
 use tallow_wire::{PublicKey, WallTime};
 
 use crate::store::{Record, Restore};
@@ -18,6 +18,19 @@ pub(crate) struct Aftermath {
     heard: BTreeSet<PublicKey>,
     /// Until the finish: what the books had waiting to be paid out, and up to two keys that have asked to take each.
     takers: BTreeMap<EntryKey, Vec<String>>,
+    /// As of the last round.
+    hubs: Option<HubsWord>,
+    /// While a request that has waited for approval is carried out: when it was made.
+    pub asked_at: Option<WallTime>,
+}
+
+/// What the hubs know of `backup off`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HubsWord {
+    /// Whether one remembers that of these books.
+    pub remembers: BackedUp,
+    /// Whether the lost books had one. `None` while a hub has yet to say.
+    pub of_lost_books: Option<bool>,
 }
 
 impl Aftermath {
@@ -26,7 +39,7 @@ impl Aftermath {
             Record::Restore(restore) => {
                 if restore.finished_at.is_some() {
                     self.takers.clear()
-                } else {
+                } else if self.restore.is_none_or(|last| last.epoch != restore.epoch) {
                     self.heard.clear()
                 }
                 self.restore = Some(restore);
@@ -49,11 +62,17 @@ impl Aftermath {
     }
 
     /// Returns whether this start is the first of a restore.
-    pub fn begin(&mut self, cx: &mut Context<'_>) -> bool {
+    pub fn begin(&mut self, cx: &mut Context<'_>, would_tell_of_backup_off: bool) -> bool {
         let (epoch, is_from_backup) = (cx.journal.restored_in(), cx.journal.is_restoring_from_backup());
         let is_new = cx.journal.is_restoring() && self.restore.is_none_or(|it| it.epoch != epoch);
         if is_new {
-            self.write(cx, Record::Restore(Restore { epoch, is_from_backup, finished_at: None }));
+            let lacked_exits =
+                self.expects_repeats(cx.now.wall) && self.restore.is_some_and(|it| it.may_lack_exits);
+            let may_lack_exits = lacked_exits || !is_from_backup || !would_tell_of_backup_off;
+            self.write(
+                cx,
+                Record::Restore(Restore { epoch, is_from_backup, may_lack_exits, finished_at: None }),
+            );
         }
         is_new
     }
@@ -70,8 +89,37 @@ impl Aftermath {
         self.restore.is_some_and(|it| it.finished_at.is_none())
     }
 
+    pub fn hear_hubs(&mut self, cx: &mut Context<'_>, word: HubsWord) {
+        self.hubs = Some(word);
+        if let Some(restore) =
+            self.restore.filter(|it| !it.may_lack_exits && word.of_lost_books == Some(true))
+        {
+            self.write(cx, Record::Restore(Restore { may_lack_exits: true, ..restore }));
+        }
+    }
+
+    pub fn is_backup_off_remembered(&self) -> BackedUp {
+        self.hubs.map_or(BackedUp::Soon, |it| it.remembers)
+    }
+
+    /// Whether the request that is served now may be one that the restore has lost.
     pub fn expects_repeats(&self, now: WallTime) -> bool {
-        self.restore.is_some_and(|it| it.finished_at.is_none_or(|at| now < at + REPEATS_COME_FOR))
+        let asked_at = self.asked_at.unwrap_or(now);
+        self.restore.is_some_and(|it| it.finished_at.is_none_or(|at| asked_at < at + REPEATS_COME_FOR))
+    }
+
+    /// When that ends, if the request was made after the finish.
+    pub fn repeats_end(&self) -> Option<WallTime> {
+        let finished_at =
+            self.restore?.finished_at.filter(|at| self.asked_at.is_none_or(|asked| asked > *at));
+        finished_at.map(|at| at + REPEATS_COME_FOR)
+    }
+
+    /// The same for a new key that leaves Tallow. After the finish it is new for sure, if all such waited for the backup.
+    pub fn expects_outside_repeats(&self, now: WallTime) -> bool {
+        let has_all_exits = self.restore.is_some_and(|it| !it.may_lack_exits)
+            && self.hubs.is_some_and(|it| it.of_lost_books == Some(false));
+        self.expects_repeats(now) && !(has_all_exits && self.repeats_end().is_some())
     }
 
     /// Whether the peer may know of bundles that only the lost books had.

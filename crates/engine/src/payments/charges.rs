@@ -9,7 +9,7 @@ use crate::accounts::Cause;
 use crate::business::{Earnings, QuoteId, Tariff};
 use crate::history::{Credit, Payment};
 use crate::request::{Minimum, Refusal};
-use crate::store::Side;
+use crate::store::{Repeat, Side};
 
 impl Payments {
     /// The accounts with a pending payment or an open firm quote whose fee goes to `collector`.
@@ -77,7 +77,7 @@ impl Progress {
         let Some((tariff, collector)) = self.charge.map(|charge| *charge) else { return payment };
         if payment.sent == Total::ZERO {
             payment.fee = Total::ZERO;
-        } else if !is_whole {
+        } else if !is_whole && self.repeat != Repeat::Stated {
             payment.fee = payment.fee.min(tariff.fee_on_top(payment.sent)).min(most);
         }
         let (payer, method, amount) = (payment.order.account, payment.order.from, payment.fee);

@@ -7,13 +7,14 @@ use tallow_journal::backup::POLL;
 use tallow_journal::{BackedUp, Context};
 use tallow_money::{Round, Total};
 
+use super::aftermath::Aftermath;
 use super::corridor::MAX_PAUSE;
 use super::envelope::{Earlier, Tally};
 use super::host::Host;
 use super::sending::Sending;
 use super::{Payments, Progress};
 use crate::business::QuoteId;
-use crate::failure::{AWAITS_STORE, Failure, INHERITED};
+use crate::failure::{AWAITS_HUB, AWAITS_STORE, Failure, INHERITED};
 use crate::frame::Rejection;
 use crate::history::OWN_ACCOUNT;
 use crate::order::{Minimum, Mode, Order};
@@ -54,10 +55,11 @@ impl Payments {
         host: &mut Host<'_>,
         sending: &mut Sending,
     ) {
-        if sending.progress.outside.is_some() && cx.journal.is_restoring() {
+        if sending.progress.outside.is_some() && self.aftermath.expects_outside_repeats(cx.now.wall) {
             self.await_decision(cx, sending);
         } else if sending.progress.outside.is_none() && self.aftermath.expects_repeats(cx.now.wall) {
             sending.progress.allow_for_lost_books(host);
+            sending.progress.repeats_end = self.aftermath.repeats_end();
         }
     }
 
@@ -89,7 +91,7 @@ impl Progress {
     fn allow_for_lost_books(&mut self, host: &Host<'_>) {
         // A receipt at this node was lost together with its payment.
         if self.exit().0 != host.parts.id {
-            (self.reached, self.repeat) = (self.principal(), Repeat::Maybe);
+            (self.reached, self.repeat, self.repeats_end) = (self.principal(), Repeat::Maybe, None);
         }
     }
 
@@ -123,17 +125,21 @@ impl Progress {
 impl Sending {
     /// When to look again, if it may send nothing yet. An outside receiver would not know a repeat, and what the node
     /// sends back could be paid out by books that have lost that decision.
-    pub(super) fn awaits_backup(&mut self, cx: &mut Context<'_>) -> Option<Duration> {
+    pub(super) fn awaits_backup(&mut self, cx: &mut Context<'_>, aftermath: &Aftermath) -> Option<Duration> {
         let is_return = self.progress.payment.order.account.as_str() == OWN_ACCOUNT;
-        if !(is_return || self.progress.outside.is_some())
-            || !cx.journal.has_backup()
-            || self.is_closing(cx.now.time)
-        {
+        if !(is_return || self.progress.outside.is_some()) || self.is_closing(cx.now.time) {
             return None;
         }
-        let position =
-            self.ordered_at.unwrap_or_else(|| if is_return { cx.journal.flush() } else { self.record(cx) });
-        let state = cx.journal.backed_up(*self.ordered_at.insert(position));
+        let state = if cx.journal.has_backup() {
+            let position = self
+                .ordered_at
+                .unwrap_or_else(|| if is_return { cx.journal.flush() } else { self.record(cx) });
+            cx.journal.backed_up(*self.ordered_at.insert(position))
+        } else if is_return {
+            BackedUp::Yes
+        } else {
+            aftermath.is_backup_off_remembered()
+        };
         let failure = &mut self.progress.payment.failure;
         match state {
             BackedUp::Yes => {
@@ -144,10 +150,19 @@ impl Sending {
             BackedUp::StoreIsDown => {
                 *failure = Some(Failure {
                     code: Code::T00_INTERNAL_ERROR.to_string(),
-                    message: AWAITS_STORE.into(),
+                    message: if cx.journal.has_backup() { AWAITS_STORE } else { AWAITS_HUB }.into(),
                 });
                 Some(MAX_PAUSE)
             }
+        }
+    }
+
+    /// No lanes lead to its receiver, which so cannot be asked. Once no more repeats are expected, it ends as one that was
+    /// ordered then would.
+    pub(super) fn stop_allowing_for_repeat(&mut self, cx: &Context<'_>) {
+        let progress = &mut self.progress;
+        if progress.payment.attempts == 0 && progress.repeats_end.is_some_and(|at| at <= cx.now.wall) {
+            (progress.reached, progress.repeat) = (Total::ZERO, Repeat::No);
         }
     }
 

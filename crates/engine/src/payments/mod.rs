@@ -28,6 +28,7 @@ mod inquiries;
 mod lag;
 mod line;
 mod lost_books;
+mod lost_charges;
 mod lost_statuses;
 mod lowest_fees;
 mod node_window;
@@ -72,6 +73,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use foldhash::{HashMap, HashMapExt};
 
 use self::aftermath::Aftermath;
+pub(crate) use self::aftermath::HubsWord;
 use self::checks::Checks;
 use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;

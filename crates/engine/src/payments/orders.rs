@@ -17,7 +17,7 @@ use crate::accounts::Free;
 use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
-use crate::request::{Doubt, Order, Output, PendingCursor, Refusal, Reply, Ticket, check_new_key};
+use crate::request::{Doubt, Order, Output, Paid, PendingCursor, Refusal, Reply, Ticket, check_new_key};
 use crate::store::{Record, Repeat, entry_key};
 use crate::timers::{DUE_PER_ROUND, Timer};
 
@@ -62,7 +62,7 @@ impl Payments {
         if order.account.as_str() != OWN_ACCOUNT {
             self.check_window(cx.now.time, order.account)?;
         }
-        let outside = self.outside_of(host, &order, details)?;
+        let outside = self.outside_of(cx, host, &order, details)?;
         if outside.is_some() {
             self.check_room_to_wait(cx, &order)?;
         }
@@ -239,6 +239,9 @@ impl Payments {
         let is_repeat = doubt == Doubt::Charge && sending.progress.is_offering();
         if is_flying && doubt != Doubt::Reserve && !is_repeat {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
+        }
+        if doubt == Doubt::Charge && sending.awaits_word_on_lost_books() {
+            return self.charge_lost(cx, host, entry, Paid::default()).map(Some);
         }
         let mut sending = self.sending.remove(&entry).expect("just found");
         self.doubt_if_undecided(&mut sending);

@@ -97,6 +97,7 @@ impl Progress {
             recall: None,
             voucher: None,
             repeat: Repeat::No,
+            repeats_end: None,
         }
     }
 
@@ -144,6 +145,9 @@ impl Progress {
         let after = |seconds: u32| self.payment.at + Duration::from_secs(seconds.into());
         if self.is_gathered() {
             self.date.min(after(MAX_TIMEOUT_S))
+        } else if self.outside.is_some() {
+            // Its time begins anew if it has waited for the operator's decision.
+            self.date.max(after(self.payment.order.timeout_s))
         } else {
             after(self.payment.order.timeout_s)
         }

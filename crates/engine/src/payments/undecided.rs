@@ -1,7 +1,7 @@
-//! Payments to outside receivers that are asked for during a restore.
+//! Payments to outside receivers that are asked for while a restore may have lost their keys.
 //!
-//! The backup has those that left Tallow, unless its store was down, and nothing shows whether it was. So each may repeat
-//! one that the lost books paid. It neither goes nor fails, also after the restore, until the operator says which it is.
+//! Each may repeat one that the lost books paid, and its receiver cannot be asked. It neither goes nor fails until the
+//! operator says which it is.
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
@@ -14,10 +14,12 @@ use super::host::Host;
 use super::sending::Sending;
 use crate::business::Id;
 use crate::failure::{Failure, UNDECIDED};
-use crate::request::{Doubt, Order, PendingCursor, Refusal, Reply, Ticket};
+use crate::frame::Rejection;
+use crate::request::{Order, PendingCursor, Refusal, Reply, Ruling};
 use crate::store::Stage;
 
 const PAGE: usize = 256;
+const UNPAYABLE: &str = "the receiver's URL did not take this payment when it was asked for";
 
 impl Payments {
     pub(crate) fn count_undecided(&self) -> usize {
@@ -43,39 +45,49 @@ impl Payments {
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
-        ticket: Ticket,
         id: Id,
-        was_paid: bool,
-    ) -> Result<Option<Reply>, Refusal> {
-        let Some(sending) = self.sending.get_mut(&id.bytes).filter(|it| it.is_undecided()) else {
+        ruling: Ruling,
+    ) -> Result<Reply, Refusal> {
+        let waits =
+            |it: &Sending| it.is_undecided() || ruling != Ruling::Send && it.awaits_word_on_lost_books();
+        let Some(sending) = self.sending.get_mut(&id.bytes).filter(|it| waits(it)) else {
             return Err(Refusal::NotFound(format!("no payment {id} waits for a decision")));
         };
         let Order { account, key, timeout_s, .. } = sending.progress.payment.order.clone();
-        if was_paid {
-            return self.abandon(cx, host, ticket, (account, &key), Doubt::Charge);
+        if let Ruling::Charge(paid) = ruling {
+            return self.charge_lost(cx, host, id.bytes, paid);
         }
         if cx.journal.is_restoring() {
             return Err(Refusal::Invalid("nothing leaves Tallow before `tallow restore --finish`".into()));
         }
         self.undecided.remove(&sending.cursor());
-        sending.outside().stage = Stage::Paying;
+        let outside = sending.outside();
+        let exit = host.switch.exit_for(&host.parts, account, &outside.details.destination);
+        (outside.stage, outside.exit) = (Stage::Paying, exit.unwrap_or(outside.exit));
         if !sending.progress.sends_no_more() {
             // It has not been tried yet.
-            sending.give_up_at = cx.now.time + Duration::from_secs(timeout_s.into());
+            let timeout = Duration::from_secs(timeout_s.into());
+            (sending.give_up_at, sending.progress.date) = (cx.now.time + timeout, cx.now.wall + timeout);
             sending.progress.payment.failure = None;
+            if !sending.outside().details.is_payable() {
+                sending.set_back_unlogged(
+                    cx.now.time,
+                    None,
+                    &Rejection::new(Code::F02_UNREACHABLE, UNPAYABLE),
+                );
+                sending.give_up(cx.now.time);
+            }
         }
         (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
         sending.record(cx);
         self.wake(cx.now.time, id.bytes);
-        self.find(cx, account, &key).map(Some)
+        self.find(cx, account, &key)
     }
 
     /// One that is abandoned instead has all of its amount in doubt.
     pub(super) fn doubt_if_undecided(&mut self, sending: &mut Sending) {
         if self.undecided.remove(&sending.cursor()) {
-            sending.outside().stage = Stage::Forgotten;
-            (sending.progress.reached, sending.progress.payment.failure) =
-                (sending.progress.principal(), None);
+            sending.progress.doubt_all();
         }
     }
 }

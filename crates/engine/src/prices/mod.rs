@@ -114,6 +114,14 @@ impl Prices {
         self.maker.risk.undo(method, done);
     }
 
+    /// Swaps that a restore has lost brought this much, or paid it out.
+    pub fn note_lost_swaps(&mut self, method: Method, change: i128) {
+        if let Some(settings) = self.maker.settings.as_ref().filter(|_| change != 0) {
+            self.maker.risk.note_lost_swaps(settings, method, change);
+            self.maker.reprice_at_once();
+        }
+    }
+
     /// The operator has credited a customer with money that it took outside the hub, or has taken such a credit back.
     pub fn note_credit(&mut self, method: Method, change: i128) {
         self.maker.risk.note_credit(method, change);

@@ -290,6 +290,22 @@ impl Risk {
         self.unsaved = true;
     }
 
+    pub fn note_lost_swaps(&mut self, settings: &MakerSettings, method: Method, change: i128) {
+        if !settings.methods.contains(&method) {
+            return;
+        }
+        self.positions.assets.entry(method.asset()).or_default().shift(change);
+        if settings.is_at_par() {
+            *self.positions.shifted.entry(method).or_default() += change;
+        }
+        // What came in may be a customer's receipt, which the operator will credit.
+        if change > 0 {
+            self.cover.entry(method.asset()).or_default().0.add(change, change);
+            self.is_cover_unsaved = true;
+        }
+        self.unsaved = true;
+    }
+
     pub fn note_credit(&mut self, method: Method, change: i128) {
         if self.positions.traded_since.contains_key(&method) {
             let unbanked = self.positions.unbanked.entry(method.asset()).or_default();

@@ -256,6 +256,8 @@ pub(crate) struct Progress {
     /// The largest that its receiver has given.
     pub voucher: Option<Box<Voucher>>,
     pub repeat: Repeat,
+    /// It was asked for after a restore was finished, and from then on no more repeats are expected.
+    pub repeats_end: Option<WallTime>,
 }
 
 #[derive(Clone, Debug)]
@@ -356,6 +358,7 @@ pub(crate) struct HubProgress {
     pub decisions: Option<tallow_ledger::Decisions>,
     /// An earlier release wrote it, which kept no [`PayoutStage`].
     pub lacks_stages: bool,
+    pub backup: super::BackupNews,
 }
 
 /// The statement lines that books whose loss was accepted may have acted on.

@@ -8,6 +8,8 @@ pub(crate) struct Restore {
     pub epoch: u64,
     /// The books have all that waited for a backup.
     pub is_from_backup: bool,
+    /// Payments that the books know nothing of may have left Tallow.
+    pub may_lack_exits: bool,
     pub finished_at: Option<WallTime>,
 }
 
@@ -18,4 +20,17 @@ pub(crate) enum Repeat {
     Maybe,
     /// Its receiver says that they completed it.
     Completed,
+    /// The operator has said what it cost them, with its fee.
+    Stated,
+}
+
+/// What the node's batch numbers say to one hub about its backup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum BackupNews {
+    #[default]
+    Never,
+    On,
+    /// The numbers have leapt, and the hub has yet to confirm one.
+    Off,
+    OffAndTold,
 }

@@ -130,7 +130,7 @@ impl Api {
                 Order::ResetTokens(tokens) => answer(caller, self.reset_tokens(tokens).await),
                 Order::ResetPolicy => answer(caller, self.ask(Request::ResetPolicy).await.map(drop)),
                 Order::Undecided(after) => answer(caller, self.undecided(after).await),
-                Order::Decide { ids, was_paid } => answer(caller, self.decide(ids, was_paid).await),
+                Order::Decide { lines, was_paid } => answer(caller, self.decide(lines, was_paid).await),
                 _ => caller.answer::<()>(Err("that is no order for a node".into())),
             }
         }

@@ -1,8 +1,8 @@
 //! Carries out the signed orders about outside payments that may repeat what a restore has lost.
 
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use tallow_engine::business::Id;
-use tallow_engine::{Payment, PendingCursor, Reply, Request};
+use tallow_engine::{Paid, Payment, PendingCursor, Reply, Request, Ruling};
 
 use super::{Api, ApiError, Cause};
 
@@ -23,11 +23,28 @@ impl Api {
         Ok((payments, next))
     }
 
-    pub(super) async fn decide(&self, ids: Vec<Id>, was_paid: bool) -> Result<usize, ApiError> {
-        let count = async |id| match self.ask(Request::Decide { id, was_paid }).await {
-            Err(error) if error.error.code == Cause::NotFound => Ok(0),
-            answer => answer.map(|_| 1),
+    pub(super) async fn decide(
+        &self,
+        lines: Vec<(Id, Paid)>,
+        was_paid: bool,
+    ) -> Result<(usize, Vec<String>), ApiError> {
+        let ask = |(id, paid)| {
+            self.ask(Request::Decide {
+                id,
+                ruling: if was_paid { Ruling::Charge(paid) } else { Ruling::Send },
+            })
         };
-        Ok(try_join_all(ids.into_iter().map(count)).await?.into_iter().sum())
+        let (mut decided, mut refusals) = (0, Vec::new());
+        for answer in join_all(lines.into_iter().map(ask)).await {
+            match answer {
+                Ok(_) => decided += 1,
+                Err(error) if error.error.code == Cause::NotFound => {}
+                Err(error) if was_paid && error.error.code == Cause::Invalid => {
+                    refusals.push(error.error.to_string())
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((decided, refusals))
     }
 }

@@ -36,6 +36,7 @@ const SHORT: &str = "less than the minimum reached the receiver";
 impl Payments {
     pub(in crate::payments) fn outside_of(
         &self,
+        cx: &Context<'_>,
         host: &Host<'_>,
         order: &Order,
         details: Option<StreamDetails>,
@@ -44,8 +45,11 @@ impl Payments {
         let details =
             details.ok_or_else(|| Refusal::Invalid("an outside receiver needs a shared secret".into()))?;
         let unreachable = || Refusal::Unreachable(format!("no route covers {}", details.destination));
-        let exit =
-            host.switch.exit_for(&host.parts, order.account, &details.destination).ok_or_else(unreachable)?;
+        let exit = host.switch.exit_for(&host.parts, order.account, &details.destination);
+        // The lost books may have had a route. It is sought again if the operator sends the payment.
+        let for_now =
+            self.aftermath.expects_outside_repeats(cx.now.wall).then_some((host.parts.id, order.from));
+        let exit = exit.or(for_now).ok_or_else(unreachable)?;
         Ok(Some(Box::new(Outside {
             details,
             exit,

@@ -4,7 +4,8 @@ use super::*;
 use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
 use crate::store::{
-    DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutStage, Spill, Step, TrailPage,
+    BackupNews, DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutStage, Spill, Step,
+    TrailPage,
 };
 
 layout!(enum FundingRecord {
@@ -111,6 +112,8 @@ layout!(
         decisions: Option<Decisions>,
         #[since(5, true)]
         lacks_stages: bool,
+        #[since(5, BackupNews::Never)]
+        backup: BackupNews,
     }
 );
 layout!(

@@ -144,6 +144,8 @@ layout!(
         voucher: Option<Box<Voucher>>,
         #[since(5, Repeat::No)]
         repeat: Repeat,
+        #[since(5, None)]
+        repeats_end: Option<WallTime>,
     }
 );
 layout!(

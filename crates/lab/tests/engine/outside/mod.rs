@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use tallow_engine::frame::{BundleId, Frame};
 use tallow_engine::{
-    Invitations, Minimum, Mode, Order, Output, Payee, Payment, PaymentState, Reply, Request, StreamDetails,
-    Ticket,
+    Invitations, Minimum, Mode, Order, Output, Paid, Payee, Payment, PaymentState, Reply, Request, Ruling,
+    StreamDetails, Ticket,
 };
 use tallow_ilp::stream::{self, Keys, Kind, Packet};
 use tallow_ilp::{Fulfill, Prepare};
@@ -109,8 +109,9 @@ fn one_that_the_restored_books_lack_is_sent_only_at_the_operators_word() {
         };
         let [Payment { state: PaymentState::Pending, order, .. }] = &listed[..] else { panic!("{listed:?}") };
         let id = order.decision_id();
-        rig.ask(0, Request::Decide { id, was_paid }).unwrap();
-        assert!(rig.ask(0, Request::Decide { id, was_paid: !was_paid }).is_err());
+        let ruling = |was_paid| if was_paid { Ruling::Charge(Paid::default()) } else { Ruling::Send };
+        rig.ask(0, Request::Decide { id, ruling: ruling(was_paid) }).unwrap();
+        assert!(rig.ask(0, Request::Decide { id, ruling: ruling(!was_paid) }).is_err());
         let again = begin(&mut rig, invitation(1));
         rig.payment(again);
         assert_eq!((gain(&mut rig, 0), gain(&mut rig, 1)), (-i128::from(units(100).0), units(paid).0.into()));

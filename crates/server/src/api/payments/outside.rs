@@ -69,9 +69,9 @@ pub async fn resolve_for(
     let Resolved { details, opened, .. } =
         match payer.resolve(order.account, &order.to.to_string(), &wish).await {
             Ok(resolved) => resolved,
-            // If the same request has come twice, the other may have paid the bill.
+            // If the same request has come twice, the other may have paid the bill. So may books that a restore has lost.
             Err(error) => {
-                let reply = api.ask(request(None)).await?;
+                let reply = api.ask(request(error.if_paid_before().map(Box::new))).await?;
                 return if matches!(reply, Reply::Unresolved(_)) { Err(error.into()) } else { Ok(reply) };
             }
         };

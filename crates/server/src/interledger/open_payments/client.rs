@@ -11,7 +11,7 @@ use reqwest::{Method, Request, StatusCode, Url};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallow_engine::StreamDetails;
+use tallow_engine::{Bill, StreamDetails};
 use tallow_money::{Name, Total};
 use tokio::time::{Instant, sleep};
 
@@ -44,6 +44,26 @@ pub struct Opened {
     /// The wallet address, and the server that gives another token.
     from: String,
     auth_server: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+struct ClosedBill {
+    cause: &'static str,
+    /// `None` if it has had no money.
+    paid: Option<Bill>,
+}
+
+impl PointerError {
+    /// What is known of a URL that cannot be paid now, unless it cannot have been paid before either, or the caller is to
+    /// try again.
+    pub fn if_paid_before(&self) -> Option<StreamDetails> {
+        let Self::Failed(error) = self else { return None };
+        match error.downcast_ref() {
+            Some(ClosedBill { paid, .. }) => paid.map(|bill| StreamDetails::unpayable(Some(bill))),
+            None => Some(StreamDetails::unpayable(None)),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -113,17 +133,21 @@ impl Payer<'_> {
         )?;
         let found: IncomingPayment = self.call(Method::GET, url.clone(), Some(&token.value), None).await?;
         let due = found.due()?;
-        ensure!(!found.completed && due != Some(Total::ZERO), "the incoming payment is already complete");
-        ensure!(
-            found.expires_at.is_none_or(|at| at > timestamp(wall_time())),
+        let is_complete = found.completed || due == Some(Total::ZERO);
+        let cause = if is_complete {
+            "the incoming payment is already complete"
+        } else if found.expires_at.is_some_and(|at| at <= timestamp(wall_time())) {
             "the incoming payment has expired"
-        );
-        // Open Payments has no state for this.
-        ensure!(
-            found.methods.as_ref().is_none_or(|methods| !methods.is_empty()),
+        } else if found.methods.as_ref().is_some_and(Vec::is_empty) {
+            // Open Payments has no state for this.
             "the incoming payment takes no more money: its owner may have voided it"
-        );
-        details_of(found, due)
+        } else {
+            return details_of(found, due);
+        };
+        let (Money { asset_code, asset_scale, .. }, received) =
+            (&found.received_amount, found.received_amount.total()?);
+        let bill = bill(asset_code, *asset_scale, is_complete.then_some(received))?;
+        Err(ClosedBill { cause, paid: (received > Total::ZERO).then_some(bill) }.into())
     }
 
     /// Asks until the server has agreed or has refused for good. The caller sets the time limit.
