@@ -2,13 +2,15 @@
 //! is destroyed. The repeat must send nothing, whatever the operator leaves undone.
 
 use anyhow::{Result, ensure};
-use tallow_engine::{Invitations, Mode, Order, Payee, PaymentState, Reply, Request};
+use tallow_engine::{Invitations, Mode, Order, Paid, Payee, PaymentState, Reply, Request, Ruling};
 use tallow_money::Total;
 
 use super::backups::Vault;
 use super::desk::reply;
 use super::stage::{SECOND, Stage};
 use crate::plan::{Process, customer};
+
+const CHARGE: Ruling = Ruling::Charge(Paid { sent: None, delivered: None });
 
 pub struct LostExit {
     node: usize,
@@ -49,10 +51,17 @@ impl LostExit {
         has_left().await?.then_some(Self { node, key, request })
     }
 
-    pub async fn repeat_before(self, stage: &Stage, finish: impl Future<Output = Result<()>>) -> Result<()> {
+    pub async fn repeat_around(self, stage: &Stage, finish: impl Future<Output = Result<()>>) -> Result<()> {
+        let repeat = stage.insist(self.node, self.request);
+        let answer = if stage.once_in(2) {
+            finish.await?;
+            repeat.await?
+        } else {
+            let answer = repeat.await?;
+            finish.await.map(|()| answer)?
+        };
         // The restored balance may not cover it.
-        let is_taken = stage.insist(self.node, self.request).await?.is_ok();
-        finish.await?;
+        let is_taken = answer.is_ok();
         if !is_taken {
             return Ok(());
         }
@@ -64,7 +73,7 @@ impl LostExit {
         );
         // An answer may be lost, and the second try is then refused.
         _ = stage
-            .insist(self.node, Request::Decide { id: payment.order.decision_id(), was_paid: true })
+            .insist(self.node, Request::Decide { id: payment.order.decision_id(), ruling: CHARGE })
             .await?;
         let payment = stage.read_payment(self.node, customer(), &self.key).await?;
         ensure!(
@@ -76,19 +85,29 @@ impl LostExit {
     }
 }
 
+/// Once no more are asked for.
+pub async fn decide_last(stage: &Stage, process: Process) -> Result<()> {
+    let Process::Node(node) = process else { return Ok(()) };
+    decide_all(stage, process).await?;
+    let left = reply!(Status, stage.must(node, Request::Status).await?).undecided_payments;
+    ensure!(left == 0, "{left} payments are still undecided");
+    Ok(())
+}
+
 /// Once the restore is finished.
 pub async fn decide_all(stage: &Stage, process: Process) -> Result<()> {
     let Process::Node(node) = process else { return Ok(()) };
-    let Reply::Pending(payments, _) = stage.must(node, Request::Undecided { after: None }).await? else {
-        unreachable!("it lists payments");
+    let list = async || match stage.must(node, Request::Undecided { after: None }).await? {
+        Reply::Pending(payments, _) => anyhow::Ok(payments),
+        _ => unreachable!("it lists payments"),
     };
-    for payment in payments {
-        _ = stage
-            .insist(node, Request::Decide { id: payment.order.decision_id(), was_paid: stage.once_in(3) })
-            .await?;
+    let payments = list().await?;
+    for payment in &payments {
+        let ruling = if stage.once_in(3) { CHARGE } else { Ruling::Send };
+        _ = stage.insist(node, Request::Decide { id: payment.order.decision_id(), ruling }).await?;
         stage.count("outside payments decided after a restore");
     }
-    let left = reply!(Status, stage.must(node, Request::Status).await?).undecided_payments;
-    ensure!(left == 0, "{left} payments are still undecided");
+    let left = list().await?.into_iter().find(|it| payments.iter().any(|old| old.order == it.order));
+    ensure!(left.is_none(), "{left:?} is still undecided");
     Ok(())
 }

@@ -29,7 +29,11 @@ pub async fn play(stage: Stage) -> Result<()> {
     let senders = (0..stage.plan().nodes.len()).map(|node| trade(&stage, node, vault.as_ref()));
     let contacts = Contacts::default();
     let rollbacks = contacts.watch_during(&stage, put_back_in_turn(&stage, vault.as_ref(), &contacts));
-    let work = async { join(rollbacks, join_all(senders)).await.0 };
+    let work = async {
+        join(rollbacks, join_all(senders)).await.0?;
+        // Those that were asked for after a finish may wait too.
+        try_join_all(stage.act.put_back.iter().map(|it| lost_exits::decide_last(&stage, *it))).await.map(drop)
+    };
     match &vault {
         Some(vault) => vault.keep_during(work).await,
         None => work.await,
@@ -142,7 +146,7 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow
         window.repeat(stage).await?;
     }
     if let Some(exit) = exit {
-        exit.repeat_before(stage, finish(stage, process)).await?;
+        exit.repeat_around(stage, finish(stage, process)).await?;
     } else {
         finish(stage, process).await?;
     }
