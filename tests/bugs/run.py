@@ -5,6 +5,7 @@ A NAME is a folder (`peers`) or a script (`peers/refund-charged-again`, or just 
 TALLOW_BIN names the program. Some scripts need a release too: TALLOW_OLD is 6e2f396, TALLOW_OLD_BIN 4724764,
 TALLOW_PREVIOUS 0873548, and TALLOW_RELEASED 7ee4699c.
 Every script must hold, but for those in a folder's open.toml. Some of these are races, so they may hold too.
+Each of them must still set up, and hold with `--control`.
 """
 
 import argparse
@@ -30,6 +31,8 @@ FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 60
 TIMES = HERE / "times.tsv"
 SLOW_S, HEAVY_CPU_S = 30, 8
 PATIENCE_S = 420
+# A simulation only computes, so a busy machine stretches it.
+SIMULATION_PATIENCE_S = 1800
 # These run last, alone, with all the ports. A timed one compares two runs, so both need the same quiet cores.
 ALONE = {
     "payments/closings-crawl-after-outage": "timed",
@@ -125,7 +128,7 @@ def run(case: Case, control: bool, ports: range) -> tuple[str, str, float]:
         with open(os.pidfd_open(process.pid)) as ended:
             poller = select.poll()
             poller.register(ended)
-            poller.poll(PATIENCE_S * 1000)
+            poller.poll(1000 * (SIMULATION_PATIENCE_S if case.size == "simulated" else PATIENCE_S))
         os.killpg(process.pid, signal.SIGKILL)  # Whatever the script left running.
         _, status, usage = os.wait4(process.pid, 0)
         process.returncode = os.waitstatus_to_exitcode(status)
@@ -154,17 +157,23 @@ def main() -> int:
 
     times = recorded_times()
 
+    def is_open(case: Case) -> bool:
+        return bool({case.script, str(case)} & excused)
+
     def judge(case: Case) -> str:
         own, began = free.get(), time.monotonic()
         verdict, output, cpu = run(case, arguments.control, ports if case.is_alone else own)
         free.put(own)
         times[str(case)] = (time.monotonic() - began, cpu)
-        outcome = "open" if {case.script, str(case)} & excused else "passed" if verdict == "holds" else "FAILED"
+        is_excused = is_open(case) and "--control" not in case.options and verdict != "NOT RUN"
+        outcome = "open" if is_excused else "passed" if verdict == "holds" else "FAILED"
         said = output if outcome == "FAILED" else output.splitlines()[-1]
         print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s): {said}", flush=True)
         return outcome
 
-    chosen = sorted(cases(set(arguments.names)), key=lambda case: times.get(str(case), (0, 0)), reverse=True)
+    chosen = cases(set(arguments.names))
+    chosen += dict.fromkeys(Case(case.script, ("--control",)) for case in chosen if is_open(case))
+    chosen.sort(key=lambda case: times.get(str(case), (0, 0)), reverse=True)
     chosen = [case for case in chosen if arguments.size in (None, case.size)]
     part, parts = map(int, arguments.part.split("-"))
     chosen = chosen[part - 1 :: parts]
