@@ -111,7 +111,7 @@ A member that stays away can therefore stop it at each reboot until the operator
 
 ## What is still lost
 
-Two bad voters at once lose what only they held ([loss-that-no-hub-heard](bugs/loss-that-no-hub-heard.md)). A single extra commit on a copy that a start never heard looks like any crash's tail,
+Two bad voters at once lose what only they held ([loss-that-no-hub-heard](bugs/loss-that-no-hub-heard.md)). A commit from the last half second, on a copy that a start never heard, looks like any crash's tail,
 so it is saved to a file before it is overwritten ([unheard-copy-loses-last-commit](bugs/unheard-copy-loses-last-commit.md)). Saving that copy's whole log would need no offset into the archive, but would leave megabytes behind at many ordinary takeovers.
 
 ## Slow machines

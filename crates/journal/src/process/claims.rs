@@ -85,9 +85,8 @@ impl Mirrors {
         })
     }
 
-    /// An answer counts only on a connection that is older than the poll, and the operator's word only for that poll.
+    /// An answer counts only on a connection that is older than the poll.
     pub fn end_polls(&mut self) {
-        self.is_vouched = false;
         let is_doubted = |to: &&mut Connection| matches!(to.standing, Standing::Doubted(_));
         self.connections().filter(is_doubted).for_each(|to| to.standing = Standing::Unclaimed);
     }

@@ -80,9 +80,10 @@ impl Copies {
         Ok(())
     }
 
-    /// A start stops at a mirror that must not be written to. A process that serves goes on without it.
+    /// A start stops at a mirror that must not be written to, unless witnesses show that it only follows a run that
+    /// served. It then goes on without that mirror, as a process that serves does.
     pub fn vet_mirrors(&mut self, disk: &mut dyn Disk, running: &Running) -> Result<(), Failure> {
-        let sealer = &running.sealer;
+        let (sealer, is_witnessed) = (&running.sealer, self.mirrors.is_witnessed);
         let (store, serves, roster) = (&mut self.store, self.mirrors.serves, &self.mirrors.roster);
         for to in self.mirrors.links.iter_mut().flat_map(|link| &mut link.connection) {
             let Some((copy, log)) = to.granted().zip(store.replica(self.key).and_then(|own| own.log()))
@@ -113,7 +114,7 @@ impl Copies {
                         let write = saving(tail, log, running.archive.end());
                         store.save_tail(disk, write);
                         to.vetting = Vetting::Saving;
-                    } else if serves {
+                    } else if serves || is_witnessed {
                         tracing::error!(mirror = %to.mirror, "{REFUSAL}");
                         to.refusal = Some(REFUSAL.into());
                     } else {

@@ -36,7 +36,7 @@ pub struct Mirrors {
     pub run: Option<Run>,
     /// The data folder's part in commits: it is a member, is leaving, or has left.
     pub folder: Seat,
-    /// The operator has said that no disk went back. That ends with the poll, or when another mirror connects.
+    /// The operator has said that no disk went back. That ends with the poll, or when a mirror reports on a new connection.
     pub is_vouched: bool,
     /// None until enough mirrors have said which epochs are taken.
     pub epoch: Option<Epoch>,
@@ -211,6 +211,7 @@ impl Mirrors {
             }
             NetEvent::Frame(conn, frame) => {
                 let epoch = self.epoch;
+                let had_report = self.link_on(conn).is_some_and(|link| link.report().is_some());
                 if let Some(link) = self.link_on(conn)
                     && let Some(Err(error)) =
                         link.connection.as_mut().map(|to| to.on_frame(now, epoch, frame))
@@ -218,6 +219,8 @@ impl Mirrors {
                     tracing::warn!(mirror = %link.endpoint.key, %error, "closed the connection to a mirror");
                     link.close(net);
                 }
+                self.is_vouched &=
+                    had_report || self.link_on(conn).is_none_or(|link| link.report().is_none());
                 self.link_on(conn).into_iter().for_each(Link::note_log);
                 self.apply_cuts();
             }

@@ -48,10 +48,30 @@ pub struct Hearing {
 struct Attempt {
     is_checked: bool,
     rehearsal: Option<Rehearsal>,
-    grace_ends: Option<Time>,
-    grace_is_over: bool,
+    for_promises: Grace,
     /// The connections that had granted the epoch when they were asked again, and the token of that question.
     rechecked: Option<(Vec<Conn>, u64)>,
+    for_answers: Grace,
+}
+
+#[derive(Default)]
+struct Grace {
+    ends: Option<Time>,
+    is_over: bool,
+}
+
+impl Grace {
+    /// The first call begins it.
+    fn is_over(&mut self, now: Time) -> bool {
+        if !self.is_over {
+            self.ends.get_or_insert(now + GRACE);
+        }
+        self.is_over
+    }
+
+    fn pass_time(&mut self, now: Time) {
+        self.is_over |= self.ends.take_if(|end| now >= *end).is_some();
+    }
 }
 
 impl Hearing {
@@ -108,7 +128,7 @@ impl Hearing {
             (copies.mirrors.epoch.expect("a log is adopted under an epoch"), reading.settings);
         loop {
             copies.mirrors.claim(io.now.time)?;
-            if !self.has_promises(io.now.time, &mut copies.mirrors)
+            if !self.has_promises(io.now.time, io.net, &mut copies.mirrors)
                 || !self.note(judge(copies, settings, self.everywhere, promised))
             {
                 return Ok(None);
@@ -131,9 +151,10 @@ impl Hearing {
         }
     }
 
-    fn has_promises(&mut self, now: Time, mirrors: &mut Mirrors) -> bool {
+    fn has_promises(&mut self, now: Time, net: &mut dyn Network, mirrors: &mut Mirrors) -> bool {
         let attempt = &mut self.attempt;
-        attempt.grace_is_over |= attempt.grace_ends.take_if(|end| now >= *end).is_some();
+        attempt.for_promises.pass_time(now);
+        attempt.for_answers.pass_time(now);
         if !mirrors.may_start(promised) {
             // A promise that is only on its way is no news.
             if !mirrors.may_start(Link::report) {
@@ -144,23 +165,31 @@ impl Hearing {
         // One that was silent all through the rehearsal was probably lost with the primary. Witnesses can do without it.
         let token = attempt.rehearsal.filter(|_| mirrors.have_witnesses(promised)).map(|it| it.token);
         let is_awaited = |link: &Link| link.granted().is_none() && link.report().map(|it| it.token) >= token;
-        if !mirrors.voters().any(is_awaited) || attempt.grace_is_over {
-            return self.recheck(mirrors);
-        }
-        attempt.grace_ends.get_or_insert(now + GRACE);
-        false
+        (!mirrors.voters().any(is_awaited) || attempt.for_promises.is_over(now))
+            && self.recheck(now, net, mirrors)
     }
 
     /// Asks again once the last promise has come. A mirror may have lost its disk since its own, and been refilled by
     /// an earlier run which the others had not yet fenced. Its connection does not outlive that.
-    fn recheck(&mut self, mirrors: &mut Mirrors) -> bool {
+    fn recheck(&mut self, now: Time, net: &mut dyn Network, mirrors: &mut Mirrors) -> bool {
         let granted = mirrors.connections().filter(|to| to.granted().is_some());
         let (conns, tokens): (Vec<_>, Vec<_>) =
             granted.filter_map(|to| Some((to.conn(), to.report?.token))).unzip();
         match &self.attempt.rechecked {
-            Some((asked, token)) if *asked == conns => tokens.iter().all(|answered| answered >= token),
+            Some((asked, token)) if *asked == conns => {
+                let has_all = tokens.iter().all(|answered| answered >= token);
+                let answer = |link: &Link| promised(link).filter(|report| report.token >= *token);
+                if has_all || !mirrors.may_start(answer) || !self.attempt.for_answers.is_over(now) {
+                    return has_all;
+                }
+                // A promise ends with its connection, so only those who answered are counted.
+                let is_silent = |link: &&mut Link| promised(link).is_some() && answer(link).is_none();
+                mirrors.links.iter_mut().filter(is_silent).for_each(|link| link.close(net));
+                true
+            }
             _ => {
                 self.attempt.rechecked = Some((conns, mirrors.ask_again()));
+                self.attempt.for_answers = Grace::default();
                 !mirrors.exist()
             }
         }
@@ -253,7 +282,11 @@ impl Hearing {
     }
 
     pub fn deadline(&self, mirrors: &Mirrors) -> Option<Time> {
-        earliest([self.attempt.grace_ends, self.download.deadline(mirrors)])
+        earliest([
+            self.attempt.for_promises.ends,
+            self.attempt.for_answers.ends,
+            self.download.deadline(mirrors),
+        ])
     }
 }
 

@@ -31,6 +31,9 @@ const PIECES_PER_LOG: usize = 16;
 const STUCK: Duration = Duration::from_secs(10);
 /// A copy that hangs keeps a process with old books from halting for no longer than this.
 const MARKING: Duration = Duration::from_secs(2);
+/// After this long with nothing to write, an empty batch says that the last one committed. No mirror could otherwise
+/// tell that from a crash's tail.
+const QUIET: Duration = Duration::from_millis(500);
 /// The index does not say when it has room again.
 const INDEX_POLL: Duration = Duration::from_millis(100);
 
@@ -273,7 +276,9 @@ impl Running {
         let max_bytes = (1 + LOG_OVER_CHECKPOINT) * self.checkpoint_bytes + MAX_LOG * self.sizes.log_bytes;
         let too_long = copies.own().log_bytes() >= max_bytes;
         let for_piece = matches!(self.checkpointing, Checkpointing::Writing(_)) && !writer.is_committing();
-        let due = earliest([for_piece.then_some(Time(0)), writer.due_at()]);
+        let closing = writer.confirmed_at.filter(|_| copies.mirrors.exist() && !writer.is_committing());
+        let closing = closing.map(|at| at + QUIET);
+        let due = earliest([for_piece.then_some(Time(0)), closing, writer.due_at()]);
         let due = due.filter(|_| !too_long || self.archive.is_settled())?;
         Some(if writer.history.is_backlogged() { writer.now + INDEX_POLL } else { due })
     }

@@ -215,7 +215,9 @@ impl<M: Machine> Startup<'_, M> {
         // Even then they hold all that it committed, and a doubt reaches no further back than that run.
         let has_other_copies = log.mirrored || copies.backup.is_some();
         if let Some(adopted) = log.adopted.filter(|_| has_other_copies && !has_witnesses) {
-            let granted = copies.mirrors.voters().filter(|link| link.granted().is_some());
+            // An empty mirror may only lack its volume, which is then as unheard as any that was down.
+            let has_log = |link: &&Link| link.granted().is_some_and(|copy| copy.log.is_some());
+            let granted = copies.mirrors.voters().filter(has_log);
             let heard = granted.map(|link| link.endpoint.key).chain([instance]).collect();
             copies.mirrors.roster.add_doubt(Doubt { epoch: log.epoch, adopted, heard });
         }

@@ -45,6 +45,8 @@ pub struct Writer {
     day_keys: DayKeys,
     gathering: Batch,
     last_begun_at: Time,
+    /// When an urgent commit ended, unless a batch has begun since.
+    pub confirmed_at: Option<Time>,
     in_flight: VecDeque<Commit>,
     /// The newest entry under each key that is not committed: the batch's place in this run, and its own in that.
     uncommitted: HashMap<EntryKey, (usize, usize)>,
@@ -99,6 +101,7 @@ impl Writer {
             day_keys: DayKeys::default(),
             gathering,
             last_begun_at: Time(0),
+            confirmed_at: None,
             in_flight,
             uncommitted,
             reading_since: None,
@@ -153,7 +156,7 @@ impl Writer {
     pub fn begin_commit(&mut self, number: u64, archive: impl FnOnce(&[Entry]) -> u64) -> Records {
         let Batch { records, entries, urgent_since, .. } = std::mem::take(&mut self.gathering);
         self.gathering.records = Records::like(records.bytes());
-        self.last_begun_at = self.now;
+        (self.last_begun_at, self.confirmed_at) = (self.now, None);
         let archive_end = archive(&entries);
         self.in_flight.push_back(Commit { number, last: self.appended, entries, archive_end, urgent_since });
         records
@@ -170,7 +173,10 @@ impl Writer {
             }
         }
         (self.committed, self.commits) = (commit.last, self.commits + 1);
-        commit.urgent_since.inspect(|since| self.commit_times.add(self.now.since(*since)));
+        if let Some(since) = commit.urgent_since {
+            self.commit_times.add(self.now.since(since));
+            self.confirmed_at = Some(self.now);
+        }
         if !commit.entries.is_empty() {
             self.history.add(commit.entries, commit.archive_end).map_err(Failure::History)?;
         }

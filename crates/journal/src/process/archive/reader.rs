@@ -150,12 +150,14 @@ impl Fetch {
         }
     }
 
-    /// The same as before, or else the nearest.
+    /// The same as before, or else the nearest. One that the latest run has not written to may be a fork, and comes last.
     fn choose_source<'a>(&mut self, copies: &'a mut Copies, offset: u64) -> Option<&'a mut Connection> {
         let holders = copies.mirrors.connections().filter(|to| {
             to.readable().is_some_and(|copy| copy.archived > offset) && !self.unsound.contains(&to.mirror)
         });
-        let source = holders.min_by_key(|to| (Some(to.conn()) != self.source, to.pace.distance()))?;
+        let age = |to: &Connection| std::cmp::Reverse(to.readable().and_then(|copy| Some(copy.log?.epoch)));
+        let source =
+            holders.min_by_key(|to| (age(to), Some(to.conn()) != self.source, to.pace.distance()))?;
         if self.source.replace(source.conn()) != Some(source.conn()) {
             self.bytes.clear();
         }
