@@ -2,6 +2,7 @@
 //!
 //! This file routes what comes in to the part that handles it, and lets out what has become durable.
 
+mod absences;
 mod agreement;
 mod business;
 mod cashier;
@@ -36,6 +37,7 @@ use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
 use tallow_oversight::Oversight;
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
+use self::absences::Absences;
 use self::confirmations::Confirmations;
 use self::operator::{Applications, RemovedPeers, RouteOrigins, Unstarted};
 use self::oversight::{InJournal, Turns};
@@ -126,6 +128,7 @@ pub struct Node {
     confirmations: Confirmations,
     /// This round's, which come out at its end.
     events: Vec<Event>,
+    absences: Option<Absences>,
     /// Set once the node takes no new work, with those who wait for the old to end.
     draining: Option<Vec<Ticket>>,
     halted: Option<String>,
@@ -172,7 +175,7 @@ impl Node {
             waiting: Waiting::default(),
             confirmations: Confirmations::default(),
             events: Vec::new(),
-
+            absences: None,
             draining: None,
             halted: None,
             secret: key,
@@ -522,6 +525,7 @@ impl Machine for Node {
         self.prices.begin_trades();
         self.current_period(cx);
         self.links.start(cx.now.time);
+        self.absences = Some(Absences::from(cx.now.time));
         self.switch.start(cx.now);
         self.books.start(cx);
         self.with_switch(|switch, parts| switch.revive(cx, parts));
@@ -594,6 +598,7 @@ impl Machine for Node {
         self.accounts.end_round(cx, &self.settings.accounts);
         self.audit(cx);
         self.events.append(&mut self.accounts.budgets.notices);
+        self.report_absences(cx.now.time);
 
         // They confirm nothing, and are wanted most while nothing commits.
         for event in std::mem::take(&mut self.events) {
@@ -614,6 +619,7 @@ impl Machine for Node {
         earliest([
             self.switch.deadline(),
             self.waiting.look_at,
+            self.absences.as_ref().map(|it| it.due_at),
             self.confirmations.look_at,
             self.links.deadline(),
             self.removed.deadline(),
