@@ -72,6 +72,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is down, or cannot catch up with its mirrors"
+      - alert: TallowProblem
+        expr: tallow_problems > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "`tallow status` at {{ $labels.instance }} lists a problem"
       - alert: TallowMirrorDown
         expr: tallow_mirror_up == 0
         for: 2m

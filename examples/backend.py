@@ -17,10 +17,21 @@ from typing import Any
 
 import httpx
 from tallow_client import AuthenticatedClient, models
-from tallow_client.api.default import answer_check, open_checks, paid_out, pay, quote_firm, remittances, returned, take
+from tallow_client.api.default import (
+    answer_check,
+    open_checks,
+    paid_out,
+    pay,
+    payment,
+    quote_firm,
+    remittances,
+    returned,
+    take,
+)
 
 ACCOUNT = os.environ["TALLOW_ACCOUNT"]
 NODE = AuthenticatedClient(os.environ["TALLOW_URL"], token=os.environ["TALLOW_TOKEN"], timeout=httpx.Timeout(60))
+UNFINISHED = ("pending", "complete", "waiting", "taken", "returning")
 # These stand in for a mobile-money operator.
 HOLDERS, CLOSED = {"+254700000001": "Bruno Otieno", "+254700000002": "Juma Kamau"}, {"+254700000002"}
 
@@ -38,25 +49,26 @@ def call(route: ModuleType, *path: str, **fields: Any) -> Any:
 
 
 def must(answer: Any) -> Any:
-    return sys.exit(f"Refused: {answer.error.message}") if isinstance(answer, models.ApiError) else answer
+    is_refusal = isinstance(answer, models.ApiError | models.Conflict)
+    return sys.exit(f"Refused: {answer.error.message}") if is_refusal else answer
 
 
-def send(key: str, to: str, amount: str, name: str, wallet: str) -> None:
+def order(key: str, to: str, amount: str, name: str, wallet: str) -> None:
     terms = {"key": key, "to": to, "amount": amount, "payee": models.PayeeDetails(name=name, account=wallet)}
     quote = must(call(quote_firm, body=models.NewFirmQuote(**terms, expires_in_s=300)))
     print(f"The payee's check says {quote.check.result}", quote.check.name or "")
     if input(f"Pay {quote.amount}, with a fee of {quote.fee}, for exactly {quote.delivered}?\n") != "yes":
         sys.exit("Nothing was paid. The quote frees its money when it expires")
+    must(call(pay, body=models.NewPayment(**terms, quote=quote.id, timeout_s=300)))
 
-    # A real firm stores this order first. After a crash it sends the same again, and learns what became of it.
-    order = models.NewPayment(**terms, quote=quote.id, timeout_s=300)
-    while (fate := fate_of(sent := must(call(pay, body=order)))) in (
-        "pending",
-        "complete",
-        "waiting",
-        "taken",
-        "returning",
-    ):
+
+def send(key: str, to: str, amount: str, name: str, wallet: str) -> None:
+    # A run before this one may have paid it, and crashed.
+    if isinstance(earlier := call(payment, key), models.Payment):
+        print(f"Nothing new is paid: {key} is already a payment of {earlier.order.amount} to {earlier.order.to}")
+    else:
+        order(key, to, amount, name, wallet)
+    while (fate := fate_of(sent := must(call(payment, key)))) in UNFINISHED:
         time.sleep(0.2)
     for attempt in sent.attempt_log or []:
         print(" > ".join(hop.node for hop in attempt.route), attempt.code or f"delivered in {attempt.took_ms} ms")

@@ -150,3 +150,21 @@ The test of an emptied mirror was put back as it was, and the product mended. Th
 | Tell distance and outages from an overload | as strict | The model calls `Distance` as the product does. No assertion changes. |
 
 Both patches of that reader were applied, as was the one for `hour.py`.
+
+## The last reading
+
+| Commit | Verdict | Why |
+|---|---|---|
+| List the open bugs, with two more scripts of the uneven split | Expected failure, within the rule | Both scripts are unchanged, and the README lists `loans-skew-short-accounts`. But its row names neither new case, and `eight-short-nodes-starve-a-lane` exits with the same 1 for an audit violation, which the mark can now hide |
+| Let the checker compare a payment's outcome with an older release's answer | As strict | The new `outcome` is left out only where it equals what the other fields imply. Those are still compared, and any other outcome stays in the comparison |
+| Put back what two strict forms had dropped, as their second reader asks | Stricter | A failed bill is excused only if the backup is also behind the payment. Pieces are sent before or after the lost window is filled, half of the time each. A hub is restored with its backup on as well as off |
+| Follow a payment's outcome and its returned fee in three older tests | As strict | Each demands a new exact value: what came back plus its share of the fee, exit code 3 with the same text, and `arrived` where the earlier answer has no outcome |
+| Try no cancelled row again, and list four open bugs of remittances | Stricter | Five scripts are new, and no older one changes. Four are expected to fail. The README lists their bugs from the next commit on |
+| Expect one demand of the test of a full core to fail, and list its bug | Expected failure, within the rule | All four demands stay. The failing one comes last and only its message is accepted, so the other three still bind. The README lists the bug. A rise above 39 bad payments would not show |
+| Give the broken rules the whole machine, after the timed stages | As strict | Only its cores and its turn change. Its failure still fails the run |
+| Expect three seeds of the random world to fail, and list them | Expected failure, within the rule, but the README now says too little | All 350 worlds run every check, and exactly 74, 86 and 109 must fail. Only seeds are compared, so another violation in those three, even a loss, would pass: pin their messages. The README's new row drops the five older seeds that the script still lists, and omits seed 261, where a loss of 19.74 USD is not ruled out |
+| Spoil the two postings of a retired hub's return, under a script of their own | As strict | Both faults of both postings must still trip the same assertions, in a new script in place of a random world |
+| Leave a posting of a constant zero out of those that are spoilt | As strict | The pattern leaves out one posting, a literal zero in `funding/own_doubts.rs`. `spoil_posting` returns a zero untouched, so its two trials injected no fault and could never be caught. With any other amount it is tried again |
+| Expect the other peer's slot after either flood | As strict | Paying packets still need exactly 15. Free ones need exactly 12: the asserted 11 and the other peer's one. The earlier 15 was a slip for that case |
+
+These verdicts come from reading alone. Nothing was built or run.

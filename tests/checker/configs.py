@@ -71,6 +71,8 @@ def _endpoint(plan: Plan, dialler: Process, target: Process) -> list[str]:
 
 def _node(plan: Plan, node: Node) -> list[str]:
     lines = ["[api]", f'listen = "{node.host}:{node.api_port}"', "private_pointers = true"]
+    if not node.host.startswith("127."):
+        lines.append("behind_proxy = true")
     lines.append(f'admin_token = "{node.token("admin")}"')
     lines.append(f'read_token = "{node.token("reader")}"')
     if node.pair:

@@ -149,7 +149,12 @@ impl Folder {
                 .write(&folder.config()),
             Process::Node(node) => {
                 let admin_token = self.admin_token(node).try_into().map_err(anyhow::Error::msg)?;
-                let api = ApiConfig::new(layout.listen_for_api(instance), admin_token);
+                // A drill on several machines has no real money, and no certificates.
+                let listen = layout.listen_for_api(instance);
+                let api = ApiConfig {
+                    behind_proxy: !listen.ip().is_loopback(),
+                    ..ApiConfig::new(listen, admin_token)
+                };
                 let settings = plan.node_settings(node, &addresses, &self.customer_token(node));
                 let hub_addresses =
                     settings.hubs.iter().map(|(name, hub)| (*name, hub.address.clone())).collect();

@@ -21,6 +21,9 @@ use crate::{Journal, JournalSettings, StandbySettings};
 pub struct JournalStatus {
     /// What a process that is not ready waits for.
     pub waiting_for: Option<String>,
+    /// Of the program that runs. Earlier releases give none.
+    #[serde(default)]
+    pub version: Option<String>,
     pub epoch: u64,
     /// Since the process started.
     pub commits: u64,
@@ -80,6 +83,15 @@ pub struct JournalStatus {
 }
 
 impl JournalStatus {
+    /// All that is wrong with a journal that commits, in sentences.
+    pub fn problems(&self) -> impl Iterator<Item = String> {
+        let sole = (self.mirrors.is_empty() && self.backup.is_none()).then_some(
+            "the books have no mirror and no backup, so they would be lost with one disk: run `tallow backup set`",
+        );
+        let config = sole.into_iter().chain(self.config_problem()).map(String::from);
+        self.copy_problems().chain(config).chain(self.slowness()).chain(self.backup_problems())
+    }
+
     /// What would keep the journal from surviving a loss that its operator has provided for, in sentences.
     pub fn copy_problems(&self) -> impl Iterator<Item = String> {
         let mirrors = self.mirrors.iter().filter(|it| !it.connected || !it.caught_up).map(|mirror| {
@@ -161,6 +173,7 @@ impl JournalStatus {
         let spares = mirrors.links.iter().filter(|link| members.iter().all(|it| it.key != link.endpoint.key));
         Self {
             waiting_for: stage.waiting_for(),
+            version: Some(env!("CARGO_PKG_VERSION").into()),
             epoch: mirrors.epoch.map_or(0, |epoch| epoch.number),
             commits: writer.commits as u64,
             commit_times: Box::new(writer.commit_times.clone()),

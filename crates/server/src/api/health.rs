@@ -183,24 +183,37 @@ impl Api {
             Err(error) => (self.status.ask(()).await?.ok_or(error)?, false),
         };
         let journal = self.journal.ask(()).await?;
+        let problems = self.problems(&status, &journal, is_durable).await;
+        if self.signs.has_standbys && !is_durable {
+            return Err(ApiError::new(
+                Cause::Unavailable,
+                format!("{MAY_BE_REPLACED}: {}", problems.join("; ")),
+            ));
+        }
+        Ok(Health { status, journal, problems })
+    }
+
+    pub(super) async fn problems(
+        &self,
+        status: &Status,
+        journal: &JournalStatus,
+        is_durable: bool,
+    ) -> Vec<String> {
         let disk = journal.disk_is_behind.then(|| "the node's own disk is behind".into());
         let hubs = status.down_hubs.iter().map(|hub| match journal.has_accepted_loss {
             true => format!("hub {hub} is down, and after a restore no lane there takes anything in until hub {hub} answers once"),
             false => format!("hub {hub} is down"),
         });
-        let copies = journal.copy_problems().chain(journal.config_problem().map(String::from));
         let hung = [("hub", &status.hung_hubs), ("peer", &status.hung_peers)].into_iter().flat_map(
             |(kind, names)| names.iter().map(move |name| format!("{kind} {name} is not answering")),
         );
         let feed =
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
-        let problems = obstacle(&journal).into_iter().chain(disk).chain(copies).chain(hubs);
+        let problems = obstacle(journal).into_iter().chain(disk).chain(journal.problems()).chain(hubs);
         let losses = status.hub_accounts.iter().filter_map(|account| account.loss());
         let mut problems: Vec<_> = problems
-            .chain(journal.slowness())
             .chain(losses)
             .chain(self.draining())
-            .chain(journal.backup_problems())
             .chain(super::undecided_problem(status.undecided_payments))
             .chain(hung)
             .chain(feed)
@@ -209,13 +222,7 @@ impl Api {
             .chain(status.binding_limits.iter().map(ToString::to_string))
             .collect();
         problems.extend(self.config_problems(is_durable).await);
-        if self.signs.has_standbys && !is_durable {
-            return Err(ApiError::new(
-                Cause::Unavailable,
-                format!("{MAY_BE_REPLACED}: {}", problems.join("; ")),
-            ));
-        }
-        Ok(Health { status, journal, problems })
+        problems
     }
 
     async fn check_commits(&self, patience: Duration) -> Result<(), ApiError> {

@@ -59,10 +59,6 @@ impl Listener {
         socket: std::net::TcpListener,
         settings: watch::Receiver<ApiSettings>,
     ) -> anyhow::Result<Self> {
-        let address = socket.local_addr()?;
-        if settings.borrow().tls.is_none() && !address.ip().is_loopback() {
-            tracing::warn!(%address, "the API is open to the network without TLS, so tokens travel in the clear");
-        }
         Ok(Self { socket: TcpListener::from_std(socket)?, settings, workers: None, inline: None })
     }
 

@@ -49,7 +49,11 @@ async fn metrics(_: Operator, State(api): Shared) -> Result<impl IntoResponse, A
     let journal = api.journal.ask(()).await?;
     let webhooks = api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.health())).collect();
     let config_problems = api.config_problems(node.is_some()).await.len();
-    Ok(page(Scrape { journal, config_problems, webhooks, node }))
+    let problems = match &node {
+        Some(views) => api.problems(&views.status, &journal, true).await.len(),
+        None => journal.problems().count() + config_problems,
+    };
+    Ok(page(Scrape { journal, problems, config_problems, webhooks, node }))
 }
 
 pub(super) fn page(metrics: impl Collector) -> impl IntoResponse {
@@ -62,6 +66,7 @@ pub(super) fn page(metrics: impl Collector) -> impl IntoResponse {
 #[derive(Debug)]
 struct Scrape {
     journal: JournalStatus,
+    problems: usize,
     config_problems: usize,
     /// Whether each gets new events through, and how many it has had refused.
     webhooks: Vec<(Name, (bool, usize))>,
@@ -97,6 +102,7 @@ impl Collector for Scrape {
         out.one(Gauge, "ready", "Whether the node takes requests", flag(self.node.is_some()))?;
         journal(out, &self.journal)?;
         config(out, &self.journal, self.config_problems)?;
+        problems(out, self.problems)?;
         webhooks(out, &self.webhooks)?;
         let Some(Views { status, peers, prices: view, sheets, treasury }) = &self.node else { return Ok(()) };
         traffic(out, status)?;
@@ -162,6 +168,10 @@ pub(super) fn config(out: &mut Out, journal: &JournalStatus, problems: usize) ->
         "Ways in which the config differs from what is in force",
         problems as f64,
     )
+}
+
+pub(super) fn problems(out: &mut Out, count: usize) -> fmt::Result {
+    out.one(Gauge, "problems", "How many problems `tallow status` lists", count as f64)
 }
 
 fn webhooks(out: &mut Out, hooks: &[(Name, (bool, usize))]) -> fmt::Result {

@@ -47,15 +47,18 @@ impl Monitor {
         }
     }
 
-    /// Returns only if it cannot listen.
+    /// The future returns only if it cannot listen.
     pub fn serve(
         &self,
         config: Option<MonitorConfig>,
         hub: Option<Endpoint>,
-    ) -> impl Future<Output = anyhow::Result<()>> + Send + use<> {
+    ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + Send + use<>> {
+        config.as_ref().filter(|_| hub.is_some()).map_or(Ok(()), MonitorConfig::check_for_hub)?;
         let process = self.0.handle();
-        async move {
-            let Some(MonitorConfig { listen, token }) = config else { return std::future::pending().await };
+        Ok(async move {
+            let Some(MonitorConfig { listen, token, .. }) = config else {
+                return std::future::pending().await;
+            };
             let socket = super::listen(listen)?;
             let router = Router::new()
                 .route("/health", get(StatusCode::NO_CONTENT))
@@ -65,7 +68,7 @@ impl Monitor {
                 .merge(hub.map(super::hub::router).unwrap_or_default());
             let settings = watch::Sender::new(ApiSettings::load(ApiConfig::new(listen, token))?);
             match Listener::new(socket, settings.subscribe())?.serve(router).await {}
-        }
+        })
     }
 }
 
@@ -100,6 +103,7 @@ impl Collector for Vitals {
         out.one(Gauge, "ready", "Whether the process takes requests", flag(self.obstacle().is_none()))?;
         let load = match self {
             Self::Hub(status, problems) => {
+                super::metrics::problems(out, status.problems().count() + problems)?;
                 return journal(out, status).and_then(|()| config(out, status, *problems));
             }
             Self::Mirror(load) => load,

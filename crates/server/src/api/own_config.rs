@@ -56,6 +56,7 @@ impl OwnConfig {
         let tokens = tokens.and_then(|tokens| token_problem(&config.api, tokens));
         let fixed = self.fixed.problem_in(&config.fixed());
         let tls = config.api.tls.as_ref().and_then(|files| acceptor(files).err());
+        let tls = tls.or(config.api.check_privacy().err());
         let files = tls.into_iter().chain(read_key(&config.process.key_file).err()).map(stops_start);
         let settings = match in_force {
             _ if !config.has_settings() => None,

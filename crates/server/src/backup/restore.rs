@@ -6,11 +6,11 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 use tallow_journal::backup::{ArchiveFile, Backup, Extent, Folder, Reader};
 use tallow_journal::{FileId, Sizes};
@@ -89,11 +89,7 @@ impl ArchiveFile for Staged {
 impl Restore {
     /// `key_file` belongs to the user that the process runs as.
     pub fn begin(data: &Path, key_file: &Path, journal: PublicKey) -> anyhow::Result<Self> {
-        ensure!(
-            key_file.metadata()?.uid() == rustix::process::geteuid().as_raw(),
-            "run this as the user who owns {}, or the process could not read its data",
-            key_file.display()
-        );
+        crate::config::check_owner(key_file)?;
         let folder = DataFolder::lock(data).context("a restore needs the process to be stopped")?;
         Ok(Self { path: data.into(), folder, archive: FileId::Archive(journal).to_string() })
     }

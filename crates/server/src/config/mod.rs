@@ -17,7 +17,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_engine::{Settings, Webhook};
@@ -29,7 +29,7 @@ use crate::feed::MIN_PERIOD_MS;
 pub use backup::BackupConfig;
 pub use fault::Fault;
 pub use fixed::Fixed;
-pub use key_file::{random_bytes, read_key, write_key, write_private};
+pub use key_file::{check_owner, random_bytes, read_key, write_key, write_private};
 pub use settings_file::SettingsFile;
 pub(crate) use settings_file::{webhook_fault, webhook_key, webhook_start};
 pub use text::{decode_text, read_text};
@@ -95,9 +95,17 @@ pub struct MonitorConfig {
     pub listen: SocketAddr,
     /// For the metrics.
     pub token: Token,
+    /// Says that only a proxy or a tunnel reaches `listen`, so that it may leave loopback in plain HTTP.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub behind_proxy: bool,
 }
 
 impl MonitorConfig {
+    /// A hub's port also takes the staff's tokens, which move money.
+    pub fn check_for_hub(&self) -> anyhow::Result<()> {
+        check_privacy("monitor", self.listen, self.behind_proxy, "keep it on loopback")
+    }
+
     fn fixed(&self) -> (SocketAddr, TokenHash) {
         (self.listen, TokenHash::of(self.token.as_str()))
     }
@@ -250,6 +258,9 @@ pub struct ApiConfig {
     /// Sees all that the admin token sees, and changes nothing.
     pub read_token: Option<Token>,
     pub tls: Option<TlsConfig>,
+    /// Says that only a proxy or a tunnel reaches `listen`, so that it may leave loopback in plain HTTP.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub behind_proxy: bool,
     /// The account that the bare payment pointer `$host` names.
     pub pointer_account: Option<Name>,
     /// Where strangers reach the API, if a proxy changes the `Host` header. Open Payments' URLs start with it.
@@ -270,12 +281,26 @@ impl ApiConfig {
             admin_token,
             read_token: None,
             tls: None,
+            behind_proxy: false,
             pointer_account: None,
             public_url: None,
             private_pointers: false,
             other_urls: Vec::new(),
         }
     }
+
+    pub fn check_privacy(&self) -> anyhow::Result<()> {
+        check_privacy("api", self.listen, self.tls.is_some() || self.behind_proxy, "set `api.tls`")
+    }
+}
+
+fn check_privacy(table: &str, listen: SocketAddr, is_shielded: bool, remedy: &str) -> anyhow::Result<()> {
+    ensure!(
+        is_shielded || listen.ip().to_canonical().is_loopback(),
+        "tokens would reach `{table}.listen`, {listen}, in the clear: {remedy}, or set `{table}.behind_proxy = true` \
+         if only a TLS proxy or a tunnel can reach it"
+    );
+    Ok(())
 }
 
 /// PEM files.
@@ -345,6 +370,7 @@ impl Config for NodeConfig {
             listen,
             tls,
             private_pointers,
+            behind_proxy: _,
             admin_token: _,
             read_token: _,
             pointer_account: _,

@@ -73,7 +73,9 @@ impl HubOperator {
                  Run `tallow ledger operator {named}` at the primary to put that key in office, or name {in_office} there"
             )
         });
-        operator.into_iter().chain(self.in_force.fixed().problem_in(&config.fixed())).collect()
+        let open = config.monitor.as_ref().and_then(|it| it.check_for_hub().err());
+        let open = open.map(|cause| format!("the config would stop a start: {cause}"));
+        operator.into_iter().chain(open).chain(self.in_force.fixed().problem_in(&config.fixed())).collect()
     }
 
     pub fn log_config_problems(&mut self, process: &Process<Hub>) {

@@ -6,7 +6,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{env, panic, thread};
@@ -22,6 +22,8 @@ use crate::storage::is_index_damage;
 const STEPPED_DOWN: &str = "TALLOW_STEPPED_DOWN";
 /// And the number of the last epoch that the process had.
 const LAST_EPOCH: &str = "TALLOW_LAST_EPOCH";
+/// And the path that it was first started by.
+const PROGRAM: &str = "TALLOW_STARTED_BY";
 const HANDED_OVER: &str = "handed over";
 const INDEX_DAMAGED: &str = "the index is damaged";
 /// A disk that spoils each new index must not make the process spin.
@@ -74,10 +76,16 @@ pub fn run_instance(
     }));
     // The path that it was started by, so that a link which an upgrade has turned is followed anew.
     let program = OsStr::from_bytes(rustix::param::linux_execfn().to_bytes());
-    let mut command = Command::new(Path::new(".").join(program));
-    command.env(STEPPED_DOWN, why);
-    command.envs(progress.epoch.map(|number| (LAST_EPOCH, number.to_string())));
-    Err(command.args(env::args_os().skip(1)).exec()).context("cannot start again")
+    let program = env::var_os(PROGRAM).map_or_else(|| Path::new(".").join(program), PathBuf::from);
+    let exec = |path: &Path| {
+        let mut command = Command::new(path);
+        command.env(STEPPED_DOWN, why).env(PROGRAM, &program);
+        command.envs(progress.epoch.map(|number| (LAST_EPOCH, number.to_string())));
+        command.args(env::args_os().skip(1)).exec()
+    };
+    let failure = exec(&program);
+    // That file is gone or half copied, but the kernel still has the one that runs.
+    Err(exec(Path::new("/proc/self/exe"))).context(failure).context("cannot start again")
 }
 
 pub fn last_epoch() -> Option<u64> {

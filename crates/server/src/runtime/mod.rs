@@ -89,7 +89,7 @@ fn serve_hub(
     let (key, data) = (read_key(&config.key_file)?, DataFolder::lock(&config.data)?);
     let mut driver = Driver::new(&key, config.listen, &data, Pace::of_hub(config.longest_round()), harness)?;
     let monitor = Monitor::new(driver.waker());
-    let serving = monitor.serve(listener, Some(config.local_endpoint(key.public())));
+    let serving = monitor.serve(listener, Some(config.local_endpoint(key.public())))?;
     let mut keeping = Keeping::start(&key, &data, driver.waker(), config.backup.clone());
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let work = async || tokio::try_join!(serving, hearing).map(drop);
@@ -215,7 +215,7 @@ pub fn run_mirror(path: &Path, harness: &dyn Harness) -> anyhow::Result<()> {
     sockets.invite_shortcuts(&key)?;
     let mut driver = Driver::on(sockets, &data, Pace::of_mirror(!config.clients.is_empty()), harness);
     let monitor = Monitor::new(driver.waker());
-    let serving = monitor.serve(config.monitor.clone(), None);
+    let serving = monitor.serve(config.monitor.clone(), None)?;
     let (orders, hearing) = Orders::listen(&key, &config.data, driver.waker())?;
     let work = async || tokio::try_join!(serving, hearing).map(drop);
     let side = Side::<MirrorConfig>::spawn(path, driver.waker(), work)?;

@@ -62,6 +62,7 @@ fn serve_node<E: Engine>(
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
     progress: &mut Progress,
 ) -> anyhow::Result<Ending> {
+    config.api.check_privacy()?;
     let (key, data) = (read_key(&config.process.key_file)?, DataFolder::lock(&config.process.data)?);
     let engine = Node::new(key.clone(), config.seed(path)?).map_err(anyhow::Error::msg)?;
     let (fixed, hub_addresses) = (config.fixed(), config.hub_addresses());

@@ -267,12 +267,11 @@ impl Operator {
             }
             status => status.context("the hub is down, or is starting and waits for its mirrors")?,
         };
-        problems.extend(journal.config_problem().map(String::from));
-        problems.extend(journal.backup_problems());
-        problems.extend(journal.copy_problems().chain(journal.slowness()));
+        problems.extend(journal.problems());
         let caught_up = journal.mirrors.iter().filter(|mirror| mirror.caught_up).count();
         let totals = [
             row!["Hub", or_dash(self.name)],
+            row!["Version", or_dash(journal.version.as_ref())],
             row!["Commits", journal.commits],
             row!["Mirrors", format!("{caught_up} of {} caught up", journal.mirrors.len())],
         ];

@@ -198,7 +198,12 @@ async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
     // An account that never held money is gone altogether.
     let balances = node.get::<AccountView>(&path).await.map(|view| view.balances).unwrap_or_default();
     let left = balances.iter().filter(|view| view.balance + view.overdrawn + view.held > Total::ZERO);
-    let left: Vec<_> = left.map(|view| format!("{} {}", signed(view), view.method)).collect();
+    let left = Vec::from_iter(left.map(|view| match view.held {
+        Total::ZERO => format!("{} {}", signed(view), view.method),
+        held => {
+            format!("{} {}, besides {held} that wait to be paid out or reviewed", signed(view), view.method)
+        }
+    }));
     node.say(match left.join(" and ").as_str() {
         "" => format!("Removed the account {name}"),
         left => {

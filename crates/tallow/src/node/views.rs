@@ -32,6 +32,7 @@ pub async fn status(node: &Node) -> anyhow::Result<()> {
         [
             row!["Node", status.id],
             row!["Key", status.key],
+            row!["Version", or_dash(health.journal.version.as_ref())],
             row!["Peers", format!("{} of {} up", status.peers_up, status.peers)],
             row!["Lanes", format!("{} of {} funded", status.lanes_funded, status.lanes)],
             row!["Mirrors", format!("{} of {} caught up", caught_up.count(), mirrors.len())],
