@@ -1,17 +1,22 @@
 //! `tallow sim`: a scenario, or many random ones, in the deterministic simulator.
 
+use std::collections::BTreeMap;
+use std::io::Write;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
 use tallow_lab::plan::Plan;
 use tallow_lab::scenario;
-use tallow_lab::sim::{self, Counts, Draw, Hardware, Options, Outcome, World};
+use tallow_lab::sim::{self, Draw, Hardware, Options, Outcome, World};
 use tracing::Level;
 
 use crate::lab::{ReportFiles, read_scenario};
@@ -27,6 +32,9 @@ pub struct Sim {
     /// Run this many random worlds, on all cores
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["file", "report", "html", "log"])]
     seeds: Option<u64>,
+    /// Run one seed of a sweep
+    #[arg(long, hide = true, conflicts_with_all = ["file", "seeds", "report", "html", "log"])]
+    verdict: bool,
     /// Draw a few seconds of dense traffic, with no business, ILP clients or rollbacks
     #[arg(long, conflicts_with = "file")]
     short: bool,
@@ -53,6 +61,9 @@ impl Sim {
     pub fn run(self) -> anyhow::Result<()> {
         if let Some(count) = self.seeds {
             return sweep(self.seed.unwrap_or(1), count, self.short);
+        }
+        if self.verdict {
+            return Verdict::print(self.seed.unwrap_or(1), self.short);
         }
         if let Some(level) = self.log {
             tallow_server::start_logs(level, false, std::io::stderr);
@@ -112,17 +123,52 @@ fn play(file: &Path, edits: &[String], hardware: Hardware) -> anyhow::Result<Out
     sim::run(&plan, options).map_err(|cause| anyhow!(cause))
 }
 
+/// What a sweep needs to know of one seed.
+#[derive(Default, Serialize, Deserialize)]
+struct Verdict {
+    violation: Option<String>,
+    fulfilled: u64,
+    counts: BTreeMap<String, u64>,
+}
+
+impl Verdict {
+    fn print(seed: u64, is_short: bool) -> anyhow::Result<()> {
+        let run = move || if is_short { Draw::new(seed).run() } else { World::new(seed).run() };
+        // A panic names its thread.
+        let outcome = thread::Builder::new().name(format!("seed {seed}")).spawn(run)?.join();
+        let Outcome { report, counts, .. } = outcome.map_err(|_| anyhow!("seed {seed} panicked"))?;
+        print(serde_json::to_string(&Self {
+            violation: report.audit.violations.into_iter().next(),
+            fulfilled: report.fulfilled,
+            counts: counts.into_iter().map(|(what, count)| (what.into(), count)).collect(),
+        })?)
+    }
+
+    /// From a process of its own, since a panic aborts this program.
+    fn fetch(program: &Path, seed: u64, is_short: bool) -> anyhow::Result<Self> {
+        let mut command = Command::new(program);
+        command.args(["sim", "--verdict", "--seed", &seed.to_string()]).args(is_short.then_some("--short"));
+        let output = command.output().context("cannot start it")?;
+        // In one piece, since the others write there too.
+        std::io::stderr().write_all(&output.stderr)?;
+        ensure!(output.status.success(), "it crashed, with {}", output.status);
+        Ok(serde_json::from_slice(&output.stdout)?)
+    }
+}
+
 fn sweep(first: u64, count: u64, is_short: bool) -> anyhow::Result<()> {
-    let progress = ProgressBar::new(count);
+    let (program, progress) = (std::env::current_exe()?, ProgressBar::new(count));
     let [failed, fulfilled] = [0, 0].map(AtomicU64::new);
-    let sums = Mutex::new(Counts::new());
-    let run: fn(u64) -> Outcome =
-        if is_short { |seed| Draw::new(seed).run() } else { |seed| World::new(seed).run() };
-    sim::sweep(first..first.saturating_add(count), run, |seed, Outcome { report, counts, .. }| {
-        let mut sums = sums.lock().expect("a panic ends the sweep");
-        counts.into_iter().for_each(|(what, count)| *sums.entry(what).or_default() += count);
-        fulfilled.fetch_add(report.fulfilled, Ordering::Relaxed);
-        if let Some(violation) = report.audit.violations.first() {
+    let sums = Mutex::new(BTreeMap::<String, u64>::new());
+    let run = |seed| {
+        Verdict::fetch(&program, seed, is_short)
+            .unwrap_or_else(|error| Verdict { violation: Some(format!("{error:#}")), ..Verdict::default() })
+    };
+    sim::sweep(first..first.saturating_add(count), run, |seed, verdict| {
+        let mut sums = sums.lock().expect("adding cannot panic");
+        verdict.counts.into_iter().for_each(|(what, count)| *sums.entry(what).or_default() += count);
+        fulfilled.fetch_add(verdict.fulfilled, Ordering::Relaxed);
+        if let Some(violation) = verdict.violation {
             failed.fetch_add(1, Ordering::Relaxed);
             progress.suspend(|| _ = print(format_args!("seed {seed}: {violation}")));
         }
@@ -130,7 +176,7 @@ fn sweep(first: u64, count: u64, is_short: bool) -> anyhow::Result<()> {
     });
     progress.finish_and_clear();
     let [failed, fulfilled] = [failed, fulfilled].map(AtomicU64::into_inner);
-    for (what, sum) in sums.into_inner().expect("a panic ends the sweep") {
+    for (what, sum) in sums.into_inner().expect("adding cannot panic") {
         print(format_args!("{sum:>10} {what}"))?;
     }
     let flag = if is_short { " --short" } else { "" };

@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -266,15 +267,23 @@ fn event(dice: &mut Dice, kinds: &[&'static str], acts: &[&'static str], losses:
     format!("kind = {kind:?}\npick = {:?}\ncount = {count}\n{extra}", dice.one_of(&["random", "busiest"]))
 }
 
-/// Runs these seeds on all cores, or on `RAYON_NUM_THREADS`, and hands over each outcome as it comes. A panic names its seed.
-pub fn sweep(seeds: Range<u64>, run: fn(u64) -> Outcome, each: impl Fn(u64, Outcome) + Sync) {
-    let next = AtomicU64::new(seeds.start);
+/// Runs these seeds on all cores, or on `RAYON_NUM_THREADS`, and hands over each outcome as it comes.
+///
+/// # Panics
+///
+/// If any seed has, once all the others have run.
+pub fn sweep<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> T + Sync, each: impl Fn(u64, T) + Sync) {
+    let (next, (note_panic, panicked)) = (AtomicU64::new(seeds.start), mpsc::channel());
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
             let named = thread::Builder::new().name(format!("seed {seed}"));
-            let outcome = named.spawn(move || run(seed)).expect("a thread starts").join();
-            each(seed, outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            match thread::scope(|scope| {
+                named.spawn_scoped(scope, || run(seed)).expect("a thread starts").join()
+            }) {
+                Ok(outcome) => each(seed, outcome),
+                Err(_) => note_panic.send(seed).expect("the sweep listens"),
+            }
         }
     };
     thread::scope(|scope| {
@@ -282,4 +291,6 @@ pub fn sweep(seeds: Range<u64>, run: fn(u64) -> Outcome, each: impl Fn(u64, Outc
             scope.spawn(work);
         }
     });
+    let panicked = Vec::from_iter(panicked.try_iter());
+    assert!(panicked.is_empty(), "these seeds panicked: {panicked:?}");
 }

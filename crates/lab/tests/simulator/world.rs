@@ -83,7 +83,9 @@ fn no_world_breaks_a_promise() {
         |seed| World::new(seed).run(),
         |seed, outcome| {
             let (violations, sums) = &mut *found.lock().unwrap();
-            violations.extend(outcome.report.audit.violations.first().map(|it| (seed, it.to_string())));
+            // A panic in another seed must not hide it.
+            let first = outcome.report.audit.violations.first().inspect(|it| eprintln!("seed {seed}: {it}"));
+            violations.extend(first.map(|it| (seed, it.to_string())));
             outcome.counts.into_iter().for_each(|(what, count)| *sums.entry(what).or_default() += count);
         },
     );
