@@ -27,8 +27,9 @@ pub struct Program {
     pub gateway: Option<Endpoint>,
     /// Its number, if it has standbys or is one.
     pub instance: Option<u8>,
-    /// These two are for its next start only.
+    /// From its next start until the first commit after that, as the server's `Permit` lasts.
     pub accepts_loss: bool,
+    /// For its next start only.
     pub yields: bool,
     /// A node that has one is checked from the inside.
     pub lineage: Option<Rc<Lineage>>,

@@ -42,6 +42,8 @@ pub(super) struct Life {
     pub jumped: Duration,
     pub ready: bool,
     has_committed: bool,
+    /// It began with its operator's word, and no commit has recorded that yet.
+    accepts_loss: bool,
     pub rounds: Rounds,
     hurried_rounds: u32,
     watch: Watch,
@@ -68,7 +70,7 @@ impl Mesh {
         match task {
             Task::Start => {
                 let loaded = host.program.load(self.hardware, self.rng.random());
-                (host.program.accepts_loss, host.program.yields) = (false, false);
+                host.program.yields = false;
                 let mut earlier = std::mem::replace(&mut host.running, loaded.expect("it loaded before"));
                 host.running.succeed(&mut earlier);
                 self.start(id);
@@ -98,6 +100,7 @@ impl Mesh {
             jumped: Duration::ZERO,
             ready: false,
             has_committed: false,
+            accepts_loss: host.program.accepts_loss,
             rounds,
             hurried_rounds: 0,
             watch: Watch::default(),
@@ -201,6 +204,9 @@ impl Mesh {
     pub(super) fn post_notices(&mut self, id: HostId) {
         let Host { running, program, life: Some(life), .. } = &mut self.hosts[id] else { return };
         let Some(&process) = self.processes.get(id) else { return };
+        if life.accepts_loss && running.service().has_committed() {
+            (life.accepts_loss, program.accepts_loss) = (false, false);
+        }
         if let Some(number) = program
             .instance
             .filter(|_| life.ready && !life.has_committed && running.service().has_committed())

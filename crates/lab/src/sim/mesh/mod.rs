@@ -262,7 +262,7 @@ impl Mesh {
         }
     }
 
-    /// Sets `accept_loss` for the instance's next start.
+    /// Leaves the operator's word for the instance's next start, as `tallow restore` does.
     pub fn accept_loss(&mut self, instance: Instance) {
         let id = self.id_of(instance);
         self.hosts[id].program.accepts_loss = true;
