@@ -21,7 +21,7 @@ use super::lost_window::LostWindow;
 use super::old_history;
 use super::stage::{SECOND, Stage};
 use super::vouching::Contacts;
-use crate::plan::{Condition, Instance, Process, customer};
+use crate::plan::{Instance, Process, customer};
 use crate::scenario::Disk;
 
 pub async fn play(stage: Stage) -> Result<()> {
@@ -125,9 +125,7 @@ fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {
 }
 
 pub(super) fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
-    instances
-        .iter()
-        .for_each(|it| stage.mesh().set_condition(*it, Condition { dead, ..Condition::default() }));
+    instances.iter().for_each(|it| stage.set_dead(*it, dead));
 }
 
 async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow>) -> Result<()> {

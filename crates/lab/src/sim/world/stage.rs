@@ -16,7 +16,7 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, PublicKey, WallTime};
 
 use super::troupe::{Act, Shared};
-use crate::plan::{Episode, HEALING, Instance, Plan, Process};
+use crate::plan::{Condition, Episode, HEALING, Instance, Plan, Process};
 use crate::scenario::{Disk, Fault};
 use crate::sim::Mesh;
 
@@ -374,6 +374,14 @@ impl Stage {
                 self.mesh().set_condition(instance, condition);
             }
         }
+    }
+
+    /// Undoes every fault of an instance, and starts it or keeps it dead until the next call.
+    pub fn set_dead(&self, instance: Instance, dead: Option<Disk>) {
+        let stopped = &mut self.shared.state.borrow_mut().stopped;
+        stopped.remove(&instance);
+        stopped.extend(dead.map(|disk| (instance, disk)));
+        self.mesh().set_condition(instance, Condition { dead, ..Condition::default() });
     }
 
     /// Neither side reaches the other, and all else reaches both.

@@ -15,6 +15,7 @@ use tallow_wire::{PublicKey, Time};
 use super::stage::{Answer, Stage};
 use super::{Counts, Script, World};
 use crate::plan::{Condition, Episode, Instance, Plan, Process};
+use crate::scenario::Disk;
 use crate::sim::agenda::Agenda;
 use crate::sim::{Mesh, Notice};
 
@@ -64,6 +65,8 @@ pub(super) struct State {
     pub halts: BTreeMap<Process, String>,
     /// The faults that scripts have added to the scenario's.
     pub struck: BTreeMap<Instance, Vec<Episode>>,
+    /// Those that an operator keeps stopped, whatever fault ends meanwhile.
+    pub stopped: BTreeMap<Instance, Disk>,
     /// When the first fault begins that may make a payment fail.
     pub troubled_from: Duration,
     /// When a script last did something else to a process that may take its links down.
@@ -117,7 +120,8 @@ impl Shared {
     }
 
     pub fn condition(&self, instance: Instance, at: Duration) -> Condition {
-        Condition::at(&self.episodes(instance), at)
+        let struck = Condition::at(&self.episodes(instance), at);
+        Condition { dead: self.state.borrow().stopped.get(&instance).copied().or(struck.dead), ..struck }
     }
 }
 
