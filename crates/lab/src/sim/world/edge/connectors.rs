@@ -99,9 +99,16 @@ impl Edge<'_> {
     /// The receiver has the packet in time, and takes it only after the expiry. Its answer is then of no use.
     async fn book_late(&self, prepare: &Prepare, place: Option<usize>) {
         let left = WallTime(prepare.expires_at_ms).since(self.stage.wall(self.exit));
+        self.unbooked.borrow_mut().push((prepare.clone(), place));
         self.stage.sleep(left + LATE_BOOKING).await;
-        let is_taken = self.with_receiver(prepare, |it| it.take(prepare).is_ok());
-        place.inspect(|place| self.given.borrow_mut()[*place].is_taken = is_taken);
+        self.book(|_, other| other == place);
+    }
+
+    fn book(&self, is_due: impl Fn(&Prepare, Option<usize>) -> bool) {
+        for (prepare, place) in self.unbooked.borrow_mut().extract_if(.., |(it, place)| is_due(it, *place)) {
+            let is_taken = self.with_receiver(&prepare, |it| it.take(&prepare).is_ok());
+            place.inspect(|place| self.given.borrow_mut()[*place].is_taken = is_taken);
+        }
     }
 
     fn with_receiver<T>(&self, prepare: &Prepare, act: impl FnOnce(&mut Receiver) -> T) -> T {
@@ -111,10 +118,11 @@ impl Edge<'_> {
 
     /// A connector honours the expiry, and never says that it has not delivered what it has.
     fn deliver(&self, prepare: &Prepare) -> Answer {
+        // A receiver's clock jumps with all others.
+        let now = self.stage.wall(self.exit);
+        self.book(|it, _| now >= WallTime(it.expires_at_ms) + LATE_BOOKING);
         let answer = match self.receivers.borrow_mut().get_mut(&prepare.destination) {
-            _ if self.stage.wall(self.exit).0 >= prepare.expires_at_ms => {
-                Err(Reject::new(Code::R00_TRANSFER_TIMED_OUT, "", ""))
-            }
+            _ if now.0 >= prepare.expires_at_ms => Err(Reject::new(Code::R00_TRANSFER_TIMED_OUT, "", "")),
             Some(receiver) => receiver.take(prepare),
             None => take_plain(prepare),
         };

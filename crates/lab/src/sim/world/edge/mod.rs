@@ -41,6 +41,8 @@ struct Edge<'a> {
     stranger: Name,
     receivers: RefCell<BTreeMap<String, Receiver>>,
     given: RefCell<Vec<Given>>,
+    /// What receivers have yet to book, each with its place in `given`.
+    unbooked: RefCell<Vec<(Prepare, Option<usize>)>>,
     /// Packets that the connectors have, and have not finished with.
     carrying: Cell<u32>,
     /// Faults that are still to be aimed at a packet in flight, and answers that are still to be spoilt.
@@ -98,7 +100,7 @@ impl<'a> Edge<'a> {
             stage.must(node, Request::Change(Change::Route(prefix.clone(), Some(to)))).await?;
         }
         let (strikes, mishaps) = (stage.within(0..5).into(), stage.within(0..8).into());
-        let (receivers, given, carrying) = Default::default();
+        let (receivers, given, unbooked, carrying) = Default::default();
         Ok(Self {
             stage,
             prefix,
@@ -109,6 +111,7 @@ impl<'a> Edge<'a> {
             stranger,
             receivers,
             given,
+            unbooked,
             carrying,
             strikes,
             mishaps,
