@@ -57,6 +57,7 @@ const MUST_HAPPEN: &[&str] = &[
     "machines put back",
     "nodes put back",
     "hubs put back",
+    "surpluses taken back",
     "withdrawals listed again after a restore",
     "backups verified",
     "sites restored",

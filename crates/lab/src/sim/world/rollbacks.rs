@@ -11,7 +11,9 @@ use anyhow::{Result, ensure};
 use futures_util::future::{join, join_all, try_join, try_join_all};
 use tallow_engine::{Doubt, Mode, Order, PaymentState, Reply, Request};
 use tallow_journal::backup::Extent;
-use tallow_money::{Round, Total};
+use tallow_ledger::Order::Move;
+use tallow_ledger::{Movement, making_good};
+use tallow_money::{Round, Signed, Total};
 
 use super::backups::Vault;
 use super::desk::reply;
@@ -116,7 +118,31 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
         has_copy.entry(process).and_modify(|has| *has = !*has);
     }
     let pieces = try_join_all(pieces.into_iter().map(|it| it.follow(stage)));
-    try_join(pieces, contacts.vouch_where_needed(stage)).await.map(drop)
+    let mend = async {
+        contacts.vouch_where_needed(stage).await?;
+        try_join_all((0..stage.plan().nodes.len()).map(|node| take_back_surplus(stage, node))).await
+    };
+    try_join(pieces, mend).await.map(drop)
+}
+
+/// As the manual says. Until then the node spends none of it, while the treasury counts it as the node's.
+async fn take_back_surplus(stage: &Stage, node: usize) -> Result<()> {
+    let (plan, account) = (stage.plan(), stage.plan().nodes[node].key);
+    let take_back = async || {
+        let mut listed = reply!(Status, stage.must(node, Request::Status).await?).hub_accounts;
+        listed.retain(|it| it.to_make_good < Signed::ZERO);
+        for it in &listed {
+            let (hub, asset) = (plan.method(it.method).hub, it.method.asset());
+            let amount = Total(it.to_make_good.0.unsigned_abs());
+            // The treasury may have swept it away.
+            stage.move_at_hub(hub, Movement::Deposit { account, asset, amount });
+            let movement = Movement::Sweep { account, asset, most: amount, leave: Total::ZERO };
+            stage.mesh().order(plan.hubs[hub].key, [Move { key: making_good(stage.bytes()), movement }]);
+            stage.count("surpluses taken back");
+        }
+        Ok(listed.is_empty().then_some(()))
+    };
+    stage.until(&format!("node{node} had no surplus to make good"), take_back).await
 }
 
 fn copies_of(stage: &Stage, process: Process) -> Vec<Instance> {
