@@ -97,6 +97,10 @@ impl Mesh {
             && look!(self, instance, |process| process.status(self.clock(id).time).backup.is_some())
     }
 
+    pub fn is_paused(&self, instance: Instance) -> bool {
+        self.hosts[self.id_of(instance)].condition.paused
+    }
+
     pub fn wants_point(&self, instance: Instance) -> bool {
         look!(self, instance, |process| process.wants_point())
     }

@@ -153,7 +153,10 @@ impl<'a> Vault<'a> {
             stage
                 .sleep(stage.millis(if stage.once_in(trouble) { &[1, 1, 10, 10, 50, 300] } else { &[1] }))
                 .await;
-            run.check_alive()?;
+            // A keeper is part of its process, which would otherwise miss its news.
+            while run.check_alive().map(|()| stage.mesh().is_paused(instance))? {
+                stage.sleep(COMMIT_POLL).await;
+            }
             let fails = self.is_down.get() || stage.once_in(40 * trouble);
             if fails || self.point_begun.get().is_some_and(|at| at + SLOW_POINT < stage.now()) {
                 stage.begin_store_trouble(self.process);
