@@ -9,7 +9,9 @@ use futures_util::future::{try_join, try_join_all};
 use tallow_engine::business::{
     BudgetTerms, FeeSchedule, FirmOrder, FirmQuote, Fixed, Remit, Request as Business, ReviewState, WayBack,
 };
-use tallow_engine::{Doubt, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, own_account};
+use tallow_engine::{
+    Doubt, Minimum, Mode, Order, Payment, PaymentState, Refusal, Reply, Request, own_account,
+};
 use tallow_money::{Ppm, Round, Signed, Total};
 use tallow_wire::WallTime;
 
@@ -227,7 +229,11 @@ pub(super) async fn follow(
         }
         let is_open = payment.state == PaymentState::Pending || payment.in_doubt > Total::ZERO;
         if is_open && is_to_liar && stage.is_over() {
-            _ = stage.ask(node, Request::Abandon { account, key: key.into(), doubt: Doubt::Charge }).await;
+            let abandon = |doubt| stage.ask(node, Request::Abandon { account, key: key.into(), doubt });
+            // Each piece renews the timeout, so one that trickles must first be stopped.
+            if let Err(Refusal::Busy(_)) = abandon(Doubt::Charge).await {
+                _ = abandon(Doubt::Reserve).await;
+            }
         }
         Ok((!is_open).then_some(payment))
     };
