@@ -54,7 +54,12 @@ pub async fn play(stage: Stage) -> Result<()> {
 }
 
 /// Returns whether the money has left for good.
-async fn withdraw(stage: &Stage, (node, account): Who, key: String, amount: Total) -> Result<bool> {
+pub(super) async fn withdraw(
+    stage: &Stage,
+    (node, account): Who,
+    key: String,
+    amount: Total,
+) -> Result<bool> {
     let (home, member) = (stage.plan().home(node), stage.plan().nodes[node].key);
     let (hub, asset) = (stage.plan().hubs[home.hub].key, home.name.asset());
     let subject = subject_of(account, &key);

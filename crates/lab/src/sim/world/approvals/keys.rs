@@ -1,6 +1,7 @@
 //! Payments, credits and payouts wait together, and are repeated, corrected, cancelled and decided, through crashes and
 //! freezes. Each key has one life, whoever asks, and only an approved one moves money.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -10,6 +11,7 @@ use tallow_oversight::Request::{Approval, Approve, Reject, RevokeToken};
 use tallow_oversight::{self as oversight, ApprovalState, Caller};
 
 use super::{admin, oversee};
+use crate::sim::world::days::withdraw;
 use crate::sim::world::desk::{Who, reply};
 use crate::sim::world::stage::Stage;
 
@@ -43,6 +45,7 @@ pub async fn play(stage: &Stage, node: usize, clerk: Caller, approver: Caller) -
         }
     }
     let freeze = |frozen| business::Request::Freeze { account, frozen }.into();
+    let mut renewed = BTreeMap::new();
     for _ in 0..6 {
         let (kind, ref key, id) = asked[stage.within(0..asked.len())];
         let (keeps_cover, wait) = (false, Duration::ZERO);
@@ -61,19 +64,24 @@ pub async fn play(stage: &Stage, node: usize, clerk: Caller, approver: Caller) -
         if !stage.is_over() && stage.once_in(12) {
             stage.crash(node).await;
         }
-        desk.check_repeats(kind, key, id).await?;
+        renewed.extend(desk.check_repeats(kind, key, id).await?.map(|count| (id, count)));
     }
 
     let mut paid = Total::ZERO;
     for (kind, key, id) in asked {
         _ = stage.insist(node, oversee(approver, Reject(id))).await?;
-        match (desk.state_of(id).await?, kind) {
-            (ApprovalState::Approved, Kind::Credit) => all += desk.amount(1),
-            (ApprovalState::Approved, _) => {
+        let approved = (desk.state_of(id).await? == ApprovalState::Approved).then_some(1);
+        let Some(amount) = approved.or(renewed.remove(&id)).map(|count| desk.amount(count)) else { continue };
+        match kind {
+            Kind::Credit => all += amount,
+            Kind::Payout => {
+                ensure!(approved.is_none(), "nobody approved the payout {key}");
+                all -= if withdraw(stage, payer, key, amount).await? { amount } else { Total::ZERO };
+            }
+            Kind::Payment => {
                 let payment = stage.await_end(node, stage.read_payment(node, account, &key).await?).await?;
                 (all, paid) = (all - payment.sent, paid + payment.delivered);
             }
-            _ => {}
         }
     }
     let balances = (stage.balance(payer).await?.balance, stage.balance(payee).await?.balance);
@@ -100,30 +108,42 @@ impl Desk<'_> {
     }
 
     async fn state_of(&self, id: Name) -> Result<ApprovalState> {
+        Ok(self.approval(id).await?.state)
+    }
+
+    async fn approval(&self, id: Name) -> Result<Box<oversight::Approval>> {
         match reply!(Oversight, self.stage.must(self.payer.0, oversee(self.approver, Approval(id))).await?) {
-            oversight::Reply::Approval(shown) => Ok(shown.state),
+            oversight::Reply::Approval(shown) => Ok(shown),
             other => bail!("{other:?} is no approval"),
         }
     }
 
-    /// They come from the account's owner, whom no policy binds.
-    async fn check_repeats(&self, kind: Kind, key: &str, id: Name) -> Result<()> {
+    /// They come from the account's owner, whom no policy binds. Gives the count of one that was taken as a new request,
+    /// since a jump of the clock had just freed its key.
+    async fn check_repeats(&self, kind: Kind, key: &str, id: Name) -> Result<Option<u128>> {
         let (state, reused) = (self.state_of(id).await?, Some(Refusal::KeyReused(key.into())));
         let expected = match state {
             ApprovalState::Waiting => [Some(Refusal::Waits(id)), reused],
             ApprovalState::Approved => [None, reused],
             ApprovalState::Rejected => [(); 2].map(|()| Some(Refusal::Rejected(id))),
             // The key is free again, so this would be a new request.
-            ApprovalState::Expired | ApprovalState::Stale | ApprovalState::Cancelled => return Ok(()),
+            ApprovalState::Expired | ApprovalState::Stale | ApprovalState::Cancelled => return Ok(None),
         };
         for (count, expected) in (1..).zip(expected) {
             let refusal = self.stage.insist(self.payer.0, self.request(kind, key, count)).await?.err();
+            if refusal != expected && state == ApprovalState::Waiting {
+                let shown = self.approval(id).await?;
+                if shown.state == ApprovalState::Expired && self.stage.wall(self.payer.0) >= shown.expires_at
+                {
+                    return Ok(refusal.is_none().then_some(count));
+                }
+            }
             ensure!(
                 refusal == expected,
                 "the {kind:?} {key} is {state}, and {count} times as much got {refusal:?}"
             );
         }
         self.stage.count("keys asked for again");
-        Ok(())
+        Ok(None)
     }
 }
