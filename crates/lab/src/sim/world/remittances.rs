@@ -198,9 +198,9 @@ impl Remittance<'_> {
         let is_open = |payment: &Payment| {
             state(payment).is_none_or(|it| !it.is_decided() || it == RemittanceState::Returning)
         };
-        let (give_up, mut payment) = (stage.now().max(stage.act.until) + 30 * SECOND, self.read().await?);
+        let (mut give_up, mut payment) = (stage.now().max(stage.act.until) + 30 * SECOND, self.read().await?);
         while is_open(&payment) && stage.now() < give_up && truth.is_some() {
-            stage.sleep(SECOND).await;
+            give_up = stage.await_return(to.0, give_up).await;
             payment = self.read().await?;
         }
         if state(&payment) == Some(RemittanceState::Returning) {

@@ -325,6 +325,13 @@ impl Stage {
             .is_some_and(|it| *it >= since)
     }
 
+    /// Waits a second for a return from this node, and gives the new time to give up. A return waits for a point, so a
+    /// second does not count while the world keeps the node's store from taking one.
+    pub async fn await_return(&self, node: usize, give_up: Duration) -> Duration {
+        self.sleep(SECOND).await;
+        give_up + SECOND * self.had_store_trouble(node, self.now()).into()
+    }
+
     /// Whether a fault has struck the hub, or an end of the payment.
     fn may_lack_hub(&self, hub: Name, (sender, receiver): (usize, Option<NodeId>), since: Duration) -> bool {
         let hub = self.plan().hubs.iter().position(|it| it.name == hub).map(Process::Hub);

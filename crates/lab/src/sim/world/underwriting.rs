@@ -248,10 +248,10 @@ pub(super) async fn follow(
         stage.jump(4_000 * SECOND);
     }
     let is_patient = !stage.once_in(6);
-    let give_up = stage.now().max(stage.act.until) + 30 * SECOND;
+    let mut give_up = stage.now().max(stage.act.until) + 30 * SECOND;
     let must_come_back = || !is_to_liar && stage.must_pass(to.0, node);
     while is_patient && payment.state == PaymentState::Returning && stage.now() < give_up {
-        stage.sleep(SECOND).await;
+        give_up = stage.await_return(to.0, give_up).await;
         if !is_to_liar {
             decide(stage, to, &payment).await?;
         }
@@ -278,7 +278,7 @@ pub(super) async fn follow(
             && must_come_back()
         {
             ensure!(stage.now() < give_up, "nothing kept {later:?} from coming back");
-            stage.sleep(SECOND).await;
+            give_up = stage.await_return(to.0, give_up).await;
         }
     } else if payment.state == PaymentState::Returned {
         firm.check_whole(stage, &payment, is_covered)?;
