@@ -7,6 +7,7 @@ use tallow_engine::{
     Account, Change, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, key_of_try,
 };
 use tallow_money::{Name, Total};
+use tallow_wire::WallTime;
 
 use super::backups::Vault;
 use super::desk::reply;
@@ -30,8 +31,8 @@ impl LostWindow {
         Some(Self { node, frozen, row: pay_at_second_try(stage, node).await })
     }
 
-    /// Before or after the restore is finished.
-    pub async fn repeat(&self, stage: &Stage) -> Result<()> {
+    /// Before the restore is finished, or after that was asked for at `finished_at`.
+    pub async fn repeat(&self, stage: &Stage, finished_at: Option<WallTime>) -> Result<()> {
         if let Some(account) = self.frozen {
             let view = reply!(Account, stage.must(self.node, Request::Account(account)).await?);
             ensure!(view.frozen, "a restore has undone the freeze of {account}");
@@ -39,7 +40,11 @@ impl LostWindow {
         }
         let Some((key, paid)) = &self.row else { return Ok(()) };
         if let Some(first) = pay(stage, self.node, Order { key: key.clone(), ..paid.order.clone() }).await {
-            ensure!(first.sent == Total::ZERO, "{first:?} was sent, though {paid:?} had arrived");
+            let is_too_late = finished_at.is_some_and(|at| first.at >= at + 86_400 * SECOND);
+            ensure!(
+                first.sent == Total::ZERO || is_too_late,
+                "{first:?} was sent, though {paid:?} had arrived"
+            );
         }
         let request = Request::Pay { order: paid.order.clone(), wait: 4 * SECOND };
         let again =

@@ -167,8 +167,9 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow
     vault.is_down.set(false);
     accept_loss(stage, process, Some((vault, Extent::Needed))).await?;
     if let Some(window) = window.take_if(|_| stage.once_in(2)) {
-        window.repeat(stage).await?;
+        window.repeat(stage, None).await?;
     }
+    let finished_at = stage.mesh().wall(process);
     if let Some(exit) = exit {
         exit.repeat_around(stage, finish(stage, process)).await?;
     } else {
@@ -176,7 +177,7 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow
     }
     lost_exits::decide_all(stage, process).await?;
     if let Some(window) = window {
-        window.repeat(stage).await?;
+        window.repeat(stage, Some(finished_at)).await?;
     }
     let Process::Node(node) = process else { return Ok(()) };
     for key in vault.exits.take() {
