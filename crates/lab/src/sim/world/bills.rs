@@ -74,7 +74,7 @@ pub async fn play(stage: Stage) -> Result<()> {
 }
 
 /// A hop that sends old frames again can deliver any packet that it has had once more, with its own money.
-fn replayable(stage: &Stage, payment: &Payment) -> u128 {
+pub(super) fn replayable(stage: &Stage, payment: &Payment) -> u128 {
     let plan = stage.plan();
     let keeps = |node| [Act::Replay, Act::Garbage].iter().any(|act| plan.schedule.ever_performs(node, *act));
     let is_keeper = |id| (0..plan.nodes.len()).any(|it| plan.nodes[it].id == id && keeps(it));

@@ -16,6 +16,7 @@ use super::{Bought, Edge, FUNDS, Given};
 use crate::audit::least_share;
 use crate::plan::{MARKET_PLAY, RELAY_FEE};
 use crate::scenario::Act;
+use crate::sim::world::bills::replayable;
 use crate::sim::world::desk::{check_ending, reply};
 use crate::sim::world::stage::{Answer, SECOND};
 
@@ -36,7 +37,13 @@ impl Edge<'_> {
             == (stage.of_hold(entry, FUNDS) - spent, left.overdue + left.lost + left.unanswered);
         ensure!(is_right, "the payer has {left:?}, and sent {spent}");
         self.check_client(sent).await?;
-        self.check_connectors().await
+        let mut replayed = BTreeSet::new();
+        for bought in bought {
+            if replayable(stage, &self.payment(bought).await?) > 0 {
+                replayed.insert(bought.details.destination.clone());
+            }
+        }
+        self.check_connectors(&replayed).await
     }
 
     /// By how much two packets of this amount may differ when they arrive, since their routes or prices did.
@@ -95,6 +102,8 @@ impl Edge<'_> {
             payment = self.settle_doubt(bought).await?;
         }
         let received = self.received(bought).await?;
+        let received =
+            received - self.gifts(bought, &payment).min(received.saturating_sub(payment.delivered));
         // A hostile hop can pay for a packet itself and deny it, which only a total shows.
         let is_unseen = counting == Counting::Never && stage.has_hostile_nodes();
         let bought_in = if is_unseen { received.min(payment.delivered) } else { received };
@@ -108,6 +117,17 @@ impl Edge<'_> {
         stage.book(entry, payment.sent + payment.written_off, Total::ZERO);
         bought.shop.inspect(|shop| stage.book(shop.0, Total::ZERO, received));
         Ok(payment.sent)
+    }
+
+    /// What its receiver has taken of packets that came again, if a hop that had them pays for old ones with its own money.
+    fn gifts(&self, bought: &Bought, payment: &Payment) -> Total {
+        let (given, mut seen) = (self.given.borrow(), BTreeSet::new());
+        let own = given.iter().filter(|it| it.prepare.destination == bought.details.destination);
+        let copies = own.filter(|it| !seen.insert(it.prepare.condition) && it.is_taken);
+        copies
+            .take(replayable(self.stage, payment) as usize)
+            .map(|it| Amount(it.prepare.amount).total())
+            .sum()
     }
 
     fn check_cost(&self, payment: &Payment, received: Total) -> Result<()> {
@@ -245,7 +265,8 @@ impl Edge<'_> {
         Ok(listed.into_iter().filter(|it| self.connectors.contains(&it.account)).collect())
     }
 
-    async fn check_connectors(&self) -> Result<()> {
+    /// A hop that sends old frames again has had packets for the addresses in `replayed`.
+    async fn check_connectors(&self, replayed: &BTreeSet<String>) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
         let (mut carried, mut copies) = (BTreeMap::<_, Total>::new(), BTreeMap::<_, Vec<_>>::new());
         let mut repeated = BTreeSet::new();
@@ -262,6 +283,7 @@ impl Edge<'_> {
             // Only a plain packet that its connector has rejected may come again, or one that a hostile hop pays for again.
             let may_repeat = |it: &Given| {
                 (!it.is_taken || self.stage.has_hostile_nodes()) && it.prepare.destination == plain
+                    || replayed.contains(&it.prepare.destination)
             };
             ensure!(earlier.as_ref().is_none_or(may_repeat), "a packet was given again: {earlier:?}");
             repeated.extend(earlier.map(|it| HEXLOWER.encode(&it.prepare.condition)));
