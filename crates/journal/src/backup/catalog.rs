@@ -19,15 +19,26 @@ impl Catalog {
         self.0.iter().rev().filter_map(|slice| Some((*slice, slice.point?)))
     }
 
-    /// All that the point at `last` needs, in order. None if one is missing.
+    /// All that the point at `last` needs, in order, and in the longest slices that lead there. None if one is missing.
+    ///
+    /// A point that was never finished leaves slices that are cut elsewhere, and may lead nowhere.
     pub fn chain(&self, last: Slice) -> Option<Vec<Slice>> {
-        let (base, mut chain, mut after) = (last.point?.base, vec![last], last.after);
-        while after > base {
+        let (base, mut chain, mut dead_ends) = (last.point?.base, vec![last], BTreeSet::new());
+        while let after = chain.last()?.after
+            && after > base
+        {
             let ends_here = self.0.range(Slice { epoch: last.epoch, tip: after, ..Slice::default() }..);
             let ends_here = ends_here.take_while(|slice| (slice.epoch, slice.tip) == (last.epoch, after));
-            let longest = ends_here.filter(|slice| slice.after < after).max_by_key(|it| after - it.after)?;
-            chain.push(*longest);
-            after = longest.after;
+            match ends_here
+                .filter(|it| it.after < after && !dead_ends.contains(&it.after))
+                .max_by_key(|it| after - it.after)
+            {
+                Some(longest) => chain.push(*longest),
+                None => {
+                    dead_ends.insert(after);
+                    chain.pop();
+                }
+            }
         }
         chain.reverse();
         Some(chain)
@@ -47,5 +58,23 @@ impl Catalog {
         }
         // The latest first, so that no point outlasts what it needs.
         self.0.iter().rev().filter(|slice| !needed.contains(slice)).copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallow_wire::WallTime;
+
+    use super::*;
+
+    #[test]
+    fn an_unfinished_point_does_not_hide_the_one_before_it() {
+        let slice = |after, tip| Slice { after, tip, ..Slice::default() };
+        let point = Some(Point { at: WallTime(0), base: 0, restored_in: 0, history: Default::default() });
+        let whole = vec![slice(0, 4), slice(4, 6), Slice { point, ..slice(6, 8) }];
+        // A checkpoint has moved the base to 3, and the store failed after one slice.
+        let catalog = Catalog(whole.iter().copied().chain([slice(3, 6)]).collect());
+        assert_eq!(catalog.unneeded(), [slice(3, 6)]);
+        assert_eq!(catalog.chain(whole[2]), Some(whole));
     }
 }
