@@ -239,7 +239,10 @@ impl Running {
         let committed = self.safe_tip(copies).unwrap_or(0);
         let piece = match &mut self.checkpointing {
             Checkpointing::Writing(draft) => {
-                Some(draft.take_piece(records.bytes().max(self.sizes.log_bytes / PIECES_PER_LOG)))
+                let mut roster = Vec::new();
+                copies.mirrors.record().write(&mut roster);
+                let own_bytes = records.bytes().max(roster.len());
+                Some(draft.take_piece(own_bytes.max(self.sizes.log_bytes / PIECES_PER_LOG)))
             }
             _ => None,
         };

@@ -473,3 +473,19 @@ fn a_process_sleeps_once_its_load_has_ended() {
         assert!(due.is_none_or(|due| due >= world.now.time), "{due:?} is before {:?}", world.now.time);
     }
 }
+
+#[test]
+fn a_checkpoint_in_tiny_pieces_does_not_call_for_the_next() {
+    let mut world = World::new(7, 1, 3, Eager::Mirrors);
+    (world.journals[0].settings.sizes.log_bytes, world.ballast_bytes, world.load) = (1024, 4096, 0.0);
+    world.kill(0);
+    world.boot(0);
+    world.run(SECOND);
+    world.load = 0.2;
+    world.run(3 * SECOND);
+    world.load = 0.0;
+    world.run(10 * SECOND);
+    let commits = world.status(0).commits;
+    world.run(10 * SECOND);
+    assert_eq!(world.status(0).commits, commits);
+}
