@@ -11,6 +11,8 @@ use crate::{Entry, EntryKey, History, Whereabouts};
 
 /// What has been fetched stays at hand for this many rounds.
 const ROUNDS_AT_HAND: u64 = 2_000;
+/// And so many times longer each time it is fetched again. A real cache outlasts any pause between two tries.
+const LONGER_AT_HAND: u64 = 8;
 
 /// A [`MemoryHistory`] that has editions. What one of them holds takes a round or two to fetch, unless it is to stay.
 pub struct ShelvedHistory {
@@ -23,13 +25,14 @@ pub struct ShelvedHistory {
     groups: Vec<(Vec<Entry>, u64)>,
     /// The round from which each entry that has left is at hand, if it has been asked for.
     away: HashMap<EntryKey, Option<u64>>,
+    times_forgotten: HashMap<EntryKey, u32>,
     round: u64,
 }
 
 impl ShelvedHistory {
     pub fn new(key: &SecretKey, objects: Objects, stays: fn(&Entry) -> bool) -> Self {
-        let (all, followed, groups, away, round) = Default::default();
-        Self { all, store: Volumes::new(key, objects), stays, followed, groups, away, round }
+        let (all, followed, groups, away, times_forgotten, round) = Default::default();
+        Self { all, store: Volumes::new(key, objects), stays, followed, groups, away, times_forgotten, round }
     }
 
     fn draft_from(&self, from: u64, earlier: &[Volume], mould: Volume, least: u64) -> Option<Draft> {
@@ -80,7 +83,10 @@ impl History for ShelvedHistory {
         }
         let place = if is_known { Whereabouts::InStore } else { Whereabouts::OnDisk };
         let Some(from) = self.away.get_mut(key) else { return Whereabouts::AtHand };
-        from.take_if(|from| self.round > *from + ROUNDS_AT_HAND);
+        let times = self.times_forgotten.entry(*key).or_default();
+        if from.take_if(|from| self.round > *from + ROUNDS_AT_HAND * LONGER_AT_HAND.pow(*times)).is_some() {
+            *times += 1;
+        }
         if self.round < *from.get_or_insert(self.round + 2) && place > waits_for {
             place
         } else {
