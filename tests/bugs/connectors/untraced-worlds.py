@@ -1,4 +1,4 @@
-"""These random worlds each break a promise. A change to the engine can move a seed, so holding shows no fix.
+"""These random worlds each once broke a promise. A change to the engine can move a seed, so holding shows no fix.
 
 --control runs a seed that passes.
 """

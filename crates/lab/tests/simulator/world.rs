@@ -5,8 +5,6 @@ use std::sync::Mutex;
 use tallow_lab::sim::{Counts, World, sweep};
 
 const SEEDS: u64 = 350;
-/// These are expected to fail, as the open bug `untraced-worlds`.
-const OPEN: [u64; 3] = [74, 86, 109];
 /// Three times in every 140 worlds.
 const LEAST_TIMES: u64 = (3 * SEEDS).div_ceil(140);
 
@@ -92,7 +90,7 @@ fn no_world_breaks_a_promise() {
     );
     let (mut violations, sums) = found.into_inner().unwrap();
     violations.sort();
-    assert!(violations.iter().map(|(seed, _)| *seed).eq(OPEN), "only {OPEN:?} are to fail: {violations:#?}");
+    assert!(violations.is_empty(), "{violations:#?}");
     for what in MUST_HAPPEN {
         assert!(
             sums.get(what).is_some_and(|sum| *sum >= LEAST_TIMES),
