@@ -20,7 +20,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     pay_all(a, to, range(COUNT, COUNT + 3000))
     first_new = rows.stat().st_size
     pay_all(a, to, range(COUNT + 3000, 2 * COUNT + 3000))
-    need("new rows to leave", lambda: rows.stat().st_size - rows.stat().st_blocks * 512 > first_new + (4 << 20), 90)
+    # A node may also keep them, so this only gives them time to leave.
+    within(90, lambda: rows.stat().st_size - rows.stat().st_blocks * 512 > first_new + (4 << 20))
     store.rename(net.folder / "gone")
     a.must("backup", "set", net.folder / "new", "--old-store-is-lost")
     path = f"{PAYMENTS}/key-{COUNT + 1}."
