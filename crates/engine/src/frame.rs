@@ -309,7 +309,7 @@ impl Rejection {
     pub(crate) fn is_vague_outside(&self) -> bool {
         let node = self.reject.triggered_by.strip_prefix(crate::address::PREFIX);
         let is_a_nodes = node.and_then(|it| it.strip_prefix('.')).is_some_and(|id| !id.contains('.'));
-        !is_a_nodes && !self.reject.code.is_refusal()
+        !is_a_nodes && !self.reject.code.is_refusal(&self.reject.message)
     }
 
     pub fn is_within_limits(&self) -> bool {

@@ -32,12 +32,14 @@ impl Code {
     pub const R99_APPLICATION_ERROR: Self = Self(*b"R99");
 
     /// Whether only a party that has turned the packet down says this. Connectors also say F00, T00 or T01 when their
-    /// request to the next hop breaks, after that hop may have taken it.
-    pub fn is_refusal(self) -> bool {
-        matches!(
-            &self.0,
-            [b'F', b'0', b'2'..=b'4' | b'6'..=b'8'] | [b'T', b'0', b'2'..=b'5'] | b"F99" | b"R01" | b"R02"
-        )
+    /// request to the next hop breaks, after that hop may have taken it. `ilp-connector` then says F02, which only its
+    /// `message` tells from a missing route.
+    pub fn is_refusal(self, message: &str) -> bool {
+        !message.starts_with("failed to send packet")
+            && matches!(
+                &self.0,
+                [b'F', b'0', b'2'..=b'4' | b'6'..=b'8'] | [b'T', b'0', b'2'..=b'5'] | b"F99" | b"R01" | b"R02"
+            )
     }
 
     /// The same packet may succeed later.
