@@ -51,6 +51,7 @@ export function adviceFor({ state, outcome, order, sent: paid, delivered, outsid
   if (outcome === "back") return "The receiver got nothing. Get a new quote to try again.";
   // A refund or a return is asked for again, and must not be finished by hand.
   if (failure?.advice?.startsWith("Ask for it again")) return failure.advice;
+  if (failure?.advice?.includes("not pay")) return failure.advice.replace("under a new key", "again");
   // The amount of an order for an exact sum is only a limit.
   const { exact } = order.minimum;
   const rest = exact

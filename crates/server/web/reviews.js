@@ -141,7 +141,8 @@ function decide(review, action, warning, earlier = {}) {
   ask({ ...question, title: `${question.verb} ${inFull(amount, method)}`, subject }, async (edits) => {
     /** @type {Record<string, string>} */
     const typed = {
-      ...(action === "return" && address && !review.payee && { to: address }),
+      // Only a return with no address goes back as one, so that its payer hears of it.
+      ...(action === "return" && address && address !== last && !review.payee && { to: address }),
       ...earlier,
       ...edits,
     };
