@@ -27,6 +27,8 @@ use crate::voters::{await_commit, process_in, send};
 
 /// A long history takes longer than this to store for the first time.
 const FIRST_POINT: Duration = Duration::from_secs(20);
+/// A process that runs stores a point every few seconds, even when it is idle.
+const STALE: Duration = Duration::from_secs(86_400);
 const POLL: Duration = Duration::from_millis(50);
 const NO_BACKUP: &str = "the config names no backup: `tallow backup set` does that";
 
@@ -172,7 +174,8 @@ fn check_move(path: &Path, process: &ProcessConfig, to: Option<&BackupConfig>) -
         }
         let to = to.context(
             "old history still needs the store. Run `tallow backup retain --off`, and fetch it back with `tallow restore \
-             --whole-history`. Then let the node run until every mirror has it, and empty each standby's data folder",
+             --whole-history`. Then let the node run until every mirror has it, and empty each standby's data folder. If \
+             the store is gone for good, run `tallow backup set NEW --old-store-is-lost`",
         )?;
         let _reading = spinner("Reading the new store");
         reliance.check_copy(reader(process, to)?).await.context(
@@ -320,6 +323,12 @@ async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow
     }
     let backup = read?;
     check_books(path, &backup)?;
+    if began.since(backup.at()) > STALE && !is_stopped_or_storing(path, process) {
+        return Err(Exit::Refused.because(format!(
+            "the backup is whole, but ends at {}: it lacks whatever the process has done since",
+            timestamp(backup.at())
+        )));
+    }
     let (at, log_bytes, history_bytes) =
         (backup.at(), backup.log_bytes(), backup.history_bytes() - backup.retention.archive_from);
     format.show(&json!({"at": at, "log_bytes": log_bytes, "history_bytes": history_bytes}), |_| {
@@ -329,6 +338,15 @@ async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow
             row!["Books", "add up"],
         ])
     })
+}
+
+/// Only on its own machine can that be known. The backup's age then shows no fault.
+fn is_stopped_or_storing(path: &Path, process: &ProcessConfig) -> bool {
+    if !DataFolder::is_locked(&process.data) {
+        return process.data.exists();
+    }
+    let backup = journal_of(path).ok().and_then(|journal| journal.backup);
+    backup.is_some_and(|it| it.stored_at.is_some() && it.failure.is_none() && it.lag < STALE)
 }
 
 impl Restore {

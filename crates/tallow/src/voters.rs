@@ -74,6 +74,10 @@ impl Mirrors {
         let path = &self.file.config;
         let process = process_in(path)?;
         let listed = MirrorLists { mirrors: process.mirrors.clone(), spares: process.spares.clone() };
+        // `init-standby` may have put a mirror in the config that the journal has yet to hear of.
+        if process.instance.is_some() && send::<JournalStatus>(&process, &Order::Journal)?.standby.is_none() {
+            return Err(Exit::Refused.because("the config has a new standby: restart this process first"));
+        }
         let change = match self.action {
             Action::Add { mirror, spare, instead_of } => {
                 // A repeat finds the old one gone, and the new one there.

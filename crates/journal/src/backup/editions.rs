@@ -39,8 +39,9 @@ impl Retention {
     }
 
     /// Whether a row of this date may leave the disk. A wrong clock's date in the future must not keep all later rows there.
+    /// None may while the disks lack some of the archive, since the store would then have its only usable copy.
     pub fn is_old(&self, now: WallTime, at: WallTime) -> bool {
-        self.days.is_some_and(|days| at >= now + DAY || now >= at + DAY * days)
+        self.floor().offset == 0 && self.days.is_some_and(|days| at >= now + DAY || now >= at + DAY * days)
     }
 
     /// Whether some history may be read from the store, or has no other copy beside the data folder's.

@@ -155,6 +155,18 @@ impl<B: Bucket> Reader<B> {
         Ok(())
     }
 
+    /// Whether the store has all of the edition of this name, though no point may name it yet.
+    pub async fn has_edition(&mut self, name: u64) -> Result<bool, BackupError> {
+        let parts: BTreeSet<Part> = self.shelf.list().await?;
+        let Some(Part(volume, _)) = parts.into_iter().find(|part| part.0.name == name) else {
+            return Ok(false);
+        };
+        for part in self.shelf.open(volume).await?.parts() {
+            self.shelf.read(part.0, part.range()).await?;
+        }
+        Ok(true)
+    }
+
     async fn latest_parts(&mut self) -> Result<Vec<Part>, BackupError> {
         let Some(edition) = self.read_log().await?.retention.edition() else { return Ok(Vec::new()) };
         let read = self.shelf.open(edition).await;
@@ -349,7 +361,19 @@ impl Backup {
         read.map(drop).map_err(unusable)
     }
 
+    /// The backup's own history may be missing from the folder, since it can be fetched.
     pub fn compare(&self, disk: &mut dyn Disk, sizes: Sizes) -> Result<Folder, BackupError> {
+        self.compare_from(disk, sizes, self.history_bytes())
+    }
+
+    /// Whether the folder needs nothing from the store.
+    pub fn is_within(&self, disk: &mut dyn Disk, sizes: Sizes) -> Result<bool, BackupError> {
+        let is_whole = |retention: Retention| retention.floor().offset == 0;
+        Ok(Retention::on_disk(&self.key, disk, sizes).is_some_and(is_whole)
+            && self.compare_from(disk, sizes, 0)? == Folder::HasAll)
+    }
+
+    fn compare_from(&self, disk: &mut dyn Disk, sizes: Sizes, from: u64) -> Result<Folder, BackupError> {
         let failed = |failure| BackupError::Folder(io::Error::other(failure));
         let store = Store::open(disk, sizes).map_err(failed)?;
         let own = store.replica(self.key.public()).and_then(Replica::log);
@@ -365,7 +389,7 @@ impl Backup {
             return Ok(Folder::HasParted);
         }
         let (sealer, file) = (Sealer::new(&self.key, own.epoch), FileId::Archive(self.key.public()));
-        let mut rest = self.history_bytes().max(read.roster.retention.floor().offset)..read.archive.settled;
+        let mut rest = from.max(read.roster.retention.floor().offset)..read.archive.settled;
         while !rest.is_empty() {
             let read = |length| disk.read(file, rest.start, length as usize);
             match sound_groups(read, &sealer, rest.clone(), COPIED_PIECE_BYTES) {

@@ -52,10 +52,13 @@ impl Reliance {
         let read = copy.read(&mut (), Extent::HistoryAndIndex).await;
         ensure!(copy.damage.is_empty(), "{}", Vec::from_iter(copy.damage).join("\nand "));
         let retention = read?.retention;
-        ensure!(
-            retention.imprint() == self.edition || self.is_behind(retention),
-            "it was copied before the latest history moved to the store"
-        );
+        let has_latest = match self.edition {
+            Some((_, name)) if retention.imprint() != self.edition && !self.is_behind(retention) => {
+                copy.has_edition(name).await?
+            }
+            _ => true,
+        };
+        ensure!(has_latest, "it was copied before the latest history moved to the store");
         Ok(())
     }
 }

@@ -111,7 +111,7 @@ impl Restore {
         if !self.has_all_of(&backup)? {
             // Damage to the history may lead to an earlier point.
             backup = self.stage(reader, extent).await?;
-        } else {
+        } else if !backup.is_within(&mut self.disk(), Sizes::REAL)? {
             // Only what its archive lacks is fetched.
             let mut own = Staged::open(&self.path.join(&self.archive))?;
             backup = reader.read(&mut own, extent).await?;
@@ -125,8 +125,12 @@ impl Restore {
         Ok(Restored { backup, was_kept, set_aside })
     }
 
+    fn disk(&self) -> impl tallow_journal::Disk {
+        ThreadedDisk::new(Arc::new(self.folder.files()), || ())
+    }
+
     fn has_all_of(&self, backup: &Backup) -> anyhow::Result<bool> {
-        match backup.compare(&mut ThreadedDisk::new(Arc::new(self.folder.files()), || ()), Sizes::REAL)? {
+        match backup.compare(&mut self.disk(), Sizes::REAL)? {
             Folder::HasParted => bail!(
                 "the data folder has gone on from older books than the backup's, so each has records that the other \
                  lacks. To keep the folder's, add --without-backup. To take the backup's, first empty the data folder \
