@@ -102,6 +102,12 @@ def recorded_times() -> dict[str, tuple[float, float]]:
     return {case: (float(wall), float(cpu)) for case, wall, cpu in rows}
 
 
+def patience(case: Case) -> float:
+    """After how many seconds a case counts as hung. Each script has its own limits for what it judges."""
+    usual, _ = recorded_times().get(str(case), (0, 0))
+    return max(2 * usual, SIMULATION_PATIENCE_S if case.size == "simulated" else PATIENCE_S)
+
+
 def expected_to_fail() -> set[str]:
     bugs: dict[str, list[str]] = {}
     for path in HERE.glob("*/open.toml"):
@@ -128,7 +134,7 @@ def run(case: Case, control: bool, ports: range) -> tuple[str, str, float]:
         with open(os.pidfd_open(process.pid)) as ended:
             poller = select.poll()
             poller.register(ended)
-            poller.poll(1000 * (SIMULATION_PATIENCE_S if case.size == "simulated" else PATIENCE_S))
+            poller.poll(1000 * patience(case))
         os.killpg(process.pid, signal.SIGKILL)  # Whatever the script left running.
         _, status, usage = os.wait4(process.pid, 0)
         process.returncode = os.waitstatus_to_exitcode(status)
