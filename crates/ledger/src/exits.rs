@@ -89,6 +89,10 @@ impl Hub {
             Request::Oversight(oversight::Request::SetToken { name, .. }) => {
                 self.ledger.oversight.staff().get(*name).is_some()
             }
+            // It is of a token or the policy, or has ended. Any other is noted as it is carried out.
+            Request::Oversight(oversight::Request::Approve(id)) => {
+                self.ledger.oversight.request(*id).is_none()
+            }
             Request::Oversight(request) => matches!(
                 request,
                 oversight::Request::RevokeToken(_)

@@ -17,17 +17,20 @@ use crate::settings::Change;
 /// While the store is down, a `take` waits this long for its sender to record it.
 const SENDER_PATIENCE: Duration = Duration::from_secs(5);
 
+type Answer = Result<Reply, Refusal>;
+
 #[derive(Default)]
 pub(super) struct Confirmations {
     /// `None` until the request's answer has passed the gate.
-    answers: BTreeMap<Ticket, Option<(Position, Time, Reply)>>,
+    answers: BTreeMap<Ticket, Option<(Position, Time, Answer)>>,
     pub look_at: Option<Time>,
 }
 
 impl Node {
     /// Before the request is served.
-    pub(super) fn expect_confirmation(&mut self, cx: &Context<'_>, ticket: Ticket, request: &Request) {
-        if cx.journal.has_backup() && self.takes_power_away(request) {
+    pub(super) fn expect_confirmation(&mut self, cx: &mut Context<'_>, ticket: Ticket, request: &Request) {
+        if cx.journal.has_backup() && (self.takes_power_away(request) || self.takes_request_back(cx, request))
+        {
             self.confirmations.answers.insert(ticket, None);
         }
     }
@@ -37,10 +40,12 @@ impl Node {
         let settings = &self.settings;
         match request {
             Request::By(_, request) | Request::Provided(_, request) => self.takes_power_away(request),
-            Request::Oversight(Oversight::Approve(id)) => self
-                .oversight
-                .request(*id)
-                .is_some_and(|it| self.takes_power_away(&Request::from_stored(it.request))),
+            // Any other is of a token or the policy, or has ended and no longer shows what it was. A file only pays.
+            Request::Oversight(Oversight::Approve(id)) => {
+                self.oversight.request(*id).map_or(!tallow_oversight::is_file(*id), |it| {
+                    self.takes_power_away(&Request::from_stored(it.request))
+                })
+            }
             Request::Oversight(Oversight::SetToken { name, .. }) => {
                 self.oversight.staff().iter().any(|it| it.0 == *name)
             }
@@ -84,7 +89,8 @@ impl Node {
         let now = cx.now.time;
         for (ticket, reply) in self.gate.take_replies(|ticket| answers.contains_key(&ticket)) {
             match reply {
-                Ok(reply) => {
+                // The second is how a repeat hears that a request has been taken back.
+                Ok(_) | Err(Refusal::Rejected(_)) => {
                     answers.insert(ticket, Some((cx.journal.committed(), now, reply)));
                     look_at.get_or_insert(now);
                 }
@@ -103,7 +109,7 @@ impl Node {
                 (BackedUp::Yes, _) => Ok(()),
                 (BackedUp::Soon, _) => return true,
                 // A sender that has recorded `taken` shows it to restored books, so no store stops a remittance.
-                (BackedUp::StoreIsDown, Reply::Review(taken)) if taken.payee.is_some() => {
+                (BackedUp::StoreIsDown, Ok(Reply::Review(taken))) if taken.payee.is_some() => {
                     match self.payments.untold.has(taken.id) {
                         true if now < *since + SENDER_PATIENCE => return true,
                         true => Err(Refusal::NotBackedUp),
@@ -112,7 +118,7 @@ impl Node {
                 }
                 (BackedUp::StoreIsDown, _) => Err(Refusal::NotBackedUp),
             };
-            self.gate.put_back(Output::Reply(*ticket, outcome.map(|()| reply.clone())));
+            self.gate.put_back(Output::Reply(*ticket, outcome.and(reply.clone())));
             false
         });
         *look_at = answers.values().any(Option::is_some).then_some(now + POLL);

@@ -109,6 +109,17 @@ impl Node {
         }
     }
 
+    /// Whether it stops a payment that waits for approval, or repeats that.
+    pub(super) fn takes_request_back(&mut self, cx: &mut Context<'_>, request: &Request) -> bool {
+        match request {
+            Request::By(_, request) | Request::Provided(_, request) => self.takes_request_back(cx, request),
+            Request::Business(Business::Cancel { .. }) | Request::Abandon { .. } => {
+                request.subject().is_some_and(|row| !matches!(self.key_state(cx, row), KeyState::Free))
+            }
+            _ => false,
+        }
+    }
+
     /// A key that has been used counts as free here, since the part that used it answers for it.
     fn key_state(&mut self, cx: &mut Context<'_>, row: EntryKey) -> KeyState<'_> {
         self.oversight.expire(cx);
