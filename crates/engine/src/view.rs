@@ -136,6 +136,8 @@ pub enum PayoutWait {
     EarlierPayout,
     /// The hub has been restored. Its operator has yet to finish that, or to repeat a deposit that this needs.
     HubRestore,
+    /// The node has been restored. It goes if it is asked for again, and is returned when the restore is finished.
+    Repeat,
 }
 
 /// Counts since the process started.

@@ -609,6 +609,9 @@ impl HubClient {
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
         self.follow_backup(cx);
+        if self.is_current() && !cx.journal.is_restoring() {
+            self.accounts.values_mut().for_each(|account| account.outbox.return_inherited(cx, parts));
+        }
         self.is_unmarked = self.is_up() && height(cx, parts) > self.marked;
         if std::mem::take(&mut self.has_new_mark) {
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);

@@ -181,6 +181,9 @@ impl Funding {
         for (hub, client) in &mut self.hubs {
             if std::mem::take(&mut client.progress.lacks_stages) || cx.journal.has_accepted_loss() {
                 client.accounts.values_mut().for_each(|account| account.outbox.take_all_as_sent(cx));
+                if cx.journal.has_accepted_loss() && cx.journal.is_restoring() {
+                    client.accounts.values_mut().for_each(|account| account.outbox.inherit_all(cx));
+                }
                 Record::Progress(*hub, client.progress).append(cx, Urgency::Soon);
             }
         }
@@ -329,7 +332,7 @@ impl Funding {
         payout: Payout,
     ) -> Result<Payout, Refusal> {
         check_key(&payout.key)?;
-        if let Some(known) = self.known_payout(cx, &payout)? {
+        if let Some(known) = self.repeat_payout(cx, &payout)? {
             return Ok(known);
         }
         let Payout { account, method, amount, .. } = payout;

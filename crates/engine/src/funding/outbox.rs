@@ -4,6 +4,7 @@
 //! statement shows it. The hub remembers keys for ever, so it is paid exactly once.
 
 mod again;
+mod inherited;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub struct Outbox {
     pending: VecDeque<(MovementKey, Payout)>,
     /// Those of them that may have reached the hub.
     unanswered: BTreeSet<MovementKey>,
+    /// Those of these that came with a restore, and have not been asked for since.
+    inherited: BTreeSet<MovementKey>,
     pub again: Again,
     /// Of both kinds.
     pending_total: Total,
@@ -153,6 +156,7 @@ impl Outbox {
             .chain(
                 self.unanswered.iter().map(move |key| Record::Stage(method, *key, PayoutStage::Unanswered)),
             )
+            .chain(self.inherited.iter().map(move |key| Record::Stage(method, *key, PayoutStage::Inherited)))
             .chain(self.refunds.iter().cloned().map(Record::Refund))
             .chain(spill)
             .chain((self.loss != Loss::default()).then_some(Record::Loss(method, self.loss)))
@@ -183,6 +187,7 @@ impl Outbox {
     fn take_pending(&mut self, place: usize) -> Payout {
         let (key, payout) = self.pending.remove(place).expect("it was just found");
         self.unanswered.remove(&key);
+        self.inherited.remove(&key);
         self.refunds.leave(&payout);
         let left = self.pending_by_customer.remove(&payout.account).filter(|count| *count > 1);
         self.pending_by_customer.extend(left.map(|count| (payout.account, count - 1)));
@@ -265,8 +270,10 @@ impl Outbox {
     /// The payouts that may be sent, with their places.
     fn next(&self) -> impl Iterator<Item = (usize, &Payout)> {
         let mut queues = BTreeSet::new();
-        self.first_tries().enumerate().filter(move |(place, payout)| {
-            (queues.len() < MAX_CUSTOMERS && queues.insert(queue_of(payout))) || *place < MAX_PER_BATCH
+        let free = self.pending.iter().enumerate().filter(|(_, (key, _))| !self.inherited.contains(key));
+        free.enumerate().filter_map(move |(turn, (place, (_, payout)))| {
+            let is_first = queues.len() < MAX_CUSTOMERS && queues.insert(queue_of(payout));
+            (is_first || turn < MAX_PER_BATCH).then_some((place, payout))
         })
     }
 
@@ -377,7 +384,10 @@ impl Outbox {
         let oldest_of_customer = self.first_tries().find(|pending| queue_of(pending) == queue_of(payout));
         let is_again =
             self.again.queue.iter().any(|(_, it)| (it.account, &it.key) == (payout.account, &payout.key));
-        if is_again || (self.is_hub_restoring && oldest_of_customer.is_some_and(|it| it.to.is_none())) {
+        if self.inherited.contains(&key_of(payout)) {
+            PayoutWait::Repeat
+        } else if is_again || (self.is_hub_restoring && oldest_of_customer.is_some_and(|it| it.to.is_none()))
+        {
             PayoutWait::HubRestore
         } else if !short && self.total() <= available {
             PayoutWait::HubAnswer

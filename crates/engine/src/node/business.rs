@@ -228,7 +228,7 @@ impl Node {
     }
 
     fn withdraw_capital(&mut self, cx: &mut Context<'_>, new: Payout) -> Result<Reply, Refusal> {
-        let payout = match self.funding.known_payout(cx, &new)? {
+        let payout = match self.funding.repeat_payout(cx, &new)? {
             Some(known) => known,
             None => {
                 self.funding.check_payout(new.account, new.method, new.amount)?;

@@ -310,6 +310,8 @@ pub(crate) enum PayoutStage {
     Unanswered,
     /// It has lost data that had paid it, or may have.
     Again,
+    /// It may have paid or refused it to books that a restore has lost.
+    Inherited,
 }
 
 /// What the lines that a hub has lost mean for one account.

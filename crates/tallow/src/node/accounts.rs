@@ -307,6 +307,7 @@ fn explain_wait(wait: Option<PayoutWait>) -> &'static str {
         Some(PayoutWait::EarlierPayout) => {
             "the node is short, and will pay this account's older payouts first"
         }
+        Some(PayoutWait::Repeat) => "the node has been restored, and will pay only if it is asked again",
         Some(PayoutWait::HubRestore) => "the node will pay once the hub's operator has settled its restore",
         Some(PayoutWait::HubAnswer) | None => "the hub has not answered yet",
     }

@@ -51,7 +51,10 @@ impl Outbox {
 
     pub fn replay_stage(&mut self, key: MovementKey, stage: PayoutStage) {
         self.unanswered.remove(&key);
-        self.unanswered.extend((stage == PayoutStage::Unanswered).then_some(key));
+        self.unanswered
+            .extend(matches!(stage, PayoutStage::Unanswered | PayoutStage::Inherited).then_some(key));
+        self.inherited.remove(&key);
+        self.inherited.extend((stage == PayoutStage::Inherited).then_some(key));
         if stage == PayoutStage::Again
             && let Some(place) = self.pending.iter().rposition(|(pending, _)| *pending == key)
         {

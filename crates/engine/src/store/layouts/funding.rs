@@ -20,7 +20,7 @@ layout!(enum FundingRecord {
     54 => Steps(hub: Name, kept: usize, steps: Vec<Step>),
     213 => Stage(method: Method, key: EntryKey, stage: PayoutStage),
 });
-layout!(enum PayoutStage { 0 => Waiting, 1 => Unanswered, 2 => Again });
+layout!(enum PayoutStage { 0 => Waiting, 1 => Unanswered, 2 => Again, 7 => Inherited });
 layout!(
     struct Loss {
         missing: i128,
