@@ -60,6 +60,7 @@ const MUST_HAPPEN: &[&str] = &[
     "backups verified",
     "sites restored",
     "lost payments repeated",
+    "whole windows repeated",
     "freezes that outlasted a restore",
     "editions stored",
     "outside payments decided after a restore",

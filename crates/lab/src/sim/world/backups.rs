@@ -52,6 +52,8 @@ pub struct Vault<'a> {
     pub retains: Cell<bool>,
     /// Until the act's faults end, it is too slow for that, and fails too often.
     lags: bool,
+    /// The same, but only once it has a point, which one that always lags seldom gets before the act ends.
+    falls_behind: bool,
     was_lost: Cell<bool>,
     has_edition: Cell<bool>,
     /// The time of the last point that was reported, and how many points were begun since.
@@ -59,6 +61,8 @@ pub struct Vault<'a> {
     /// The keys of the payments that have left Tallow while the journal had a backup.
     pub exits: RefCell<Vec<String>>,
     pub is_down: Cell<bool>,
+    /// It answers every call, after more than a second.
+    pub is_slow: Cell<bool>,
     /// When the point that is under way was begun.
     point_begun: Cell<Option<Duration>>,
 }
@@ -78,11 +82,13 @@ impl<'a> Vault<'a> {
             objects: stage.mesh().store_of(process),
             retains: Cell::new(matches!(process, Process::Node(_)) && !stage.once_in(3)),
             lags: stage.once_in(3),
+            falls_behind: stage.once_in(3),
             was_lost: Cell::new(false),
             reported: Cell::new(None),
             has_edition: Cell::new(false),
             exits: RefCell::default(),
             is_down: Cell::new(false),
+            is_slow: Cell::new(false),
             point_begun: Cell::new(None),
         }
     }
@@ -92,7 +98,7 @@ impl<'a> Vault<'a> {
     }
 
     pub fn awaits_edition(&self) -> bool {
-        self.retains.get() && !self.lags && !self.has_edition.get()
+        self.retains.get() && !self.lags && !self.falls_behind && !self.has_edition.get()
     }
 
     /// Whether it has old history, and all of that can be fetched back.
@@ -149,10 +155,15 @@ impl<'a> Vault<'a> {
         // Short segments, so that a world joins some. To drop any takes shorter ones, and so a better store.
         let (log_bytes, trouble) = if self.retains.get() { (64, 16) } else { (2_048, 1) };
         let travel = async || {
-            let trouble = if self.lags && !stage.is_over() { 1 } else { trouble };
+            let lags = self.lags || self.falls_behind && self.has_point();
+            let trouble = if lags && !stage.is_over() { 1 } else { trouble };
             stage
                 .sleep(stage.millis(if stage.once_in(trouble) { &[1, 1, 10, 10, 50, 300] } else { &[1] }))
                 .await;
+            if self.is_slow.get() {
+                stage.begin_store_trouble(self.process);
+                stage.sleep(SECOND * 6 / 5).await;
+            }
             // A keeper is part of its process, which would otherwise miss its news.
             while run.check_alive().map(|()| stage.mesh().is_paused(instance))? {
                 stage.sleep(COMMIT_POLL).await;
@@ -197,6 +208,9 @@ impl<'a> Vault<'a> {
         let (backup, files) = reader.read_to_memory(sizes).await?;
         self.check(&reader, &backup)?;
         self.stage.mesh().replace_files(instance, files);
+        if self.retains.get() && (self.lags || self.falls_behind) {
+            self.stage.count("sites with retention restored from a lagging store");
+        }
         self.reported.set(None);
         Ok(())
     }

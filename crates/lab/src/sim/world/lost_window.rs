@@ -1,4 +1,4 @@
-//! A node works on while its backup's store is down, and is destroyed. What is repeated after its restore moves no money
+//! A node works on while its backup's store is slow or down, and is destroyed. What is repeated after its restore moves no money
 //! again, and what it confirmed as revoked stays so.
 
 use anyhow::{Result, ensure};
@@ -11,24 +11,36 @@ use tallow_wire::WallTime;
 
 use super::backups::Vault;
 use super::desk::reply;
+use super::lost_business::LostBusiness;
 use super::stage::{SECOND, Stage};
 use crate::plan::{Process, customer};
 
 pub struct LostWindow {
     node: usize,
     frozen: Option<Name>,
+    pub business: Option<LostBusiness>,
     /// A row's own key, which has failed, and its second try, which has arrived.
     row: Option<(String, Box<Payment>)>,
 }
 
 impl LostWindow {
-    /// It leaves the store down.
+    /// It leaves the store slow or down.
     pub async fn fill(stage: &Stage, vault: &Vault<'_>) -> Option<Self> {
         // The others are destroyed with a store that works.
         let (Process::Node(node), false) = (vault.process, stage.once_in(3)) else { return None };
+        let business = LostBusiness::open(stage, node).await;
         let frozen = freeze(stage, node).await;
-        vault.is_down.set(true);
-        Some(Self { node, frozen, row: pay_at_second_try(stage, node).await })
+        // Its confirmation shows that the backup has all that came before.
+        let mut business = business.filter(|_| frozen.is_some());
+        if let Some(business) = business.as_mut().filter(|_| !stage.once_in(4)) {
+            business.replace_token(stage).await;
+        }
+        if stage.once_in(3) { &vault.is_slow } else { &vault.is_down }.set(true);
+        if let Some(business) = &mut business {
+            business.transact(stage).await;
+            business.replace_token(stage).await;
+        }
+        Some(Self { node, frozen, business, row: pay_at_second_try(stage, node).await })
     }
 
     /// Before the restore is finished, or after that was asked for at `finished_at`.
@@ -37,6 +49,9 @@ impl LostWindow {
             let view = reply!(Account, stage.must(self.node, Request::Account(account)).await?);
             ensure!(view.frozen, "a restore has undone the freeze of {account}");
             stage.count("freezes that outlasted a restore");
+        }
+        if let Some(business) = &self.business {
+            business.repeat(stage).await?;
         }
         let Some((key, paid)) = &self.row else { return Ok(()) };
         if let Some(first) = pay(stage, self.node, Order { key: key.clone(), ..paid.order.clone() }).await {

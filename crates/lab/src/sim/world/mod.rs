@@ -18,6 +18,7 @@ mod edge;
 mod faults;
 mod keys;
 mod limits;
+mod lost_business;
 mod lost_exits;
 mod lost_pieces;
 mod lost_window;

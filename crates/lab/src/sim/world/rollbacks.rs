@@ -154,7 +154,7 @@ pub(super) fn set(stage: &Stage, instances: &[Instance], dead: Option<Disk>) {
     instances.iter().for_each(|it| stage.set_dead(*it, dead));
 }
 
-async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow>) -> Result<()> {
+async fn destroy(stage: &Stage, vault: &Vault<'_>, window: Option<LostWindow>) -> Result<()> {
     let (process, copies) = (vault.process, copies_of(stage, vault.process));
     let exit = LostExit::make(stage, vault).await;
     stage.tell(format_args!("{process} is destroyed, and restored from its backup"));
@@ -165,8 +165,10 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow
     stage.take_halt(process);
     stage.sleep(stage.millis(&[1, 500, 6_000])).await;
     vault.is_down.set(false);
+    vault.is_slow.set(false);
     accept_loss(stage, process, Some((vault, Extent::Needed))).await?;
-    if let Some(window) = window.take_if(|_| stage.once_in(2)) {
+    let is_in_time = stage.once_in(2);
+    if let Some(window) = window.as_ref().filter(|_| is_in_time) {
         window.repeat(stage, None).await?;
     }
     let finished_at = stage.mesh().wall(process);
@@ -176,8 +178,11 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, mut window: Option<LostWindow
         finish(stage, process).await?;
     }
     lost_exits::decide_all(stage, process).await?;
-    if let Some(window) = window {
+    if let Some(window) = window.as_ref().filter(|_| !is_in_time) {
         window.repeat(stage, Some(finished_at)).await?;
+    }
+    if let Some(business) = window.and_then(|it| it.business) {
+        business.check(stage).await?;
     }
     let Process::Node(node) = process else { return Ok(()) };
     for key in vault.exits.take() {
