@@ -1,8 +1,8 @@
-"""A limit: a neighbour with a hold limit of 1 and no money in any hold can crowd the honest route a, b, c, while it keeps at it.
+"""A neighbour with a hold limit of 1 and no money in any hold crowds the honest route a, b, c, while it keeps at it.
 
 It sends bundles of nothing round the ring neighbour, a, b, c, neighbour, and rejects each after 1.3 s. It gets seven eighths of the
 count of the lane a-b, and those are all of a's own share of the lane b-c. With --control it rejects each at once, at the same rate.
-The refusals must be temporary, cost nothing, and end with the flood. With --count a has lowered the neighbour's `count`, and its customers go on paying.
+Under a tenth of honest packets may be refused, and no payment may fail. With --count a has lowered the neighbour's `count`.
 """
 
 import os
@@ -84,8 +84,8 @@ def case(net) -> tuple[bool, str, str]:
     is_over = within(5, lambda: payer.send(plain(shop.address, 1)) == "Fulfill")
     goes_on = len(refused) < len(packets) / 10 and not failed
     return (
-        is_free and is_over and all(it[0] == "T" for it in refused) and (goes_on or not (CONTROL or IS_CURBED)),
-        "only temporary refusals that cost nothing and end with the flood, and hardly any with a lower `count`",
+        is_free and is_over and all(it[0] == "T" for it in refused) and goes_on,
+        "under a tenth of honest packets refused, at no cost and only for a time, and no failed payment",
         (
             f"{len(refused)} of {len(packets)} packets were refused {set(refused)}; {len(failed)} of {len(payments)} payments failed"
             f" {[str(it) for it in failed[:1]]}, and the slowest took {max(it.seconds for it in payments):.1f} s"
