@@ -19,8 +19,6 @@ use crate::sim::program::Running;
 
 /// The server steps through what it has read, and takes the time, after this many bytes.
 const BATCH_BYTES: usize = 32 * 1024;
-/// The cost of a request was measured on small networks, with about this much searching in it.
-const EDGES_PER_REQUEST: u64 = 300;
 
 pub(super) struct Rounds {
     /// Each with what the API has yet to spend on it, unless it is refused.
@@ -247,8 +245,7 @@ impl Mesh {
         let Host { running: Running::Node(process), disk, life: Some(life), .. } = &mut self.hosts[id] else {
             return cost;
         };
-        let Rounds { requests, intake, pace, edges_paid, is_vouched_for, vouch_answer, .. } =
-            &mut life.rounds;
+        let Rounds { requests, intake, pace, is_vouched_for, vouch_answer, .. } = &mut life.rounds;
         process.machine_mut().set_shortage(pace.shortage());
         let allowance = intake.allowance(now.time, process.machine().node().has_backlog());
         let io = &mut Io { now, net: &mut self.net.socket(id), disk: &mut disk.memory };
@@ -265,7 +262,6 @@ impl Mesh {
             }
             cost += unspent;
             cost += self.hardware.costs.request;
-            *edges_paid += EDGES_PER_REQUEST;
         }
         intake.end(now.time + cost, !requests.is_empty());
         cost
@@ -288,7 +284,6 @@ impl Mesh {
         let Host { running: Running::Node(process), life: Some(life), .. } = &mut self.hosts[id] else {
             return Duration::ZERO;
         };
-        // What this round's requests have paid for and not used is no credit for a later one.
         let searched = process.machine().node().edges_searched();
         let edges = searched.saturating_sub(std::mem::replace(&mut life.rounds.edges_paid, searched));
         self.hardware.costs.edge * edges as u32
