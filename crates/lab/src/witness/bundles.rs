@@ -72,6 +72,12 @@ impl Bundles {
         flights.connect(peer, books);
     }
 
+    /// A broken link stands for a `Delayed` about all that the peer has.
+    pub fn disconnect(&mut self, peer: usize) {
+        let keys = Vec::from_iter(self.record.flights().map(|(key, _)| key).filter(|key| key.peer == peer));
+        keys.into_iter().for_each(|key| self.hear_delayed(key));
+    }
+
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         if let Some(value) = money_in(bundle) {
             let (source, is_stale) =

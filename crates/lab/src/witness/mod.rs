@@ -355,7 +355,11 @@ impl Layer for Witness {
         self.bundles.wake(wire.now);
         match event {
             NetEvent::Up(conn, key) => self.on_up(conn, key),
-            NetEvent::Down(conn) => _ = self.conns.remove(&conn),
+            NetEvent::Down(conn) => {
+                if let Some(Party::Peer(peer)) = self.conns.remove(&conn) {
+                    self.bundles.disconnect(peer);
+                }
+            }
             NetEvent::Frame(conn, frame) => match self.conns.get(&conn) {
                 Some(&Party::Peer(peer)) => self.on_heard(wire.now, peer, frame),
                 Some(&Party::Hub(hub)) => self.on_hub_frame(wire.now.time, hub, frame),
