@@ -16,7 +16,8 @@ pub struct Crowding {
     read_at: Time,
     rounds: u32,
     last: Option<Ticks>,
-    share: f64,
+    /// There is none until the second reading.
+    share: Option<f64>,
 }
 
 /// The CPUs' time so far, in any unit.
@@ -31,7 +32,9 @@ impl Crowding {
     /// system that does not say. Call it once a round.
     pub fn share(&mut self, now: Time, read: impl FnOnce() -> Option<Ticks>) -> f64 {
         self.rounds += 1;
-        if self.rounds >= SAMPLE_ROUNDS && now.since(self.read_at) >= SAMPLE {
+        // On a full machine, that many rounds take seconds, for which a new process would act as on an idle one.
+        let is_wanted = self.rounds >= SAMPLE_ROUNDS || self.share.is_none();
+        if is_wanted && now.since(self.read_at) >= SAMPLE {
             (self.read_at, self.rounds) = (now, 0);
             if let (Some(before), Some(after)) = (std::mem::replace(&mut self.last, read()), self.last)
                 && after.all > before.all
@@ -39,16 +42,25 @@ impl Crowding {
                 let idle = after.idle.saturating_sub(before.idle) as f64 / (after.all - before.all) as f64;
                 let busy = 1.0 - idle.min(1.0);
                 // A backlog grows for as long as a surge is doubted.
-                self.share = if busy >= CROWDED { busy } else { self.share.midpoint(busy) };
+                self.share =
+                    Some(if busy >= CROWDED { busy } else { busy.midpoint(self.share.unwrap_or(0.0)) });
             }
         }
-        self.share
+        self.share.unwrap_or(0.0)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_process_finds_its_machine_full_however_few_rounds_it_gets() {
+        let mut crowding = Crowding::default();
+        let shares =
+            [1, 2].map(|n| crowding.share(Time(0) + SAMPLE * n, || Some(Ticks { idle: 0, all: n.into() })));
+        assert_eq!(shares, [0.0, 1.0]);
+    }
 
     #[test]
     fn a_full_machine_is_believed_at_once_and_any_other_reading_by_half() {
