@@ -14,7 +14,7 @@ x-process: &process
   restart: on-failure
   # A node drains for up to 16 s.
   stop_grace_period: 20s
-  # A mirror or a busy node raises its priority, since payments wait for it.
+  # A mirror, or a node that is busy or starting, raises its priority, since payments wait for it.
   ulimits: { nofile: 65536, nice: 30 }
   read_only: true
   tmpfs: [/tmp]

@@ -34,6 +34,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Marks](marks.md) | The commits of the way out, side by side |
 | [One seal](one-seal.md) | One seal for what shares a route and a fate |
 | [Delayed Fulfills](delayed-fulfills.md) | More time for a Fulfill that waits for a slow disk |
+| [Time to restart](time-to-restart.md) | Why flights outlast a restart on a full machine |
 | [Notices](notices.md) | The commits of the way back, and what each of the three gains |
 | [Distance](distance.md) | Limits for far peers, and finding the one that binds |
 | [Lateness](lateness.md) | Routing round slow nodes, and why short pauses cost so much |

@@ -11,4 +11,5 @@
 - **Tried first:** Lifting the refusal sooner (18 of 32 seeds missed), a larger reward for a retry that delivers (6 of 32), refunding a retry that never left (18 of 48), refusing clear corridors behind a stale backlog (5 of 48), and counting a corridor as clear a second after its last cut (38 of 48).
   Keeping the fastest round trip for 10 s at all times took the queue for the route late in a surge, and slow disks for a queue, which cost 2% where hops hiccup. Deeper cuts of the node's window gained nothing.
 - **Left:** During an overload of shared cores, 3 seeds of 24 have one second [outside that test's limits](overload-swings.md).
-- **Open again:** Seed 12 on one core refuses 1 of 843 payments in the second second after the surge. The likely cause, not yet traced, is that each refusal renews the node's overload for a second.
+- **It came back:** Seed 12 on one core refused 1 of 843 payments in the second second after the surge. Each refusal renews a node's overload, and refusals keep its line short, so a clump of payments was refused though all were on time again.
+  The line is now short only while payments are late. Of 32 seeds none then recovers late, against one without that, which is thin evidence.

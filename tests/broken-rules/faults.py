@@ -328,10 +328,10 @@ PATCHES = [
     ),
     (
         "node/mod.rs",
-        "NetEvent::Down(conn) => self.on_down(conn),",
+        "NetEvent::Down(conn) => self.on_down(cx, conn),",
         """NetEvent::Down(conn) => {
             let link = self.links.hear(conn, cx.now.time).filter(|_| crate::broken("reject-on-disconnect"));
-            self.on_down(conn);
+            self.on_down(cx, conn);
             link.into_iter().for_each(|link| self.with_switch(|switch, parts| switch.reject_flights(cx, parts, link)));
         }""",
     ),

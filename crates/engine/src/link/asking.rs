@@ -15,6 +15,7 @@ const MAX_WAITING: usize = 1 << 18;
 pub(crate) struct Asking {
     /// Of the ids that the pages of an `Open` have named so far, those that this node knows.
     named: HashSet<BundleId>,
+    /// The peer's last page has come.
     is_finished: bool,
     /// This node has written its own last page.
     pub was_told_all: bool,
@@ -31,6 +32,11 @@ impl Asking {
         (self.waiting, self.leave_at) = (earlier + questions, barrier);
         let excess = || Malformed(format!("the peer asks about over {MAX_WAITING} bundles at once"));
         (self.waiting.max(self.named.len()) <= MAX_WAITING).then_some(()).ok_or_else(excess)
+    }
+
+    /// The peer has asked all that it will, and the answers have left the gate.
+    pub fn is_answered(&self, gate: &Gate) -> bool {
+        self.is_finished && gate.has_passed(self.leave_at)
     }
 
     /// Later pages only ask again.

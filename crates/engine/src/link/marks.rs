@@ -14,6 +14,7 @@ impl Link {
     /// to save, while marks would double the frames in its queue.
     pub fn takes_early(&self) -> bool {
         self.has(Features::MARKS)
+            && !self.is_line_full()
             && self
                 .open_connection()
                 .is_some_and(|it| it.asking.has_last_page_left && it.unheard_marks < MAX_UNHEARD)

@@ -14,6 +14,8 @@ use crate::store::Party;
 /// How long a frame may wait behind others: a quarter of a hop's margin.
 const LONGEST_WAIT: Duration = Duration::from_millis(125);
 const FIRST_BYTES: usize = 256 << 10;
+/// What may be in the line until a burst has shown its rate: 1.5 s at 512 kbit/s.
+const UNTRIED_BYTES: usize = 96 << 10;
 const MIN_BYTES: usize = 16 << 10;
 /// Half of what a connection may have waiting.
 const MAX_BYTES: usize = 4 << 20;
@@ -25,6 +27,8 @@ const RESERVE: usize = 4;
 pub(super) struct Window {
     /// What may be on its way before the link takes no new bundles.
     bytes: usize,
+    /// What the line is known to carry in time. Light traffic shows nothing of that.
+    tried: usize,
     sent: usize,
     arrived: usize,
     reserve: Reserve,
@@ -49,6 +53,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             bytes: FIRST_BYTES,
+            tried: UNTRIED_BYTES,
             sent: 0,
             arrived: 0,
             reserve: Reserve::default(),
@@ -84,6 +89,19 @@ impl Window {
         self.sent - self.arrived >= self.bytes + self.reserve.used + self.bytes / 2
     }
 
+    /// Another bundle would hold up the Fulfills behind it, even one that has been admitted.
+    pub fn is_line_full(&self) -> bool {
+        self.sent - self.arrived >= self.tried.min(self.bytes + self.bytes / RESERVE)
+    }
+
+    /// At most how long a frame would now wait in the line.
+    pub fn queue(&self, now: Time) -> Duration {
+        let Some(oldest) = self.marks.iter().find(|mark| mark.is_marker) else { return Duration::ZERO };
+        let (came_at, _, took) = self.last_pong;
+        let lately = if now < came_at + took { took } else { Duration::ZERO };
+        now.since(oldest.at).max(lately).saturating_sub(self.quickest)
+    }
+
     pub fn count(&mut self, frame: &[u8]) {
         self.sent += frame.len();
     }
@@ -91,7 +109,8 @@ impl Window {
     /// A full window always has a Pong to come.
     pub fn wants_marker(&self) -> bool {
         let marked = self.marks.back().map_or(self.arrived, |mark| mark.sent);
-        self.marks.len() < 2 * MARKERS_PER_WINDOW && self.sent - marked >= self.bytes / MARKERS_PER_WINDOW
+        let spacing = (self.bytes / MARKERS_PER_WINDOW).min(self.tried * 2 / 3);
+        self.marks.len() < 2 * MARKERS_PER_WINDOW && self.sent - marked >= spacing
     }
 
     pub fn pinged(&mut self, at: Time, is_marker: bool) {
@@ -101,7 +120,7 @@ impl Window {
     /// Returns whether the Pong answers a marker.
     pub fn ponged(&mut self, now: Time) -> bool {
         let Some(mark) = self.marks.pop_front() else { return false };
-        let took = now.since(mark.at);
+        let (took, was_tried) = (now.since(mark.at), self.is_line_full());
         // Of two Pings that were out together, one far behind the other, the difference shows how much was queueing.
         let (came_at, ahead, first) = std::mem::replace(&mut self.last_pong, (now, mark.ahead, took));
         if mark.at < came_at && mark.ahead > ahead + ahead / 2 {
@@ -114,6 +133,11 @@ impl Window {
         self.reserve.give_back(self.arrived);
         let allowed = self.quickest + LONGEST_WAIT;
         let carried = mark.ahead as u128 * allowed.as_micros() / took.as_micros().max(1);
+        if took > allowed {
+            self.tried = (self.tried / 2).max(UNTRIED_BYTES);
+        } else if was_tried {
+            self.tried = (2 * self.tried).min(2 * MAX_BYTES);
+        }
         // One late Pong may only mean that the peer was busy.
         let least = if took > allowed { self.bytes / 2 } else { self.bytes };
         self.bytes = (carried.min(MAX_BYTES as u128) as usize).max(least).max(MIN_BYTES);
@@ -187,6 +211,22 @@ mod tests {
                 assert_eq!(window.reserve.used, 0);
             }
         }
+    }
+
+    #[test]
+    fn only_a_burst_that_arrives_in_time_lets_more_into_the_line() {
+        let mut window = Window::default();
+        let mut fits_after = |second: u64, bytes: usize, took_ms: u64| {
+            window.count(&vec![0; bytes]);
+            window.pinged(Time(second * 1_000_000), true);
+            window.ponged(Time(second * 1_000_000 + took_ms * 1_000));
+            window.tried / UNTRIED_BYTES
+        };
+        let (light, burst) = (UNTRIED_BYTES * 2 / 3, UNTRIED_BYTES);
+        assert_eq!(
+            [fits_after(0, light, 10), fits_after(1, burst, 1_500), fits_after(3, burst, 10)],
+            [1, 1, 2]
+        );
     }
 
     #[test]

@@ -266,11 +266,12 @@ impl Node {
         }
     }
 
-    fn on_down(&mut self, conn: Conn) {
+    fn on_down(&mut self, cx: &mut Context<'_>, conn: Conn) {
         if let Some(link) = self.links.disconnect(conn) {
             let (peer, node) = (self.links[link].key, self.links[link].node);
             self.gate.end_connection(conn);
             self.waiting.end_connection(conn);
+            self.with_switch(|switch, parts| switch.await_return(cx, parts, link));
             self.hear_lanes(link, Vec::new());
             self.routes.link_down(node);
             self.prices.link_down(node);
@@ -568,7 +569,7 @@ impl Machine for Node {
                     self.ask_removed_peer_to_release(cx, conn, key);
                     self.links.connect(cx, conn, key);
                 }
-                NetEvent::Down(conn) => self.on_down(conn),
+                NetEvent::Down(conn) => self.on_down(cx, conn),
                 NetEvent::Frame(..) => {}
             }
         }

@@ -80,6 +80,11 @@ impl Node {
         Ok(())
     }
 
+    /// Whether nobody can still be waiting for an answer that the last run owed.
+    pub fn has_resumed(&self) -> bool {
+        !self.links.iter().any(|link| link.may_owe_answers(&self.gate)) && !self.switch.has_open_old_flights()
+    }
+
     pub(super) fn memory(&self, link: LinkId) -> Memory {
         match (self.payments.is_held, self.payments.aftermath.has_yet_to_hear(self.links[link].key)) {
             (true, _) => Memory::MayBeOld,

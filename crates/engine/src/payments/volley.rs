@@ -268,7 +268,9 @@ impl Payments {
     ) -> Result<bool, Rejection> {
         let (now, number, id) = (cx.now.time, attempt.number, host.switch.fresh_id());
         let nonce = || host.switch.fresh_id().0;
-        let deadline = sending.begin_packet(now, attempt, nonce).unwrap_or(now + expiry(attempt.route.len()));
+        let deadline = sending
+            .begin_packet(now, attempt, nonce)
+            .unwrap_or(now + expiry(attempt.route.len()) + self.window.extra_time(now));
         let progress = &mut sending.progress;
         progress.expect(&plan, attempt);
         if let Some((_, sealing)) = self.sealing.take_if(|(of, _)| *of == key) {

@@ -65,6 +65,11 @@ impl Switch {
         if parts.links[link].is_backed_up(cx) || parts.links[link].replies.is_full() {
             return Err(Rejection::new(Code::T05_RATE_LIMITED, "the peer is not taking its answers"));
         }
+        if value > Amount::ZERO
+            && bundle.deadline <= cx.now.time + MARGIN + parts.links[link].queue(cx.now.time)
+        {
+            return Err(Rejection::new(Code::T03_CONNECTOR_BUSY, "the answer would not be back in time"));
+        }
         let upstream = Upstream::Peer { link, lane, conn, id: bundle.id, has_money: value > Amount::ZERO };
         let id = self.fresh_id();
         self.forward(cx, parts, upstream, Bundle { id, ..bundle }, value)

@@ -1,4 +1,4 @@
-//! More time for a Fulfill that waits for a slow disk.
+//! More time for a Fulfill that waits for a slow disk, or for its node to come back.
 //!
 //! No node can foresee that its disk will slow down, nor take back a Fulfill that it has begun to commit. So it says that
 //! the Fulfill is delayed, and the word goes back to the sender. From there each hop puts off its deadline, once, and by no
@@ -29,7 +29,7 @@ type Words<T> = BTreeMap<NodeId, Vec<T>>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Delay {
     None,
-    /// The next hop has said that its Fulfill is delayed, and the source has been told.
+    /// The next hop's Fulfill may be delayed, and the source has been told.
     Asked,
     Granted,
 }
@@ -92,6 +92,11 @@ impl Switch {
         tell(cx, parts.links, granted, Frame::Extended);
     }
 
+    /// A peer whose link has broken cannot say which bundles it has taken, so any of their Fulfills may be delayed.
+    pub(crate) fn await_return(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
+        self.on_delayed(cx, parts, link, self.flights.ids(|flight| flight.awaits(link)));
+    }
+
     pub(crate) fn on_extended(
         &mut self,
         cx: &mut Context<'_>,
@@ -114,6 +119,11 @@ impl Switch {
 impl Flight {
     fn is_waiting(&self, now: Time, delay: Delay) -> bool {
         matches!(self.state, State::Flying) && self.delay == delay && now <= self.deadline
+    }
+
+    /// The most that its source could have had it wait, in one run.
+    pub(super) fn extended_life(&self) -> Duration {
+        (self.life + EXTRA_TIME).min(self.passage.longest_life())
     }
 
     /// Takes what it may of the time that its source offers, and offers that to the next hop.

@@ -51,7 +51,7 @@ pub(super) struct Flight {
     pub tail: Option<Tail>,
     pub since: Time,
     pub deadline: Time,
-    /// The time that it had at first. A start gives it no more.
+    /// The time that it had at first.
     pub life: Duration,
     pub delay: Delay,
     /// A customer's ILP packet, of which only the next hop can say whether it arrived.

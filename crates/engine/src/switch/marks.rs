@@ -9,15 +9,18 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::Context;
+use tallow_wire::Time;
 
 use super::asking::cut_off;
 use super::flights::{State, proofs_in};
 use super::{Downstream, Flight, MARGIN, Parts, Switch};
 use crate::frame::{BundleId, Mark, Rejection, Tail, Wait};
-use crate::link::LinkId;
+use crate::link::{LinkId, not_keeping_up};
 
 /// How long a bundle may keep its room on a lane that it has not been sent on. Withholding a mark costs nothing.
 pub(super) const MARK_WAIT: Duration = Duration::from_secs(1);
+/// How long one that is ready to leave may wait for room in the line: a few round trips of a far one.
+const LINE_WAIT: Duration = Duration::from_secs(1);
 
 impl Flight {
     /// Whether its source has yet to say that its own record is durable, and that it still waits.
@@ -63,7 +66,7 @@ impl Switch {
         };
         let Some(mut flight) = self.flights.remove_if(id, Flight::is_unmarked) else { return };
         flight.deadline = if flight.is_of_last_run() || wait == Wait::Overdue {
-            until.min(now + flight.life)
+            until.min(now + flight.extended_life())
         } else {
             flight.since + flight.life
         };
@@ -92,6 +95,27 @@ impl Switch {
         self.go_on(cx, parts, id);
     }
 
+    /// A commit may let out more bundles than their line has room for. They leave as it gains room, or are refused.
+    pub(super) fn send_unsent(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
+        let now = cx.now.time;
+        for (link, mut unsent) in std::mem::take(&mut self.unsent) {
+            while let Some((_, id)) = unsent.pop_front_if(|(since, _)| now >= *since + LINE_WAIT) {
+                if let Some(flight) = self.flights.remove_if(id, Flight::is_held) {
+                    let rejection = self.counted(not_keeping_up());
+                    self.fail(cx, parts, id, flight, rejection);
+                }
+            }
+            while let Some((_, id)) = unsent.pop_front_if(|_| !parts.links[link].is_line_full()) {
+                self.go_on(cx, parts, id);
+            }
+            self.unsent.extend((!unsent.is_empty()).then_some((link, unsent)));
+        }
+    }
+
+    pub(super) fn unsent_until(&self) -> Option<Time> {
+        self.unsent.values().filter_map(|unsent| Some(unsent.front()?.0 + LINE_WAIT)).min()
+    }
+
     /// Sends the bundle or its mark, once the flight is both durable and marked.
     fn go_on(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: BundleId) {
         let now = cx.now.time;
@@ -104,6 +128,9 @@ impl Switch {
                 self.give_to_client(cx, parts, account, id);
             }
             (State::Held(conn), Downstream::Peer { link, .. }) if parts.links[link].conn() == *conn => {
+                if parts.links[link].is_line_full() {
+                    return self.unsent.entry(link).or_default().push_back((now, id));
+                }
                 flight.state = State::Flying;
                 parts.links[link].promised -= flight.promised();
                 parts.links[link].send(cx, &flight.frame);

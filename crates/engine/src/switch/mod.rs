@@ -142,6 +142,8 @@ pub(crate) struct Switch {
     flights: Flights,
     /// The outgoing id of each flight that a peer waits for, by the id that the peer gave it.
     sources: HashMap<(LinkId, BundleId), BundleId>,
+    /// The held flights that wait only for room in each line, and since when.
+    unsent: BTreeMap<LinkId, VecDeque<(Time, BundleId)>>,
     dues: Dues,
     committing: Committing,
     pub claims: Claims,
@@ -176,6 +178,7 @@ impl Switch {
         Self {
             flights: Flights::default(),
             sources: HashMap::default(),
+            unsent: BTreeMap::new(),
             dues: Dues::new(),
             committing: Committing::default(),
             claims: Claims::default(),
@@ -255,6 +258,7 @@ impl Switch {
             self.committing.deadline(),
             self.look_at(),
             self.ask_again_at,
+            self.unsent_until(),
         ])
     }
 }

@@ -60,6 +60,7 @@ impl Switch {
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
         self.committing.tell_of_delays(cx, parts.links);
         self.forget_late(cx);
+        self.send_unsent(cx, parts);
         self.handed.sweep(cx);
         self.exits.sweep(cx.now.time);
         for _ in 0..DUE_PER_ROUND {

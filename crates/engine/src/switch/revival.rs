@@ -172,6 +172,11 @@ impl Switch {
         self.revive_handed(cx, parts);
     }
 
+    /// Whether a source still waits for a flight from before the start.
+    pub(crate) fn has_open_old_flights(&self) -> bool {
+        self.flights.open().any(|(_, flight)| flight.is_of_last_run())
+    }
+
     /// The bundles that payments still wait for, by their keys and numbers.
     pub(crate) fn payments_flights(&self) -> impl Iterator<Item = ((EntryKey, u32), BundleId)> {
         self.flights.open().filter_map(|(id, flight)| match flight.passage.upstream {

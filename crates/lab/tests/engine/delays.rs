@@ -1,8 +1,9 @@
-//! Fulfills that wait for a slow disk.
+//! Fulfills that wait for a slow disk, or for a restart.
 
 use tallow_engine::frame::{Features, Frame};
 use tallow_engine::{EXTRA_TIME, PaymentState};
 use tallow_lab::plan::Process;
+use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Layout, Rig};
 use tallow_money::Total;
 
@@ -11,13 +12,17 @@ use crate::support::*;
 const OWN_MIRRORS: [Process; 2] = [Process::Mirror(2), Process::Mirror(3)];
 
 /// Node 3 takes a payment of 5, and needs so many seconds to commit it. Gives the lanes that have lost by that.
-fn losers(mut layout: Layout, seconds: u32) -> Vec<usize> {
+fn losers(layout: Layout, seconds: u32) -> Vec<usize> {
+    losers_after(layout, |rig| rig.run(SECOND * seconds))
+}
+
+fn losers_after(mut layout: Layout, during_commit: impl FnOnce(&mut Rig)) -> Vec<usize> {
     layout.apart = Some(3);
     let mut rig = layout.start(1);
     OWN_MIRRORS.iter().for_each(|mirror| pause_process(&mut rig, *mirror));
     let order = rig.order(3, units(5));
     let ticket = rig.begin(0, order);
-    rig.run(SECOND * seconds);
+    during_commit(&mut rig);
     OWN_MIRRORS.iter().for_each(|mirror| rig.heal(*mirror));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
     rig.run(SECOND * 5);
@@ -46,4 +51,26 @@ fn no_relay_outwaits_a_source_that_knows_no_delays() {
     };
     assert_eq!(losers(Rig::line(4).layer(1, older), 7), [2]);
     assert_eq!(losers(Rig::line(4).layer(0, older), 7), [2]);
+}
+
+/// Node 2 crashes once it has passed the payment on. The Fulfill comes so many seconds after its return.
+fn losers_by_restart(away: u32, then: u32) -> Vec<usize> {
+    losers_after(Rig::line(4), |rig| {
+        rig.run(SECOND / 10);
+        rig.kill(Process::Node(2), Disk::Kept);
+        rig.run(SECOND * away);
+        rig.heal(Process::Node(2));
+        rig.run(SECOND * then);
+    })
+}
+
+#[test]
+fn a_relay_that_is_back_within_the_extra_time_loses_nothing() {
+    assert_eq!(losers_by_restart(7, 0), [0; 0]);
+    assert_eq!(losers_by_restart(EXTRA_TIME.as_secs() as u32 + 5, 0), [2]);
+}
+
+#[test]
+fn a_relay_that_has_restarted_gives_its_next_hop_the_extra_time_too() {
+    assert_eq!(losers_by_restart(1, 6), [0; 0]);
 }

@@ -151,12 +151,11 @@ fn on_one_core(times: f64) -> Report {
 }
 
 #[test]
-#[should_panic(expected = "the open bug nearly-full-machine-refuses-payments")]
 fn twice_what_the_cores_carry_leaves_most_of_their_rate_and_ends_with_the_surge() {
     let [full, over] = [2.8, 6.5].map(on_one_core);
     let arrived = |report: &Report| report.timeline[4..8].iter().map(|it| it.arrived).sum::<u64>();
     assert!(arrived(&over) * 10 > arrived(&full) * 8, "{:?}", over.timeline);
     assert!(over.accepted_latency_ms.p99 < Some(1_500.0), "{:?}", over.accepted_latency_ms);
     assert!(over.timeline[10..].iter().all(|it| it.fulfilled == it.offered), "{:?}", over.timeline);
-    assert_eq!(full.bad.count, 0, "the open bug nearly-full-machine-refuses-payments");
+    assert_eq!(full.bad.count, 0, "{:?}", full.timeline);
 }

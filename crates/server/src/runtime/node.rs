@@ -18,7 +18,7 @@ use super::dispatcher::{Answer, Dispatcher, NodeHandle};
 use super::driver::{Driver, Round, open_sockets};
 use super::instance::{Ending, Progress, run_instance};
 use super::permit::Permit;
-use super::priority::Priority;
+use super::priority::{Haste, Priority};
 use super::reload::{FilesAtStart, Reloader, poll_feeds};
 use super::side::{Side, Signal};
 use super::watcher::Watcher;
@@ -51,8 +51,9 @@ pub fn run_node<E: Engine>(
     harness: &dyn Harness,
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
 ) -> anyhow::Result<()> {
+    let haste = Haste::begin();
     let config = NodeConfig::read(path)?;
-    run_instance(config.process.clone(), |progress| serve_node(path, config, harness, wrap, progress))
+    run_instance(config.process.clone(), |progress| serve_node(path, config, harness, wrap, haste, progress))
 }
 
 fn serve_node<E: Engine>(
@@ -60,6 +61,7 @@ fn serve_node<E: Engine>(
     config: NodeConfig,
     harness: &dyn Harness,
     wrap: impl FnOnce(Node) -> anyhow::Result<E>,
+    mut haste: Option<Haste>,
     progress: &mut Progress,
 ) -> anyhow::Result<Ending> {
     config.api.check_privacy()?;
@@ -205,7 +207,10 @@ fn serve_node<E: Engine>(
             }
             signs.knows_log.store(saw_log_at.is_some_and(|at| now < at + TOKENS_LAST), Relaxed);
         }
-        priority.end_round();
+        haste.take_if(|it| it.is_too_late() || process.is_ready() && process.machine().node().has_resumed());
+        if haste.is_none() {
+            priority.end_round();
+        }
     }
     drop(dispatcher);
     thread::sleep(LAST_REPLIES);

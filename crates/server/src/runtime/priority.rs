@@ -1,14 +1,18 @@
-//! Lets the threads that most payments wait for go before their neighbours: a mirror's, and a busy node's.
+//! Lets the threads that most payments wait for go before their neighbours: a mirror's, and those of a node that is
+//! busy or starting.
 //!
 //! They use more CPU than the rest, so a fair scheduler keeps them waiting longest. A priority that the operator has
 //! set stays, and a process that may not raise its own carries on without. See `journal/gateways.md`.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
-use rustix::process::{getpriority_process, setpriority_process};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use rustix::time::{ClockId, clock_gettime};
+use tallow_engine::LONGEST_EXPIRY;
 
 const MIRROR_NICE: i32 = -10;
+const STARTING_NICE: i32 = -10;
 const BUSY_NICE: i32 = -5;
 /// The shares of a core at which a thread becomes busy, and stops being so.
 const BUSY: f64 = 0.25;
@@ -24,6 +28,40 @@ pub fn raise_for_mirror() {
     {
         tracing::info!(%error, "running at the usual priority: on a crowded machine, allow a nice value of {MIRROR_NICE}");
     }
+}
+
+/// A raised priority for this thread and those that it starts, until it is dropped.
+///
+/// The last run's flights expire during a start, and on a full machine nearly all of a start is the wait for a core.
+pub struct Haste {
+    since: Instant,
+}
+
+impl Haste {
+    pub fn begin() -> Option<Self> {
+        let is_raised =
+            getpriority_process(None) == Ok(0) && setpriority_process(None, STARTING_NICE).is_ok();
+        is_raised.then(|| Self { since: Instant::now() })
+    }
+
+    pub fn is_too_late(&self) -> bool {
+        self.since.elapsed() > LONGEST_EXPIRY
+    }
+}
+
+impl Drop for Haste {
+    fn drop(&mut self) {
+        let lower = |thread: &Option<Pid>| {
+            getpriority_process(*thread) == Ok(STARTING_NICE) && setpriority_process(*thread, 0).is_ok()
+        };
+        // A thread may start another before it is lowered.
+        while threads().map(Some).chain([None]).filter(lower).count() > 0 {}
+    }
+}
+
+fn threads() -> impl Iterator<Item = Pid> {
+    let entries = fs::read_dir("/proc/self/task").into_iter().flatten();
+    entries.filter_map(|entry| Pid::from_raw(entry.ok()?.file_name().to_str()?.parse().ok()?))
 }
 
 /// The calling thread's priority, which follows its load.
