@@ -46,6 +46,7 @@ SIMULATED = {
     "scale/eight-short-nodes-starve-a-lane",
     "scale/lender-loses-its-share",
     "scale/loans-skew-short-accounts",
+    "scale/nearly-full-machine-refuses-payments",
     "scale/shared-capital-looks-unfair",
     "scale/short-of-cores-recovers-late",
     "scale/thin-capital-stays-busy",
