@@ -101,8 +101,10 @@ impl Bundles {
             if is_swap(it.source) { it.had_stale_prices } else { fee_kept(it).is_none() }
         };
         // One whose Reject a broken link has swallowed still seems to wait. It is older than its like.
-        let misfit =
-            |it: &Waiting| (is_wrong(it), it.deadline + GRACE < expiry.earliest + MARGIN, is_swap(it.source));
+        let is_old = |it: &Waiting| it.deadline + GRACE < expiry.earliest + MARGIN;
+        // The node ignores a copy of one that it has in flight.
+        let is_copy = |it: &Waiting| matches!(record.arrival(&it.source.key), Some(Arrival::Open(first)) if first.flight.is_some());
+        let misfit = |it: &Waiting| (is_wrong(it), is_old(it), is_swap(it.source), is_copy(it));
         let trail = Trail::of_forward(bundle, lanes[lane].peer.node_id());
         let (waiting, likeness) = (arrivals.take(trail, misfit), arrivals.likeness(&trail));
         match waiting.map(|it| (is_swap(it.source), it.had_stale_prices, fee_kept(&it))) {
@@ -408,6 +410,18 @@ mod tests {
             relay.forward(3, 2, 1, 1);
             assert_eq!([0, 1].map(|lane| relay.tally(lane).over_cap), [over_cap; 2]);
         }
+    }
+
+    #[test]
+    fn a_replayed_id_keeps_its_first_flight() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        relay.forward(1, 1, CAP / 2, CAP / 2);
+        relay.receive(1, 1, CAP / 2);
+        relay.forward(1, 2, CAP / 2, CAP / 2);
+        relay.crash(2);
+        relay.0.hear_last_page(at(2).time, 0, false);
+        relay.forward(3, 3, CAP, CAP);
+        assert_eq!([0, 1].map(|lane| relay.tally(lane).over_cap), [0; 2]);
     }
 
     #[test]
