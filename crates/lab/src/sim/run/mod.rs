@@ -210,7 +210,7 @@ impl<'a> Run<'a> {
     }
 
     /// Whether every way needs a hold that is spent: on bundles that its payer's books never saw, or that its hostile
-    /// payee has swallowed.
+    /// payee has swallowed, or has counted without showing a Fulfill.
     fn needs_a_spent_hold(&self, payment: &Payment) -> bool {
         let (plan, usd) = (self.plan, |method| self.market.usd(method, self.clock()));
         let needed_usd = payment.amount().total().to_f64() * usd(plan.nodes[payment.sender].home);
@@ -222,7 +222,10 @@ impl<'a> Run<'a> {
             let swallowed = Some(self.mesh.node(node).layer.overdue(payee, method.name))
                 .filter(|it| *it > Total::ZERO && plan.schedule.is_hostile(lane.peer_of(node)));
             let left = left.map(|left| left.saturating_sub(swallowed.unwrap_or_default()));
-            (plan.schedule.ever_performs(node, Act::PumpAndCapture) || swallowed.is_some())
+            let has_denied = [Act::Recant, Act::BadPreimage]
+                .iter()
+                .any(|it| plan.schedule.ever_performs(lane.peer_of(node), *it));
+            (plan.schedule.ever_performs(node, Act::PumpAndCapture) || has_denied || swallowed.is_some())
                 && left.is_some_and(|left| left.to_f64() * usd(lane.method) < needed_usd)
         };
         let [from, to] = [payment.sender, payment.receiver].map(|node| plan.nodes[node].home);
