@@ -22,7 +22,7 @@ use super::lost_pieces::Pieces;
 use super::lost_window::LostWindow;
 use super::old_history;
 use super::stage::{SECOND, Stage};
-use super::vouching::Contacts;
+use super::vouching::{Contacts, true_funders};
 use crate::plan::{Instance, Process, customer};
 use crate::scenario::Disk;
 
@@ -120,7 +120,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
     let pieces = try_join_all(pieces.into_iter().map(|it| it.follow(stage)));
     let mend = async {
         contacts.vouch_where_needed(stage).await?;
-        try_join_all((0..stage.plan().nodes.len()).map(|node| take_back_surplus(stage, node))).await
+        try_join_all(true_funders(stage).map(|node| take_back_surplus(stage, node))).await
     };
     try_join(pieces, mend).await.map(drop)
 }

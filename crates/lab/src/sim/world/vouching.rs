@@ -11,6 +11,7 @@ use tallow_engine::Engine;
 
 use super::stage::Stage;
 use crate::plan::Process;
+use crate::scenario::Act;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -24,6 +25,11 @@ pub struct Contacts {
 fn memberships(stage: &Stage) -> impl Iterator<Item = (usize, usize)> {
     let plan = stage.plan();
     (0..plan.nodes.len()).flat_map(move |node| plan.hubs_of(node).into_iter().map(move |hub| (node, hub)))
+}
+
+/// One that has only pretended to fund its holds takes its hubs to have gone back, and hears them no more.
+pub fn true_funders(stage: &Stage) -> impl Iterator<Item = usize> {
+    (0..stage.plan().nodes.len()).filter(|node| !stage.plan().schedule.ever_performs(*node, Act::NeverFund))
 }
 
 impl Contacts {
@@ -60,7 +66,7 @@ impl Contacts {
 
     pub async fn vouch_where_needed(&self, stage: &Stage) -> Result<()> {
         stage.await_healing().await;
-        try_join_all((0..stage.plan().nodes.len()).map(|node| self.end_doubt(stage, node))).await.map(drop)
+        try_join_all(true_funders(stage).map(|node| self.end_doubt(stage, node))).await.map(drop)
     }
 
     async fn end_doubt(&self, stage: &Stage, node: usize) -> Result<()> {
