@@ -363,7 +363,12 @@ impl Flights {
                 tally.judged += u32::from(tally.was_cleared && !flight.is_heard && is_first);
                 books.put(key, Some(flight))
             }
-            Stage::Rejected | Stage::Unsure | Stage::Unrecorded | Stage::Due => books.put(key, None),
+            Stage::Unrecorded => {
+                let tally = books.record.tally_mut(flight.lane);
+                tally.perhaps_judged += u32::from(tally.was_cleared);
+                books.put(key, None)
+            }
+            Stage::Rejected | Stage::Unsure | Stage::Due => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
                 let tally = books.record.tally_mut(flight.lane);
                 *(if tally.was_cleared { &mut tally.judged } else { &mut tally.dropped }) += 1;

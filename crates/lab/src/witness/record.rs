@@ -62,6 +62,8 @@ pub struct LaneTally {
     pub was_cleared: bool,
     /// Flights that it has given up since then.
     pub judged: u32,
+    /// And those that a crash may have kept out of its journal.
+    pub perhaps_judged: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

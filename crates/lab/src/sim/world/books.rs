@@ -124,12 +124,9 @@ fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers:
         );
         overdue += plan.most_paid_usd(lane.method, lane.overdue.value);
         lost += plan.most_paid_usd(lane.method, lane.counters.lost + lane.counters.written_off);
-        let was_judged = stage
-            .mesh()
-            .node(node)
-            .layer
-            .tallies()
-            .any(|(key, method, it)| (key, method) == (peer, lane.method) && it.judged > 0);
+        let was_judged = stage.mesh().node(node).layer.tallies().any(|(key, method, it)| {
+            (key, method) == (peer, lane.method) && it.judged + it.perhaps_judged > 0
+        });
         if lane.limits.is_none() || was_judged {
             let forgiven = stage.forgiven((node, peer, lane.method)).min(lane.counters.written_off);
             taken += plan.most_paid_usd(lane.method, lane.loss.saturating_sub(lane.counters.lost) + forgiven);
