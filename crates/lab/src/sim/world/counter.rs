@@ -71,7 +71,7 @@ async fn serve(stage: &Stage, node: usize) {
     }
 }
 
-async fn write_offs(stage: &Stage, node: usize) -> Vec<Request> {
+pub(super) async fn write_offs(stage: &Stage, node: usize) -> Vec<Request> {
     let Some(Ok(Reply::Peers(peers))) = stage.ask_once(node, Request::Peers).await else { return Vec::new() };
     let mut requests = Vec::new();
     for (view, peer) in peers.iter().filter_map(|view| Some((view, view.name?))) {

@@ -16,6 +16,7 @@ use tallow_ledger::{Movement, making_good};
 use tallow_money::{Round, Signed, Total};
 
 use super::backups::Vault;
+use super::counter::write_offs;
 use super::desk::reply;
 use super::lost_exits::{self, LostExit};
 use super::lost_pieces::Pieces;
@@ -120,7 +121,14 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
     let pieces = try_join_all(pieces.into_iter().map(|it| it.follow(stage)));
     let mend = async {
         contacts.vouch_where_needed(stage).await?;
-        try_join_all(true_funders(stage).map(|node| take_back_surplus(stage, node))).await
+        try_join_all(true_funders(stage).map(|node| take_back_surplus(stage, node))).await?;
+        // As the manual says. What lost books have paid shows as a loss, and may have used up a lane.
+        for node in (0..stage.plan().nodes.len()).filter(|it| stage.is_apart(Process::Node(*it))) {
+            for request in write_offs(stage, node).await {
+                stage.ask_once(node, request).await;
+            }
+        }
+        Ok(())
     };
     try_join(pieces, mend).await.map(drop)
 }
