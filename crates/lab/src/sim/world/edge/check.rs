@@ -157,13 +157,23 @@ impl Edge<'_> {
     }
 
     /// A reimbursement that has no way is offered for ever, and only a write-off ends that. Nor does a total end a doubt
-    /// once a hop has paid old packets again by itself.
+    /// once a hop has paid old packets again by itself. One that waits for nodes that are kept short must end once they have money.
     async fn or_write_off(&self, bought: &Bought, ended: Result<Payment>) -> Result<Payment> {
         if ended.is_err()
             && let payment @ Payment { state: PaymentState::Abandoned, .. } = self.payment(bought).await?
             && (self.stage.is_cut_off(self.payer.0, self.exit) || self.was_replayed(bought, &payment).await?)
         {
             return self.abandon(bought, Doubt::WriteOff).await;
+        }
+        if ended.is_err()
+            && self.stage.plan().scenario.network.funding < 1.0
+            && lacks_money(&self.payment(bought).await?)
+        {
+            let fund = async || {
+                self.stage.fund_all_nodes();
+                Ok(Some(self.payment(bought).await?).filter(|it| it.in_doubt == Total::ZERO))
+            };
+            return self.stage.until("a reimbursement had passed nodes with money", fund).await;
         }
         ended
     }
@@ -349,6 +359,12 @@ impl Edge<'_> {
         }
         Ok(())
     }
+}
+
+fn lacks_money(payment: &Payment) -> bool {
+    let last = payment.attempt_log.iter().max_by_key(|it| it.last_at);
+    payment.state == PaymentState::Abandoned
+        && last.is_some_and(|it| it.code == Some(Code::T04_INSUFFICIENT_LIQUIDITY.to_string()))
 }
 
 fn leaves_open(code: Code) -> bool {
