@@ -157,3 +157,37 @@ About 220 more ran while the check of balance sheets was being written, and 16 f
 | 520491, 540531, 542695 | A closed lane's loss was right, but the hub shows only a sum in whole units, so its share among flights is a guess | The lab's |
 | 530609 | A hop paid a fulfilled packet again with its own money | The lab's |
 | 540969 | A keeper was started while its process was paused | The lab's |
+
+## Every failing seed traced
+
+Each seed ran in a process of its own.
+
+| Build | From seed | Ran | Failed |
+|---|---|---|---|
+| 15ec87d0 | 600,001 | 2,619 | 12 |
+| With the first fixes of the lab | 603,001 | 503 | 1 |
+| With all fixes of those thirteen | 610,001 | 2,995 | 8 |
+
+| Seeds | Cause | Whose |
+|---|---|---|
+| 109, 603149 | [An unfinished point hid the last whole one](bugs/unfinished-point-hides-the-last.md) | The product's |
+| 600245 | [Each checkpoint of a tiny log called for the next](bugs/checkpoints-call-for-the-next.md) | The product's, at the lab's sizes |
+| 74, 600441, 600729, 602277 | A receiver that books a packet 4 s late did not jump with the clocks, so it booked after the node had rightly stopped asking | The lab's |
+| 86, 600483, 601766 | Nobody took back a restored hub's surplus. The node spends none of it, and the treasury counted it as the node's money | The lab's |
+| 600656 | A return waited for a failing store, and then for rows that the simulated cache forgot between its tries | The lab's |
+| 600884 | A keeper went on while its process was paused, so its news of an edition was dropped | The lab's |
+| 601178 | A jump of 400 days ended an approval between its reading and its repeat | The lab's |
+| 601450, 602113 | A jump put a lost row's repeat over a day after `restore --finish`, and it was paid again | A stated limit |
+| 601764 | A hop paid a STREAM packet again with its own money | The lab's |
+| 610220 | A closing left a sum unanswered, and the lane was opened again | The lab's |
+| 610592 | A payee that recants had used up its hold, which is the bound at work | The lab's |
+| 610865 | A closing judged flights that had left unmarked before a crash, and the witness had dropped them | The lab's |
+| 611098, 611384 | A node that had only pretended to fund took its hubs to have gone back | The lab's |
+| 611481 | Nobody wrote off a restored relay's losses, so its lane stayed dead. The seed moved before the fix was tried | The lab's |
+| 611614 | A maker that the scenario keeps short could not take a reimbursement. It is now given money, and must then take it | A stated wait |
+| 612492 | A swallower posed as release 0873548, which is asked for its answers only on a new connection. It is now restarted | A stated wait |
+
+Earlier sweeps at 7ee4699c had shown three more faults of the lab, which were mended by reading, since their seeds have moved. An acceptance of a loss was spent before its first commit (9102644).
+The end of a pause started a destroyed node (9205514). The witness tied a forward to a replayed id (9102462).
+
+A wrong guess: that 600656 was only a failing store. Not counting the store's bad seconds moved its failure by 29 s, and the cache was the rest.

@@ -1,6 +1,6 @@
-# Random worlds that still fail
+# Random worlds that failed untraced
 
-**Open.** Six of 5,453 seeds from 550,001 failed, on a build shortly before 57ea7bd0. The first is fixed, in 57de409d. The other five are in `connectors/untraced-worlds`, which is expected to fail. Any change to the engine can move a seed.
+Six of 5,453 seeds from 550,001 failed, on a build shortly before 57ea7bd0. The first is fixed, in 57de409d. The other five are in `connectors/untraced-worlds`. They pass now, which shows no fix, since any change to the engine can move a seed. Later seeds with the words of 552584, 555069 and 555259 were the lab's fault.
 
 | Seed | Shows | As far as is known |
 |---|---|---|
@@ -11,11 +11,7 @@
 | 555069 | A sender cannot pay again, long after the last fault | Not traced |
 | 555259 | An atomic payment does not end | Not traced |
 
-Four of the test's 350 seeds have failed since. None is traced. The first passed again once a later change drew it anew, and the test expects the others to fail.
+Four of the test's 350 seeds failed later. [Three were traced with the next sweeps](../random-world.md#every-failing-seed-traced): 74, 86 and 109.
 
-| Seed | Build | Shows |
-|---|---|---|
-| 261 | aac93412 | An atomic payment does not end. The audit then says that node1 gave out 19.74 USD more than it took in, so a loss is not ruled out |
-| 74 | Today's | An outside payment's doubt never ends |
-| 86 | Today's | The operator cannot settle a doubt |
-| 109 | Today's | A keeper misses `log/` |
+In the fourth, 261 at aac93412, an atomic payment did not end. Its receiver had spoilt its preimages until 0.36 USD of the hold was left, so the payment moved about 0.20 USD a second, and each piece renewed its timeout.
+The script tried to charge it without first abandoning it, which is refused while a bundle is in flight. The audit's 19.74 USD came of that script ending before it had booked its payments. That build, with only the script mended, runs the seed with a clean audit, so nothing was lost.
