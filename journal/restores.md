@@ -32,11 +32,20 @@ A refund, a return and a payroll's row give each try a new key, and a restore lo
 | Let the repeat take over the later try's id | Statuses and returns name the lost key, and a client that repeats both keys would pay twice |
 | **The receiver keeps the number of the latest try that brought money** | No round trip, and one row. A repeat follows it without guessing whether a retry was ordered |
 
+That number is not enough: a try may have gone to another node, and 7ee4699c neither sends nor keeps it. So **during a restore a try only asks**. The runs are repeated, each books what it finds, and only then does `restore --finish` let money go.
+
+| Option | Why not |
+|---|---|
+| A later try waits for the backup | It does nothing after `backup off`, or for what 7ee4699c did, and a dead store would stop remittances |
+| A later try first tells the earlier receivers | The usual reason for another address is that the first is dead |
+| List them with the undecided payments | The operator would have to find out by hand what a receiver can be asked |
+
+The node cannot tell a row's first try by its key, so `pay --file` says so in a header.
+
 ## Limits
 
-- A receiver on 7ee4699c keeps no such number, and a sender on it sent none.
+- A run that is first repeated after `restore --finish`, or with the command of 7ee4699c, has only the receiver's number to guard it.
 - A repeat for more than its lost payment completes, and costs what was taken. A quoted or exact one completes whatever its amount.
-- A refund or row whose lost try went to another node is paid again if it is repeated with its first address.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
 - A backup does not show that `backup off` followed it. A return that left after that is known only to its sender. An outside payment is paid again if it is first repeated over a day after the finish.
 - A lost receipt is known only to its payer and to whoever had the event.

@@ -1,8 +1,8 @@
-# Lost second try is paid twice
+# A lost second try was paid twice
 
 - **Found by:** A review of the fixes for restores.
-- **Showed as:** A refund or payroll row whose second try a restore has lost is paid twice if it is repeated to another node, or to a receiver on 7ee4699c.
-- **Cause:** Only the node that got the try keeps its number, and one on 7ee4699c keeps none. The script shows a row, not a refund.
-- **Fix:** None, and none has been tried. A plan: Let a later try wait for the backup.
-- **Test:** `tests/bugs/restores/lost-second-try-is-paid-twice.py`, which is expected to fail.
-- **Cost:** None.
+- **Showed as:** 200 arrived for a row of 100 whose second try had gone to another node, or to one on 7ee4699c.
+- **Cause:** Restored books sent a try whenever its receiver knew of no later one.
+- **Fix:** During a restore, a try of a row, refund or return only asks. One that finds nothing leaves its key to another address, so the runs need not come in their order. See [Restores](../restores.md#tries).
+- **Test:** `restores/lost-second-try-is-paid-twice` and `restores/every-lost-try-is-booked-once`.
+- **Cost:** No new row or refund is paid before `restore --finish`. Each then needs another try. One that was under way ends with what had arrived.

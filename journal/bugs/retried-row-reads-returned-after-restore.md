@@ -1,8 +1,8 @@
-# After a restore, no repeat finds the second try of a returned row, so its customer is never charged
+# After a restore, no repeat found the second try of a returned row
 
 - **Found by:** Independent testing of the fixes to remittances.
-- **Trigger:** A row's return and its second try are both lost. The operator credits the return and runs `--accept 0`, as the guide says.
-- **Cause:** `standing` makes `given_up` `abandoned`, and `coming_back` `returning`. `Tries::of` stops at both, so it never asks about try 2.
-- **Brought by a fix:** Yes, 06223296.
-- **Fix:** None has been tried.
-- **Test:** `remittances/retried-row-reads-returned-after-restore`, which is expected to fail.
+- **Showed as:** The repeat exited with 3, and the customer was never charged.
+- **Cause:** `Tries::of` stopped at a try that was coming back or given up. Only the lost books had seen it come back.
+- **Fix:** `--retry-failed` looks past such a try with `lost`, which sends nothing. Making a real try there would pay twice when nothing had come back.
+- **Test:** `remittances/retried-row-reads-returned-after-restore`.
+- **Cost:** A new field of a payment, and two more requests for each such row.

@@ -22,6 +22,9 @@ pub(crate) const INHERITED: &str = "the node has been restored, which stops the 
 pub(crate) const SUPERSEDED: &str = "a later try of this payment has arrived, and a restore has lost it";
 pub(crate) const PAID_ELSEWHERE: &str =
     "this try has arrived with another address or amount, and a restore has lost it";
+pub(crate) const UNFOUND: &str =
+    "this try had not arrived, and none is sent during a restore, which may have lost another that did";
+pub(crate) const UNFOUND_AGAIN: &str = "this try had not arrived at this address either";
 pub(crate) const UNDECIDED: &str =
     "the node has been restored, and may have paid this before: see `tallow restore --undecided`";
 /// A hub's name goes between these.
@@ -111,6 +114,9 @@ impl Failure {
             "F00" if says(CANCELLED) || says(INHERITED) => "To pay after all, use a new key.",
             "F00" if says(SUPERSEDED) || says(PAID_ELSEWHERE) => {
                 "Do not pay under a new key: it has been paid. To book it, repeat the run that paid it."
+            }
+            "F00" if says(UNFOUND) || says(UNFOUND_AGAIN) => {
+                "Repeat any later tries that were made. If none had arrived, try again once the restore is finished."
             }
             "F00" if says("frozen") || says("closed") => "Ask the node's operator about the account.",
             "F02" => "Check the address. If it is right, ask the node's operator for a peer that reaches it.",

@@ -55,3 +55,14 @@ pub enum Minimum {
     /// Exactly this arrives, and the account pays only what that takes.
     Exact(Total),
 }
+
+/// What its caller knows of an order's key. It matters only after a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// No other key stands for the same debt.
+    Plain,
+    /// It is a try of a file's row, which another try may have paid.
+    Row,
+    /// It sends nothing, and only books what had arrived under its key.
+    Lost,
+}

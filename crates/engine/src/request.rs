@@ -19,7 +19,7 @@ use crate::event::Event;
 use crate::frame::BundleId;
 use crate::history::{Payment, Receipt};
 use crate::order::DEFAULT_SLIPPAGE;
-pub use crate::order::{Minimum, Mode, Order};
+pub use crate::order::{Minimum, Mode, Order, Purpose};
 use crate::payee::{Payee, StreamDetails};
 use crate::payments::prepared::{PreparedOrder, Preparer};
 use crate::prices::{Adjustment, Hedge, PricesView, Reading};
@@ -453,6 +453,20 @@ impl Request {
         };
         order.token = Some(*token);
         self
+    }
+
+    /// For a payment to a Tallow address.
+    pub fn with_purpose(self, purpose: Purpose) -> Self {
+        match self {
+            Self::Pay { order, wait } if purpose != Purpose::Plain => {
+                Self::PayPrepared { order: Box::new(order.into()), wait }.with_purpose(purpose)
+            }
+            Self::PayPrepared { mut order, wait } => {
+                order.purpose = purpose;
+                Self::PayPrepared { order, wait }
+            }
+            other => other,
+        }
     }
 
     /// Whoever asks, and on whatever proviso.

@@ -18,7 +18,9 @@ impl Node {
                 it.id, it.account
             ));
         }
-        let names_someone = |stored| matches!(Request::from_stored(stored), Request::Pay { order, .. } if order.payer.is_some() || order.payee.is_some());
+        let names_someone = |stored| {
+            Request::from_stored(stored).order().is_some_and(|it| it.payer.is_some() || it.payee.is_some())
+        };
         let mut waiting = self.oversight.requests(None);
         if let Some(id) = waiting.find(|it| it.at < before && names_someone(it.request)).map(|it| it.id) {
             return Err(format!("approval {id} is older than that, and still waits: decide it first"));

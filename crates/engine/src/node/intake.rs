@@ -88,8 +88,9 @@ impl Node {
                 self.check_proviso(cx, caller, proviso, &request)?;
                 return self.take_in(cx, ticket, caller, *request);
             }
-            Request::PayPrepared { ref order, .. } if let Some(token) = order.token => {
-                self.check_owner(order.order().account, token)?;
+            Request::PayPrepared { ref order, .. } => {
+                order.token.map_or(Ok(()), |token| self.check_owner(order.order().account, token))?;
+                self.payments.check_purpose(cx, order.purpose)?;
             }
             _ => {}
         }

@@ -113,6 +113,7 @@ fn method_in(request: &mut Request) -> Option<(Name, &mut Method)> {
         Request::Pay { order, .. } | Request::PayOutside { order, .. } | Request::PayUrl { order, .. } => {
             Some((order.account, &mut order.from))
         }
+        Request::PayPrepared { order, .. } => Some((order.order().account, order.method_mut())),
         Request::Credit { account, method, .. } | Request::Payout { account, method, .. } => {
             Some((*account, method))
         }

@@ -174,7 +174,7 @@ impl Sending {
         self.only_ask(cx, "the quote has expired, or a restore has lost it: ask for a new one");
     }
 
-    fn only_ask(&mut self, cx: &Context<'_>, cause: &str) {
+    pub(super) fn only_ask(&mut self, cx: &Context<'_>, cause: &str) {
         self.set_back_unlogged(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
         self.give_up(cx.now.time);
     }

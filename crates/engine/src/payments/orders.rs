@@ -38,7 +38,7 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        PreparedOrder { order, key, sealing, is_remainder, .. }: PreparedOrder,
+        PreparedOrder { order, key, sealing, is_remainder, purpose, .. }: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
@@ -50,7 +50,9 @@ impl Payments {
             sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
             return Ok(());
         }
-        if let Some(Activity::Sent(payment)) = Activity::find(cx, &key)
+        let first = Activity::find(cx, &key);
+        let only_asks = self.why_only_ask(&order, purpose, first.is_some());
+        if let Some(Activity::Sent(payment)) = first
             && !self.gives_way(cx, &payment, &order)
         {
             order.check_repeats(&payment.order)?;
@@ -85,7 +87,9 @@ impl Payments {
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
         self.allow_for_repeat(cx, host, &mut sending);
-        if self.may_only_ask(cx, &sending.progress.payment.order) {
+        if let Some(cause) = only_asks {
+            sending.only_ask(cx, cause);
+        } else if self.may_only_ask(cx, &sending.progress.payment.order) {
             sending.ask_only(cx);
         }
         self.sealing = sealing.map(|sealing| (key, sealing));

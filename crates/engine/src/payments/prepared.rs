@@ -15,7 +15,7 @@ use tallow_wire::{ExchangeKey, NodeId, SecretKey, TokenHash};
 use super::envelope::Envelope;
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::Id;
-use crate::order::Order;
+use crate::order::{Order, Purpose};
 
 pub(super) const MAX_SECRETS: usize = 8_192;
 const USUAL_DESTINATION: usize = 176;
@@ -46,6 +46,7 @@ pub struct PreparedOrder {
     pub(crate) is_defaulted: bool,
     /// The account's own token, if that asks.
     pub(crate) token: Option<TokenHash>,
+    pub(crate) purpose: Purpose,
 }
 
 #[derive(Debug)]
@@ -139,6 +140,7 @@ impl From<Order> for PreparedOrder {
             is_remainder: false,
             is_defaulted: false,
             token: None,
+            purpose: Purpose::Plain,
         }
     }
 }
@@ -146,6 +148,7 @@ impl From<Order> for PreparedOrder {
 impl Clone for PreparedOrder {
     /// The keys cannot be copied, so the copy's are left to the node.
     fn clone(&self) -> Self {
-        Self { is_defaulted: self.is_defaulted, token: self.token, ..self.order.clone().into() }
+        let Self { is_defaulted, token, purpose, .. } = *self;
+        Self { is_defaulted, token, purpose, ..self.order.clone().into() }
     }
 }

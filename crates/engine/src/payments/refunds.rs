@@ -11,7 +11,7 @@ use super::orders::KIND;
 use super::prepared::PreparedOrder;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, WayBack};
-use crate::history::{Activity, OWN_ACCOUNT, Payment, Receipt, has_just_begun, own_account};
+use crate::history::{Activity, OWN_ACCOUNT, Payment, PaymentState, Receipt, has_just_begun, own_account};
 use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
@@ -90,21 +90,24 @@ impl Payments {
         let (first, mut latest, mut written_off) = (number, None, Vec::new());
         let (mut usual, mut completed) = (return_address.map(|it| *it), None);
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
-            if it.is_paid_otherwise() {
-                let to = to.map_or_else(|| it.order.to.clone(), Into::into);
-                let order = Order { to, ..it.order.clone() };
-                if !self.gives_way(cx, &it, &order) {
-                    return Ok(it.order);
-                }
+            // A try that a later one has followed may have brought a part, to the address that it had by default.
+            let elsewhere = to.or(usual.filter(|_| it.is_superseded()));
+            let order = elsewhere.map(|to| Order { to: to.into(), ..it.order.clone() });
+            if let Some(order) = order.filter(|order| self.gives_way(cx, &it, order)) {
                 let order = Order { minimum: minimum.unwrap_or(order.minimum), ..order };
                 order.check()?;
                 self.check_capacity(host, account)?;
                 return Ok(order);
             }
-            if self.sending.contains_key(&it.order.entry_key()) || sent + it.sent >= amount {
+            if it.is_paid_otherwise() {
+                return Ok(it.order);
+            }
+            // A lost try was for all that was left, however little that is by these books.
+            let settled = if it.state == PaymentState::Complete { it.order.amount } else { it.sent };
+            if self.sending.contains_key(&it.order.entry_key()) || sent + settled >= amount {
                 // To answer with this try would pass for having sent it to the address that is named.
                 if to.is_some_and(|to| Some(&to) != it.order.to.address()) {
-                    let state = if sent + it.sent >= amount {
+                    let state = if sent + settled >= amount {
                         "has already been returned"
                     } else {
                         "is already on its way"
@@ -119,8 +122,8 @@ impl Payments {
             }
             // Whoever turned the money away from the payer's address had a reason.
             usual = it.order.to.address().copied();
-            (number, sent) = (number + 1, sent + it.sent);
-            completed = (it.sent == it.order.amount).then(|| it.order.clone());
+            (number, sent) = (number + 1, sent + settled);
+            completed = (settled == it.order.amount).then(|| it.order.clone());
             written_off.extend((it.written_off > Total::ZERO).then_some(it));
         }
         // What was written off may have arrived, so it goes again only to an address that is named and new.

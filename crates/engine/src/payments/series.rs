@@ -1,6 +1,7 @@
 //! The tries of one refund, return or row of a file. Each has a key of its own, and a restore can lose their count.
 //!
-//! So the receiver remembers the latest try that brought money, and closes the earlier ones to a restored sender.
+//! So during a restore a try only asks what had arrived under its key. For a repeat that comes later, or skips a try,
+//! the receiver remembers the latest try that brought money, and closes the earlier ones.
 
 use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey};
@@ -9,14 +10,16 @@ use tallow_wire::{ExchangeKey, sha256};
 
 use super::envelope::{Earlier, Tally, Try};
 use super::{Payments, Progress};
-use crate::failure::{PAID_ELSEWHERE, SUPERSEDED};
+use crate::failure::{PAID_ELSEWHERE, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
 use crate::history::{Payment, PaymentState, own_account};
-use crate::order::Order;
-use crate::refusal::LONGEST_KEY;
+use crate::order::{Order, Purpose};
+use crate::refusal::{LONGEST_KEY, Refusal};
 use crate::store::{Memo, Repeat, entry_key};
 
 /// A repeat follows a receiver's word that a later try has arrived through no more tries than these.
 pub const MOST_SUPERSEDED: usize = 64;
+/// It asks about these without such a word, since release 7ee4699c neither sends nor keeps a try's number.
+const LOOK_AHEAD: usize = 3;
 const DIGEST_BYTES: usize = 12;
 
 impl Try {
@@ -42,13 +45,38 @@ impl Try {
 }
 
 impl Payments {
-    /// A wrong repeat leaves its key to the order that did arrive. Its receiver lets no other pass while repeats are expected.
+    pub(crate) fn check_purpose(&self, cx: &Context<'_>, purpose: Purpose) -> Result<(), Refusal> {
+        if purpose == Purpose::Lost && !self.aftermath.expects_repeats(cx.now.wall) {
+            return Err(Refusal::Invalid("lost is for a restore, and the day after it".into()));
+        }
+        Ok(())
+    }
+
+    /// For an order that may send nothing: its failure, if nothing had arrived.
+    pub(super) fn why_only_ask(
+        &self,
+        order: &Order,
+        purpose: Purpose,
+        is_key_used: bool,
+    ) -> Option<&'static str> {
+        let is_barred = self.aftermath.is_restoring() && (purpose == Purpose::Row || order.is_way_back());
+        if is_key_used {
+            Some(UNFOUND_AGAIN)
+        } else {
+            (is_barred || purpose == Purpose::Lost).then_some(UNFOUND)
+        }
+    }
+
+    /// A repeat that found nothing leaves its key to another order, which only asks too.
     pub(super) fn gives_way(&self, cx: &Context<'_>, first: &Payment, order: &Order) -> bool {
         let receiver = |order: &Order| order.to.address().map(|to| to.node);
-        first.is_paid_otherwise()
-            && self.aftermath.expects_repeats(cx.now.wall)
-            && receiver(order) == receiver(&first.order)
-            && order.check_repeats(&first.order).is_err()
+        // Another node would not know that the key has been paid, so its answer would let a later try pass.
+        let may_find = if first.is_paid_otherwise() {
+            receiver(order) == receiver(&first.order) && order.check_repeats(&first.order).is_err()
+        } else {
+            first.found_nothing() && receiver(order).is_some() && order.to != first.order.to
+        };
+        may_find && self.aftermath.expects_repeats(cx.now.wall)
     }
 
     /// `None` if its receiver has nothing to remember or to look up.
@@ -97,15 +125,28 @@ impl Progress {
 }
 
 impl Payment {
+    fn has_failed_as(&self, cause: &str) -> bool {
+        self.state == PaymentState::Failed && self.failure.as_ref().is_some_and(|it| it.message == cause)
+    }
+
     /// Whether a restore has lost a later try that arrived. The next try then gets nearer to that one.
     pub fn is_superseded(&self) -> bool {
-        self.state == PaymentState::Failed && self.failure.as_ref().is_some_and(|it| it.message == SUPERSEDED)
+        self.has_failed_as(SUPERSEDED)
     }
 
     /// Whether a restore has lost another order with this key, which arrived. No later try may follow it.
     pub fn is_paid_otherwise(&self) -> bool {
-        self.state == PaymentState::Failed
-            && self.failure.as_ref().is_some_and(|it| it.message == PAID_ELSEWHERE)
+        self.has_failed_as(PAID_ELSEWHERE)
+    }
+
+    /// Whether it only asked. A lost try with its key may have gone to another address.
+    pub fn found_nothing(&self) -> bool {
+        [UNFOUND, UNFOUND_AGAIN, SUPERSEDED].iter().any(|cause| self.has_failed_as(cause))
+    }
+
+    /// Whether a repeat that has asked about so many tries before this one goes on to the next.
+    pub fn leads_on(&self, asked: usize) -> bool {
+        self.found_nothing() && (asked < LOOK_AHEAD || !self.has_failed_as(UNFOUND))
     }
 }
 

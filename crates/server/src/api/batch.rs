@@ -13,14 +13,14 @@ use std::time::{Duration, Instant};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::FromRequestParts;
-use axum::http::header;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Check, Review};
-use tallow_engine::{Payment, Refusal, Reply, Request};
+use tallow_engine::{Payment, Purpose, Refusal, Reply, Request};
 use tokio::task::yield_now;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -36,6 +36,8 @@ use crate::Labelled;
 use crate::inline::Task;
 
 pub const NDJSON: &str = "application/x-ndjson";
+/// It is a header, since release 7ee4699c refuses a query or a field that it does not know.
+pub(super) const ROWS: &str = "tallow-rows";
 const MAX_LINE: usize = 8 * 1024;
 /// Payments in one account's batches that may be without an outcome. Beyond this, their lines wait to be read.
 const MAX_OPEN: usize = 65_536;
@@ -286,6 +288,9 @@ fn line_too_long() -> ApiError {
 ///
 /// Each line has its own key and its own outcome. Outcomes come in the order in which payments end, while
 /// a chunked request is still being sent.
+///
+/// The header `Tallow-Rows` says that a line which fails is tried again under another key. During a restore, each line
+/// then acts as if it had `lost`.
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/batches",
@@ -293,10 +298,17 @@ fn line_too_long() -> ApiError {
     request_body(content = NewPayment, content_type = "application/x-ndjson"),
     responses((status = OK, body = Outcome, content_type = "application/x-ndjson")),
 )]
-async fn batch(batch: Opening, Query(wait): Query<Wait>, body: Body) -> Result<Response, ApiError> {
+async fn batch(
+    batch: Opening,
+    Query(wait): Query<Wait>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
     let wait = wait.duration()?;
+    let purpose = if headers.contains_key(ROWS) { Purpose::Row } else { Purpose::Plain };
     let served = batch.serve(body, move |batch, line| {
-        parse_json::<NewPayment>(line)?.into_request(&batch.api, &batch.sender, wait, |it| batch.prepare(it))
+        let prepare = |it| batch.prepare(it).with_purpose(purpose);
+        parse_json::<NewPayment>(line)?.into_request(&batch.api, &batch.sender, wait, prepare)
     });
     Ok(served.await)
 }

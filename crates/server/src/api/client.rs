@@ -308,10 +308,10 @@ impl Client {
             sent.fetch_add(burst.len(), Relaxed);
             Ok::<_, Infallible>(lines_of(&burst))
         });
-        self.batch(path, Body::wrap_stream(body), unanswered).await
+        self.batch(path, Body::wrap_stream(body), unanswered, false).await
     }
 
-    /// The same for payments that are all at hand, in a request that any proxy can pass on. One that has not ended
+    /// The same for some rows of a file, in a request that any proxy can pass on. One that has not ended
     /// after `wait_s` is given as it then is.
     pub async fn pay_these(
         &self,
@@ -323,6 +323,7 @@ impl Client {
             format!("/v1/accounts/{account}/batches?wait_s={wait_s}"),
             lines_of(payments).into(),
             Arc::new(payments.len().into()),
+            true,
         )
         .await
     }
@@ -332,12 +333,14 @@ impl Client {
         path: String,
         body: Body,
         unanswered: Arc<AtomicUsize>,
+        are_rows: bool,
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<>, ClientError> {
         if self.instances.are_several() {
             self.get::<()>("/ready").await?;
         }
         let turn = self.instances.turn();
         let request = self.request(turn, Verb::POST, &path);
+        let request = if are_rows { request.header(super::batch::ROWS, "1") } else { request };
         let request = send(request.header(header::CONTENT_TYPE, NDJSON).body(body));
         let response = tokio::select! {
             response = request => response?,

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, PayeeDetails, Payer, QuoteId};
-use tallow_engine::{Address, Edition, Minimum, Mode, Order, Payee, Proviso, Request, StreamDetails};
+use tallow_engine::{
+    Address, Edition, Minimum, Mode, Order, Payee, Proviso, Purpose, Request, StreamDetails,
+};
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use utoipa::ToSchema;
 
@@ -88,6 +90,9 @@ pub struct NewPayment {
     /// For a row of a file: has it refused if its key is new, and the file has had another edition since this one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edition: Option<Box<Edition>>,
+    /// Until a day after a restore: nothing is sent, and the account pays only for what had arrived under this key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost: bool,
 }
 
 impl FromStr for Destination {
@@ -165,6 +170,7 @@ impl NewPayment {
             payee: None,
             repeat_check: None,
             edition: None,
+            lost: false,
         }
     }
 
@@ -177,6 +183,7 @@ impl NewPayment {
         prepare: impl FnOnce(Request) -> Request,
     ) -> Result<Request, ApiError> {
         let (may_be_shared, edition) = (!self.sole_payer, self.edition.take());
+        let is_lost = !matches!(self.to, Destination::Outside(_)) && std::mem::take(&mut self.lost);
         let (named, secret, order) = (self.from, self.shared_secret.take(), self.into_order(api, sender)?);
         let request = match (&order.to, secret) {
             (Payee::Mesh(_), None) => Ok(Request::Pay { order, wait }),
@@ -196,7 +203,10 @@ impl NewPayment {
                 })
             }
         }?;
-        let request = sender.request(named, |_| prepare(request));
+        let request = sender.request(named, |_| match prepare(request) {
+            request if is_lost => request.with_purpose(Purpose::Lost),
+            request => request,
+        });
         Ok(edition.map(|it| Proviso::Edition(sender.name, *it)).into_iter().fold(request, Request::provided))
     }
 
@@ -207,6 +217,9 @@ impl NewPayment {
     pub(super) fn into_order(self, api: &Api, sender: &Sender) -> Result<Order, ApiError> {
         if self.repeat_check.is_some() {
             return Err(ApiError::invalid("repeat_check is for one payment to a Tallow address, or a swap"));
+        }
+        if self.lost {
+            return Err(ApiError::invalid("lost is for a Tallow address, and takes no repeat_check"));
         }
         let (from, to) = (self.from.unwrap_or(sender.home), self.to.payee(api, sender.name));
         let usual = Order::new(sender.name, self.key, from, to, self.amount);
@@ -287,6 +300,7 @@ impl From<Order> for NewPayment {
             payee: order.payee,
             repeat_check: None,
             edition: None,
+            lost: false,
             refundable: (order.refundable != order.invoice.is_some()).then_some(order.refundable),
         }
     }

@@ -193,9 +193,9 @@ async fn send_back(
 impl super::Api {
     /// Each request for a refund or a return makes one try. After a restore it goes on to the try that has arrived.
     pub(super) async fn send_back(&self, request: Request) -> Result<Reply, ApiError> {
-        for _ in 0..tallow_engine::MOST_SUPERSEDED {
+        for asked in 0..tallow_engine::MOST_SUPERSEDED {
             match self.ask(request.clone().into()).await? {
-                Reply::Payment(payment) if payment.is_superseded() => {}
+                Reply::Payment(payment) if payment.leads_on(asked) => {}
                 reply => return Ok(reply),
             }
         }

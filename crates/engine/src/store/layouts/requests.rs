@@ -5,8 +5,9 @@ use std::time::Duration;
 use super::*;
 use crate::address::Address;
 use crate::business::{self, FeeSchedule, Id, Keep, LostPayouts, Remit, WayBack};
-use crate::order::{DEFAULT_SLIPPAGE, Minimum, Order};
+use crate::order::{DEFAULT_SLIPPAGE, Minimum, Order, Purpose};
 use crate::payee::StreamDetails;
+use crate::payments::PreparedOrder;
 use crate::prices::{Adjustment, HedgeSide, NewHedge, Price};
 use crate::request::{Doubt, Request};
 use crate::store::codec::{read_whole, with_written};
@@ -92,10 +93,25 @@ requests! {
         hub: Name, payouts: Option<LostPayouts>, paid: Vec<String>;
     46 => [Request::Business(business::Request::Hedge(hedge))] hedge: NewHedge;
 
+    173 => [Request::PayPrepared { order, wait }] order: Box<PreparedOrder>;
     200 => [Request::PayUrl { order, pays_due, details: None, wait }] order: Order, pays_due: bool;
     201 => [Request::Changes { changes, follows, digest: Some(digest) }] changes: Vec<Change>, follows: Option<u64>, digest: EntryKey;
 }
 
+impl<'a> Stored<'a> for PreparedOrder {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.order().write(out);
+        self.purpose.write(out);
+    }
+
+    fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let mut prepared = Self::from(Order::read(from)?);
+        prepared.purpose = Stored::read(from)?;
+        Ok(prepared)
+    }
+}
+
+layout!(enum Purpose { 0 => Plain, 1 => Row, 2 => Lost });
 layout!(enum Doubt { 0 => Reserve, 1 => WriteOff, 2 => Charge });
 layout!(enum LostPayouts { 0 => Paid, 1 => Returned });
 layout!(
@@ -127,7 +143,7 @@ layout!(
 impl Request {
     pub(crate) fn to_stored(&self) -> Option<Vec<u8>> {
         match self {
-            Self::PayPrepared { order, wait } => {
+            Self::PayPrepared { order, wait } if order.purpose == Purpose::Plain => {
                 Self::Pay { order: order.order().clone(), wait: *wait }.to_stored()
             }
             // What the URL has said will be old by the approval.

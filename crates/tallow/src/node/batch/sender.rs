@@ -36,9 +36,9 @@ impl<'a> Sender<'a> {
         if !self.retries_failed {
             return outcomes;
         }
-        for _ in 0..MOST_SUPERSEDED {
+        for asked in 0..MOST_SUPERSEDED {
             let (places, rows): (Vec<_>, Vec<_>) = (outcomes.iter_mut().zip(&rows))
-                .filter(|(outcome, _)| outcome.payment.as_ref().is_some_and(|it| it.is_superseded()))
+                .filter(|(outcome, _)| outcome.payment.as_ref().is_some_and(|it| it.leads_on(asked)))
                 .map(|(outcome, row)| (outcome, row.clone()))
                 .unzip();
             if rows.is_empty() {
@@ -52,8 +52,9 @@ impl<'a> Sender<'a> {
     async fn send_tries(&self, rows: Vec<Row>) -> Vec<Outcome> {
         let (mut outcomes, mut ready) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
         for mut row in rows {
+            row.payment = self.terms.apply(row.payment);
             if self.retries_failed && !self.is_silent.get() {
-                match self.tries_of(&row.payment.key).await {
+                match self.look_up(async || Tries::with_lost(self.node, &row.payment).await).await {
                     Ok(tries) => row.payment.key = tries.key,
                     Err(error) => {
                         let error = compare_waiting(self.node, &row.payment, error).await;
@@ -62,7 +63,7 @@ impl<'a> Sender<'a> {
                     }
                 }
             }
-            ready.push(Some(Row { payment: self.terms.apply(row.payment), ..row }));
+            ready.push(Some(row));
         }
         let (mut rows, give_up) = (ready, Instant::now() + self.terms.timeout());
         let cause = loop {

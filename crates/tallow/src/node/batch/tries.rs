@@ -3,8 +3,8 @@
 //! A try begins only when the one before it has failed or come back, which is final. So a row is paid once, whichever runs overlap.
 
 use tallow_engine::business::RemittanceState;
-use tallow_engine::{Payment, key_of_try};
-use tallow_server::api::{Cause, ClientError};
+use tallow_engine::{MOST_SUPERSEDED, Payment, PaymentOutcome, key_of_try};
+use tallow_server::api::{Cause, ClientError, NewPayment};
 
 use crate::node::remote::Node;
 
@@ -16,20 +16,60 @@ pub struct Tries {
 
 impl Tries {
     pub async fn of(node: &Node, row_key: &str) -> Result<Self, ClientError> {
-        let mut tries = Self { latest: None, key: row_key.into() };
+        Self::walk(node, row_key, None).await
+    }
+
+    /// Also asks the row's receiver for the tries that a restore may have lost.
+    pub async fn with_lost(node: &Node, row: &NewPayment) -> Result<Self, ClientError> {
+        Self::walk(node, &row.key, Some(row)).await
+    }
+
+    async fn walk(node: &Node, row_key: &str, row: Option<&NewPayment>) -> Result<Self, ClientError> {
+        // No new try follows one that may yet come back, but lost books may have seen it do so.
+        let (mut tries, mut not_back) = (Self { latest: None, key: row_key.into() }, None);
         for next in 2.. {
-            match node.client.payment(node.account, &tries.key).await {
-                Ok(payment) if may_be_tried_again(&payment) => {
-                    tries = Self { latest: Some(payment), key: key_of_try(row_key, next) };
+            let mut found = node.client.payment(node.account, &tries.key).await;
+            let is_new = matches!(&found, Err(ClientError::Refused(it)) if it.code == Cause::NotFound);
+            let may_be_lost = |row: &&NewPayment| match &found {
+                Ok(it) => it.found_nothing() && NewPayment::from(it.order.clone()).to != row.to,
+                Err(_) => is_new && not_back.is_some(),
+            };
+            if let Some(row) = row.filter(may_be_lost) {
+                let question = NewPayment { key: tries.key.clone(), lost: true, ..row.clone() };
+                match node.client.pay(node.account, &question).await {
+                    // The node has had no restore lately, or is of an earlier release.
+                    Err(ClientError::Refused(it)) if it.code == Cause::Invalid => {}
+                    answer => found = answer,
+                }
+            }
+            match found {
+                Ok(payment)
+                    if is_new
+                        && payment.found_nothing()
+                        && (!payment.is_superseded() || next as usize > MOST_SUPERSEDED) =>
+                {
+                    break;
+                }
+                Ok(payment) if may_be_tried_again(&payment) => tries.latest = Some(payment),
+                Ok(payment) if may_have_come_back(&payment) => {
+                    not_back = Some(Self { latest: Some(payment), key: tries.key });
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
-                Err(error) if error.is_rejected() => tries.key = key_of_try(row_key, next),
+                Err(error) if error.is_rejected() => {}
                 Err(ClientError::Refused(problem)) if problem.code == Cause::NotFound => break,
                 Err(error) => return Err(error),
             }
+            tries.key = key_of_try(row_key, next);
         }
-        Ok(tries)
+        Ok(not_back.unwrap_or(tries))
     }
+}
+
+fn may_have_come_back(payment: &Payment) -> bool {
+    matches!(
+        payment.outcome(),
+        PaymentOutcome::ComingBack | PaymentOutcome::GivenUp | PaymentOutcome::InDoubt
+    )
 }
 
 /// Its payer meant a cancelled row not to be paid.
