@@ -29,7 +29,8 @@ use self::corrections::Run;
 use self::outcome::{Outcome, Tally};
 use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
-use self::tries::Tries;
+pub use self::tries::current_key;
+use self::tries::{Tries, may_be_tried_again};
 use super::remote::{Node, explain};
 use super::sent::{compare, compare_waiting};
 use super::sheet::{self, Decimal, Keys, Row, Sheet};
@@ -173,6 +174,8 @@ struct Preview {
     /// Why the row will be refused, if its key has paid something else, waits for approval or was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
+    #[serde(skip)]
+    is_due: bool,
 }
 
 impl Preview {
@@ -180,10 +183,11 @@ impl Preview {
         let tries = match Tries::of(node, &payment.key).await {
             Err(waits) if waits.awaits_approval() => {
                 let error = Some(compare_waiting(node, &payment, waits).await.to_string());
-                return Ok(Self { payment, state: None, error });
+                return Ok(Self { payment, state: None, error, is_due: false });
             }
             tries => tries?,
         };
+        let is_unpaid = tries.latest.as_ref().is_none_or(|it| retries && may_be_tried_again(it));
         let (state, error) = match tries.latest {
             None => (None, (tries.key != payment.key && !retries).then(|| "rejected".into())),
             Some(latest) if latest.standing().is_void() => (Some(latest.standing()), None),
@@ -195,7 +199,7 @@ impl Preview {
                 Err(error) => return Err(error),
             },
         };
-        Ok(Self { payment, state, error })
+        Ok(Self { payment, state, is_due: is_unpaid && error.is_none(), error })
     }
 }
 
@@ -206,10 +210,10 @@ async fn preview(node: &Node, rows: impl Iterator<Item = Row>, retries: bool) ->
     let mut rows = stream::iter(rows).map(look_up).buffered(LOOKUPS_AT_ONCE);
     while let Some((line, from, preview)) = rows.next().await {
         let preview = preview.map_err(explain)?;
-        let Preview { payment, state, error } = &preview;
+        let Preview { payment, state, error, is_due } = &preview;
         let (all, to_pay) = totals.entry(from).or_default();
         *all += payment.amount;
-        if error.is_none() && state.is_none_or(|state| retries && state.is_void()) {
+        if *is_due {
             *to_pay += payment.amount;
         }
         let so_far = state.map(|state| format!("{state:?}").to_lowercase()).or(error.clone());

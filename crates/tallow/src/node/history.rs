@@ -109,7 +109,8 @@ fn payment_key(entry: &Activity) -> Option<&String> {
 }
 
 impl OnePayment {
-    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+    pub async fn run(mut self, node: &Node) -> anyhow::Result<()> {
+        self.key = super::batch::current_key(node, &self.key).await.map_err(explain)?;
         let key = key_query(&self.key);
         if self.cancel {
             let cover = if self.cover { "&cover=true" } else { "" };

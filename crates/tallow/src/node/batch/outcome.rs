@@ -7,6 +7,7 @@ use tallow_engine::{Payment, PaymentState};
 use tallow_money::Total;
 use tallow_server::api::ClientError;
 
+use super::tries::is_cancelled;
 use crate::exit::Exit;
 use crate::node::remote::is_refusal;
 use crate::node::sent::{EARLIER, Sent, cause, exit_for, failure, words_of};
@@ -81,6 +82,13 @@ impl Outcome {
 /// The node advises a new key, which for a file would pay every row again.
 fn cause_of(payment: &Payment) -> String {
     let advice = match payment.standing() {
+        PaymentState::Failed | PaymentState::Returning | PaymentState::Returned if is_cancelled(payment) => {
+            "No run pays a cancelled row. To pay it after all, give the row a new key."
+        }
+        _ if payment.is_superseded() || payment.is_paid_otherwise() => return failure(payment),
+        _ if payment.found_nothing() => {
+            "Repeat the file's other runs. Once the restore is finished, run the last with --retry-failed."
+        }
         PaymentState::Failed | PaymentState::Returned => {
             "Remove the cause, and run the same command with --retry-failed."
         }

@@ -4,9 +4,9 @@
 
 use tallow_engine::business::RemittanceState;
 use tallow_engine::{MOST_SUPERSEDED, Payment, PaymentOutcome, key_of_try};
-use tallow_server::api::{Cause, ClientError, NewPayment};
+use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 
-use crate::node::remote::Node;
+use crate::node::remote::{Node, is_refusal};
 
 pub struct Tries {
     pub latest: Option<Payment>,
@@ -25,14 +25,14 @@ impl Tries {
     }
 
     async fn walk(node: &Node, row_key: &str, row: Option<&NewPayment>) -> Result<Self, ClientError> {
-        // No new try follows one that may yet come back, but lost books may have seen it do so.
-        let (mut tries, mut not_back) = (Self { latest: None, key: row_key.into() }, None);
+        // No new try follows a barrier, but one that has been made is looked for.
+        let (mut tries, mut barrier) = (Self { latest: None, key: row_key.into() }, None);
         for next in 2.. {
             let mut found = node.client.payment(node.account, &tries.key).await;
             let is_new = matches!(&found, Err(ClientError::Refused(it)) if it.code == Cause::NotFound);
             let may_be_lost = |row: &&NewPayment| match &found {
                 Ok(it) => it.found_nothing() && NewPayment::from(it.order.clone()).to != row.to,
-                Err(_) => is_new && not_back.is_some(),
+                Err(_) => is_new && barrier.is_some(),
             };
             if let Some(row) = row.filter(may_be_lost) {
                 let question = NewPayment { key: tries.key.clone(), lost: true, ..row.clone() };
@@ -51,8 +51,8 @@ impl Tries {
                     break;
                 }
                 Ok(payment) if may_be_tried_again(&payment) => tries.latest = Some(payment),
-                Ok(payment) if may_have_come_back(&payment) => {
-                    not_back = Some(Self { latest: Some(payment), key: tries.key });
+                Ok(payment) if may_have_been_followed(&payment) => {
+                    barrier = Some(Self { latest: Some(payment), key: tries.key });
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
                 Err(error) if error.is_rejected() => {}
@@ -61,22 +61,46 @@ impl Tries {
             }
             tries.key = key_of_try(row_key, next);
         }
-        Ok(not_back.unwrap_or(tries))
+        Ok(barrier.unwrap_or(tries))
     }
 }
 
-fn may_have_come_back(payment: &Payment) -> bool {
-    matches!(
-        payment.outcome(),
-        PaymentOutcome::ComingBack | PaymentOutcome::GivenUp | PaymentOutcome::InDoubt
-    )
+/// The key of the try that speaks for a row. That of any other payment speaks for itself.
+pub async fn current_key(node: &Node, key: &str) -> Result<String, ClientError> {
+    let own = node.client.payment(node.account, key).await;
+    match own {
+        Ok(payment) if !payment.standing().is_void() => return Ok(key.into()),
+        Err(error) if !error.is_rejected() => {
+            return if is_refusal(&error) || error.awaits_approval() { Ok(key.into()) } else { Err(error) };
+        }
+        _ => {}
+    }
+    match Tries::of(node, key).await {
+        Ok(tries) => Ok(tries.latest.map_or(key.into(), |it| it.order.key)),
+        Err(ClientError::Refused(Problem { approval: Some(ref waits), .. }))
+            if let Some(order) = &waits.order =>
+        {
+            Ok(order.key.clone())
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Lost books may have seen it come back, and release 7ee4699c tried a cancelled row again.
+fn may_have_been_followed(payment: &Payment) -> bool {
+    use PaymentOutcome::{ComingBack, GivenUp, InDoubt};
+    matches!(payment.outcome(), ComingBack | GivenUp | InDoubt)
+        || payment.standing().is_void() && is_cancelled(payment)
+}
+
+pub fn is_cancelled(payment: &Payment) -> bool {
+    payment.cancelled
+        || payment.status.as_ref().is_some_and(|it| it.receipt.state == RemittanceState::Cancelled)
 }
 
 /// Its payer meant a cancelled row not to be paid.
-fn may_be_tried_again(payment: &Payment) -> bool {
-    let is_cancelled =
-        payment.status.as_ref().is_some_and(|it| it.receipt.state == RemittanceState::Cancelled);
-    payment.standing().is_void() && !payment.is_paid_otherwise() && !is_cancelled
+pub fn may_be_tried_again(payment: &Payment) -> bool {
+    payment.standing().is_void() && !payment.is_paid_otherwise() && !is_cancelled(payment)
 }
 
 pub fn is_try_of(key: &str, row_key: &str) -> bool {
