@@ -105,7 +105,7 @@ impl Node {
             (KeyState::Rejected(id), _) => Err(Refusal::Rejected(id)),
             (KeyState::Waits(first), _) => {
                 let id = first.id;
-                self.answer_for_waiting(cx, caller, request, id).map(Some)
+                self.answer_for_waiting(cx, ticket, caller, request, id)
             }
         }
     }
@@ -140,10 +140,11 @@ impl Node {
     fn answer_for_waiting(
         &mut self,
         cx: &mut Context<'_>,
+        ticket: Ticket,
         caller: Option<Caller>,
         request: Request,
         id: Name,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Option<Reply>, Refusal> {
         let kept = self.oversight.request(id).expect("it waits");
         let (at, first) = (kept.at, Request::from_stored(kept.request));
         if let Some(key) = request.key().map(|(key, _)| key.to_owned()) {
@@ -162,13 +163,23 @@ impl Node {
                     self.oversight.check(caller, who)?;
                 }
                 self.oversight.reject(cx, id, caller.and_then(Caller::name));
-                Ok(Reply::Payment(Box::new(Payment {
+                let wait = if let Request::Business(Business::Cancel { wait, .. }) = request {
+                    wait
+                } else {
+                    Default::default()
+                };
+                if self.ask_if_lost(cx, &order) {
+                    let cancel =
+                        Business::Cancel { account: order.account, key: order.key, keeps_cover: false, wait };
+                    return self.serve(cx, ticket, cancel.into());
+                }
+                Ok(Some(Reply::Payment(Box::new(Payment {
                     state: PaymentState::Failed,
                     cancelled: true,
                     failure: Some(Failure::cancelled()),
                     ended_at: Some(cx.now.wall.max(at)),
                     ..WaitingPayment { approval: id, at, order }.into()
-                })))
+                }))))
             }
             _ => Err(Refusal::Invalid(format!(
                 "the payment has not begun: it waits as approval {id}, and can be cancelled"

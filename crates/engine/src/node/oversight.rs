@@ -146,6 +146,12 @@ impl Node {
         }
         let (only_reads, approves) =
             (request.only_reads(), matches!(request, oversight::Request::Approve(_)));
+        let rejected = match request {
+            oversight::Request::Reject(id) => {
+                self.oversight.request(id).map(|it| Request::from_stored(it.request))
+            }
+            _ => None,
+        };
         let reply = match self.oversight.serve(cx, caller, request)? {
             Served::Reply(reply) if only_reads => reply,
             Served::Reply(reply) => {
@@ -158,6 +164,9 @@ impl Node {
                 _ => self.oversight.approve(cx, id, caller),
             },
         };
+        if let Some(order) = rejected.as_ref().and_then(Request::order) {
+            self.ask_if_lost(cx, order);
+        }
         if approves
             && let oversight::Reply::Approval(approval) = &reply
             && approval.ended_at == Some(cx.now.wall)

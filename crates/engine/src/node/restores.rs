@@ -1,12 +1,15 @@
 //! The beginning and the end of a restore. Nothing that came with restored books moves by itself.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tallow_journal::Context;
 
 use super::Node;
 use crate::business::{RemittanceState, Review};
 use crate::payments::HubsWord;
+use crate::payments::PreparedOrder;
+use crate::request::{Order, Purpose, Ticket};
 
 impl Node {
     /// Before payments resume. Returns whether all that the books have open came with a restore.
@@ -46,6 +49,20 @@ impl Node {
             let [before, now] = [&before, now].map(|sums| sums.get(method).map_or(0, |sum| sum.0));
             self.prices.note_lost_swaps(*method, now - before);
         }
+    }
+
+    /// An order that was turned down while it waited may repeat one that has arrived. Returns whether it became a payment
+    /// that asks.
+    pub(super) fn ask_if_lost(&mut self, cx: &mut Context<'_>, order: &Order) -> bool {
+        let mut question = PreparedOrder::from(order.clone());
+        question.purpose = Purpose::Lost;
+        self.payments.aftermath.expects_repeats(cx.now.wall)
+            && order.to.address().is_some_and(|to| to.node != self.id)
+            && self
+                .with_payments(|payments, host| {
+                    payments.pay(cx, host, Ticket::APPROVED, question, None, Duration::ZERO)
+                })
+                .is_ok()
     }
 
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {
