@@ -45,7 +45,7 @@ The node cannot tell a row's first try by its key, so `pay --file` says so in a 
 ## Limits
 
 - A run that is first repeated after `restore --finish`, or with the command of 7ee4699c, has only the receiver's number to guard it.
-- A repeat for more than its lost payment completes, and costs what was taken. A quoted or exact one completes whatever its amount.
+- If 7ee4699c sent or received a lost payment, a repeat for more completes, and costs what was taken. A quoted or exact one completes whatever its amount.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
 - A backup does not show that `backup off` followed it. A return that left after that is known only to its sender. An outside payment is paid again if it is first repeated over a day after the finish.
 - A lost receipt is known only to its payer and to whoever had the event.

@@ -3,6 +3,6 @@
 - **Found by:** Independent testing of the fixes to restores.
 - **Showed as:** The row was `complete` with 80 sent and 120 delivered.
 - **Cause:** The first run went on to try 2 with its old amount, and any closed tally completed it.
-- **Fix:** Only `--retry-failed` goes on to a later try. An order fails if its receiver took more than its amount, and leaves its key to the right one. A repeat for too much still completes, with what was taken: a changed fee looks the same.
+- **Fix:** Only `--retry-failed` goes on to a later try. An order fails if its receiver took more than its amount, and leaves its key to the right one. [A repeat for too much](repeat-for-too-much-completes.md) needed more.
 - **Test:** `tests/bugs/restores/repeat-completes-with-another-amount.py`.
 - **Cost:** None.

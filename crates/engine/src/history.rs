@@ -244,6 +244,9 @@ pub struct Receipt {
     /// The part of `delivered` that went to the node's own account: an atomic payment's pieces, or a return.
     #[serde(skip)]
     pub(crate) apart: Total,
+    /// By this a restored sender tells its order from another with the same key.
+    #[serde(skip)]
+    pub(crate) mark: Option<crate::likeness::Mark>,
 }
 
 impl Receipt {

@@ -14,11 +14,25 @@ pub struct Sums {
     delivered: Option<Total>,
 }
 
+/// Two bytes for each side of [`Sums`]. They are zero if it is not fixed.
+pub(crate) type Mark = [u8; 4];
+
+pub(crate) fn marks_agree(one: Mark, other: Mark) -> bool {
+    one.chunks(2).zip(other.chunks(2)).any(|(one, other)| one == other && one != [0, 0])
+}
+
 impl Sums {
     /// The amount of an exact payment is only a limit, unless a firm quote has fixed it.
     pub fn of(amount: Total, exact: Option<Total>, quote: Option<&QuoteId>) -> Self {
         let is_fixed = exact.is_none() || quote.is_some_and(QuoteId::is_firm);
         Self { paid: is_fixed.then_some(amount), delivered: exact }
+    }
+
+    /// All that a receiver keeps of them. Without the sender's `hash` it says nothing, not even the fee.
+    pub(crate) fn mark(self, hash: impl Fn(Total) -> u64) -> Mark {
+        let [[a, b], [c, d]] = [self.paid, self.delivered]
+            .map(|side| side.map_or(0, |it| (hash(it) as u16).max(1)).to_le_bytes());
+        [a, b, c, d]
     }
 
     /// Either side of a firm quote may be the one that its payer chose.

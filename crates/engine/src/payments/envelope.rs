@@ -12,6 +12,7 @@ use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, PayeeDetails, Payer, Unpayable};
+use crate::likeness::Mark;
 use crate::order::Order;
 use crate::origin::{Origin, Recall, Voucher};
 
@@ -27,6 +28,7 @@ const ORIGIN_FRAME: u8 = 0x77;
 const PIECES_FRAME: u8 = 0x78;
 const RETURN_FRAME: u8 = 0x79;
 const PAYEE_FRAME: u8 = 0x7a;
+const MARK_FRAME: u8 = 0x7c;
 const TRY_FRAME: u8 = 0x7d;
 const EARLIER_FRAME: u8 = 0x7e;
 const VOUCHER_FRAME: u8 = 0x7f;
@@ -67,6 +69,8 @@ pub(super) struct Terms {
     pub recall: Option<Recall>,
     #[serde(skip)]
     pub in_series: Option<Try>,
+    #[serde(skip)]
+    pub mark: Option<Mark>,
 }
 
 /// Makes a payment one of a series of tries.
@@ -119,6 +123,9 @@ pub(super) struct Tally {
     /// In a frame of its own too, and only if the bundle is not taken.
     #[serde(skip)]
     pub earlier: Option<Earlier>,
+    /// Likewise. It is that of the order which brought the money.
+    #[serde(skip)]
+    pub mark: Option<Mark>,
 }
 
 /// What a sender that has been restored may not know.
@@ -203,6 +210,7 @@ impl Envelope {
             .chain(terms.and_then(|terms| terms.pieces).map(|pieces| frame(PIECES_FRAME, &pieces)))
             .chain(terms.and_then(|terms| terms.recall).map(|recall| frame(RETURN_FRAME, &recall)))
             .chain(terms.and_then(|terms| terms.in_series).map(|it| frame(TRY_FRAME, &it)))
+            .chain(terms.and_then(|terms| terms.mark).map(|it| frame(MARK_FRAME, &it)))
             .collect();
         self.seal(&[], &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
@@ -229,6 +237,7 @@ impl Envelope {
         let mut frames = vec![frame(TALLOW_FRAME, tally)];
         frames.extend(tally.voucher.map(|voucher| frame(VOUCHER_FRAME, &voucher)));
         frames.extend(tally.earlier.map(|earlier| frame(EARLIER_FRAME, &earlier)));
+        frames.extend(tally.mark.map(|mark| frame(MARK_FRAME, &mark)));
         self.seal(&[], &Packet { kind, sequence, amount: arrived.0, frames })
     }
 
@@ -258,6 +267,7 @@ impl Envelope {
         let tally = Tally {
             voucher: contents(&packet, VOUCHER_FRAME),
             earlier: contents(&packet, EARLIER_FRAME),
+            mark: contents(&packet, MARK_FRAME),
             ..contents(&packet, TALLOW_FRAME)?
         };
         Some((tally, Amount(packet.amount)))
@@ -296,6 +306,7 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
         pieces: contents(packet, PIECES_FRAME),
         recall: contents(packet, RETURN_FRAME),
         in_series: contents(packet, TRY_FRAME),
+        mark: contents(packet, MARK_FRAME),
         ..contents(packet, TALLOW_FRAME)?
     })
 }

@@ -86,7 +86,9 @@ impl Payments {
             .as_mut()
             .filter(|_| sending.progress.repeat == Repeat::Maybe && sending.unsettled.total() == Total::ZERO)
         {
-            *tally = sending.progress.own_part_of(*tally);
+            *tally = sending
+                .progress
+                .own_part_of(*tally, self.secrets.preparer.mark(&sending.progress, &sending.key));
             sending.progress.follow_lost_books(tally);
             sending.hold(host);
         }

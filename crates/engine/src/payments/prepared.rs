@@ -9,12 +9,14 @@ use data_encoding::BASE64URL_NOPAD;
 use foldhash::HashMap;
 use siphasher::sip128::SipHasher24;
 use tallow_journal::EntryKey;
-use tallow_money::Method;
+use tallow_money::{Method, Total};
 use tallow_wire::{ExchangeKey, NodeId, SecretKey, TokenHash};
 
+use super::Progress;
 use super::envelope::Envelope;
 use crate::address::{Address, PAYMENT_MARK};
 use crate::business::Id;
+use crate::likeness::Mark;
 use crate::order::{Order, Purpose};
 
 pub(super) const MAX_SECRETS: usize = 8_192;
@@ -91,6 +93,12 @@ impl Preparer {
         destination.push_str(PAYMENT_MARK);
         BASE64URL_NOPAD.encode_append(&token, &mut destination);
         destination
+    }
+
+    /// A stored format, since receivers keep it. What goes back has none: its amount follows from the books.
+    pub(super) fn mark(&self, Progress { payment, recall, .. }: &Progress, key: &EntryKey) -> Option<Mark> {
+        let hash = |sum: Total| self.blind.hash([*key, sum.0.to_le_bytes()].as_flattened()).h1;
+        (recall.is_none() && !payment.order.is_way_back()).then(|| payment.order.sums().mark(hash))
     }
 
     pub(super) fn own_key(&self) -> ExchangeKey {

@@ -11,6 +11,7 @@ use super::fees::{fee_of, left_after};
 use super::plan::Plan;
 use crate::frame::{Hop, MAX_PARTS};
 use crate::history::{News, Payment, PaymentState};
+use crate::likeness::Mark;
 use crate::order::{Minimum, Mode, Order};
 use crate::origin::Origin;
 use crate::payee::Payee;
@@ -273,7 +274,7 @@ impl Progress {
     /// Each part's amount and data. The same attempt always gives the same bytes.
     pub(super) fn seal(
         &self,
-        (home, origin, in_series): (NodeId, Option<Origin>, Option<Try>),
+        (home, origin, in_series, mark): (NodeId, Option<Origin>, Option<Try>, Option<Mark>),
         envelope: &Envelope,
         attempt: &Attempt,
     ) -> Vec<(Amount, SealedPart)> {
@@ -307,6 +308,7 @@ impl Progress {
             whole: is_unsaid.then(|| self.principal()),
             origin,
             in_series,
+            mark,
             pieces: self.is_gathered().then(|| Pieces {
                 total: self.payment.minimum.unwrap_or_default(),
                 timeout_s: order.timeout_s,

@@ -194,6 +194,7 @@ impl Payments {
             self.secrets.note_payment(destination);
             if would_begin {
                 in_series.inspect(|(it, from)| it.note_arrival(cx, from));
+                receipt.mark = opened.terms.mark;
                 receipt.origin = opened.terms.origin.map(Box::new);
                 receipt.payee.clone_from(&opened.terms.payee);
                 receipt.payee.iter().for_each(|_| self.checks.earn(passage.upstream));
@@ -304,7 +305,10 @@ impl Terms {
     }
 }
 
-fn tally_of(&Receipt { taken, delivered, packets, closed, short, .. }: &Receipt, verdict: Verdict) -> Tally {
+fn tally_of(
+    &Receipt { taken, delivered, packets, closed, short, mark, .. }: &Receipt,
+    verdict: Verdict,
+) -> Tally {
     let was_completed = verdict != Verdict::Taken && closed && !short && taken > Total::ZERO;
     Tally {
         verdict,
@@ -314,6 +318,7 @@ fn tally_of(&Receipt { taken, delivered, packets, closed, short, .. }: &Receipt,
         closed,
         voucher: None,
         earlier: was_completed.then_some(Earlier::Completed),
+        mark: mark.filter(|_| verdict != Verdict::Taken),
     }
 }
 

@@ -12,6 +12,7 @@ use super::envelope::{Earlier, Tally, Try};
 use super::{Payments, Progress};
 use crate::failure::{PAID_ELSEWHERE, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
 use crate::history::{Payment, PaymentState, own_account};
+use crate::likeness::{Mark, marks_agree};
 use crate::order::{Order, Purpose};
 use crate::refusal::{LONGEST_KEY, Refusal};
 use crate::store::{Memo, Repeat, entry_key};
@@ -103,16 +104,21 @@ impl Progress {
         parts.and_then(|(stem, number)| Some((stem, number.parse().ok()?))).unwrap_or((&order.key, 1))
     }
 
-    /// A receiver that took more under this key than the order could send has closed another order, and none of this one.
-    pub(super) fn own_part_of(&self, tally: Tally) -> Tally {
+    /// A receiver that has closed an order for another amount under this key has none of this one.
+    pub(super) fn own_part_of(&self, tally: Tally, mark: Option<Mark>) -> Tally {
         let is_untouched = self.payment.sent.max(self.told) == Total::ZERO;
         let order = &self.payment.order;
-        // What a quoted or exact order costs goes by the price, and a return is no caller's order.
-        if !(is_untouched && tally.closed && tally.taken > order.amount)
-            || order.quote.is_some()
-            || order.exact().is_some()
-            || self.recall.is_some()
-        {
+        let is_other = match tally.mark.zip(mark) {
+            Some((first, own)) => !marks_agree(first, own),
+            // What a quoted or exact order costs goes by the price, and a return is no caller's order.
+            None => {
+                tally.taken > order.amount
+                    && order.quote.is_none()
+                    && order.exact().is_none()
+                    && self.recall.is_none()
+            }
+        };
+        if !(is_untouched && tally.closed && is_other) {
             return tally;
         }
         let earlier = Some(Earlier::ReplacedBy(self.place_in_series().1));

@@ -137,6 +137,7 @@ mod tests {
             closed: false,
             voucher: None,
             earlier: None,
+            mark: None,
         });
         progress.payment.sent = progress.told;
     }
@@ -180,6 +181,7 @@ mod tests {
             closed: false,
             voucher: None,
             earlier: None,
+            mark: None,
         });
         assert_eq!(progress.payment.delivered, Total::ZERO);
     }

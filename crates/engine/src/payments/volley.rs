@@ -287,7 +287,12 @@ impl Payments {
                 progress.payment.order.to.address().map(|to| Id::of_payment(to, destination));
         }
         let sealed = progress.seal(
-            (host.parts.id, self.origin_of(progress, key), self.try_of(progress)),
+            (
+                host.parts.id,
+                self.origin_of(progress, key),
+                self.try_of(progress),
+                self.secrets.preparer.mark(progress, &key),
+            ),
             envelope,
             attempt,
         );

@@ -105,6 +105,7 @@ impl Receipt {
             memo,
             volley: (0, 0),
             stream_total: Total::ZERO,
+            mark: None,
             origin: None,
             apart: Total::ZERO,
         }

@@ -88,6 +88,8 @@ layout!(
         apart: Total,
         #[since(4, None)]
         payee: Option<Box<PayeeDetails>>,
+        #[since(5, None)]
+        mark: Option<[u8; 4]>,
     }
 );
 layout!(
