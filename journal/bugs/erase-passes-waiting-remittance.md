@@ -1,8 +1,8 @@
-# Erase passes waiting remittance
+# `erase` passed a remittance that still waited
 
 - **Found by:** Independent testing of the operator's tools.
-- **Showed as:** `erase` at a sender passes a remittance that still waits, so its receipt reads as forged, and a restored receiver can pay it out after it was refunded.
-- **Cause:** `check_erasure` does not see sent remittances, and later statuses are stored with an erased payee, which breaks their signature.
-- **Fix:** None, and none has been tried. A plan: Refuse while a sent remittance has no final status.
-- **Test:** `tests/bugs/restores/erase-passes-waiting-remittance.py`, which is expected to fail.
-- **Cost:** None.
+- **Showed as:** Its later receipt read as forged, and a restored receiver could pay it out after it was refunded.
+- **Cause:** `check_erasure` did not see sent remittances. Their later statuses are stored with an erased payee, which breaks the signature.
+- **Fix:** The command first has the history read for them, which also finds those of earlier releases. No receiver may hold up an erasure for ever, so `--even-unclaimed` skips that. It is safe: a restored receiver puts its own copy of the payee back before it verifies its status.
+- **Test:** `restores/erase-passes-waiting-remittance` and `restores/erased-sender-cannot-prove-a-cancellation`.
+- **Cost:** An erasure reads the whole history, and needs the store if some of it is there.

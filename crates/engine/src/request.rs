@@ -232,6 +232,12 @@ pub enum Request {
     ResetPolicy,
     /// Raises the event that names such an order.
     NoteKeyUse(&'static str),
+    /// Reads one stretch of the history for remittances that were sent `before`, and that their receivers have yet to
+    /// decide on. It is refused if there is one, and otherwise answers [`Reply::Place`].
+    CheckDecided {
+        before: tallow_wire::WallTime,
+        place: u64,
+    },
     /// A page of the outside payments that may repeat what a restore has lost. Answers [`Reply::Pending`].
     Undecided {
         after: Option<PendingCursor>,
@@ -323,6 +329,8 @@ pub enum Request {
 #[derive(Clone, Debug)]
 pub enum Reply {
     Done,
+    /// Where the history goes on, if it does.
+    Place(Option<u64>),
     Quote(Quote),
     Payment(Box<Payment>),
     /// With the cursor of the next page, if there is one.

@@ -70,6 +70,8 @@ pub enum Order {
     Undecided(Option<PendingCursor>),
     /// Answers how many of them it has decided, and why each was refused that still waits.
     Decide { lines: Vec<(Id, tallow_engine::Paid)>, was_paid: bool },
+    /// Answers the place at which [that check](tallow_engine::Request::CheckDecided) goes on.
+    CheckDecided(tallow_wire::WallTime, u64),
     /// Answers the time before which all personal details are erased, if any are.
     Erase(tallow_wire::WallTime),
     /// For how many days history stays on the disks. With none, for good.
@@ -92,6 +94,7 @@ impl Order {
             Self::Decide { was_paid: false, .. } => Some("restore --send"),
             Self::Journal
             | Self::Reliance
+            | Self::CheckDecided(..)
             | Self::Mirrors(None)
             | Self::MirrorLists
             | Self::Reload

@@ -9,7 +9,8 @@ use clap::Args;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde_json::json;
-use tallow_journal::backup::{HURRIED_PERIOD, MAX_LAG};
+use tallow_journal::backup::{HURRIED_PERIOD, MAX_LAG, POLL};
+use tallow_server::config::ProcessConfig;
 use tallow_server::signed::Order;
 use tallow_server::wall_time;
 use tallow_wire::WallTime;
@@ -28,6 +29,9 @@ pub struct Erase {
     /// Do it. It cannot be undone
     #[arg(long)]
     yes: bool,
+    /// Do not look for sent remittances that are still open. Their receipts will never verify
+    #[arg(long)]
+    even_unclaimed: bool,
     #[command(flatten)]
     file: ConfigFile,
     #[command(flatten)]
@@ -44,6 +48,11 @@ impl Erase {
                 "this erases the payers and payees of all that began before {day}, for good: add --yes to do it"
             )));
         }
+        if !self.even_unclaimed {
+            check_decided(&process, before).context(
+                "nothing was erased, as sent remittances may be open (--even-unclaimed overrides that)",
+            )?;
+        }
         let erased: Option<WallTime> = send(&process, &Order::Erase(before))?;
         await_commit(&process)?;
         await_backup(&self.file.config)?;
@@ -52,6 +61,20 @@ impl Erase {
             None => "Nothing that can be erased is that old.".into(),
         })
     }
+}
+
+fn check_decided(process: &ProcessConfig, before: WallTime) -> anyhow::Result<()> {
+    let (mut place, mut moved_at) = (0, Instant::now());
+    while let Some(next) = send(process, &Order::CheckDecided(before, place))? {
+        if std::mem::replace(&mut place, next) != next {
+            moved_at = Instant::now();
+        } else if moved_at.elapsed() < MAX_LAG {
+            thread::sleep(POLL);
+        } else {
+            return Err(Exit::Refused.because("a receiver, or the store of old history, does not answer"));
+        }
+    }
+    Ok(())
 }
 
 fn await_backup(config: &Path) -> anyhow::Result<()> {

@@ -1,6 +1,6 @@
 //! Answers that wait for the backup. The request acts at once, but is confirmed only when no restore can undo it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallow_journal::backup::POLL;
@@ -103,17 +103,25 @@ impl Node {
         if look_at.is_none_or(|due| now < due) {
             return;
         }
+        let mut unheard = BTreeSet::new();
         answers.retain(|ticket, answer| {
             let Some((position, since, reply)) = answer else { return true };
             let outcome = match (cx.journal.backed_up(*position), &reply) {
                 (BackedUp::Yes, _) => Ok(()),
-                (BackedUp::Soon, _) => return true,
+                (BackedUp::Soon, _) => {
+                    // A sender's time begins when the store's is up.
+                    *since = now;
+                    return true;
+                }
                 // A sender that has recorded `taken` shows it to restored books, so no store stops a remittance.
                 (BackedUp::StoreIsDown, Ok(Reply::Review(taken))) if taken.payee.is_some() => {
-                    match self.payments.untold.has(taken.id) {
-                        true if now < *since + SENDER_PATIENCE => return true,
-                        true => Err(Refusal::NotBackedUp),
-                        false => Ok(()),
+                    match self.payments.untold.is_kept_elsewhere(cx, taken.id) {
+                        true => Ok(()),
+                        false if now < *since + SENDER_PATIENCE => {
+                            unheard.insert(taken.id.bytes);
+                            return true;
+                        }
+                        false => Err(Refusal::NotBackedUp),
                     }
                 }
                 (BackedUp::StoreIsDown, _) => Err(Refusal::NotBackedUp),
@@ -121,6 +129,7 @@ impl Node {
             self.gate.put_back(Output::Reply(*ticket, outcome.and(reply.clone())));
             false
         });
+        self.payments.untold.watch_only(&unheard);
         *look_at = answers.values().any(Option::is_some).then_some(now + POLL);
     }
 }

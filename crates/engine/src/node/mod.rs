@@ -411,6 +411,9 @@ impl Node {
             }
             Request::Abandon { account, key, doubt } => self
                 .with_payments(|payments, host| payments.abandon(cx, host, ticket, (account, &key), doubt)),
+            Request::CheckDecided { before, place } => {
+                self.with_payments(|payments, host| payments.check_decided(cx, host, before, place)).map(Some)
+            }
             Request::Undecided { after } => Ok(Some(self.payments.list_undecided(after))),
             Request::Decide { id, ruling } => {
                 self.with_payments(|payments, host| payments.decide(cx, host, id, ruling)).map(Some)

@@ -115,7 +115,7 @@ impl Payments {
     }
 }
 
-fn at_hand(cx: &mut Context<'_>, key: EntryKey) -> Option<Box<Payment>> {
+pub(super) fn at_hand(cx: &mut Context<'_>, key: EntryKey) -> Option<Box<Payment>> {
     let mut needs = Needs::default();
     needs.payment(cx, key);
     let Activity::Sent(payment) = (!needs.is_in_store()).then(|| Activity::find(cx, &key))?? else {

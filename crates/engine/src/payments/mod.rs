@@ -63,6 +63,7 @@ mod statuses;
 mod table;
 mod totals;
 mod turned_away;
+mod unclaimed;
 mod undecided;
 mod unsettled;
 mod untold;

@@ -17,7 +17,7 @@ use crate::request::LONGEST_MEMO;
 use crate::store::{Needs, Return};
 
 /// That of a payment which names a payee, and has arrived whole. A stranger may have chosen the id.
-fn remittance(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
+pub(super) fn remittance(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
     let Ok(Activity::Received(receipt)) = Activity::open(&cx.journal.find(id)?, cx.journal.day_keys()) else {
         return None;
     };
@@ -158,8 +158,11 @@ impl Payments {
         };
         match answer {
             Some(Answer::Status(status)) => _ = self.record_status(cx, host, (key, payment), *status),
-            // A restore has lost the rest, so the receiver can neither sign for it nor pay it out.
-            Some(Answer::OnlyPieces) if payment.said().is_none_or(|said| !said.is_decided()) => {
+            // A restore has lost the rest, so the receiver can neither sign for it nor pay it out. But what the lost
+            // books had taken may have been handed over.
+            Some(Answer::OnlyPieces)
+                if payment.said().is_none_or(|said| said == RemittanceState::Waiting) =>
+            {
                 self.expect_return(cx, host, key, &payment)
             }
             _ => {}

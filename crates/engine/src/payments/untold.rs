@@ -12,7 +12,7 @@ use tallow_wire::{SecretKey, Time, WallTime};
 use super::Payments;
 use super::host::Host;
 use super::notes::{Answer, Asker, Note};
-use super::statuses::{Heard, status_of};
+use super::statuses::{Heard, remittance, status_of};
 use crate::business::{Id, SignedStatus};
 use crate::store::{Needs, Record};
 
@@ -36,6 +36,8 @@ pub(crate) struct Untold {
     entries: BTreeMap<EntryKey, Entry>,
     due: BTreeSet<(Time, EntryKey)>,
     changes: u64,
+    /// Those that a caller waits on, and whether their senders have since said that they have them.
+    watched: BTreeMap<EntryKey, bool>,
     /// What lost books have signed, as senders have shown in this round.
     pub recovered: Vec<SignedStatus>,
 }
@@ -58,6 +60,7 @@ impl Untold {
             entries: BTreeMap::new(),
             due: BTreeSet::new(),
             changes: 0,
+            watched: BTreeMap::new(),
             recovered: Vec::new(),
         }
     }
@@ -70,8 +73,19 @@ impl Untold {
         self.entries.iter().map(|(id, entry)| Record::Untold(*id, Some(entry.until), entry.may_be_old))
     }
 
-    pub fn has(&self, id: Id) -> bool {
-        self.entries.contains_key(&id.bytes)
+    /// Whether another node has recorded its status. An entry also ends unheard, so one that has ended is told again.
+    pub fn is_kept_elsewhere(&mut self, cx: &mut Context<'_>, id: Id) -> bool {
+        if !self.watched.contains_key(&id.bytes) && !self.entries.contains_key(&id.bytes) {
+            self.add(cx, id.bytes, Duration::ZERO, false);
+        }
+        *self.watched.entry(id.bytes).or_default()
+            && remittance(cx, &id.bytes)
+                .and_then(|it| it.origin)
+                .is_some_and(|it| it.node != self.key.public().node_id())
+    }
+
+    pub fn watch_only(&mut self, ids: &BTreeSet<EntryKey>) {
+        self.watched.retain(|id, _| ids.contains(id));
     }
 
     pub fn may_be_old(&self, id: Id) -> bool {
@@ -184,12 +198,24 @@ impl Payments {
     ) {
         let Some(Answer::Recorded(recorded)) = answer else { return };
         let untold = &mut self.untold;
-        for ((id, change), heard) in sent.into_iter().zip(recorded) {
+        for ((id, change), mut heard) in sent.into_iter().zip(recorded) {
             let Some(entry) = untold.entries.get(&id).filter(|entry| entry.change == change) else {
                 continue;
             };
             let is_own =
                 |it: &SignedStatus| (it.id.bytes, it.key) == (id, untold.key.public()) && it.is_genuine();
+            match &mut heard {
+                Heard::Known => _ = untold.watched.entry(id).and_modify(|is_kept| *is_kept = true),
+                // Its sender has erased what was signed, but this node has not.
+                Heard::Later(status) if status.payee.is_erased() => {
+                    let mut needs = Needs::default();
+                    if !needs.row(cx, id) {
+                        continue;
+                    }
+                    remittance(cx, &id).and_then(|it| it.payee).into_iter().for_each(|it| status.payee = *it);
+                }
+                _ => {}
+            }
             match heard {
                 Heard::Early => {}
                 // The entry stays, so nobody decides on it before that has been applied.

@@ -121,7 +121,11 @@ impl Api {
                 Order::ConfigProblems => {
                     caller.answer(Ok(self.config_problems(self.node.ready().is_ok()).await))
                 }
-                Order::ResetTokens(_) | Order::ResetPolicy | Order::Undecided(_) | Order::Decide { .. }
+                Order::ResetTokens(_)
+                | Order::ResetPolicy
+                | Order::CheckDecided(..)
+                | Order::Undecided(_)
+                | Order::Decide { .. }
                     if self.node.ready().is_err() =>
                 {
                     caller.answer::<()>(Err(
@@ -130,6 +134,16 @@ impl Api {
                 }
                 Order::ResetTokens(tokens) => answer(caller, self.reset_tokens(tokens).await),
                 Order::ResetPolicy => answer(caller, self.ask(Request::ResetPolicy).await.map(drop)),
+                Order::CheckDecided(before, place) => {
+                    let next = |reply| {
+                        if let tallow_engine::Reply::Place(next) = reply {
+                            next
+                        } else {
+                            unreachable!("it answers a place")
+                        }
+                    };
+                    answer(caller, self.ask(Request::CheckDecided { before, place }).await.map(next))
+                }
                 Order::Undecided(after) => answer(caller, self.undecided(after).await),
                 Order::Decide { lines, was_paid } => answer(caller, self.decide(lines, was_paid).await),
                 _ => caller.answer::<()>(Err("that is no order for a node".into())),

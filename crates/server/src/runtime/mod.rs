@@ -153,9 +153,11 @@ fn serve_hub(
                     hub.reset_policy(cx);
                     Ok(())
                 }),
-                Order::ResetTokens(_) | Order::Erase(_) | Order::Undecided(_) | Order::Decide { .. } => {
-                    caller.answer::<()>(Err("that is no order for a hub".into()))
-                }
+                Order::ResetTokens(_)
+                | Order::Erase(_)
+                | Order::CheckDecided(..)
+                | Order::Undecided(_)
+                | Order::Decide { .. } => caller.answer::<()>(Err("that is no order for a hub".into())),
             }
         }
         // A takeover reads the config as any start does, and may come in any round.

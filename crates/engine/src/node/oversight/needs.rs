@@ -60,6 +60,7 @@ impl Node {
             | Request::ResetTokens(_)
             | Request::ResetPolicy
             | Request::NoteKeyUse(_)
+            | Request::CheckDecided { .. }
             | Request::Undecided { .. }
             | Request::Decide { .. }
             | Request::SeekHubs(_)

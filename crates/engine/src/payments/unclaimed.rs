@@ -1,0 +1,58 @@
+//! Finds the sent remittances that an erasure must wait for. A status that came after it would have no name to verify with.
+
+use tallow_journal::Context;
+use tallow_wire::WallTime;
+
+use super::Payments;
+use super::host::Host;
+use super::lost_statuses::at_hand;
+use crate::history::{Activity, Payment, PaymentOutcome};
+use crate::request::{Refusal, Reply};
+
+const ASKED_AT_ONCE: usize = 16;
+
+impl Payments {
+    /// Stays at its place while it waits for the store, or for a receiver's first word.
+    pub(crate) fn check_decided(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        before: WallTime,
+        place: u64,
+    ) -> Result<Reply, Refusal> {
+        if !cx.journal.fetch_values(place) {
+            return Ok(Reply::Place(Some(place)));
+        }
+        let is_open = |it: &Payment| {
+            it.at < before
+                && it.awaits_status()
+                && it.outcome() == PaymentOutcome::Arrived
+                && it.order.payee.iter().all(|it| !it.is_erased())
+        };
+        let (values, mut next) = cx.journal.values_after(place).unzip();
+        for value in values.unwrap_or_default() {
+            let key = match Activity::open(&value, cx.journal.day_keys()) {
+                Ok(Activity::Sent(it)) if is_open(&it) => it.order.entry_key(),
+                _ => continue,
+            };
+            // The history also has the rows that later ones have replaced.
+            match at_hand(cx, key) {
+                Some(it) if !is_open(&it) => continue,
+                Some(it) if it.status.is_some() => {
+                    return Err(Refusal::Invalid(format!(
+                        "remittance {:?} of account {} is older than that, and still open at its receiver",
+                        it.order.key, it.order.account
+                    )));
+                }
+                Some(it) if self.remittances.asked.len() < ASKED_AT_ONCE => {
+                    if let Some((_, recall)) = self.recall_of(host, &it) {
+                        self.ask_for_word(cx, host, (key, &it), recall);
+                    }
+                }
+                _ => {}
+            }
+            next = Some(place);
+        }
+        Ok(Reply::Place(next))
+    }
+}
