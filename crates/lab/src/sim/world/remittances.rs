@@ -171,6 +171,7 @@ impl Remittance<'_> {
     async fn watch(&self) -> Result<()> {
         for _ in 0..8 {
             self.read().await?;
+            self.firm.check_funds(self.stage).await?;
             self.stage.sleep(SECOND / 3).await;
         }
         Ok(())
@@ -187,6 +188,8 @@ impl Remittance<'_> {
             let is_back = matches!(status.state, RemittanceState::Returned | RemittanceState::Cancelled);
             let is_true = status.receipt.is_genuine() && status.receipt.amount >= payment.delivered;
             ensure!(is_true && (!is_back || payment.is_restored()), "a false status: {payment:?}");
+            let may_be_out = matches!(status.state, RemittanceState::Taken | RemittanceState::PaidOut);
+            ensure!(!may_be_out || restored(&payment) == Total::ZERO, "{payment:?} is given back too");
         }
         Ok(payment)
     }

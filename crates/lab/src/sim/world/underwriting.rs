@@ -45,6 +45,18 @@ impl Firm<'_> {
         self.room.get() > Total::ZERO
     }
 
+    /// The customer has no overdraft, so it has all that its payments may yet cost.
+    pub async fn check_funds(&self, stage: &Stage) -> Result<()> {
+        let it = stage.balance(self.from).await?;
+        let covered = it.balance + it.overdue + it.lost + it.unanswered;
+        ensure!(
+            it.overdrawn == Total::ZERO && it.reserved <= covered,
+            "{} is past its overdraft: {it:?}",
+            self.from.1
+        );
+        Ok(())
+    }
+
     /// A customer that kept its cover has every cent back.
     pub fn check_whole(&self, stage: &Stage, payment: &Payment, is_covered: bool) -> Result<()> {
         if (is_covered || payment.covered) && stage.wall(self.from.0).since(payment.at) < 3_600 * SECOND {
@@ -227,6 +239,7 @@ pub(super) async fn follow(
                 "the payee sees {seen} of {payment:?}"
             );
         }
+        firm.check_funds(stage).await?;
         let is_open = payment.state == PaymentState::Pending || payment.in_doubt > Total::ZERO;
         if is_open && is_to_liar && stage.is_over() {
             let abandon = |doubt| stage.ask(node, Request::Abandon { account, key: key.into(), doubt });
