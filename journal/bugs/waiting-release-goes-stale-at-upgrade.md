@@ -1,8 +1,8 @@
-# A release that waits for approval goes stale at the upgrade if its payment has a memo
+# A waiting release went stale at the upgrade
 
 - **Found by:** Independent testing of the fixes to remittances.
-- **Trigger:** The release waits at 7ee4699c, and is approved after the upgrade.
-- **Cause:** `particulars` (oversight/needs.rs) fills `Meaning::personal`, which approval.rs compares with the stored, empty one.
-- **Brought by a fix:** Yes, 4b458841.
-- **Fix:** None has been tried.
-- **Test:** `remittances/waiting-release-goes-stale-at-upgrade`, which is expected to fail.
+- **Showed as:** `approve` exited with 3 if its payment had a memo.
+- **Cause:** The approver is now shown a review's payer, payee and memo, and these were compared with the none that 7ee4699c had stored.
+- **Fix:** Personal details are compared only if some were shown.
+- **Test:** `remittances/waiting-release-goes-stale-at-upgrade`.
+- **Cost:** None.

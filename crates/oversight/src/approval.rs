@@ -84,9 +84,11 @@ impl Meaning {
         Self { summary: summary.into(), details: details.into_iter().collect(), ..Self::default() }
     }
 
-    pub(crate) fn reads_as(&self, other: &Self) -> bool {
+    /// Release 7ee4699c showed nothing personal of a review, whose id says which it is.
+    pub(crate) fn reads_as(&self, shown: &Self) -> bool {
         let Self { summary, details, personal, row, key: _ } = self;
-        (summary, details, personal, row) == (&other.summary, &other.details, &other.personal, &other.row)
+        (summary, details, row) == (&shown.summary, &shown.details, &shown.row)
+            && (shown.personal.is_empty() || *personal == shown.personal)
     }
 
     /// For a request with an idempotency key, which `scope` names among all keys. While it waits, a request under that

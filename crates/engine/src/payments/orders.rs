@@ -11,7 +11,7 @@ use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Payments;
 use super::overtake::tell_taken_twice;
-use super::sending::Sending;
+use super::sending::{Phase, Sending};
 use super::{PreparedOrder, Progress, StreamDetails};
 use crate::accounts::Free;
 use crate::business::Id;
@@ -264,6 +264,13 @@ impl Payments {
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
         } else if only_closes && doubt != Doubt::Reserve {
+            // Its closing outlives it. A receipt at this node is closed by its end.
+            if matches!(sending.phase, Phase::Ready)
+                && sending.progress.exit().0 != host.parts.id
+                && !self.is_held
+            {
+                _ = self.send_volley(cx, host, entry, &mut sending);
+            }
             let state = sending.short_state();
             self.end(cx, host, entry, sending, state);
         } else if only_closes || is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
