@@ -149,13 +149,19 @@ fn a_destroyed_node_comes_back(mut world: World) {
     world.set_variable("OWED", lane(&world, "bob")["counters"]["owed"].as_str().unwrap());
     println!("the lane lost {} KES", world.variable("LOSS"));
     guide.follow_until(&mut world, "When all is settled");
-    (0..=confirmed.len()).for_each(|number| drop(world.run("alice", &payroll(&world, number))));
-    assert_eq!(total(&world.balance("bob")), total(&"5027.50".into()) + paid(confirmed.len() + 1));
-    assert_eq!(total(&world.balance("alice")), total(&"4972.50".into()) - paid(confirmed.len() + 1));
+    let (arrived, interrupted) = (total(&world.balance("bob")), payroll(&world, confirmed.len()));
+    (0..confirmed.len()).for_each(|number| drop(world.run("alice", &payroll(&world, number))));
+    assert!(matches!(world.output_of("alice", &interrupted).status.code(), Some(0 | 3 | 5)));
+    assert_eq!(total(&world.balance("bob")), arrived);
+    assert_eq!(total(&world.balance("alice")), Total::whole(10_000) - arrived);
     eventually("Alice has lost nothing", || world.json("alice", "tallow books")[0]["equity"] == "100.00");
 
     assert_eq!(world.json("bob", "tallow balance --account shop")["balances"], serde_json::json!([]));
     assert!(guide.follow_until(&mut world, "## Restore a hub").contains("The restore is finished"));
+    world.run("alice", &format!("{interrupted} --retry-failed"));
+    assert_eq!(total(&world.balance("bob")), total(&"5027.50".into()) + paid(confirmed.len() + 1));
+    assert_eq!(total(&world.balance("alice")), total(&"4972.50".into()) - paid(confirmed.len() + 1));
+    eventually("Alice has lost nothing", || world.json("alice", "tallow books")[0]["equity"] == "100.00");
     fs::write(world.path("new"), world.run("alice", "tallow restore --undecided")).unwrap();
     assert!(
         world
