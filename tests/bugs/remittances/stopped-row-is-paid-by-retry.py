@@ -28,7 +28,11 @@ def case(net):
     open_account(b, "juma")
     a.pay_file(rows, *options, "--retry-failed")
     paid = 10_000 - a.balance()
-    return paid == 20, "only Juma's 20 to be paid", f"the cancel exit with {said.code} ({said.last_line}), and {paid} paid"
+    return (
+        paid == 20,
+        "only Juma's 20 to be paid",
+        f"the cancel exit with {said.code} ({said.last_line}), and {paid} paid",
+    )
 
 
 run(case)

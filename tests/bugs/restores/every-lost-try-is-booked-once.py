@@ -52,7 +52,13 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         a.must("restore", "--finish")
     pay(last, "--retry-failed")
     saw = (pay(last), a.balance("firm"), b.balance("bruno"), c.balance("bruno"), c.balance("carol"))
-    return saw == (0, 350, 0, 100, 50), f"expected each row to be paid and charged once; saw the exit and balances {saw}"
+    return saw == (
+        0,
+        350,
+        0,
+        100,
+        50,
+    ), f"expected each row to be paid and charged once; saw the exit and balances {saw}"
 
 
 run(case)
