@@ -246,7 +246,7 @@ pub struct Receipt {
     pub(crate) apart: Total,
     /// By this a restored sender tells its order from another with the same key.
     #[serde(skip)]
-    pub(crate) mark: Option<crate::likeness::Mark>,
+    pub(crate) mark: Option<[u8; 4]>,
 }
 
 impl Receipt {

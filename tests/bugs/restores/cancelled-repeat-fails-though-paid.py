@@ -5,10 +5,10 @@ With --reject the approver rejects it, as one that she has already approved. In 
 
 import sys
 
+from approvers import require_approval, waiting
 from firm import CONTROL, call, run
 from operators import carries, need
 from restores import back_up_once, restore_site
-from approvers import require_approval, waiting
 
 PAYMENTS = "/v1/accounts/main/payments"
 
@@ -41,8 +41,10 @@ def case(net):
     return (
         a.balance() + b.balance() == 20_000 or again.get("error", {}).get("code") == "awaits_approval",
         "a payment that was paid out never to be called failed",
-        f"it end {first['state']}, and after the restore: {said}; a further repeat gets {status} "
-        f"{again.get('state') or again['error']['message']}; payer {a.balance()}, payee {b.balance()}",
+        (
+            f"it end {first['state']}, and after the restore: {said}; a further repeat gets {status} "
+            f"{again.get('state') or again['error']['message']}; payer {a.balance()}, payee {b.balance()}"
+        ),
     )
 
 

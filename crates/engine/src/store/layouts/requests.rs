@@ -7,7 +7,6 @@ use crate::address::Address;
 use crate::business::{self, FeeSchedule, Id, Keep, LostPayouts, Remit, WayBack};
 use crate::order::{DEFAULT_SLIPPAGE, Minimum, Order, Purpose};
 use crate::payee::StreamDetails;
-use crate::payments::PreparedOrder;
 use crate::prices::{Adjustment, HedgeSide, NewHedge, Price};
 use crate::request::{Doubt, Request};
 use crate::store::codec::{read_whole, with_written};
@@ -42,6 +41,10 @@ macro_rules! requests {
                         $(let $field: $kind = Stored::read(from)?;)*
                         Ok($($shape)*)
                     })*
+                    WITH_PURPOSE => {
+                        let (order, purpose) = Stored::read(from)?;
+                        Ok(Request::Pay { order, wait: $wait }.with_purpose(purpose))
+                    }
                     other => Err(Malformed(format!("no request has the number {other}"))),
                 }
             }
@@ -93,23 +96,12 @@ requests! {
         hub: Name, payouts: Option<LostPayouts>, paid: Vec<String>;
     46 => [Request::Business(business::Request::Hedge(hedge))] hedge: NewHedge;
 
-    173 => [Request::PayPrepared { order, wait }] order: Box<PreparedOrder>;
     200 => [Request::PayUrl { order, pays_due, details: None, wait }] order: Order, pays_due: bool;
     201 => [Request::Changes { changes, follows, digest: Some(digest) }] changes: Vec<Change>, follows: Option<u64>, digest: EntryKey;
 }
 
-impl<'a> Stored<'a> for PreparedOrder {
-    fn write(&self, out: &mut Vec<u8>) {
-        self.order().write(out);
-        self.purpose.write(out);
-    }
-
-    fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let mut prepared = Self::from(Order::read(from)?);
-        prepared.purpose = Stored::read(from)?;
-        Ok(prepared)
-    }
-}
+/// The number of a payment that has a [`Purpose`].
+const WITH_PURPOSE: u8 = 173;
 
 layout!(enum Purpose { 0 => Plain, 1 => Row, 2 => Lost });
 layout!(enum Doubt { 0 => Reserve, 1 => WriteOff, 2 => Charge });
@@ -145,6 +137,9 @@ impl Request {
         match self {
             Self::PayPrepared { order, wait } if order.purpose == Purpose::Plain => {
                 Self::Pay { order: order.order().clone(), wait: *wait }.to_stored()
+            }
+            Self::PayPrepared { order, .. } => {
+                Some(with_written(&(WITH_PURPOSE, (order.order().clone(), order.purpose)), <[u8]>::to_vec))
             }
             // What the URL has said will be old by the approval.
             Self::PayUrl { order, pays_due, details: Some(_), wait } => {
