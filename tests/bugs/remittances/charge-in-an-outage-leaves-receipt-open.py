@@ -1,6 +1,7 @@
 """A payment in pieces has nothing in doubt, and is abandoned with `charge` while its receiver is down. In the control that is up."""
 
 import signal
+import time
 from decimal import Decimal
 
 from firm import must
@@ -15,6 +16,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     net.main_hub.process.send_signal(signal.SIGSTOP)
     must(a, "POST", f"{PAYMENTS}?wait_s=0", {"key": "k", "to": b.address, "amount": "3000", "mode": "auto"})
     need("a dry hold", lambda: Decimal((it := a.get(f"{PAYMENTS}/k"))["sent"]) > 900 and it["failure"])
+    # The last pieces that fit are still on their way.
+    time.sleep(4)
     if not control:
         b.stop()
         need("the link to close", lambda: not a.peers()["b"]["up"])
