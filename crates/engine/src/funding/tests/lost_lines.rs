@@ -346,7 +346,8 @@ fn p7_a_payout_whose_answer_was_lost_with_the_hub_is_not_given_back() {
     let mut world = World::new(0, "1000");
     world.credit_customer("1000");
     world.run(1.0);
-    let snapshot = world.hub.journal.clone();
+    let mut snapshot = world.hub.journal.clone();
+    snapshot.is_restoring = true;
     world.deposit(7, Total::ZERO);
     world.node_is_deaf = true;
     world.payout("rent", "100", Some(7)).unwrap();
