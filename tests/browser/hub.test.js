@@ -109,3 +109,17 @@ test("a last page that has been settled steps back to the withdrawals that still
   await settle(page, "1.59", "Confirm", { reference: "last" });
   await shown(page, "#withdrawals tr", "1.10");
 });
+
+test("a withdrawal that may have been paid has its warning, also where it is confirmed", async (t) => {
+  await withdraw("7");
+  const page = await pageOf(t, token);
+  await page.route("**/v1/withdrawals", async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const it of json.withdrawals) it.note = "may have been paid";
+    await route.fulfill({ json });
+  });
+  await shown(page, "#withdrawals tr", /may have been paid.*7\.00/);
+  await page.locator("#withdrawals").getByRole("button", { name: "Confirm" }).click();
+  await shown(page, "dialog", /may have been paid.*[0-9a-f]{32}/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

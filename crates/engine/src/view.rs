@@ -97,12 +97,33 @@ pub struct HubAccountView {
     /// Below zero if it has too much.
     #[serde(default)]
     pub to_make_good: Signed,
+    /// Payouts and withdrawals that the hub has lost, or may have, and that the node has yet to make again.
+    #[serde(default, deserialize_with = "tallow_money::read_sum")]
+    pub to_repeat: Total,
+    /// What other members have yet to pay again, as far as `to_make_good` leaves it out.
+    #[serde(default, deserialize_with = "tallow_money::read_sum")]
+    pub owed_by_members: Total,
+    /// Reviews that hold no money, and tell the operator of something on the hub's statement.
+    #[serde(default)]
+    pub notices: usize,
 }
 
 impl HubAccountView {
-    /// In words, unless there is nothing to make good.
-    pub fn loss(&self) -> Option<String> {
-        (self.to_make_good != Signed::ZERO).then(|| describe_loss(self.method, self.to_make_good.0))
+    pub fn problems(&self) -> impl Iterator<Item = String> + use<> {
+        let Self { method, to_make_good, to_repeat, owed_by_members, notices, .. } = *self;
+        let problems = [
+            (to_make_good != Signed::ZERO).then(|| describe_loss(method, to_make_good.0)),
+            (to_repeat > Total::ZERO).then(|| {
+                format!(
+                    "the node has yet to repeat {to_repeat} {method} of payouts and withdrawals after the hub's restore. Do \
+                     not have those made good: it orders them once their payees have accounts, and the money is free at the hub"
+                )
+            }),
+            (owed_by_members > Total::ZERO)
+                .then(|| format!("other members have yet to repeat {owed_by_members} {method} that the hub has lost")),
+            (notices > 0).then(|| format!("the statement in {method} needs your decision: see `tallow review list`")),
+        ];
+        problems.into_iter().flatten()
     }
 }
 

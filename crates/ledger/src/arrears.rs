@@ -4,24 +4,32 @@
 //! what it has yet to pay and to capture, and the hub carries out as much of all that as leaves no account overdrawn.
 //! These are only orders that their givers could have made one by one.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod lists;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallow_journal::Context;
 use tallow_money::{Name, Signed, Total};
-use tallow_wire::{Conn, PublicKey, Time};
+use tallow_wire::{PublicKey, Time};
 
+use self::lists::List;
+use crate::hub::MAX_LAG;
 use crate::ledger::Change;
-use crate::{Hold, HoldId, Hub, Line, Movement, MovementKey, Order, PAGE, Posting};
+use crate::{ARREARS_PAGES, Hold, HoldId, Hub, LARGEST_BATCH, Movement, MovementKey, Order, Posting};
 
 const PACE: Duration = Duration::from_millis(500);
+const TIME_TO_READ_A_LINE: Duration = Duration::from_millis(1);
 /// A ring needs no money, so only this bounds the sum of an account's hold counters. The rest is room for real money.
 const MOST_TURNOVER: Total = Total(Total::MAX.0 / 2);
 
 #[derive(Default)]
 pub(crate) struct Arrears {
-    /// Each stands until its member's next, or the end of its connection.
-    lists: BTreeMap<PublicKey, (Conn, Vec<Order>)>,
+    lists: BTreeMap<PublicKey, List>,
+    /// What each member was refused for good since its last page. Its next may have left before it heard that.
+    refused: BTreeMap<PublicKey, BTreeSet<MovementKey>>,
+    /// Payees that got more transfers at once than they had room for, and when they will have read those.
+    flooded_until: BTreeMap<PublicKey, Time>,
     pub due: Option<Time>,
     settled_at: Time,
 }
@@ -52,55 +60,15 @@ impl Debt {
 }
 
 impl Hub {
-    /// Returns the transfers that others have listed for the caller.
-    pub(crate) fn list_arrears(
-        &mut self,
-        cx: &mut Context<'_>,
-        (conn, caller): (Conn, PublicKey),
-        orders: Vec<Order>,
-    ) -> Vec<Line> {
-        if orders.is_empty() {
-            self.arrears.lists.remove(&caller);
-        } else {
-            self.arrears.lists.insert(caller, (conn, orders));
-            self.arrears.due = Some(self.arrears.settled_at + PACE);
-        }
-        let lists = self.arrears.lists.iter().filter(|(_, (conn, _))| self.sessions.subscribes(*conn));
-        let (mut payers, wall) = (VecDeque::new(), cx.now.wall);
-        for (payer, (_, orders)) in lists {
-            let own = orders.iter().filter_map(|order| {
-                let (key, movement) = order.movement()?;
-                let posting = self.posting(*payer, movement).ok().filter(|it| it.to == Some(caller))?;
-                Some((*payer, Line { memo: movement.memo(), ..Line::new(wall, key, posting) }))
-            });
-            payers.push_back(own);
-        }
-        // Payers take turns, so that a long list crowds out no short one.
-        let in_turn = std::iter::from_fn(|| {
-            loop {
-                let mut own = payers.pop_front()?;
-                if let Some(line) = own.next() {
-                    payers.push_back(own);
-                    return Some(line);
-                }
-            }
-        });
-        let unpaid =
-            in_turn.take(PAGE).filter(|(payer, line)| self.done(cx.journal, *payer, line.key).is_none());
-        unpaid.map(|(_, line)| line).collect()
-    }
-
     pub(crate) fn settle_arrears(&mut self, cx: &mut Context<'_>) {
         let now = cx.now.time;
         if self.arrears.due.take_if(|due| *due <= now).is_none() || self.doubt(now).is_some() {
             return;
         }
         self.arrears.settled_at = now;
-        self.arrears.lists.retain(|_, (conn, _)| self.sessions.subscribes(*conn));
-        let mut debts = self.covered(self.debts(cx));
-        debts.retain(|Debt { between, means, .. }| {
-            matches!(means, Means::Hold) || self.has_room_for(cx, between.payer, Some(between.payee))
-        });
+        self.arrears.lists.retain(|_, list| self.sessions.subscribes(list.conn));
+        let mut debts = self.covered(self.debts());
+        self.keep_within_room(cx, &mut debts);
         // All of a round commits together, so nobody ever sees an advance.
         let mut advances = Vec::new();
         for Debt { between: id @ HoldId { payer, asset, .. }, amount, means } in self.covered(debts) {
@@ -129,10 +97,33 @@ impl Hub {
         }
     }
 
+    /// A long list may clear only as a whole, so a payee may get one list's worth ahead of its usual rate.
+    fn keep_within_room(&mut self, cx: &Context<'_>, debts: &mut Vec<Debt>) {
+        let (now, mut excess) = (cx.now.time, BTreeMap::<PublicKey, u32>::new());
+        self.arrears.flooded_until.retain(|_, until| now < *until);
+        let most = if cx.journal.lag(now) <= MAX_LAG / 2 {
+            u32::from(ARREARS_PAGES) * LARGEST_BATCH as u32
+        } else {
+            0
+        };
+        debts.retain(|&Debt { between: HoldId { payer, payee, .. }, ref means, .. }| {
+            if matches!(means, Means::Hold) || self.has_room_for(cx, payer, Some(payee)) {
+                return true;
+            }
+            let count = excess.entry(payee).or_default();
+            let fits = *count < most && !self.arrears.flooded_until.contains_key(&payee);
+            *count += u32::from(fits);
+            fits
+        });
+        for (payee, count) in excess {
+            self.arrears.flooded_until.entry(payee).or_insert(now + TIME_TO_READ_A_LINE * count);
+        }
+    }
+
     /// Those that nothing but a lack of money would refuse.
-    fn debts(&self, cx: &mut Context<'_>) -> Vec<Debt> {
+    fn debts(&self) -> Vec<Debt> {
         let lists = || self.arrears.lists.iter().filter(|(key, _)| !self.ledger.operators().contains(key));
-        let orders = || lists().flat_map(|(key, (_, orders))| orders.iter().map(move |order| (*key, *order)));
+        let orders = || lists().flat_map(|(key, list)| list.orders().map(move |order| (*key, order)));
         let mut claims = BTreeMap::from_iter(orders().filter_map(|(payee, order)| match order {
             Order::Capture { payer, asset, total } => Some((HoldId { payer, payee, asset }, total)),
             _ => None,
@@ -148,7 +139,7 @@ impl Hub {
             Order::MoveAgain { key, movement } => {
                 let Posting { to, asset, amount, .. } = self.posting(payer, movement).ok()?;
                 let between = HoldId { payer, payee: to?, asset };
-                let is_new = keys.insert((payer, key)) && self.done(cx.journal, payer, key).is_none();
+                let is_new = keys.insert((payer, key));
                 is_new.then_some(Debt { between, amount, means: Means::Transfer(key, movement) })
             }
             _ => None,

@@ -61,14 +61,16 @@ impl Hub {
     pub(crate) fn refund(&mut self, cx: &mut Context<'_>, refund: Line, number: u64) -> Result<(), Refusal> {
         let posting = refund.posting;
         let (node, to) = posting.from.zip(posting.to).expect("a refund is a transfer");
-        let came_in = (Posting { from: posting.to, to: posting.from, ..posting }, Some(Trace::Wanted));
-        let traced =
-            rows::find_line(cx.journal, node, number).filter(|line| (line.posting, line.trace) == came_in);
+        let came_in = Posting { from: posting.to, to: posting.from, ..posting };
+        let deposit = rows::find_line(cx.journal, node, number).filter(|line| line.posting == came_in);
+        let traced = deposit.filter(|line| line.trace == Some(Trace::Wanted));
         self.post(cx, Line { trace: traced.map(|line| Trace::Returns(line.key)), ..refund })?;
         if self.ledger.operators().contains(&to) {
             self.post(cx, Line { posting: Posting { from: Some(to), to: None, ..posting }, ..refund })?;
             let reference = traced.and_then(|line| office::reference(line.key).find(cx));
-            self.list_withdrawal(cx, (node, refund.key), posting, Some(reference.unwrap_or_default()));
+            // A node names a refund after its line, whose number a restore changes.
+            let key = deposit.unwrap_or(refund).key;
+            self.list_withdrawal(cx, (node, key), posting, Some(reference.unwrap_or_default()));
             traced.inspect(|line| {
                 rows::keep_deposit(cx, node, line.key, &Tracked { line: number, returned: true })
             });

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tallow_journal::{Checkpoint, Context, JournalStatus, Lookup, Machine};
-use tallow_money::{Name, Total};
+use tallow_money::Name;
 use tallow_oversight::Caller;
 use tallow_wire::{Conn, Malformed, NetEvent, PublicKey, SecretKey, Time, earliest};
 
@@ -18,7 +18,7 @@ use crate::roll_call::RollCall;
 use crate::sessions::Sessions;
 use crate::store::{records, rows};
 use crate::{
-    Frame, FromHub, Hold, HoldId, LARGEST_BATCH, Ledger, PAGE, Refusal, Reply, Request, Settings,
+    ARREARS_PAGES, Frame, FromHub, LARGEST_BATCH, Ledger, PAGE, Refusal, Reply, Request, Settings,
     SettingsError, Subscription, ToHub, office, wire,
 };
 
@@ -113,37 +113,6 @@ impl Hub {
         &self.ledger
     }
 
-    /// Why the hub cannot run on this ledger with these settings, if it cannot.
-    fn unfit_settings(&self) -> Option<String> {
-        if let Some(asset) = self.unusable_asset() {
-            return Some(format!("{asset}: {}. Give it a shorter name", Refusal::NameTooLong));
-        }
-        self.stranded_asset().map(|asset| {
-            format!("the ledger has {asset} that these settings cannot move: list it, with no fewer decimals than before")
-        })
-    }
-
-    /// An asset with money in it that the settings no longer list, or now keep to too few decimals.
-    fn stranded_asset(&self) -> Option<Name> {
-        let balances = self.ledger.balances().map(|((_, asset), balance)| (asset, balance.available));
-        // A spent hold may be funded again, unless its asset is gone.
-        let is_live = |(id, hold): &(HoldId, Hold)| {
-            hold.locked() > Total::ZERO || self.settings.assets.contains_key(&id.asset)
-        };
-        let live_holds = self.ledger.holds().filter(is_live);
-        let holds = live_holds
-            .flat_map(|(id, hold)| [hold.funded, hold.captured, hold.released].map(|n| (id.asset, n)));
-        let amounts = balances.chain(holds).chain(self.pending_withdrawals());
-        let mut amounts = amounts.filter(|(_, amount)| *amount > Total::ZERO);
-        amounts.find(|(asset, amount)| self.check_amount(*asset, *amount).is_err()).map(|(asset, _)| asset)
-    }
-
-    /// One that has money in it stays, so that the money can be taken out.
-    fn unusable_asset(&self) -> Option<Name> {
-        let mut unusable = self.settings.assets.keys().copied().filter(|asset| !self.fits_a_method(*asset));
-        unusable.find(|asset| !self.ledger.balances().any(|((_, of), _)| of == *asset))
-    }
-
     fn role(&self, key: PublicKey) -> Role {
         match self.ledger.account(key) {
             _ if key == self.settings.operator => Role::Operator,
@@ -187,6 +156,17 @@ impl Hub {
             Ok(reply @ (Reply::Status(_) | Reply::Done | Reply::UnknownToken)) => {
                 cx.net.send(conn, &FromHub::Answer { id, reply }.to_bytes());
             }
+            Ok(Reply::Office(office::Reply::DayStatement(it)))
+                if Some(it.day) <= self.ledger.office.backed_up_day =>
+            {
+                self.sessions.answer(
+                    cx,
+                    conn,
+                    &self.ledger,
+                    id,
+                    Reply::Office(office::Reply::DayStatement(it)),
+                );
+            }
             Ok(reply) => {
                 let pays_withdrawals = staff.is_some() && self.owes_withdrawals();
                 if let Some((_, _, reply)) = self.exits.hold(cx, (conn, id, reply), pays_withdrawals) {
@@ -227,11 +207,16 @@ impl Hub {
     ) -> Result<(), Refusal> {
         let (role, cost) = (self.role(caller), self.cost(caller, request));
         match request {
-            Request::Batch { orders, .. } | Request::Arrears(orders) if orders.len() > LARGEST_BATCH => {
+            Request::Batch { orders, .. } | Request::Arrears { orders, .. }
+                if orders.len() > LARGEST_BATCH =>
+            {
                 Err(Refusal::BatchTooLarge)
             }
-            Request::Arrears(orders) if role != Role::Member && !orders.is_empty() => Err(Refusal::NoAccount),
-            Request::Arrears(_)
+            Request::Arrears { page: Some(ARREARS_PAGES..), .. } => Err(Refusal::BatchTooLarge),
+            Request::Arrears { orders, .. } if role != Role::Member && !orders.is_empty() => {
+                Err(Refusal::NoAccount)
+            }
+            Request::Arrears { .. }
                 if !self.sessions.marks.follow_a_loss() || !self.sessions.subscribes(conn) =>
             {
                 Err(Refusal::NotAllowed)
@@ -286,7 +271,9 @@ impl Hub {
             Request::Batch { orders, .. } => {
                 Cost::Orders(10 + orders.iter().map(|order| order.movement().map_or(1, |_| 10)).sum::<u32>())
             }
-            Request::Arrears(orders) => Cost::Reading(400 + 10 * orders.len().min(LARGEST_BATCH) as u32),
+            Request::Arrears { orders, .. } => {
+                Cost::Reading(400 + 10 * orders.len().min(LARGEST_BATCH) as u32)
+            }
             Request::Subscribe { .. } => all_holds_of(caller),
             Request::Summary { account } => all_holds_of(*account),
             Request::Balances { .. } | Request::Holds { .. } => Cost::Reading(200),
@@ -395,8 +382,8 @@ impl Hub {
             Request::Standing { mark, line_at, decisions } => {
                 Reply::Standing(self.standing(cx, caller, (mark, decisions), line_at))
             }
-            Request::Arrears(orders) if let Some(conn) = conn => {
-                Reply::Arrears(self.list_arrears(cx, (conn, caller), orders))
+            Request::Arrears { orders, page } if let Some(conn) = conn => {
+                Reply::Arrears(self.list_arrears(cx, (conn, caller), page.unwrap_or(0).into(), orders))
             }
             Request::Report(report) if let Some(conn) = conn => {
                 self.sessions.note_report(conn, report);
@@ -405,7 +392,7 @@ impl Hub {
             Request::Subscribe { .. }
             | Request::ActFor { .. }
             | Request::Report(_)
-            | Request::Arrears(_)
+            | Request::Arrears { .. }
             | Request::Oversight(_) => Reply::Refused(Refusal::NotAllowed),
         }
     }
@@ -449,6 +436,7 @@ impl Machine for Hub {
         self.roll_call = RollCall::begin(cx, &self.ledger);
         self.roll_call.waiting_for(cx.now.time).inspect(|what| tracing::warn!("waiting for {what}"));
         assert_eq!(self.ledger.unbalanced_asset(), None, "the recovered ledger does not add up");
+        self.settings.assets = self.assets_in_force();
         self.halted = self.unfit_settings();
         self.start_operator(cx);
     }
@@ -468,6 +456,7 @@ impl Machine for Hub {
         self.end_roll_call_if_due(cx);
         self.settle_arrears(cx);
         self.attribute(cx);
+        self.note_backed_up_day(cx);
         while let Some((conn, id, reply)) = self.exits.release(cx) {
             self.sessions.answer(cx, conn, &self.ledger, id, reply);
         }

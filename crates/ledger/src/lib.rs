@@ -4,6 +4,7 @@
 //! captures or releases it, that an order takes effect once, and that all it says is on disk.
 
 mod arrears;
+mod assets;
 mod attribution;
 mod budgets;
 mod deposits;

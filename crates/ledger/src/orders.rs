@@ -54,14 +54,33 @@ impl Hub {
                 (payer, caller, asset, Hold { released: total, ..none })
             }
             Order::Move { key, movement } => return self.move_once(cx, caller, Turn::Any, key, movement),
-            Order::MoveAgain { key, movement } => {
-                return self.as_repeat(cx, |hub, cx| hub.move_once(cx, caller, Turn::Again, key, movement));
-            }
+            Order::MoveAgain { key, movement } => return self.move_again(cx, caller, key, movement),
             Order::MoveAfter { earlier, key, movement } => {
                 return self.move_once(cx, caller, Turn::After(earlier), key, movement);
             }
         };
         self.raise_hold(cx, HoldId { payer, payee, asset }, to)
+    }
+
+    /// Its payer may take a lasting refusal to mean that it was never made, so there is none while the operator may yet
+    /// bring back what it needs.
+    fn move_again(
+        &mut self,
+        cx: &mut Context<'_>,
+        caller: PublicKey,
+        key: MovementKey,
+        movement: Movement,
+    ) -> Outcome {
+        let outcome = self.as_repeat(cx, |hub, cx| hub.move_once(cx, caller, Turn::Again, key, movement));
+        let is_lasting = outcome.is_err_and(|it| !it.is_temporary() && it != Refusal::KeyReused);
+        if !is_lasting || caller == self.settings.operator {
+            return outcome;
+        }
+        let payee = self.posting(caller, movement).ok().and_then(|posting| posting.to);
+        if cx.journal.is_restoring() || payee.is_some_and(|payee| self.has_lost_account_of(payee)) {
+            return Err(Refusal::restoring());
+        }
+        if self.arrears.note_refused(caller, key) { outcome } else { Err(Refusal::restoring()) }
     }
 
     pub(crate) fn has_most_holds(&self, payer: PublicKey) -> bool {
@@ -150,6 +169,7 @@ impl Hub {
             (false, _) => {}
         }
         rows::keep_movement(cx, caller, key, movement, posting.amount);
+        self.arrears.strike(caller, key);
         Ok(posting.amount)
     }
 
@@ -237,6 +257,9 @@ impl Hub {
             }
             _ => (0, 0),
         };
+        if let Change::Post(Posting { asset, .. }) | Change::Hold(HoldId { asset, .. }, _) = change {
+            self.record_decimals(cx, asset);
+        }
         self.cut_before(cx, &change);
         self.ledger.apply(&change)?;
         self.sessions.marks.raise(rise);

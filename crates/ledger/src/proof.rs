@@ -8,7 +8,7 @@ use tallow_oversight as oversight;
 use tallow_wire::{Conn, Time};
 
 use crate::ledger::Change;
-use crate::{Hub, Refusal, Request, office};
+use crate::{Hub, Refusal, Request};
 
 impl Hub {
     /// Why the ledger cannot be relied on, if it cannot.
@@ -56,7 +56,7 @@ impl Request {
         match self {
             Self::Batch { sequence, orders } => *sequence > 0 && !orders.is_empty(),
             Self::Oversight(request) => !request.only_reads(),
-            Self::Office(request) => request.is_final() || matches!(request, office::Request::SetName(..)),
+            Self::Office(request) => request.is_final(),
             _ => false,
         }
     }

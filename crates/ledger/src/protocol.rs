@@ -19,6 +19,8 @@ use crate::wire::if_sent;
 pub const LARGEST_BATCH: usize = 1024;
 /// The most rows in one page or update. A shorter page is the last.
 pub const PAGE: usize = 1024;
+/// The most pages in one node's list of arrears.
+pub const ARREARS_PAGES: u8 = 20;
 /// The most peers that a subscription may name. One that names more is told of every hold.
 pub const MAX_WATCHED_PEERS: usize = 2048;
 /// What the signature in [`Request::ActFor`] is for.
@@ -276,8 +278,14 @@ pub enum Request {
     Oversight(oversight::Request),
     Office(office::Request),
     /// At a hub that has been restored: the transfers, top-ups and captures that a node has yet to make again. They stand
-    /// until its next list or the connection's end, and the hub sets them off against other nodes'.
-    Arrears(Vec<Order>),
+    /// until that page of its next list or the connection's end, and the hub sets them off against other nodes'.
+    Arrears {
+        /// Fewer than [`LARGEST_BATCH`] end the list.
+        orders: Vec<Order>,
+        /// Of the list and of the answer. It counts from 0, and is below [`ARREARS_PAGES`].
+        #[serde(deserialize_with = "if_sent")]
+        page: Option<u8>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -373,8 +381,17 @@ pub enum Reply {
     /// As `Refused`, with the cause in words.
     Declined(oversight::Refusal),
     Office(office::Reply),
-    /// The first page of the transfers to the caller that others have listed. They have no numbers yet.
-    Arrears(Vec<Line>),
+    /// A page of the transfers to the caller that others have listed.
+    Arrears(Vec<Promise>),
+}
+
+/// A transfer that its payer has listed among its arrears.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    /// It has no number yet.
+    pub line: Line,
+    /// So much of all that this payer has listed in the asset cannot be counted on.
+    pub doubted: Total,
 }
 
 /// Money that moved other than through a hold. `None` is the world outside the hub.

@@ -48,6 +48,7 @@ impl Hub {
         let new = Settings { assets, ..self.settings };
         new.check().map_err(|error| error.to_string())?;
         let old = std::mem::replace(&mut self.settings, new);
+        self.settings.assets = self.assets_in_force();
         self.check_replayed().map_err(|unfit| {
             self.settings = old;
             unfit.0

@@ -1,5 +1,7 @@
 //! Every request that comes with the operator's key or a named token passes through here, and is judged by what it needs.
 
+use std::collections::BTreeSet;
+
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
 use tallow_oversight::Role::{Accounts, Payments, Treasury};
@@ -140,7 +142,7 @@ impl Hub {
             Request::Subscribe { .. }
             | Request::Standing { .. }
             | Request::Report(_)
-            | Request::Arrears(_) => Need::one(Who::Admin),
+            | Request::Arrears { .. } => Need::one(Who::Admin),
             Request::HandOver { .. } => Need::one(Treasury),
             Request::DepositFor(CustomerDeposit { transfer_key, node, customer, asset, amount, .. }) => {
                 let summary = format!(
@@ -164,7 +166,7 @@ impl Hub {
             | Request::Members { .. }
             | Request::Member(_)
             | Request::Withdrawals { .. }
-            | Request::Withdrawal(_)
+            | Request::Withdrawal { .. }
             | Request::Days { .. } => Need::NOTHING,
             Request::NoteReference(_) => Need::one(Who::AnyOf(Roles::of(&[Accounts, Payments]))),
             Request::Confirm { .. } => Need::one(Payments),
@@ -192,6 +194,16 @@ impl Hub {
                 }
             },
         }
+    }
+
+    /// The withdrawals whose failure waits for approval.
+    pub(crate) fn waiting_to_fail(&self) -> BTreeSet<u64> {
+        let waiting = self.ledger.oversight.requests(None);
+        let numbers = waiting.filter_map(|kept| match ToHub::from_bytes(kept.request).ok()?.request {
+            Request::Office(office::Request::Fail { number, .. }) => Some(number),
+            _ => None,
+        });
+        numbers.collect()
     }
 
     fn order_need(&self, cx: &mut Context<'_>, order: Order) -> Need {

@@ -45,6 +45,19 @@ pub(crate) fn if_sent<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     Ok(Option::deserialize(from).unwrap_or_default())
 }
 
+/// For a field that only JSON has. A frame's reader works it out.
+pub(crate) mod unsent {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(text: &str, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.serialize_str(text) } else { to.serialize_unit() }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+        if from.is_human_readable() { String::deserialize(from) } else { Ok(String::new()) }
+    }
+}
+
 /// For a type of another crate, whose fields may change: JSON names them.
 pub(crate) mod json {
     use serde::de::DeserializeOwned;

@@ -16,6 +16,8 @@ declare namespace Hub {
     amount: Api.Amount;
     at: number;
     returns: string | null;
+    note: string;
+    fingerprint: string;
   }
 
   interface Day {

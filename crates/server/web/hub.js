@@ -1,6 +1,6 @@
 // A hub's console: the withdrawals to pay, the days, the members and approvals.
 
-import { allWaiting, showApprovals } from "./approvals.js";
+import { showApprovals } from "./approvals.js";
 import { call, ignoreUnknownName, keepFresh, refreshNow } from "./client.js";
 import { ask } from "./dialog.js";
 import { badge, button, byId, card, el, elWith, facts, onPress, revealPage, show, table } from "./dom.js";
@@ -38,14 +38,12 @@ const textField = (name, label, value = "") => [{ name, label, value, isText: tr
 
 /** @type {Hub.Withdrawal[]} */
 let withdrawals = [];
-/** The numbers of those whose Fail waits for a second person. @type {Set<number>} */
-let failing = new Set();
 const withdrawalPages = pager(byId("withdrawals"));
 
 /** @param {Hub.Withdrawal} withdrawal */
-const owedTo = ({ number, name, member, returns }) => [
+const owedTo = ({ number, name, member, returns, note }) => [
   name ?? shortId(member),
-  failing.has(number) && el("div.warn", "Do not pay it: it waits to be given back."),
+  !!note && el("div.warn", note),
   returns !== null &&
     el("span.memo.note", "refused the deposit ", el("bdi", returns), ", which is its payer's"),
 ];
@@ -73,16 +71,12 @@ const dayRows = ({ day, closed_at: at, assets }) =>
 
 /** @returns {Promise<void>} */
 async function showDay() {
-  /** @type {[{ withdrawals: Hub.Withdrawal[], next: number | null, owed: Record<string, string> }, Hub.Day[], Api.Approval[]]} */
-  const [page, days, waiting] = await Promise.all([
+  /** @type {[{ withdrawals: Hub.Withdrawal[], next: number | null, owed: Record<string, string> }, Hub.Day[]]} */
+  const [page, days] = await Promise.all([
     call(`/v1/withdrawals${withdrawalPages.query()}`),
     call("/v1/days"),
-    allWaiting(),
   ]);
   if (page.withdrawals.length === 0 && withdrawalPages.stepBack()) return showDay();
-  failing = new Set(
-    waiting.map(({ summary }) => Number(/^Give \S+ \S+ of withdrawal (\d+) back/.exec(summary)?.[1])),
-  );
   withdrawals = page.withdrawals.slice(0, ROWS);
   show(
     byId("withdrawals"),
@@ -118,6 +112,7 @@ const settling = (verb, text, field, label) => (/** @type {string} */ number) =>
     facts([
       ["Member", owedTo(it)],
       ["Amount", inFull(it.amount, it.asset)],
+      ["Fingerprint", el("code.memo", it.fingerprint)],
     ]),
   ];
   ask(

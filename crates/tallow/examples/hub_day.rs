@@ -53,7 +53,7 @@ fn main() -> Result<()> {
     timed("the list of as many withdrawals", || {
         let mut next = Some(0);
         while let Some(after) = next {
-            next = office!(hub, Request::Withdrawals { after } => Withdrawals)?.next;
+            next = office!(hub, Request::withdrawals(after) => Withdrawals)?.next;
         }
         Ok(())
     })?;

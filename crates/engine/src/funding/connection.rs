@@ -51,7 +51,7 @@ pub struct HubConnection {
 }
 
 fn is_large(request: &Request) -> bool {
-    matches!(request, Request::Statement { .. } | Request::Subscribe { .. } | Request::Arrears(_))
+    matches!(request, Request::Statement { .. } | Request::Subscribe { .. } | Request::Arrears { .. })
 }
 
 impl HubConnection {

@@ -2,6 +2,7 @@
 
 mod arrears;
 mod backup_off;
+mod old_failures;
 mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -102,6 +103,8 @@ pub struct HubClient {
     next_request: Time,
     next_arrears: Time,
     has_listed_arrears: bool,
+    promises: arrears::Promises,
+    old_failures: old_failures::Search,
     /// When payers were last told of captures that are overdue.
     foretold_at: Time,
 }
@@ -140,6 +143,8 @@ impl HubClient {
             next_request: Time(0),
             next_arrears: Time(0),
             has_listed_arrears: false,
+            promises: Default::default(),
+            old_failures: Default::default(),
             foretold_at: Time(0),
         }
     }
@@ -252,6 +257,7 @@ impl HubClient {
         (self.connection, self.trust, self.deposits) =
             (None, Trust::Unchecked(BTreeMap::new()), Deposits::default());
         (self.standing, self.unchecked_mark, self.fork) = (None, None, None);
+        (self.promises, self.old_failures) = Default::default();
         self.forget_plans(now, parts);
         if was_up {
             parts.events.push(Event::HubDown { hub: self.hub });
@@ -358,8 +364,10 @@ impl HubClient {
         let is_about_holds = matches!(request, Request::Batch { .. } | Request::Subscribe { .. });
         match (request, reply) {
             (Request::Ping, Reply::Pong) | (Request::Report(_), Reply::Done | Reply::Refused(_)) => {}
-            (Request::Arrears(_), Reply::Arrears(lines)) => self.on_arrears(cx, &lines),
-            (Request::Arrears(_), Reply::Refused(_)) => self.has_listed_arrears = true,
+            (Request::Arrears { orders, .. }, Reply::Arrears(promises)) => {
+                self.on_arrears(cx, orders.len(), &promises)
+            }
+            (Request::Arrears { .. }, Reply::Refused(_)) => self.has_listed_arrears = true,
             (Request::Standing { .. }, Reply::Standing(standing)) => {
                 self.standing = Some(standing);
                 let round_trip = self.connection.as_ref().map(|connection| connection.round_trip);
@@ -384,6 +392,9 @@ impl HubClient {
                 }
                 (orders.into_iter().zip(outcomes))
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
+            }
+            (Request::Statement { after, .. }, reply) if self.old_failures.is_asking() => {
+                self.on_old_lines(cx, own, after, reply)
             }
             (Request::Statement { after, .. }, Reply::Statement(lines))
                 if !Needs::of_lines(cx, own, &lines).is_in_store() =>
@@ -626,6 +637,9 @@ impl HubClient {
         if self.next_reading_at().is_some_and(|at| at <= cx.now.time) {
             self.read_on(cx, parts, identity.key);
         }
+        if self.next_search_at().is_some_and(|at| at <= cx.now.time) {
+            self.seek_old_failures(cx, identity.key, parts);
+        }
         if self.trail.awaits_store_until.take_if(|at| *at <= cx.now.time).is_some() {
             self.reconcile(cx, parts, |_| true);
         }
@@ -646,6 +660,7 @@ impl HubClient {
             self.next_reading_at(),
             self.deposits.searches_history().then_some(self.deposits.next_request),
             self.next_arrears_at(),
+            self.next_search_at(),
             self.next_foretelling_at(),
             self.connection.as_ref().and_then(HubConnection::deadline),
         ])

@@ -44,6 +44,7 @@ use self::hub_account::HubAccount;
 use self::hub_client::{HubClient, Identity};
 use crate::accounts::{Accounts, Cause};
 use crate::books::{Books, Counters, Lane, LaneId};
+use crate::business::Review;
 use crate::event::Event;
 use crate::frame::LONGEST_EXPIRY;
 use crate::gate::Gate;
@@ -391,10 +392,13 @@ impl Funding {
         Err(Refusal::Invalid(cause))
     }
 
-    pub fn view(&self, books: &Books) -> Vec<HubAccountView> {
-        let accounts = self
-            .joined()
-            .flat_map(|client| client.accounts.values().map(|account| account.view(books, client.is_up())));
+    pub fn view(&self, books: &Books, accounts: &Accounts) -> Vec<HubAccountView> {
+        let is_notice = |it: &&Review| it.amount == Total::ZERO && it.account == own_account();
+        let notices = Vec::from_iter(accounts.reviews.all_held().filter(is_notice).map(|it| it.method));
+        let count = |method| notices.iter().filter(|it| **it == method).count();
+        let accounts = self.joined().flat_map(|client| {
+            client.accounts.values().map(|account| account.view(books, client.is_up(), count(account.method)))
+        });
         accounts.collect()
     }
 

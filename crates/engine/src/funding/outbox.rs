@@ -287,8 +287,11 @@ impl Outbox {
         from_lanes: Total,
     ) -> Payable {
         let saved = if now < self.saving_until { self.saved } else { Total::ZERO };
+        let for_repeats = self.equity_for_repeats(own_money);
+        let mut left = for_repeats;
         let (mut payable, mut held_up) =
-            (self.again.claim(&mut reachable, &mut own_money, from_lanes), BTreeSet::new());
+            (self.again.claim(&mut reachable, &mut left, from_lanes), BTreeSet::new());
+        own_money = own_money.saturating_sub(for_repeats - left);
         // The hub's operator can take nothing back from a hold.
         let surplus = self.loss.surplus().min(reachable);
         (reachable, payable.total) = (reachable - surplus, payable.total + surplus);
@@ -415,8 +418,9 @@ impl Outbox {
             Ok(_) => (PayoutState::Paid, payout.amount),
             // Books that were lost added to it, and paid the sum.
             Err(Refusal::KeyReused) if payout.is_refund() => (PayoutState::Paid, Total::ZERO),
-            Err(refusal) if is_again => {
-                self.again.refused.extend((!refusal.is_temporary()).then_some(payout.to));
+            Err(refusal) if is_again && !self.again.is_ended_by(cx, &payout, refusal) => {
+                let will_last = !refusal.is_temporary() || refusal == Refusal::restoring();
+                self.again.refused.extend(will_last.then_some(payout.to));
                 return Total::ZERO;
             }
             Err(refusal) if refusal.is_temporary() => {

@@ -79,6 +79,7 @@ pub fn rewind(
         tracing::error!(%hub, "the hub has lost lines {} to {} of the node's statement", shared_lines + 1, known.line);
         trail.rewind(cx, known, shared_lines);
         (known.line, known.line_at) = (shared_lines, None);
+        known.unsearched_lines = known.unsearched_lines.min(shared_lines);
     }
     for (id, hold_out, hold_in) in Vec::from_iter(lanes_behind(hub, own, parts.books, holds)) {
         let (lane, was) = (&parts.books[id], parts.books[id].counters());

@@ -47,7 +47,7 @@ impl Node {
             return Ok(());
         }
         let is_dealt_in = self.books.in_method(method).next().is_some()
-            || self.funding.view(&self.books).iter().any(|at_hub| at_hub.method == method);
+            || self.funding.view(&self.books, &self.accounts).iter().any(|at_hub| at_hub.method == method);
         is_dealt_in.then_some(()).ok_or(Refusal::AWAITS_HUB)
     }
 

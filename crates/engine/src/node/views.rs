@@ -99,7 +99,7 @@ impl Node {
                 payment_times: self.payments.times.clone(),
                 ..self.switch.traffic().clone()
             },
-            hub_accounts: self.funding.view(&self.books),
+            hub_accounts: self.funding.view(&self.books, &self.accounts),
             down_peers: peers_whose(&|link| link.conn().is_none()),
             hung_peers: peers_whose(&|link| link.is_hung(cx.now.time)),
             down_hubs: self.funding.down_hubs(),
@@ -120,7 +120,7 @@ impl Node {
 
     /// Each lane with its peer, and the limit that stops its top-ups, unless it is the hub or a want of money that does.
     pub(super) fn credit_limits(&self) -> Vec<(Name, LaneId, CreditLimit)> {
-        let (accounts, mut found) = (self.funding.view(&self.books), Vec::new());
+        let (accounts, mut found) = (self.funding.view(&self.books, &self.accounts), Vec::new());
         for (name, peer) in &self.settings.peers {
             for id in peer.lanes.keys().filter_map(|method| self.books.find(peer.key, *method)) {
                 let lane = &self.books[id];

@@ -361,6 +361,8 @@ pub(crate) struct HubProgress {
     /// An earlier release wrote it, which kept no [`PayoutStage`].
     pub lacks_stages: bool,
     pub backup: super::BackupNews,
+    /// The first lines, which an earlier release read, and which have yet to be searched for failed withdrawals.
+    pub unsearched_lines: u64,
 }
 
 /// The statement lines that books whose loss was accepted may have acted on.

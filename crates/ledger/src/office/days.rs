@@ -76,6 +76,17 @@ impl Hub {
         Ok(shown(day, closing))
     }
 
+    /// A start cannot tell what the backup has while its store is down.
+    pub(crate) fn note_backed_up_day(&mut self, cx: &mut Context<'_>) {
+        if let Some((_, day)) = self.ledger.office.last_day
+            && self.ledger.office.backed_up_day != Some(day)
+            && self.doubt(cx.now.time).is_none()
+            && cx.journal.backed_up(self.exits.last_close) == tallow_journal::BackedUp::Yes
+        {
+            self.record(cx, Record::BackedUp(day));
+        }
+    }
+
     pub(super) fn days(&self, cx: &mut Context<'_>, from: Option<Date>) -> Vec<Day> {
         let mut find = |day: Option<Date>| Some(shown(day?, office::closing(day?).find(cx)?));
         let first = find(from.or(self.ledger.office.last_day.map(|(_, day)| day)));

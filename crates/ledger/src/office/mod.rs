@@ -23,6 +23,7 @@ pub use self::withdrawals::{Withdrawal, WithdrawalPage, WithdrawalState};
 use crate::Hub;
 use crate::store::office::Record;
 use crate::store::records;
+use crate::wire::if_sent;
 
 /// A member may ask for the first two about its own account. The rest are the operator's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,8 +48,15 @@ pub enum Request {
     /// A page of those that are pending.
     Withdrawals {
         after: u64,
+        /// The caller shows the note of a pending one.
+        #[serde(deserialize_with = "if_sent")]
+        shows_notes: Option<()>,
     },
-    Withdrawal(u64),
+    Withdrawal {
+        number: u64,
+        #[serde(deserialize_with = "if_sent")]
+        shows_notes: Option<()>,
+    },
     Confirm {
         number: u64,
         reference: String,
@@ -95,11 +103,23 @@ pub(crate) struct Office {
     owed: BTreeMap<Name, Total>,
     /// With its number, counted from 1.
     last_day: Option<(u32, Date)>,
+    /// The last that the backup is known to have.
+    pub backed_up_day: Option<Date>,
+    /// The decimals in which each asset has last moved, at a hub with standbys.
+    pub decimals: BTreeMap<Name, u8>,
     /// For each account: the day of its last cut, and how many it has.
     cuts: BTreeMap<PublicKey, (u32, u32)>,
 }
 
 impl Request {
+    pub fn withdrawals(after: u64) -> Self {
+        Self::Withdrawals { after, shows_notes: Some(()) }
+    }
+
+    pub fn withdrawal(number: u64) -> Self {
+        Self::Withdrawal { number, shows_notes: Some(()) }
+    }
+
     /// The member that may ask for it.
     pub(crate) fn member(&self) -> Option<PublicKey> {
         if let Self::References { account, .. } | Self::DayStatement { account, .. } = self {
@@ -111,7 +131,7 @@ impl Request {
 
     /// Whether somebody outside Tallow acts on it.
     pub(crate) fn is_final(&self) -> bool {
-        matches!(self, Self::Confirm { .. } | Self::Fail { .. } | Self::Close(_))
+        matches!(self, Self::Confirm { .. } | Self::Fail { .. } | Self::Close(_) | Self::SetName(..))
     }
 }
 
@@ -140,6 +160,8 @@ impl Office {
             Record::Owed(asset, Total::ZERO) => _ = self.owed.remove(&asset),
             Record::Owed(asset, amount) => _ = self.owed.insert(asset, amount),
             Record::Closed(number, day) => self.last_day = Some((number, day)),
+            Record::BackedUp(day) => self.backed_up_day = Some(day),
+            Record::Decimals(asset, decimals) => _ = self.decimals.insert(asset, decimals),
             Record::Cut(key, day, count) => _ = self.cuts.insert(key, (day, count)),
         }
     }
@@ -151,6 +173,8 @@ impl Office {
             .chain(self.pending.iter().map(|(first, last)| Record::Pending(*first, *last)))
             .chain(self.owed.iter().map(|(asset, amount)| Record::Owed(*asset, *amount)))
             .chain(self.last_day.map(|(number, day)| Record::Closed(number, day)))
+            .chain(self.backed_up_day.map(Record::BackedUp))
+            .chain(self.decimals.iter().map(|(asset, decimals)| Record::Decimals(*asset, *decimals)))
             .chain(self.cuts.iter().map(|(key, (day, count))| Record::Cut(*key, *day, *count)))
     }
 }
@@ -170,8 +194,16 @@ impl Hub {
                 references::note(cx, &reference);
                 Reply::Done
             }
-            Request::Withdrawals { after } => Reply::Withdrawals(self.withdrawals(cx, after)),
-            Request::Withdrawal(number) => withdrawal(self.withdrawal(cx, number)?),
+            Request::Withdrawals { after, shows_notes } => {
+                let page = self.withdrawals(cx, after);
+                page.withdrawals.iter().try_for_each(|it| it.check_shown(shows_notes))?;
+                Reply::Withdrawals(page)
+            }
+            Request::Withdrawal { number, shows_notes } => {
+                let found = self.withdrawal(cx, number)?;
+                found.check_shown(shows_notes)?;
+                withdrawal(found)
+            }
             Request::Confirm { number, reference } => withdrawal(self.confirm(cx, number, reference)?),
             Request::Fail { number, reason, came_back } => {
                 withdrawal(self.fail(cx, number, reason, came_back)?)
@@ -181,7 +213,7 @@ impl Hub {
         })
     }
 
-    fn record(&mut self, cx: &mut Context<'_>, record: Record) {
+    pub(crate) fn record(&mut self, cx: &mut Context<'_>, record: Record) {
         records::append_office(cx, record);
         self.ledger.office.apply(record);
     }

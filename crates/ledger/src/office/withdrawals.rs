@@ -1,9 +1,9 @@
 //! Money that a member has taken off the ledger, and that the operator owes it outside until it confirms or fails that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use data_encoding::HEXLOWER;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tallow_journal::Context;
 use tallow_money::{Name, Total};
 use tallow_oversight::Refusal;
@@ -16,25 +16,65 @@ use crate::{Hub, Line, MovementKey, Posting, Trace};
 
 const WITHDRAWALS_PER_PAGE: usize = 512;
 const MAY_BE_PAID: &str = "may have been paid or failed before the restore: check your records";
+const WAITS_TO_FAIL: &str = "do not pay it: it waits to be given back";
 const MILLION: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Withdrawal {
     /// They count from 1, and jump far ahead at each restore.
     pub number: u64,
     pub member: PublicKey,
     pub name: Option<Name>,
-    /// The member's idempotency key. A node's events have it as the payout's `subject`.
+    /// The member's idempotency key, which another member may use too. A node's events have it as the payout's `subject`.
+    /// For a deposit that was sent back, it is the deposit's.
     pub key: String,
+    /// No other withdrawal has it, and it stays the same if this one is listed again after a restore.
+    #[serde(with = "crate::wire::unsent")]
+    pub fingerprint: String,
     pub asset: Name,
     pub amount: Total,
     pub at: WallTime,
     /// If it is a deposit that the node has sent back: its reference, which may be empty. It is owed to whoever paid it in.
     pub returns: Option<String>,
     pub state: WithdrawalState,
-    /// The bank's reference, or why it failed. A pending one has a note only if it may have been paid before a restore.
+    /// The bank's reference, or why it failed. A pending one has a note only if it must not be paid unchecked: it may have
+    /// been paid before a restore, or its failure waits for approval.
     pub note: String,
     pub ended_at: Option<WallTime>,
+}
+
+impl Withdrawal {
+    /// A client of release 7ee4699c would show it as one to pay.
+    fn has_warning(&self) -> bool {
+        self.state == WithdrawalState::Pending && !self.note.is_empty()
+    }
+
+    pub(super) fn check_shown(&self, shows_notes: Option<()>) -> Result<(), Refusal> {
+        if shows_notes.is_some() || !self.has_warning() {
+            return Ok(());
+        }
+        let Self { number, note, .. } = self;
+        Err(Refusal::Invalid(format!(
+            "upgrade this command, which would hide the note on withdrawal {number}: {note}"
+        )))
+    }
+}
+
+fn fingerprint(member: PublicKey, key: &str) -> String {
+    HEXLOWER.encode(&sha256(&encode(&("withdrawal", member, key)))[..16])
+}
+
+impl Serialize for Withdrawal {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Withdrawal {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::deserialize(from).map(|it| Self { fingerprint: fingerprint(it.member, &it.key), ..it })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -90,8 +130,22 @@ impl Hub {
         order: impl FnOnce(&mut Self, &mut Context<'_>) -> T,
     ) -> T {
         let (before, outcome) = (self.ledger.office.withdrawals, order(self, cx));
-        (before + 1..=self.ledger.office.withdrawals).for_each(|number| office::repeat(number).keep(cx, &()));
+        for number in before + 1..=self.ledger.office.withdrawals {
+            office::repeat(number).keep(cx, &());
+            // A deposit that goes back was never the member's to pay others with.
+            let exit =
+                office::exit(number).find(cx).filter(|it| it.returns.as_ref().is_none_or(String::is_empty));
+            if let Some(Exit { member, asset, amount, .. }) = exit {
+                let sum = (self.withdrawn_again(cx, member, asset) + amount).min(Total::MAX);
+                office::repeated_sum(self.ledger.office.restored, member, asset).keep(cx, &sum);
+            }
+        }
         outcome
+    }
+
+    /// What the member has taken out since the last restore, on its own word that it had done so before.
+    pub(crate) fn withdrawn_again(&self, cx: &mut Context<'_>, member: PublicKey, asset: Name) -> Total {
+        office::repeated_sum(self.ledger.office.restored, member, asset).find(cx).unwrap_or_default()
     }
 
     /// By asset.
@@ -108,17 +162,43 @@ impl Hub {
     }
 
     pub(crate) fn withdrawal(&self, cx: &mut Context<'_>, number: u64) -> Result<Withdrawal, Refusal> {
+        self.shown(cx, number, &self.waiting_to_fail())
+    }
+
+    fn shown(
+        &self,
+        cx: &mut Context<'_>,
+        number: u64,
+        failing: &BTreeSet<u64>,
+    ) -> Result<Withdrawal, Refusal> {
         let Exit { member, key, asset, amount, at, returns, ending } = find(cx, number)?;
         let (state, note, ended_at) = match ending {
-            None if number <= self.ledger.office.restored || office::repeat(number).find(cx).is_some() => {
-                (WithdrawalState::Pending, MAY_BE_PAID.into(), None)
+            None => {
+                let may_be_paid =
+                    number <= self.ledger.office.restored || office::repeat(number).find(cx).is_some();
+                let warnings =
+                    [failing.contains(&number).then_some(WAITS_TO_FAIL), may_be_paid.then_some(MAY_BE_PAID)];
+                (WithdrawalState::Pending, Vec::from_iter(warnings.into_iter().flatten()).join("; "), None)
             }
-            None => (WithdrawalState::Pending, String::new(), None),
             Some(Ending { has_failed: false, note, at }) => (WithdrawalState::Confirmed, note, Some(at)),
             Some(Ending { has_failed: true, note, at }) => (WithdrawalState::Failed, note, Some(at)),
         };
         let (name, key) = (self.name_of(member), HEXLOWER.encode(&key));
-        Ok(Withdrawal { number, member, name, key, asset, amount, at, returns, state, note, ended_at })
+        let fingerprint = fingerprint(member, &key);
+        Ok(Withdrawal {
+            number,
+            member,
+            name,
+            key,
+            fingerprint,
+            asset,
+            amount,
+            at,
+            returns,
+            state,
+            note,
+            ended_at,
+        })
     }
 
     pub(super) fn withdrawals(&self, cx: &mut Context<'_>, after: u64) -> WithdrawalPage {
@@ -126,9 +206,13 @@ impl Hub {
         let runs = pending.range(..from).next_back().into_iter().chain(pending.range(from..));
         let mut numbers = runs.flat_map(|(first, last)| from.max(*first)..=*last);
         let page = Vec::from_iter(numbers.by_ref().take(WITHDRAWALS_PER_PAGE));
+        let failing = self.waiting_to_fail();
         WithdrawalPage {
             next: numbers.next().and(page.last().copied()),
-            withdrawals: page.into_iter().filter_map(|number| self.withdrawal(cx, number).ok()).collect(),
+            withdrawals: page
+                .into_iter()
+                .filter_map(|number| self.shown(cx, number, &failing).ok())
+                .collect(),
             owed: self.ledger.office.owed.clone(),
         }
     }

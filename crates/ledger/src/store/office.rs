@@ -28,6 +28,9 @@ pub enum Record {
     Cut(PublicKey, u32, u32),
     /// The withdrawals up to this number were listed before a restore.
     Restored(u64),
+    /// The backup has this day, and all before it.
+    BackedUp(Date),
+    Decimals(Name, u8),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +122,11 @@ pub fn exit(number: u64) -> Row<Exit> {
 /// It is there for a withdrawal that was ordered again after a restore.
 pub fn repeat(number: u64) -> Row<()> {
     Row::named(("repeated withdrawal", number))
+}
+
+/// What those come to for a member, since the restore that followed the withdrawal `restored`.
+pub fn repeated_sum(restored: u64, member: PublicKey, asset: Name) -> Row<Total> {
+    Row::named(("repeated withdrawals", restored, member, asset))
 }
 
 pub fn closing(day: Date) -> Row<Closing> {

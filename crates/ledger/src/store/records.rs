@@ -69,11 +69,12 @@ pub fn checkpoint(ledger: &Ledger, out: &mut Checkpoint<'_>) {
 }
 
 fn to_bytes(record: &Record) -> Vec<u8> {
+    use super::office::Record::{BackedUp, Decimals, Restored};
     use v1::Change::{Advance, Decisions, OnRoll, Repay};
     let is_new = matches!(
         record,
         Record::Change(Decisions(..) | OnRoll(..) | Advance(..) | Repay(..))
-            | Record::Office(super::office::Record::Restored(_))
+            | Record::Office(Restored(_) | BackedUp(_) | Decimals(..))
     );
     encode(&(if is_new { VERSION } else { 1 }, record))
 }

@@ -27,8 +27,7 @@ impl Rig {
     }
 
     fn pending(&mut self, after: u64) -> (Vec<u64>, Option<Total>) {
-        let Some(office::Reply::Withdrawals(page)) = self.office(OPERATOR, Office::Withdrawals { after })
-        else {
+        let Some(office::Reply::Withdrawals(page)) = self.office(OPERATOR, Office::withdrawals(after)) else {
             panic!()
         };
         (page.withdrawals.iter().map(|it| it.number).collect(), page.owed.get(&usd()).copied())
@@ -50,8 +49,8 @@ fn while_the_store_is_down_members_withdraw_but_the_operator_is_shown_none_to_ha
     assert_eq!(hub.pending(0).0, [0; 0]);
     hub.order(ALICE, once(1, withdraw(ALICE, 2))).unwrap();
     for request in [
-        Request::Office(Office::Withdrawals { after: 0 }),
-        Request::Office(Office::Withdrawal(1)),
+        Request::Office(Office::withdrawals(0)),
+        Request::Office(Office::withdrawal(1)),
         Request::Statement { account: key(ALICE), after: 0 },
     ] {
         assert_eq!(hub.ask(OPERATOR, request), Reply::Refused(Refusal::not_backed_up()));

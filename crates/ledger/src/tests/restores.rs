@@ -17,7 +17,7 @@ impl Rig {
     }
 
     fn list(&mut self, who: u8, orders: &[Order]) {
-        self.send(who, Request::Arrears(orders.into()));
+        self.send(who, Request::Arrears { orders: orders.into(), page: None });
         self.wait(Duration::from_secs(1));
         self.0.settle();
     }
@@ -82,7 +82,7 @@ fn a_withdrawal_from_before_a_restore_has_a_warning_and_no_number_is_given_again
     hub.0.journal.is_restoring = false;
     hub.order(ALICE, once(3, withdraw(ALICE, 3))).unwrap();
     let Reply::Office(office::Reply::Withdrawals(page)) =
-        hub.ask(OPERATOR, Request::Office(Office::Withdrawals { after: 0 }))
+        hub.ask(OPERATOR, Request::Office(Office::withdrawals(0)))
     else {
         panic!()
     };
@@ -117,7 +117,7 @@ fn a_hub_that_waits_for_a_node_shows_nothing_but_notes_each_batch() {
     hub.0.journal.has_restarted_copies = true;
     let mut hub = hub.recovered();
     for (who, request) in [
-        (OPERATOR, Request::Office(Office::Withdrawals { after: 0 })),
+        (OPERATOR, Request::Office(Office::withdrawals(0))),
         (OPERATOR, Request::Balances { account: None, after: None }),
         (ALICE, Request::Batch { sequence: 7, orders: vec![fund(BOB, 1)] }),
     ] {
@@ -128,4 +128,35 @@ fn a_hub_that_waits_for_a_node_shows_nothing_but_notes_each_batch() {
     hub.ask(BOB, SUBSCRIBE);
     hub.wait(Duration::from_secs(2));
     assert_eq!(hub.heard(ALICE), [FromHub::Proven]);
+}
+
+#[test]
+fn the_longest_list_is_set_off_as_a_whole() {
+    let mut hub = Rig::opened();
+    hub.restore();
+    let count = u64::from(crate::ARREARS_PAGES) * LARGEST_BATCH as u64;
+    hub.list(ALICE, &[again(1, transfer(BOB, 2000 * count))]);
+    let rows = Vec::from_iter((0..count).map(|row| again(row.into(), transfer(ALICE, 2000))));
+    for (orders, page) in rows.chunks(LARGEST_BATCH).zip(0..) {
+        hub.send(BOB, Request::Arrears { orders: orders.into(), page: Some(page) });
+        hub.send(ALICE, Request::Ping);
+        hub.wait(Duration::from_millis(1200));
+        hub.0.settle();
+    }
+    assert_eq!(hub.ledger().account(key(BOB)).unwrap().lines, count + 2);
+}
+
+#[test]
+fn a_repeat_is_refused_for_good_only_after_the_finish_and_is_then_never_set_off() {
+    let mut hub = Rig::opened();
+    hub.restore();
+    let slip = again(1, transfer(STRANGER, 5));
+    hub.ask(ALICE, Request::Arrears { orders: vec![slip], page: None });
+    assert_eq!(hub.order(ALICE, slip), Err(Refusal::restoring()));
+    hub.0.journal.is_restoring = false;
+    assert_eq!(hub.order(ALICE, slip), Err(Refusal::NoCounterparty));
+    hub.order(OPERATOR, once(99, deposit(STRANGER, Total::ZERO))).unwrap();
+    hub.list(BOB, &[]);
+    hub.list(ALICE, &[slip]); // It crossed the refusal.
+    assert_eq!(hub.available(ALICE), whole(1000));
 }

@@ -210,7 +210,7 @@ impl Api {
         let feed =
             status.feed_stalled.then(|| "the price feed has stalled, so this maker converts nothing".into());
         let problems = obstacle(journal).into_iter().chain(disk).chain(journal.problems()).chain(hubs);
-        let losses = status.hub_accounts.iter().filter_map(|account| account.loss());
+        let losses = status.hub_accounts.iter().flat_map(|account| account.problems());
         let mut problems: Vec<_> = problems
             .chain(losses)
             .chain(self.draining())

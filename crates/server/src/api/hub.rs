@@ -195,13 +195,13 @@ async fn withdrawals(
     staff: Staff,
     Query(AfterNumber { after }): Query<AfterNumber>,
 ) -> Answer<WithdrawalPage> {
-    staff.call(move |hub| office!(hub, Request::Withdrawals { after } => Withdrawals)).await
+    staff.call(move |hub| office!(hub, Request::withdrawals(after) => Withdrawals)).await
 }
 
 /// One withdrawal, pending or ended
 #[utoipa::path(get, path = "/v1/withdrawals/{number}", responses((status = OK, body = Withdrawal)))]
 async fn withdrawal(staff: Staff, Path(number): Path<u64>) -> Answer<Box<Withdrawal>> {
-    staff.call(move |hub| office!(hub, Request::Withdrawal(number) => Withdrawal)).await
+    staff.call(move |hub| office!(hub, Request::withdrawal(number) => Withdrawal)).await
 }
 
 /// Say that a withdrawal has been paid. A repeat changes nothing

@@ -80,7 +80,7 @@ impl Operator {
             }
             OfficeAction::Withdrawals { number: None } => {
                 let page = |after: Option<u64>| {
-                    office!(self.hub, Request::Withdrawals { after: after.unwrap_or(0) } => Withdrawals)
+                    office!(self.hub, Request::withdrawals(after.unwrap_or(0)) => Withdrawals)
                         .map(|it| (it.withdrawals, it.next))
                 };
                 let cells = |it: &Withdrawal| {
@@ -107,7 +107,7 @@ impl Operator {
                 let days = pages(page).collect::<Result<Vec<_>, _>>().map_err(explain)?.concat();
                 return self.format.show(&days, |days| table(DAY_HEADER, days.iter().flat_map(day_rows)));
             }
-            OfficeAction::Withdrawals { number: Some(number) } => Request::Withdrawal(number),
+            OfficeAction::Withdrawals { number: Some(number) } => Request::withdrawal(number),
             OfficeAction::Confirm { number, reference } => Request::Confirm { number, reference },
             OfficeAction::Fail { number, reason, came_back } => Request::Fail { number, reason, came_back },
         };
@@ -118,6 +118,7 @@ impl Operator {
                 row!["Amount", format!("{} {}", it.amount, it.asset)],
                 row!["Owed to", owed_to(it)],
                 row!["Key", it.key],
+                row!["Fingerprint", it.fingerprint],
                 row!["State", word(it.state)],
                 row!["Note", or_dash(Some(&it.note).filter(|note| !note.is_empty()))],
             ])

@@ -29,10 +29,15 @@ impl HubAccount {
             || self.outbox.again.coming > Total::ZERO
     }
 
-    /// What other members will pay is not for the hub's operator to make good.
+    /// What other members will pay is not for the hub's operator to make good. Once the node lacks nothing else, the
+    /// operator must know of the withdrawals that the ledger still lacks.
     pub(super) fn to_make_good(&self) -> Signed {
-        let listed = self.outbox.loss.listed();
-        Signed(listed - self.outbox.again.coming.0.cast_signed().min(listed.max(0)))
+        let lacking = Signed(self.outbox.loss.listed()) - self.owed_by_members();
+        if lacking > Signed::ZERO { lacking } else { lacking - self.outbox.again.stuck }
+    }
+
+    pub(super) fn owed_by_members(&self) -> Total {
+        self.outbox.again.counted_on.min(Total(self.outbox.loss.listed().max(0).cast_unsigned()))
     }
 
     pub fn list_arrears(&mut self, own: PublicKey, parts: &Parts<'_>, orders: &mut Vec<Order>) {
@@ -59,9 +64,8 @@ impl HubAccount {
         // Until the loss is counted, a refund may be for a line that the hub no longer has.
         if !self.outbox.loss.is_counting {
             let coming = self.outbox.again.coming + self.due_from_lanes(parts.books);
-            orders.extend(
-                self.outbox.again.transfers(own, self.own_money(parts.books, parts.accounts, coming)),
-            );
+            let equity = self.outbox.equity_for_repeats(self.own_money(parts.books, parts.accounts, coming));
+            orders.extend(self.outbox.again.transfers(own, equity));
         }
     }
 }

@@ -241,9 +241,7 @@ impl HubClient {
         for payout in self.trail.take_unlisted(cx) {
             let Some(account) = self.accounts.get_mut(&payout.method.asset()) else { continue };
             if self.progress.retired_key.is_some() && retirement::take_guess(cx, key_of(&payout)) {
-                account.outbox.owe_again(cx, parts, Side::Equity, payout);
-                account.reconsider(cx.now.time);
-                self.due = earliest([self.due, account.due()]);
+                own_doubts::note_never_made(cx, parts.accounts, &payout);
             } else if is_counting {
                 account.outbox.send_again(cx, parts, &self.trail, payout);
             }

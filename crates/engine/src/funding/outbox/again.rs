@@ -1,4 +1,5 @@
-//! Payouts that a restored hub has lost, or may have. Their payees may have the money, so no refusal gives them back.
+//! Payouts that a restored hub has lost, or may have. Their payees may have the money, so only one that was never
+//! answered can be given back, and only when the hub refuses it after the end of its restore.
 //!
 //! They are older than all others, and go first. One that cannot be paid holds up nothing: the hub sets it off against
 //! what others owe the node.
@@ -6,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_ledger::{MovementKey, Order};
+use tallow_ledger::{MovementKey, Order, Refusal};
 use tallow_money::{Method, Total};
 use tallow_wire::PublicKey;
 
@@ -29,6 +30,10 @@ pub struct Again {
     pub refused: BTreeSet<Option<PublicKey>>,
     /// Lost transfers that the books have credited, and whose payers have told the hub that they owe them.
     pub coming: Total,
+    /// The part of that which the hub does not doubt.
+    pub counted_on: Total,
+    /// The withdrawals that the node has too little money within reach to order, as when it is in an absent peer's hold.
+    pub stuck: Total,
     pub is_known_to_hub: bool,
 }
 
@@ -86,23 +91,33 @@ impl Outbox {
         // A hub of an earlier release would list a withdrawal as new, though its operator may have paid it.
         let is_safe = payout.to.is_some() || self.again.is_known_to_hub;
         if is_safe && payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
-            let loss = self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
-            self.owe_again(cx, parts, loss, payout);
+            let (method, key) = (payout.method, key_of(&payout));
+            let loss = self.loss.add(cx, method, payout.amount.0.cast_signed());
+            parts.accounts.post(cx, loss, Side::Payouts, (method, payout.amount), Cause::LostRecords);
+            self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
+            self.set_stage(cx, method, key, PayoutStage::Again);
         }
     }
 
-    pub fn owe_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, from: Side, payout: Payout) {
-        let (method, key) = (payout.method, key_of(&payout));
-        parts.accounts.post(cx, from, Side::Payouts, (method, payout.amount), Cause::LostRecords);
-        self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
-        self.set_stage(cx, method, key, PayoutStage::Again);
+    /// The operator's own had the equity behind them when they first left. So they wait for it only while the hub lacks
+    /// money of the node's, which may be the very deposit that they spent.
+    pub fn equity_for_repeats(&self, equity: Total) -> Total {
+        let lacks_money = self.loss.is_counting
+            || self.loss.is_unknown
+            || self.loss.listed() > self.again.coming.0.cast_signed();
+        if lacks_money { equity } else { equity.max(self.withdrawing) }
     }
 }
 
 impl Again {
     /// Takes what it can use of the money. The lanes have earned `from_lanes` more than they owe, beyond their holds.
-    pub(super) fn claim(&self, reachable: &mut Total, own_money: &mut Total, from_lanes: Total) -> Payable {
-        let (mut payable, mut unpaid) = (Payable::default(), Total::ZERO);
+    pub(super) fn claim(
+        &mut self,
+        reachable: &mut Total,
+        own_money: &mut Total,
+        from_lanes: Total,
+    ) -> Payable {
+        let (mut payable, mut unpaid, mut uncovered) = (Payable::default(), Total::ZERO, Total::ZERO);
         let coming = self.coming + from_lanes;
         for (place, payout) in self.backed(*own_money + coming) {
             let is_covered = payout.amount <= *reachable && withdrawn_by(payout) <= *own_money;
@@ -114,6 +129,7 @@ impl Again {
                 payable.total += payout.amount;
             } else {
                 unpaid += payout.amount;
+                uncovered += if payout.to.is_none() && !is_covered { payout.amount } else { Total::ZERO };
                 payable.leaves_some |= !is_refused;
             }
         }
@@ -125,10 +141,11 @@ impl Again {
         } else {
             payable.beyond_reach = difference;
         }
+        self.stuck = uncovered.min(payable.beyond_reach);
         payable
     }
 
-    /// With their places. The operator's own wait for its equity, as when the deposit behind them is lost too.
+    /// With their places. The operator's own must be within `equity`.
     fn backed(&self, mut equity: Total) -> impl Iterator<Item = (usize, &Payout)> {
         self.queue.iter().map(|(_, payout)| payout).enumerate().filter(move |(_, payout)| {
             let is_backed = withdrawn_by(payout) <= equity;
@@ -146,6 +163,19 @@ impl Again {
     pub fn transfers(&self, own: PublicKey, equity: Total) -> impl Iterator<Item = Order> {
         let transfers = self.backed(equity).filter(|(_, payout)| payout.to.is_some());
         transfers.map(move |(place, _)| self.order(own, place))
+    }
+
+    /// Whether the refusal shows that the payout was never made. A hub of an earlier release refuses in the same words
+    /// before its operator has reopened the lost accounts.
+    pub(super) fn is_ended_by(&self, cx: &mut Context<'_>, payout: &Payout, refusal: Refusal) -> bool {
+        self.is_known_to_hub
+            && !refusal.is_temporary()
+            && !payout.is_refund()
+            && Payout::find(cx, &key_of(payout)).is_some_and(|it| it.state == PayoutState::Pending)
+    }
+
+    pub fn total(&self) -> Total {
+        self.queue.iter().map(|(_, payout)| payout.amount).sum()
     }
 
     pub fn is_empty(&self) -> bool {

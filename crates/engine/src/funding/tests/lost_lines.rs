@@ -364,3 +364,21 @@ fn p7_a_payout_whose_answer_was_lost_with_the_hub_is_not_given_back() {
     world.run(4.0);
     assert_eq!([world.customer_balance(), world.available(7)], ["900", "100"].map(usd));
 }
+
+#[test]
+fn p7_an_unanswered_payout_to_nobody_is_given_back_once_the_hubs_restore_is_finished() {
+    let mut world = World::new(0, "1000");
+    world.credit_customer("1000");
+    world.run(1.0);
+    let mut snapshot = world.hub.journal.clone();
+    (snapshot.is_restoring, world.node_is_deaf) = (true, true);
+    world.payout("slip", "100", Some(7)).unwrap();
+    world.run(1.0);
+    world.node_is_deaf = false;
+    restore(&mut world, &snapshot, true);
+    assert!(join(&mut world));
+    assert_eq!([world.customer_balance(), world.views()[0].to_repeat], ["900", "100"].map(usd));
+    world.hub.journal.is_restoring = false;
+    world.run(4.0);
+    assert_eq!((world.customer_balance(), world.views()[0].problems().count()), (usd("1000"), 0));
+}

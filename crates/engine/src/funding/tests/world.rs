@@ -491,7 +491,7 @@ impl World {
     }
 
     pub fn views(&self) -> Vec<crate::view::HubAccountView> {
-        self.node.machine.funding.view(&self.node.machine.books)
+        self.node.machine.funding.view(&self.node.machine.books, &self.node.machine.accounts)
     }
 
     pub fn customer_balance(&self) -> Total {

@@ -114,6 +114,8 @@ layout!(
         lacks_stages: bool,
         #[since(5, BackupNews::Never)]
         backup: BackupNews,
+        #[since(5, line)]
+        unsearched_lines: u64,
     }
 );
 layout!(

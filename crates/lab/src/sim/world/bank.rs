@@ -57,7 +57,7 @@ pub async fn play(stage: Stage) -> Result<()> {
     Ok(())
 }
 
-/// `record` has the key of each of the member's withdrawals that was ever listed, by number.
+/// `record` has the fingerprint of each of the member's withdrawals that was ever listed, by number.
 async fn read_list(
     stage: &Stage,
     (hub, member): (PublicKey, PublicKey),
@@ -65,8 +65,7 @@ async fn read_list(
 ) -> Result<Vec<Withdrawal>> {
     let (mut cursor, mut listed) = (Some(0), Vec::new());
     while let Some(after) = cursor {
-        let office::Reply::Withdrawals(page) =
-            ask(stage, hub, office::Request::Withdrawals { after }).await?
+        let office::Reply::Withdrawals(page) = ask(stage, hub, office::Request::withdrawals(after)).await?
         else {
             bail!("the hub gave no list of withdrawals");
         };
@@ -74,12 +73,12 @@ async fn read_list(
         cursor = page.next;
     }
     for it in &listed {
-        if !record.contains_key(&it.number) && record.values().any(|key| *key == it.key) {
+        if !record.contains_key(&it.number) && record.values().any(|first| *first == it.fingerprint) {
             ensure!(!it.note.is_empty(), "{it:?} is listed again with no warning");
             stage.count("withdrawals listed again after a restore");
         }
-        let first = record.entry(it.number).or_insert_with(|| it.key.clone());
-        ensure!(*first == it.key, "{it:?} has the number of {first}");
+        let first = record.entry(it.number).or_insert_with(|| it.fingerprint.clone());
+        ensure!(*first == it.fingerprint, "{it:?} has the number of {first}");
     }
     Ok(listed)
 }

@@ -69,7 +69,7 @@ pub(super) async fn withdraw(
     let find = async || {
         let mut cursor = Some(0);
         while let Some(after) = cursor {
-            let page = office!(stage, hub, Office::Withdrawals { after } => Withdrawals);
+            let page = office!(stage, hub, Office::withdrawals(after) => Withdrawals);
             if let Some(found) = page.withdrawals.iter().find(|it| it.key == subject) {
                 return Ok(Some(found.number));
             }

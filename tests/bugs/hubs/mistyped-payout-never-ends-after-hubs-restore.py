@@ -1,0 +1,39 @@
+"""A payout to a key with no account, ordered as its hub is lost, stays pending for good after the hub's restore.
+
+With --control the hub is only restarted, and the payout comes back.
+"""
+
+import signal
+import time
+
+from frame import run
+from operators import Network, need, within
+from restores import has_hub, restore_site
+
+PAYOUTS = "/v1/accounts/main/payouts"
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    hub = net.hub("york", "USD:2")
+    a = net.node("a", hub, "1000 USD")
+    hub.must("backup", "set", net.folder / "store")
+    stranger = net.must("keygen", net.folder / "stranger.key").out.split()[-1]
+    order = {"key": "slip", "amount": "300", "to": stranger, "memo": "main"}
+    hub.process.send_signal(signal.SIGSTOP)  # A machine that is lost closes no connection.
+    a.api("POST", PAYOUTS, order)
+    time.sleep(1)
+    hub.restart() if control else restore_site(hub)
+    need("the node to call", lambda: has_hub(a), 90)
+    hub.must("restore", "--finish")
+    is_back = within(20, lambda: a.balance() == 1000)
+    if not is_back:
+        hub.restart()
+        a.restart()
+        is_back = within(20, lambda: a.balance() == 1000)
+    return is_back, (
+        f"expected the customer to have its 1000 again; saw {a.balance()}, the payout {a.api('POST', PAYOUTS, order)[1]}, "
+        f"and the problems {a.get('/v1/status')['problems']}"
+    )
+
+
+run(case)
