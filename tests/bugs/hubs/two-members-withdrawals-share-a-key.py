@@ -15,11 +15,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     bank: dict[str, str] = {}
 
     def pay_withdrawals() -> None:
-        """As CHANGELOG.md says: one with a `note` "may have been paid before a restore, so match it by `key`"."""
+        """As recovery.md says: one with a `note` is matched by its `fingerprint`, and by nothing else."""
         need("a withdrawal", lambda: hub.must("ledger", "withdrawals", "--json").json())
         for it in hub.must("ledger", "withdrawals", "--json").json():
-            if not (it["note"] and it["key"] in bank.values()):
-                bank[it["member"]] = it["key"]
+            if not (it["note"] and it.get("fingerprint", it["key"]) in bank.values()):
+                bank[it["member"]] = it.get("fingerprint", it["key"])
             hub.must("ledger", "confirm", str(it["number"]), "--reference", "wire")
 
     def withdraw(node, key: str) -> None:
