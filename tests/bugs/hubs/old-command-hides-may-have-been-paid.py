@@ -13,20 +13,24 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "1000 USD")
 
-    def clerk(*arguments: str) -> list[str]:
+    def clerk(*arguments: str) -> str:
         with on_released(net, control):
-            return hub.must("ledger", *arguments).out.splitlines()[1:]
+            answer = hub.run("ledger", *arguments)
+        return " ".join((answer.out + answer.err).split())
 
     back_up_once(hub)
     withdraw_cash(a, "300")
-    clerk("confirm", "1", "--reference", "wire-1")
+    need("the first listing", lambda: "300.00" in clerk("withdrawals"))
+    need("its payment", lambda: "confirmed" in clerk("confirm", "1", "--reference", "wire-1"))
     restore_site(hub)
     need("the node to call", lambda: has_hub(a), 90)
-    need("the repeat", lambda: clerk("withdrawals"))
+    need("the repeat", lambda: hub.must("ledger", "withdrawals", "--json").json())
     hub.must("restore", "--finish")
-    (row,) = clerk("withdrawals")
-    shown = " ".join(" ".join([row, *clerk("withdrawals", row.split()[0])]).split())
-    return "may have been paid" in shown, f"expected a warning on the withdrawal that was paid; saw {shown}"
+    (row,) = hub.must("ledger", "withdrawals", "--json").json()
+    shown = [clerk("withdrawals"), clerk("withdrawals", str(row["number"]))]
+    is_warned = all("may have been paid" in it for it in shown)
+    ended = clerk("confirm", str(row["number"]), "--reference", "wire-1")
+    return is_warned and "confirmed" in ended, f"expected a warning in each view, and then an end; saw {shown}, {ended}"
 
 
 run(case)
