@@ -1,20 +1,24 @@
 """A payout to a key with no account, ordered as its hub is lost, stays pending for good after the hub's restore.
 
-With --control the hub is only restarted, and the payout comes back.
+With --control the hub is only restarted, and the payout comes back. With --old-hub it runs 7ee4699c.
 """
 
 import signal
+import sys
 import time
 
 from frame import run
 from operators import Network, need, within
+from releases import on_released
 from restores import has_hub, restore_site
 
 PAYOUTS = "/v1/accounts/main/payouts"
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    hub = net.hub("york", "USD:2")
+    is_old = "--old-hub" in sys.argv
+    with on_released(net, not is_old):
+        hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "1000 USD")
     hub.must("backup", "set", net.folder / "store")
     stranger = net.must("keygen", net.folder / "stranger.key").out.split()[-1]
@@ -22,12 +26,14 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     hub.process.send_signal(signal.SIGSTOP)  # A machine that is lost closes no connection.
     a.api("POST", PAYOUTS, order)
     time.sleep(1)
-    hub.restart() if control else restore_site(hub)
+    with on_released(net, not is_old):
+        hub.restart() if control else restore_site(hub)
     need("the node to call", lambda: has_hub(a), 90)
     hub.must("restore", "--finish")
     is_back = within(20, lambda: a.balance() == 1000)
     if not is_back:
-        hub.restart()
+        with on_released(net, not is_old):
+            hub.restart()
         a.restart()
         is_back = within(20, lambda: a.balance() == 1000)
     return is_back, (

@@ -40,8 +40,10 @@ def case(net):
     return (
         within(15, lambda: not pending()),
         "each payout of 900 to be returned",
-        f"{len(pending())} pending a minute after the finish, waiting for {[it['waits_for'] for it in pending()]}; the customers "
-        f"have {[str(node.balance()) for node in nodes]}, and problems are {[node.get('/v1/status').get('problems') for node in nodes]}",
+        (
+            f"{len(pending())} pending a minute after the finish, waiting for {[it['waits_for'] for it in pending()]}; the customers "
+            f"have {[str(node.balance()) for node in nodes]}, and problems are {[node.get('/v1/status').get('problems') for node in nodes]}"
+        ),
     )
 
 

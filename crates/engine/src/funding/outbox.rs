@@ -336,6 +336,7 @@ impl Outbox {
         payable: &Payable,
         orders: &mut Vec<Order>,
     ) -> bool {
+        orders.extend(self.again.probe(own, payable));
         let (mut batch, mut held_up, before) = (Batch::new(own), BTreeSet::new(), orders.len());
         for &place in &payable.again {
             if let Some(rest) = self.set_aside.0.checked_sub(self.again.queue[place].1.amount.0) {
@@ -409,6 +410,9 @@ impl Outbox {
         key: MovementKey,
         outcome: Outcome,
     ) -> Total {
+        if key == again::PROBE {
+            self.again.has_old_hub_finished = outcome == Err(Refusal::Zero);
+        }
         let Some(payout) = self.find(key).cloned() else { return Total::ZERO };
         let is_again = self.again.queue.iter().any(|(again, _)| *again == key);
         if payout.to.is_none() && !is_again && outcome != Err(Refusal::OutOfTurn) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_ledger::{MovementKey, Order, Refusal};
+use tallow_ledger::{Movement, MovementKey, Order, Refusal};
 use tallow_money::{Method, Total};
 use tallow_wire::PublicKey;
 
@@ -21,6 +21,7 @@ use crate::store::{Memo, PayoutStage, Side, entry_key};
 
 /// With the other payouts', it keeps a batch within the hub's budget for one account.
 const MAX_PER_BATCH: usize = 128;
+pub(super) const PROBE: MovementKey = *b"is it restoring?";
 
 #[derive(Default)]
 pub struct Again {
@@ -35,6 +36,8 @@ pub struct Again {
     /// The withdrawals that the node has too little money within reach to order, as when it is in an absent peer's hold.
     pub stuck: Total,
     pub is_known_to_hub: bool,
+    /// By its answer to the last [`Again::probe`].
+    pub(super) has_old_hub_finished: bool,
 }
 
 /// It is there for the refund of a deposit that had gone back before the hub lost it.
@@ -78,6 +81,7 @@ impl Outbox {
 
     /// The hub has been restored, and the data that it lost may have paid those that it never answered.
     pub fn doubt_unanswered(&mut self, cx: &mut Context<'_>, method: Method) {
+        self.again.has_old_hub_finished = false;
         let keys = self.pending.iter().map(|(key, _)| *key).filter(|key| self.unanswered.contains(key));
         for key in Vec::from_iter(keys) {
             self.set_stage(cx, method, key, PayoutStage::Again);
@@ -165,10 +169,19 @@ impl Again {
         transfers.map(move |(place, _)| self.order(own, place))
     }
 
-    /// Whether the refusal shows that the payout was never made. A hub of an earlier release refuses in the same words
-    /// before its operator has reopened the lost accounts.
+    /// A hub of release 7ee4699c refuses a transfer in the same words before and after the end of its restore, but not
+    /// a withdrawal of nothing.
+    pub(super) fn probe(&self, own: PublicKey, payable: &Payable) -> Option<Order> {
+        let asset = self.queue[*payable.again.first().filter(|_| !self.is_known_to_hub)?].1.method.asset();
+        Some(Order::Move {
+            key: PROBE,
+            movement: Movement::Withdraw { account: own, asset, amount: Total::ZERO },
+        })
+    }
+
+    /// Whether the refusal shows that the payout was never made.
     pub(super) fn is_ended_by(&self, cx: &mut Context<'_>, payout: &Payout, refusal: Refusal) -> bool {
-        self.is_known_to_hub
+        (self.is_known_to_hub || self.has_old_hub_finished)
             && !refusal.is_temporary()
             && !payout.is_refund()
             && Payout::find(cx, &key_of(payout)).is_some_and(|it| it.state == PayoutState::Pending)
