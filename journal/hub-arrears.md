@@ -19,13 +19,15 @@ The plan was to make lost top-ups and payouts again in their first order. That n
 - An account that would be overdrawn loses its last debts, until none is. That is linear, and may miss a subset that could clear. Ordinary batches still pay whatever a node can afford.
 - The ledger refuses any overdraft, on replay too. So an account gets an advance, which it repays in the same commit.
 - A list ends with its connection, so no order of an earlier connection can act later.
-- The hub tells each payee what is listed for it. The payee leaves that out of `to_make_good`, if its trail has the line.
+- The hub tells each payee what is listed for it. The payee leaves that out of `to_make_good`, if its trail has the line. It does not for as much as the payer has withdrawn since, or after the finish.
+- A list has up to 20 pages. Each replaces the same page of the last list, so that two long lists are whole at the same time.
+- Until the finish, the hub refuses no repeat for good. So a lasting refusal gives back a payout that was never answered.
 
 A lost withdrawal is ordered again as `MoveAgain`, which the hub lists as one that may have been paid. A hub of 7ee4699c could not say that, so there it stays a surplus.
 
 ## What it cannot do
 
-- A payout that was unanswered at the loss waits for good if its payee's key was mistyped. The hub's operator can only open that account.
+- If the operator finishes before it reopens a lost account whose node is away, an unanswered payout to that account is given back. Its payee may have credited it, and then lists it.
 - A member that is away lists nothing, so its payees still show its debts as theirs to make good.
 - Lines that 7ee4699c read have no record of a withdrawal's key, or of a deposit that went back.
 - If the node has lost a withdrawal too and never saw its line, its repeat has no warning.
