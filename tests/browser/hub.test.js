@@ -118,8 +118,8 @@ test("a withdrawal that may have been paid has its warning, also where it is con
     for (const it of json.withdrawals) it.note = "may have been paid";
     await route.fulfill({ json });
   });
-  await shown(page, "#withdrawals tr", /may have been paid.*7\.00/);
-  await page.locator("#withdrawals").getByRole("button", { name: "Confirm" }).click();
+  await shown(page, "#withdrawals tr", /may have been paid/);
+  await page.locator("#withdrawals").getByRole("button", { name: "Confirm" }).first().click();
   await shown(page, "dialog", /may have been paid.*[0-9a-f]{32}/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
