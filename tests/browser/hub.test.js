@@ -82,7 +82,7 @@ test("a clerk names a member, settles its withdrawals, closes the day and gets i
 });
 
 test("under a policy a large withdrawal fails only once a second person agrees", async (t) => {
-  const ann = hub.ledger("token", "new");
+  const ann = JSON.parse(execFileSync(TALLOW, ["ledger", "token", "new", "--json"]));
   hub.ledger("token", "add", "ann", "--role", "approver", "--hash", ann.hash);
   hub.ledger("policy", "set");
   await withdraw("200");

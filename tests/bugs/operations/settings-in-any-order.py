@@ -84,7 +84,8 @@ class Trial:
 
     def reset_admin_token(self) -> None:
         self.revoked.append(self.admin)
-        self.admin = self.run("token", "reset", "--json").json()["token"]
+        config = self.pair.configs[self.serving()]
+        self.admin = self.net.run("token", "reset", "--json", "--config", config).json()["token"]
 
     def back_up(self) -> None:
         for backups, config in zip(self.backups, self.pair.configs, strict=True):
