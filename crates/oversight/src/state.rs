@@ -45,8 +45,6 @@ pub struct Oversight<K> {
     policy: Option<Policy>,
     spent: BTreeMap<(Purse, Name), Spending>,
     pub(crate) waiting: Table,
-    /// The id under which each row that waits for its turn was approved.
-    approved_in: BTreeMap<Name, Name>,
     pub(crate) recent: VecDeque<Notice>,
     /// How many ids have been given out.
     issued: u64,
@@ -348,7 +346,8 @@ impl<K: Keeper> Oversight<K> {
         let approved = ids.iter().filter_map(|id| self.waiting.get(*id)).filter(|it| it.cleared_by.is_some());
         // Version 1 did not record the file, which is named after its last row.
         let files = BTreeSet::from_iter(
-            approved.map(|it| self.approved_in.get(&it.id).copied().unwrap_or_else(|| it.file_id())),
+            approved
+                .map(|it| self.waiting.approved_in().get(&it.id).copied().unwrap_or_else(|| it.file_id())),
         );
         for id in ids {
             self.end(cx, *id, state, None);
@@ -413,18 +412,9 @@ impl<K: Keeper> Oversight<K> {
             Record::Policy(policy) => self.policy = policy,
             Record::Spent(purse, asset, spent) => _ = self.spent.insert((purse, asset), spent),
             Record::Waits(waiting) => self.waiting.insert(*waiting),
-            Record::Cleared(id, cleared_by) => {
-                self.approved_in.remove(&id);
-                self.waiting
-                    .remove(id)
-                    .into_iter()
-                    .for_each(|it| self.waiting.insert(Waiting { cleared_by, ..it }));
-            }
-            Record::ApprovedIn(id, file) => _ = self.approved_in.insert(id, file),
-            Record::Ended(id) => {
-                self.approved_in.remove(&id);
-                self.waiting.remove(id);
-            }
+            Record::Cleared(id, cleared_by) => self.waiting.clear(id, cleared_by),
+            Record::ApprovedIn(id, file) => self.waiting.note_approved_in(id, file),
+            Record::Ended(id) => _ = self.waiting.remove(id),
             Record::Notice(notice) => {
                 self.recent.push_front(notice);
                 self.recent.truncate(MAX_RECENT);
@@ -458,7 +448,7 @@ impl<K: Keeper> Oversight<K> {
             .chain(self.spent.iter().map(|(&(purse, asset), it)| Record::Spent(purse, asset, it.clone())))
             .chain(self.recent.iter().rev().cloned().map(Record::Notice))
             .chain(self.waiting.iter().map(|it| Record::Waits(it.clone().into())))
-            .chain(self.approved_in.iter().map(|(id, file)| Record::ApprovedIn(*id, *file)))
+            .chain(self.waiting.approved_in().iter().map(|(id, file)| Record::ApprovedIn(*id, *file)))
             .map(|record| record.to_bytes())
     }
 }

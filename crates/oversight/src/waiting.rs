@@ -44,15 +44,21 @@ pub struct Kept<'a> {
     pub request: &'a [u8],
 }
 
-/// All but the first follow from it.
+/// A token, its file, and the approval that these rows have had already. Rows come back from an approval in their order,
+/// and join no others. So no id ever stands for a row that it did not stand for when it was shown.
+type Group = (Option<Name>, String, Option<Name>);
+
+/// All but the first two follow from them.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Table {
     by_id: BTreeMap<Name, Waiting>,
+    /// The id under which a row was last approved. It waits for its turn, or for another approval.
+    approved_in: BTreeMap<Name, Name>,
     by_identity: BTreeMap<[u8; 32], Name>,
     /// How many each token has, and their bytes.
     usage: BTreeMap<Option<Name>, (usize, usize)>,
     /// The rows of each token's files that have yet to be approved, by number.
-    files: BTreeMap<(Option<Name>, String), BTreeMap<u64, Name>>,
+    files: BTreeMap<Group, BTreeMap<u64, Name>>,
     /// The same for the rows that are approved. Each file has a queue of its own, so that none holds up another.
     cleared: BTreeMap<String, BTreeMap<u64, Name>>,
 }
@@ -111,14 +117,18 @@ impl Waiting {
     fn queue(&self) -> Option<String> {
         self.cleared_by.and(self.meaning.row.as_ref()).map(|row| row.file.clone())
     }
-
-    fn file(&self) -> Option<(Option<Name>, String)> {
-        let row = self.meaning.row.as_ref().filter(|_| self.cleared_by.is_none())?;
-        Some((self.caller.name(), row.file.clone()))
-    }
 }
 
 impl Table {
+    fn group(&self, it: &Waiting) -> Option<Group> {
+        let row = it.meaning.row.as_ref().filter(|_| it.cleared_by.is_none())?;
+        Some((it.caller.name(), row.file.clone(), self.approved_in.get(&it.id).copied()))
+    }
+
+    pub fn approved_in(&self) -> &BTreeMap<Name, Name> {
+        &self.approved_in
+    }
+
     pub fn get(&self, id: Name) -> Option<&Waiting> {
         self.by_id.get(&id)
     }
@@ -167,7 +177,7 @@ impl Table {
     pub fn listed(&self, after: Option<Name>) -> impl Iterator<Item = Approval> {
         let after = after.map(|id| last_row_of(id).unwrap_or(id));
         self.after(after).filter(|it| it.cleared_by.is_none()).filter_map(|it| {
-            match it.file().map(|file| &self.files[&file]) {
+            match self.group(it).map(|file| &self.files[&file]) {
                 Some(rows) if rows.len() > 1 => {
                     let is_last = rows.keys().next_back() == Some(&it.number);
                     is_last.then(|| self.file(it.file_id()))?
@@ -181,7 +191,8 @@ impl Table {
     pub fn rows(&self, file: Name, after: Option<Name>) -> Option<impl Iterator<Item = &Waiting>> {
         let last = self.get(last_row_of(file)?)?;
         let first = after.map_or(Some(0), |id| Some(self.get(id)?.number + 1))?;
-        let rows = self.files[&last.file()?].range(first..).take_while(|(number, _)| **number <= last.number);
+        let rows =
+            self.files[&self.group(last)?].range(first..).take_while(|(number, _)| **number <= last.number);
         Some(rows.map(|(_, id)| &self.by_id[id]))
     }
 
@@ -206,9 +217,26 @@ impl Table {
         let (Waiting { id, number, caller, .. }, (count, bytes)) = (&waiting, self.usage(waiting.caller));
         self.by_identity.insert(waiting.identity(), *id);
         self.usage.insert(caller.name(), (count + 1, bytes + waiting.size()));
-        waiting.file().map(|file| self.files.entry(file).or_default().insert(*number, *id));
+        self.group(&waiting).map(|file| self.files.entry(file).or_default().insert(*number, *id));
         waiting.queue().map(|queue| self.cleared.entry(queue).or_default().insert(*number, *id));
         self.by_id.insert(*id, waiting);
+    }
+
+    /// With no approver, the row waits again.
+    pub fn clear(&mut self, id: Name, cleared_by: Option<Name>) {
+        let file = self.approved_in.get(&id).copied();
+        let Some(row) = self.remove(id) else { return };
+        // Version 1 did not record the file, so its approver stands for it.
+        let last = file.or(row.cleared_by).filter(|_| cleared_by.is_none());
+        self.approved_in.extend(last.map(|file| (id, file)));
+        self.insert(Waiting { cleared_by, ..row });
+    }
+
+    pub fn note_approved_in(&mut self, id: Name, file: Name) {
+        let Some(row) = self.get(id) else { return };
+        let regrouped = row.cleared_by.is_none().then(|| self.remove(id)).flatten();
+        self.approved_in.insert(id, file);
+        regrouped.into_iter().for_each(|row| self.insert(row));
     }
 
     pub fn remove(&mut self, id: Name) -> Option<Waiting> {
@@ -217,7 +245,9 @@ impl Table {
         self.by_identity.remove(&waiting.identity());
         let left = self.usage.remove(&token).filter(|(count, _)| *count > 1);
         self.usage.extend(left.map(|(count, bytes)| (token, (count - 1, bytes - waiting.size()))));
-        remove_row(&mut self.files, waiting.file(), waiting.number);
+        let group = self.group(&waiting);
+        self.approved_in.remove(&id);
+        remove_row(&mut self.files, group, waiting.number);
         remove_row(&mut self.cleared, waiting.queue(), waiting.number);
         Some(waiting)
     }
