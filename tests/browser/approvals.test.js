@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
-import { units } from "../interop/support/mesh.js";
+import { units, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
 import {
   assertFits,
@@ -21,8 +21,16 @@ import {
   TALLOW,
 } from "./support.js";
 
-const { browser, west, amina, bruno } = await setUpCorridor();
+const { browser, west, east, amina, bruno } = await setUpCorridor();
 const ann = JSON.parse(execFileSync(TALLOW, ["token", "new", "--json"]));
+const shop = await west.openAccount("shop", { method: USD });
+const buyer = await west.openAccount("buyer", { method: USD }, "33");
+const sale = await buyer.call("POST", "/payments", {
+  key: "s",
+  to: shop.address,
+  amount: "33",
+  refundable: true,
+});
 await west.call("PUT", "/v1/tokens/ann", { roles: ["approver"], hash: ann.hash });
 await west.call("PUT", "/v1/policy", { moves: { USD: "10" } });
 
@@ -79,4 +87,47 @@ test("a large payment is made if it is approved, and not if it is rejected", asy
   }
   await eventually(async () => assert.equal(await amina.balance(), units("480")));
   await shown(second, "#approval-list", "rejected by ann");
+});
+
+test("an approved payroll, refund or payout shows how it ended", async (t) => {
+  const page = await pageOf(t, ann.token, "Approvals");
+  const ask = (path, body) => assert.rejects(west.call("POST", `/v1/accounts/${path}`, body));
+  async function approve(hasText, outcome) {
+    const row = page.locator("#approval-list tr", { hasText });
+    await row.getByRole("button", { name: "Approve" }).click();
+    await confirm(page, "Approve");
+    await eventually(async () => assert.match(await row.innerText(), outcome));
+  }
+  const nobody = `${bruno.address}x`;
+  for (const [file, receivers, outcome] of [
+    ["may", [nobody, nobody], /0 of 2 arrived/],
+    ["june", [nobody, bruno.address], /1 of 2 arrived/],
+    ["july", [bruno.address, bruno.address], /approved by ann\s*$/],
+  ]) {
+    for (const [row, to] of receivers.entries())
+      await ask("amina/payments", { key: `${file}/${row}`, to, amount: "11" });
+    await approve(`2 payments from amina under the key "${file}"`, outcome);
+  }
+  await ask(`shop/receipts/${sale.id}/refund?to=${amina.address}x`);
+  await approve("the receipt", /nothing arrived/);
+  await ask("amina/payouts", { key: "astray", to: east.key, amount: "12" });
+  await approve("Move 12.00", /it came back/);
+  await ask("amina/withdrawals", { key: "cash", amount: "13" });
+  await approve("Move 13.00", /approved by ann\s*$/);
+});
+
+test("a payment has the fee that its quote shows", async (t) => {
+  const page = await pageOf(t, west.token, "Pay");
+  await shown(page, "#balances", "Account");
+  await fill(page, { account: "amina", to: bruno.address, amount: "9" });
+  await press(page, "Get a quote");
+  await page.locator("#confirm").waitFor();
+  const fee = { fixed: { [USD]: "3" }, share_ppm: 0, credit_to: "shop" };
+  await assert.rejects(west.call("PUT", "/v1/accounts/amina/fee", fee));
+  const [{ id }] = (await west.call("GET", "/v1/approvals")).waiting;
+  await west.call("POST", `/v1/approvals/${id}/approve`, undefined, ann.token);
+  await page.locator("#confirm").click();
+  await shown(page, "#outcome", "Paid");
+  const [{ sent }] = (await amina.call("GET", "/history?kind=sent")).entries;
+  assert.deepEqual([sent.order.amount, sent.fee], ["9.00", "0.00"]);
 });

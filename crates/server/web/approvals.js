@@ -19,32 +19,94 @@ const waitingRow = (approval) => [
   [button("Approve", "approve", approval.id), button("Reject", "reject", approval.id)],
 ];
 
-/** What keeps the money of an approved request from its receiver, by the approval's id. @type {Map<string, { words: string, isFinal: boolean }>} */
-const sequels = new Map();
+/** @typedef {{ words: string, isSettled: boolean, rows?: number }} Sequel What keeps a request's money from its receiver. */
 
-/** An approval only begins a payment or a return, and names it only in its words. @param {Api.Approval} approval */
-async function follow({ id, state, summary, details }) {
-  if (state !== "approved" || sequels.get(id)?.isFinal) return;
-  const [, payer] = /^Pay \S+ \S+ from (\S+) to /.exec(summary) ?? [];
-  const [key] = details.flatMap((line) => /^key:? (".*")$/.exec(line)?.[1] ?? []);
-  const [, review, holder] = /^Send \S+ \S+ from the review (\S+) of (\S+) /.exec(summary) ?? [];
-  if (payer && key) {
-    /** @type {Api.Payment} */
-    const { outcome } = await call(
-      `${accountPath(payer)}/payments?${new URLSearchParams({ key: JSON.parse(key) })}`,
-    );
-    const words = {
-      arrived: "",
-      paid_out: "",
-      nothing: "nothing arrived",
-      back: "it came back",
-      partial: "only part arrived",
-    }[outcome];
-    sequels.set(id, { words: words ?? outcome.replace("_", " "), isFinal: words !== undefined });
-  } else if (review) {
-    const isFinal = (await call(`${accountPath(holder)}/reviews/${review}`)).state === "returned";
-    sequels.set(id, { words: isFinal ? "" : "it has not arrived", isFinal });
+/** By the approval's id. @type {Map<string, { words: string, dueAt: number }>} */
+const sequels = new Map();
+/** Even what has arrived may come back. */
+const SETTLED_MS = 60_000;
+const MS_PER_ROW = 10;
+const MAX_PAGES = 30;
+
+/** @param {Api.Payment} payment @returns {Sequel} */
+function ofPayment({ outcome }) {
+  const words = {
+    arrived: "",
+    paid_out: "",
+    nothing: "nothing arrived",
+    back: "it came back",
+    partial: "only part arrived",
+  }[outcome];
+  return { words: words ?? outcome.replace("_", " "), isSettled: words !== undefined };
+}
+
+/** Newest first. @param {string} account @param {Record<string, string>} filter */
+async function search(account, filter) {
+  /** @type {Api.Activity[]} */
+  const found = [];
+  const query = new URLSearchParams({ ...filter, limit: "1000" });
+  for (let pages = 0; pages < MAX_PAGES; pages++) {
+    const { entries, next } = await call(`${accountPath(account)}/history?${query}`);
+    found.push(...entries);
+    if (!next) break;
+    query.set("before", next);
   }
+  return found;
+}
+
+/** The first payments under a prefix that began after an approval, and have ended. @param {string} account @param {string} prefix @param {number} since @param {number} count */
+async function endedUnder(account, prefix, since, count) {
+  const found = await search(account, { kind: "sent", reference: prefix, since: String(since) });
+  const own = found.flatMap(({ sent }) =>
+    sent?.order.key.startsWith(prefix) && sent.at >= since ? [sent] : [],
+  );
+  return own.sort((one, other) => one.at - other.at).slice(0, count);
+}
+
+/** An approval only begins to move money, and names it only in its words. @param {Api.Approval} approval @returns {Promise<Sequel>} */
+async function sequelOf({ summary, details, at, ended_at: endedAt }) {
+  const since = endedAt ?? at;
+  const [key] = details.flatMap((line) => /^key:? (".*")$/.exec(line)?.[1] ?? []);
+  const [, verb, payer] = /^(Pay|Move) \S+ \S+ from (the node's capital|\S+) /.exec(summary) ?? [];
+  const [, kind, id, holder] = /^Send \S+ \S+ from the (review|receipt) (\S+) of (\S+) /.exec(summary) ?? [];
+  const [, count, employer, file] =
+    /^Make (\d+) payments from (\S+) under the key (".*"): /.exec(summary) ?? [];
+  if (verb === "Pay")
+    return ofPayment(
+      await call(`${accountPath(payer)}/payments?${new URLSearchParams({ key: JSON.parse(key) })}`),
+    );
+  if (verb === "Move") {
+    const [account, prefix] = payer.includes(" ") ? ["_node", "capital:"] : [payer, ""];
+    const reference = prefix + JSON.parse(key);
+    const found = await search(account, { kind: "payout", reference, since: String(since) });
+    const state = found.find(({ payout }) => payout?.key === reference)?.payout?.state ?? "pending";
+    const words = typeof state === "object" ? "it came back" : state === "paid" ? "" : state;
+    return { words, isSettled: state !== "pending" };
+  }
+  if (kind === "review") {
+    const isSettled = (await call(`${accountPath(holder)}/reviews/${id}`)).state === "returned";
+    return { words: isSettled ? "" : "it has not arrived", isSettled };
+  }
+  if (kind === "receipt") {
+    const [refund] = await endedUnder(holder, `refund:${id}:`, since, 1);
+    return refund ? ofPayment(refund) : { words: "it has not arrived", isSettled: false };
+  }
+  if (!file) return { words: "", isSettled: true };
+  const rows = Number(count);
+  const ended = (await endedUnder(employer, `${JSON.parse(file)}/`, since, rows)).map(ofPayment);
+  const arrived = ended.filter(({ words }) => !words).length;
+  const isSettled = ended.filter((it) => it.isSettled).length === rows;
+  return { words: arrived < rows ? `${arrived} of ${rows} arrived` : "", isSettled, rows };
+}
+
+/** @param {Api.Approval} approval */
+async function follow(approval) {
+  const known = sequels.get(approval.id);
+  if (approval.state !== "approved" || (known && Date.now() < known.dueAt)) return;
+  /** @type {Sequel} */
+  const unread = { words: known?.words ?? "outcome unknown", isSettled: false };
+  const { words, isSettled, rows = 0 } = await sequelOf(approval).catch(() => unread);
+  sequels.set(approval.id, { words, dueAt: Date.now() + (isSettled ? SETTLED_MS : 0) + rows * MS_PER_ROW });
 }
 
 export async function allWaiting() {
@@ -105,8 +167,7 @@ function policyOf({ policy, left, approvers }) {
 export async function showApprovals() {
   /** @type {Api.ApprovalPage} */
   const page = await call("/v1/approvals");
-  // One that cannot be read now is asked about at the next refresh.
-  await Promise.allSettled(page.recent.map((it) => "approval" in it && follow(it.approval)));
+  await Promise.all(page.recent.map((it) => "approval" in it && follow(it.approval)));
   listed = page.waiting;
   show(
     byId("approval-list"),

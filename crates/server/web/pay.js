@@ -52,8 +52,6 @@ let firmPath;
 /** @type {Promise<unknown> | undefined} */
 let withdrawal;
 
-let hasPolicy = false;
-
 /** The node refuses if it is being paid, and it expires in any case. */
 function withdrawFirmQuote() {
   if (firmPath) withdrawal = call(firmPath, {}, "DELETE").catch(() => {});
@@ -113,13 +111,7 @@ async function quote() {
     ? undefined
     : fromUnits((toUnits(quoted.delivered) * (MILLION - BigInt(slippage))) / MILLION);
   // Naming the quote holds the node to its fee, and has it refuse the order once the quote has expired.
-  // A second person may take longer than that, so under a policy the minimum stands alone.
-  const terms = {
-    quote: hasPolicy && !isFirm ? undefined : quoted.id,
-    minimum,
-    payee: details,
-    repeat_check: {},
-  };
+  const terms = { quote: quoted.id, minimum, payee: details, repeat_check: {} };
   const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, mode, memo, ...terms };
   offer = { account: name, order, formValues: asked };
   show(byId("quote"), quoteView(name, order, quoted));
@@ -272,9 +264,7 @@ function summary({ name, address, balances, frozen, closed, pays_out: paysOut })
   return [el("h2", `Account ${name}`, states, el("code.note", address)), el("div.tiles", tiles)];
 }
 
-/** @param {Api.Status} [status] A customer has none. */
-export async function showAccount(status) {
-  hasPolicy = typeof status?.awaiting_approval === "number";
+export async function showAccount() {
   const own = customer();
   if (own) Object.assign(field("account"), { value: own, readOnly: true });
   else if (Date.now() - listedAt > LIST_MS) await listAccounts();

@@ -4,8 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_money::Name;
+use tallow_money::{Name, Total};
 use tallow_wire::{PublicKey, encode, sha256};
 
 use super::outbox::key_of;
@@ -15,11 +16,15 @@ use crate::history::{Payout, PayoutState, own_account};
 use crate::request::Refusal;
 use crate::store::{Memo, entry_key};
 
-/// In a refusal.
+/// In a refusal, or to an approver.
 const MAX_NAMED: usize = 20;
 
 fn name_of(payout: &Payout) -> String {
     format!("{}/{}", payout.account, payout.key)
+}
+
+fn describe((name, payout): (&String, &&Payout)) -> String {
+    format!("{name:?} of {} {}", payout.amount, payout.method.asset())
 }
 
 /// It is true until the statement has been compared with it.
@@ -69,6 +74,29 @@ impl Funding {
         self.hubs.iter().find(|(_, client)| client.progress.retired_key == Some(key)).map(|(hub, _)| *hub)
     }
 
+    fn undecided_at(&self, hub: Name) -> BTreeMap<String, &Payout> {
+        let accounts = self.hubs.get(&hub).into_iter().flat_map(|client| client.accounts.values());
+        accounts.flat_map(|it| it.outbox.undecided()).map(|payout| (name_of(payout), payout)).collect()
+    }
+
+    /// The payouts that a retirement would end, in words that fit no others.
+    pub fn describe_undecided(&self, hub: Name) -> Vec<String> {
+        let (all, mut totals) = (self.undecided_at(hub), BTreeMap::<Name, Total>::new());
+        all.values()
+            .skip(MAX_NAMED)
+            .for_each(|it| *totals.entry(it.method.asset()).or_default() += it.amount);
+        let rest = (all.len() > MAX_NAMED).then(|| {
+            let totals = Vec::from_iter(totals.iter().map(|(asset, total)| format!("{total} {asset}")));
+            let mark = HEXLOWER.encode(&sha256(&encode(&Vec::from_iter(all.keys())))[..8]);
+            format!("and {} more, of {} in all (list {mark})", all.len() - MAX_NAMED, totals.join(" and "))
+        });
+        all.iter()
+            .take(MAX_NAMED)
+            .map(|it| format!("it ends the payout {}", describe(it)))
+            .chain(rest)
+            .collect()
+    }
+
     /// Whether the hub may be retired.
     pub fn check_lost(
         &self,
@@ -77,8 +105,7 @@ impl Funding {
         paid: &[String],
     ) -> Result<(), Refusal> {
         let Some(client) = self.hubs.get(&hub) else { return Ok(()) };
-        let pending = client.accounts.values().flat_map(|account| account.outbox.undecided());
-        let mut undecided: BTreeMap<_, _> = pending.map(|payout| (name_of(payout), payout)).collect();
+        let mut undecided = self.undecided_at(hub);
         let unknown = paid.iter().find(|name| !undecided.contains_key(*name));
         paid.iter().for_each(|name| _ = undecided.remove(name));
         let cause = if client.is_up() {
@@ -86,8 +113,6 @@ impl Funding {
         } else if let Some(name) = unknown {
             format!("no payout {name:?} waits for hub {hub}: name each as ACCOUNT/KEY")
         } else if !undecided.is_empty() && payouts.is_none() {
-            let describe =
-                |(name, it): (&String, &&Payout)| format!("{name:?} of {} {}", it.amount, it.method.asset());
             format!(
                 "hub {hub} has not answered {} of the node's payouts, and may have paid them: name those that it \
                  paid, and say whether the rest count as `paid` or `returned`. The first are {}",

@@ -153,7 +153,7 @@ impl Node {
     ) -> Result<Option<Reply>, Refusal> {
         check_note("reason", &reason)?;
         let (review, mut payout) = find(cx, account, id)?;
-        let is_taken = payout.state == RemittanceState::Taken || payout.key.is_some();
+        let is_taken = payout.may_be_taken();
         match payout.state {
             RemittanceState::PaidOut => return Err(too_late(payout.state)),
             state if state.goes_back() => {}
@@ -209,6 +209,13 @@ impl Node {
             return Err(Refusal::Busy("the node's books may be old, and later ones may have decided on it"));
         }
         self.accounts.policies.check_not_frozen(account)
+    }
+}
+
+impl Disbursement {
+    /// One that waits has a key if a restore may have lost its taking.
+    pub(super) fn may_be_taken(&self) -> bool {
+        self.state == RemittanceState::Taken || self.key.is_some()
     }
 }
 

@@ -92,11 +92,17 @@ impl Node {
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
         let mut review = Review::find(cx, account, id)?;
+        if review.state == ReviewState::Held && way.to.is_none() && way.minimum.is_some() {
+            let has_origin =
+                matches!(Activity::find(cx, &id.bytes), Some(Activity::Received(it)) if it.origin.is_some());
+            if has_origin || review.deposit.is_some() {
+                return Err(Refusal::Invalid(
+                    "it goes back the way it came, and takes no minimum or slippage".into(),
+                ));
+            }
+        }
         if let Some(payout) = review.payout.as_mut().filter(|payout| !payout.state.is_decided()) {
-            if payout.state == RemittanceState::Taken
-                || payout.key.is_some()
-                || self.payments.aftermath.has_taker(id.bytes)
-            {
+            if payout.may_be_taken() || self.payments.aftermath.has_taker(id.bytes) {
                 return Err(Refusal::Invalid(
                     "its account has taken it, and may have paid it out: return it as a remittance".into(),
                 ));

@@ -104,8 +104,13 @@ impl Aftermath {
 
     /// Whether the request that is served now may be one that the restore has lost.
     pub fn expects_repeats(&self, now: WallTime) -> bool {
-        let asked_at = self.asked_at.unwrap_or(now);
+        let asked_at = self.time_of_asking(now);
         self.restore.is_some_and(|it| it.finished_at.is_none_or(|at| asked_at < at + REPEATS_COME_FOR))
+    }
+
+    /// Of the request that is being served, which may have waited for approval since.
+    pub fn time_of_asking(&self, now: WallTime) -> WallTime {
+        self.asked_at.unwrap_or(now)
     }
 
     /// When that ends, if the request was made after the finish.

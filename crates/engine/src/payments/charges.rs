@@ -33,7 +33,10 @@ impl Payments {
         let only_asks = self.may_only_ask(cx, order);
         let firm = if only_asks { None } else { self.honour_firm(cx.now.wall, order)? };
         let honour = |quote: &QuoteId| {
-            firm.map_or_else(|| self.seals.honour(cx.now.wall, order, quote), |_| Ok(quote.tariff))
+            firm.map_or_else(
+                || self.seals.honour(self.aftermath.time_of_asking(cx.now.wall), order, quote),
+                |_| Ok(quote.tariff),
+            )
         };
         let quoted = order.quote.as_deref().filter(|_| !only_asks).map(honour).transpose()?;
         let in_force = || {

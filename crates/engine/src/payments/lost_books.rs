@@ -32,7 +32,7 @@ impl Payments {
             if quote.is_firm {
                 self.remittances.quote_of(order).is_none()
             } else {
-                cx.now.wall >= quote.expires_at
+                self.aftermath.time_of_asking(cx.now.wall) >= quote.expires_at
             }
         };
         self.aftermath.expects_repeats(cx.now.wall) && order.quote.as_deref().is_some_and(is_gone)

@@ -322,6 +322,44 @@ fn a_file_is_approved_as_it_was_seen_and_each_row_is_paid_once_through_a_crash()
 }
 
 #[test]
+fn rows_that_wait_again_join_no_file_that_was_shown_without_them() {
+    let mut firm = Firm::new();
+    let ask = |firm: &mut Firm, rows: std::ops::Range<u32>| {
+        let row =
+            |n| Order::new(customer(), format!("may/{n}"), Rig::method(), Rig::address(1), Amount::whole(11));
+        let ids = Vec::from_iter(rows.map(|number| firm.waits("pat", pay(row(number)))));
+        name(&format!("file-{}", ids.last().unwrap()))
+    };
+    firm.0.kill(Process::Node(1), Disk::UnsyncedLost);
+    let first = ask(&mut firm, 0..400);
+    firm.oversee("bob", Approve(first)).unwrap();
+    let second = ask(&mut firm, 400..402);
+    let shown = firm.shown(second);
+    firm.oversee("admin", RevokeToken(name("bob"))).unwrap();
+    for _ in 0..2 {
+        assert_eq!((firm.shown(first).state, &firm.shown(second)), (ApprovalState::Waiting, &shown));
+        firm.restart();
+    }
+}
+
+#[test]
+fn a_quote_that_was_named_in_time_lasts_until_the_approval() {
+    let mut firm = Firm::new();
+    let order = firm.0.order(1, Amount::whole(11));
+    let Order { account, from, amount, mode, .. } = order;
+    let asked = business::Request::Quote { account, from, to: Rig::address(1), amount, mode };
+    let Ok(Reply::Quote(quote)) = firm.ask("pat", asked) else { panic!() };
+    let order = Order { quote: Some(quote.terms.id.into()), ..order };
+    let id = firm.waits("pat", pay(order.clone()));
+    firm.0.run(Duration::from_secs(400));
+    let late = firm.ask("pat", pay(Order { key: "late".into(), ..order }));
+    assert!(late.unwrap_err().to_string().contains("the quote has expired"));
+    firm.oversee("bob", Approve(id)).unwrap();
+    firm.0.run(Duration::from_secs(60));
+    assert_eq!(firm.0.balance(1), Rig::FUNDS + amount);
+}
+
+#[test]
 fn a_key_that_waits_or_was_rejected_is_the_same_to_its_owner() {
     let mut firm = Firm::new();
     let order = firm.0.order(1, Amount::whole(11));

@@ -175,7 +175,7 @@ impl Node {
                 | Remit::AnswerCheck(..)
                 | Remit::Take { .. }
                 | Remit::PaidOut { .. } => Need::one(Payments),
-                Remit::Return { id, way, .. } => returning(cx, Payments, (*account, *id), way)?,
+                Remit::Return { id, way, .. } => self.returning(cx, Payments, (*account, *id), way)?,
             },
         })
     }
@@ -251,14 +251,16 @@ impl Node {
                 Need::counted(Accounts, Purse::Moves, (method.asset(), amount), meaning)
                     .unless(state != ReviewState::Held || review.payout.is_some_and(|it| !it.screened))
             }
-            Request::Return { account, id, ref way, .. } => returning(cx, Accounts, (account, id), way)?,
+            Request::Return { account, id, ref way, .. } => {
+                self.returning(cx, Accounts, (account, id), way)?
+            }
             Request::Refund { account, id, way, .. } => {
                 let payer = Receipt::find(cx, account, id)?.return_address;
                 let (order, _) =
                     self.with_payments(|payments, host| payments.refund_order(cx, host, (account, id), way))?;
                 let (order, what) = (order.order(), format!("the receipt {id} of {account}"));
                 let way = WayBack { to: order.to.address().copied(), ..way };
-                sending_back(Payments, &what, (order.from, order.amount), &way, payer.as_deref(), Vec::new())
+                sending_back(Payments, &what, (order.from, order.amount), &way, payer.as_deref(), None)
                     .unless(self.payments.method_of(cx, order).is_some())
             }
             Request::Reverse { account, ref key } => {
@@ -317,6 +319,7 @@ impl Node {
             Request::RetireHub { hub, payouts, ref paid } => {
                 let rest = payouts.map(|fate| format!("its other pending payouts end as: {fate:?}"));
                 let details = paid.iter().map(|payout| format!("it has paid {payout:?}")).chain(rest);
+                let details = details.chain(self.funding.describe_undecided(hub));
                 Need::two(
                     Treasury,
                     Meaning::with(format!("Give up the hub {hub}, and all that it keeps"), details),
@@ -379,6 +382,40 @@ impl Node {
         )?))
     }
 
+    fn returning(
+        &mut self,
+        cx: &mut Context<'_>,
+        role: Role,
+        (account, id): (Name, Id),
+        way: &WayBack,
+    ) -> Result<Need, Refusal> {
+        let review = Review::find(cx, account, id)?;
+        let (mut amount, mut way, mut payer) = (review.amount, *way, review.return_address.clone());
+        let is_as_before = way.minimum.is_none() && way.to.is_none_or(|to| Some(&to) == payer.as_deref());
+        match review.state {
+            ReviewState::Held => {}
+            // A later try sends what is left, by default to where the last one went.
+            ReviewState::Returning if !is_as_before => {
+                if !review.goes_to_origin
+                    && let Some(Activity::Received(receipt)) = Activity::find(cx, &id.bytes)
+                {
+                    let order =
+                        self.with_payments(|payments, host| payments.return_of(cx, host, &review, way))?;
+                    if self.payments.method_of(cx, &order).is_some() {
+                        return Ok(Need::one(role));
+                    }
+                    (amount, way.to, payer) =
+                        (order.amount, order.to.address().copied(), receipt.return_address);
+                }
+            }
+            ReviewState::Returning | ReviewState::Released | ReviewState::Returned => {
+                return Ok(Need::one(role));
+            }
+        }
+        let what = format!("the review {id} of {account}");
+        Ok(sending_back(role, &what, (review.method, amount), &way, payer.as_deref(), Some(&review)))
+    }
+
     /// A repeat gets the first answer, or is refused. Anything else needs an open account.
     fn is_repeat(
         &self,
@@ -399,26 +436,6 @@ fn is_known(cx: &mut Context<'_>, kind: &str, account: Name, key: &str) -> bool 
     cx.journal.find(&entry_key(kind, account, key)).is_some()
 }
 
-fn returning(
-    cx: &mut Context<'_>,
-    role: Role,
-    (account, id): (Name, Id),
-    way: &WayBack,
-) -> Result<Need, Refusal> {
-    let review = Review::find(cx, account, id)?;
-    let Review { amount, method, state, ref return_address, .. } = review;
-    let is_as_before =
-        way.minimum.is_none() && way.to.is_none_or(|to| Some(&to) == return_address.as_deref());
-    let is_repeat = match state {
-        ReviewState::Held => false,
-        ReviewState::Returning => is_as_before,
-        ReviewState::Released | ReviewState::Returned => true,
-    };
-    let what = format!("the review {id} of {account}");
-    Ok(sending_back(role, &what, (method, amount), way, return_address.as_deref(), particulars(&review))
-        .unless(is_repeat))
-}
-
 /// What tells a review from another of the same amount.
 fn particulars(Review { payer, payee, memo, .. }: &Review) -> Vec<String> {
     let payer = payer.iter().map(|it| format!("payer, by its own word: {:?}, of {:?}", it.name, it.country));
@@ -437,11 +454,16 @@ fn sending_back(
     (method, amount): (Method, Total),
     way: &WayBack,
     payer: Option<&Address>,
-    personal: Vec<String>,
+    review: Option<&Review>,
 ) -> Need {
+    let payout = review.filter(|it| it.state == ReviewState::Held).and_then(|it| it.payout.as_ref());
+    let warning = payout
+        .filter(|it| it.may_be_taken())
+        .map(|_| "it has been taken, and its payee may have the money".into());
     let meaning = |to: &str| {
         let summary = format!("Send {amount} {method} from {what} {to}");
-        naming(Meaning::with(summary, way.minimum.map(describe)), personal)
+        let details = way.minimum.map(describe).into_iter().chain(warning);
+        naming(Meaning::with(summary, details), review.map(particulars).unwrap_or_default())
     };
     match way.to.filter(|to| Some(to) != payer) {
         Some(to) => Need::two(role, meaning(&format!("to {to}, which its payer did not name"))),
