@@ -64,6 +64,8 @@ struct State {
     error: Option<String>,
     /// Every event before it is delivered or in the backlog. It is taken when it is saved.
     passed: Option<Cursor>,
+    /// In this run.
+    has_delivered: bool,
 }
 
 impl Hook {
@@ -76,7 +78,13 @@ impl Hook {
     ) -> Arc<Self> {
         let backlog = Backlog::from_iter([]);
         let saved = Saved { place, version: backlog.version }.into();
-        let state = Mutex::new(State { endpoint: endpoint.into(), backlog, error: None, passed: None });
+        let state = Mutex::new(State {
+            endpoint: endpoint.into(),
+            backlog,
+            error: None,
+            passed: None,
+            has_delivered: false,
+        });
         Arc::new(Self { name, account, after, state, changed: Notify::new(), saved })
     }
 
@@ -109,7 +117,13 @@ impl Hook {
             cursor = self.after;
         }
         let follower = events.follow(self.account, Some(cursor));
-        tokio::join!(self.follow(follower), self.drain_backlog(), self.keep_backlog(), self.keep_cursor());
+        tokio::join!(
+            self.follow(follower),
+            self.keep_first_delivery(),
+            self.drain_backlog(),
+            self.keep_backlog(),
+            self.keep_cursor()
+        );
     }
 
     async fn resume(&self) -> Cursor {
@@ -167,7 +181,10 @@ impl Hook {
         let (mut failures, mut suspect_since) = (0, None);
         loop {
             let (endpoint, began) = (self.state().endpoint.clone(), Instant::now());
-            let Err(failure) = endpoint.post(batch).await else { return true };
+            let Err(failure) = endpoint.post(batch).await else {
+                self.change(|state| state.has_delivered = true);
+                return true;
+            };
             tracing::warn!(webhook = %self.name, "a webhook was not delivered: {}", failure.message);
             self.state().error = Some(failure.message);
             match failure.blame {
@@ -214,8 +231,18 @@ impl Hook {
         let endpoint = self.state().endpoint.clone();
         let outcome = endpoint.post(slice::from_ref(&parcel)).await.map_err(|failure| failure.message);
         let is_taken = outcome.is_ok();
-        self.change(|state| state.backlog.finish(&parcel, outcome));
+        self.change(|state| {
+            state.has_delivered |= is_taken;
+            state.backlog.finish(&parcel, outcome)
+        });
         is_taken
+    }
+
+    async fn keep_first_delivery(&self) {
+        self.until(|state| state.has_delivered).await;
+        while !self.saved.lock().await.place.note_delivery().await {
+            sleep(SAVE_BACKLOG_EVERY).await;
+        }
     }
 
     /// No post waits for this: notices are wanted most while the journal cannot commit.

@@ -15,8 +15,8 @@ use crate::runtime::NodeHandle;
 
 const RETRY: Duration = Duration::from_millis(100);
 
-/// Bookmarks say whose events they are, where it began, and the cursor. Each refused event has its own, so that a long
-/// backlog is not written again for every change.
+/// Bookmarks say whose events they are, the cursor, and until its first delivery where it began. Each refused event has
+/// its own, so that a long backlog is not written again for every change.
 pub struct Place {
     node: NodeHandle,
     prefix: String,
@@ -33,7 +33,7 @@ impl Place {
         Self { node, prefix: Webhook::bookmarks_of(name), account, files, numbers: HashMap::new() }
     }
 
-    /// Where the webhook was. One that is new, has not moved yet, or has been given another account, begins `after`.
+    /// Where the webhook was. One that is new, has delivered nothing, or has been given another account, begins `after`.
     pub async fn resume(&mut self, after: Cursor) -> (Cursor, Vec<Parcel>) {
         let place = self.find_or_begin(after).await;
         // The journal has it now, and a later webhook of this name must not find them.
@@ -44,10 +44,8 @@ impl Place {
     async fn find_or_begin(&mut self, after: Cursor) -> (Cursor, Vec<Parcel>) {
         let mut marks = self.fetch().await;
         let account = marks.remove(&self.account_name());
-        let old_start = marks.remove(&self.start_name()).filter(|start| *start != after.to_string());
-        let found = self
-            .read(marks)
-            .filter(|(cursor, parcels)| old_start != Some(cursor.to_string()) || !parcels.is_empty());
+        let has_new_start = marks.remove(&self.start_name()).is_some_and(|start| start != after.to_string());
+        let found = self.read(marks).filter(|_| !has_new_start);
         let (cursor, mut parcels) = match (account, found) {
             (Some(account), Some(found)) if account == self.account_text() => return found,
             (Some(_), _) => (after, Vec::new()),
@@ -90,6 +88,11 @@ impl Place {
                 _ => sleep(RETRY).await,
             }
         }
+    }
+
+    /// From now on no `after` moves it. Says whether that is durable.
+    pub async fn note_delivery(&mut self) -> bool {
+        self.write_with(vec![(self.start_name(), None)], None, None).await
     }
 
     /// Says whether it is durable.
