@@ -89,13 +89,20 @@ impl ResetToken {
     }
 }
 
-/// Once they are in force, gives whether the backup has them too.
 fn reset_tokens(
     process: &ProcessConfig,
     tokens: Vec<(Role, Option<Token>)>,
 ) -> anyhow::Result<anyhow::Result<()>> {
-    let unconfirmed = tallow_engine::Refusal::NotBackedUp.to_string();
-    match send::<()>(process, &Order::ResetTokens(tokens)) {
+    put_in_force(process, &Order::ResetTokens(tokens), tallow_engine::Refusal::NotBackedUp.to_string())
+}
+
+/// Once it is in force, gives whether the backup has it too. `unconfirmed` is how the process says that it has not.
+fn put_in_force(
+    process: &ProcessConfig,
+    order: &Order,
+    unconfirmed: String,
+) -> anyhow::Result<anyhow::Result<()>> {
+    match send::<()>(process, order) {
         Err(error) if format!("{error:#}").contains(&unconfirmed) => {
             Ok(Err(Exit::Unknown.because(unconfirmed)))
         }
@@ -105,8 +112,10 @@ fn reset_tokens(
 
 pub fn set_operator(path: &Path, key: PublicKey, is_reinstated: bool, format: &Format) -> anyhow::Result<()> {
     let process = HubConfig::read(path)?.process;
-    send::<()>(&process, &Order::SetOperator { key, is_reinstated })?;
+    let unconfirmed = tallow_ledger::Refusal::not_backed_up().to_string();
+    let confirmed = put_in_force(&process, &Order::SetOperator { key, is_reinstated }, unconfirmed)?;
     copy_to(path, &process, ["hub", "operator"], &key.to_string());
+    confirmed?;
     let done = format!("{key} is the operator, and no other key is");
     format.show(&json!({"done": done}), |_| &done)
 }

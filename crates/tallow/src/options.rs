@@ -1,9 +1,11 @@
 //! The commands for a node or a hub share some options. One that has no use for an option refuses it.
 
+use std::path::Path;
+
 use clap::ArgMatches;
 use clap::parser::ValueSource;
 
-use crate::setup::OWN_ACCOUNT;
+use crate::setup::{OWN_ACCOUNT, describes_hub};
 
 /// A variable of the environment is for all commands, so it may go unused.
 pub fn check_all_are_used(mut matches: &ArgMatches) -> Result<(), String> {
@@ -27,10 +29,23 @@ pub fn check_all_are_used(mut matches: &ArgMatches) -> Result<(), String> {
     }
     // Other commands have an `account` of their own.
     let is_shared = value("config").is_some() && words[0] != "ledger";
+    if is_typed("api") && is_typed("config") && words != ["upgrade-config"] {
+        return Err("--api and --config each name a node: give only one".into());
+    }
+    if is_typed("operator_key") && value("token").is_some() {
+        return Err("--operator-key cannot be used with --token or TALLOW_HUB_TOKEN".into());
+    }
+    let is_at_hub = || {
+        (is_typed("config") || value("api").is_none())
+            && value("config").is_some_and(|it| describes_hub(Path::new(it)))
+    };
     let unused: &[_] = match words[..] {
-        ["token", "new"] => &["account", "api", "token", "ca"],
-        ["policy", "reset"] => &["account", "token", "ca"],
-        ["ledger", "token", "new"] | ["ledger", "policy", "reset"] => &["hub", "token", "operator_key"],
+        ["token", "new"] => &["account", "api", "token", "ca", "config"],
+        ["token" | "policy", "reset"] => &["account", "token", "ca"],
+        ["status" | "handover"] if is_at_hub() => &["account", "token", "ca"],
+        ["ledger", "token", "new"] => &["hub", "token", "operator_key", "config"],
+        ["ledger", "policy", "reset"] => &["hub", "token", "operator_key"],
+        ["ledger", "operator" | "strike-off"] => &["token", "operator_key"],
         _ if is_shared && !is_for_account(&words) => &["account"],
         _ => &[],
     };
@@ -71,6 +86,13 @@ mod tests {
             ("export transactions -a amina", false),
             ("account freeze juma -a amina", false),
             ("policy reset --token t", false),
+            ("token reset -c node.toml", true),
+            ("token reset --token t", false),
+            ("token new -c node.toml", false),
+            ("balance -c node.toml --token t", true),
+            ("balance -c node.toml --api http://node --token t", false),
+            ("ledger balances --operator-key k", true),
+            ("ledger balances --operator-key k --token t", false),
             ("ledger policy reset --token t", false),
         ] {
             let matches = crate::Cli::command().get_matches_from(format!("tallow {line}").split(' '));

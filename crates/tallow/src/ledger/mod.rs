@@ -251,7 +251,14 @@ fn explain(error: HubError) -> anyhow::Error {
 impl Overseer for &mut HubClient {
     async fn set_token(&mut self, name: Name, terms: TokenTerms) -> anyhow::Result<TokenView> {
         let (request, view) = terms.into_request(name).map_err(anyhow::Error::msg)?;
-        self.ask(request).await.map(|_| view)
+        match (self.oversee(request), &view.token) {
+            // It is in force, so it must be shown.
+            (Err(HubError::Refused(refusal)), Some(token)) if refusal == Refusal::not_backed_up() => {
+                let cause = HubError::Refused(refusal);
+                Err(Exit::Unknown.because(format!("{cause}. Until then the token is {}", token.as_str())))
+            }
+            (answer, _) => answer.map(|_| view).map_err(explain),
+        }
     }
 
     async fn ask(&mut self, request: oversight::Request) -> anyhow::Result<oversight::Reply> {

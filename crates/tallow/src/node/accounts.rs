@@ -190,11 +190,9 @@ async fn screen(node: &Node, name: Name, screened: bool) -> anyhow::Result<()> {
 }
 
 async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
-    if terms_of(node, name).await?.is_none() {
-        return Err(Exit::Refused.because(format!("the node has no account {name}")));
-    }
     let path = format!("/v1/accounts/{name}");
-    node.client.delete(&path).await.map_err(explain)?;
+    let removed =
+        node.delete(format!("account {name}"), &path, terms_of(node, name).await?.is_some()).await?;
     // An account that never held money is gone altogether.
     let balances = node.get::<AccountView>(&path).await.map(|view| view.balances).unwrap_or_default();
     let left = balances.iter().filter(|view| view.balance + view.overdrawn + view.held > Total::ZERO);
@@ -205,7 +203,7 @@ async fn remove(node: &Node, name: Name) -> anyhow::Result<()> {
         }
     }));
     node.say(match left.join(" and ").as_str() {
-        "" => format!("Removed the account {name}"),
+        "" => removed,
         left => {
             format!("Closed the account {name}, which keeps {left}. To move that, add it again with --reopen")
         }

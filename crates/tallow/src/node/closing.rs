@@ -18,10 +18,27 @@ pub async fn close(
     method: Option<Method>,
     removal: impl Future<Output = anyhow::Result<String>>,
 ) -> anyhow::Result<()> {
-    let before = peers(node).await?.into_iter().find(|peer| peer.name == Some(name));
+    let mut before = peers(node).await?;
     let mut lines = vec![removal.await?];
-    let Some(PeerView { key, up: peer_was_up, .. }) = before else { return node.say(lines.concat()) };
+    // At a repeat the peer has lost its name, and may be any that has none.
+    let known_as = before.iter().any(|peer| peer.name == Some(name)).then_some(name);
+    before.retain(|peer| peer.name == known_as);
     let give_up = Instant::now() + LONGEST_EXPIRY + PATIENCE;
+    for peer in before {
+        lines.extend(await_holds(node, peer, method, give_up).await?);
+    }
+    node.say(lines.join("\n"))
+}
+
+/// Says what is left in them.
+async fn await_holds(
+    node: &Node,
+    PeerView { name, key, up: peer_was_up, .. }: PeerView,
+    method: Option<Method>,
+    give_up: Instant,
+) -> anyhow::Result<Vec<String>> {
+    let name = name.map_or_else(|| format!("the removed peer {key}"), |name| name.to_string());
+    let mut lines = Vec::new();
     let left = loop {
         let peer = peers(node).await?.into_iter().find(|peer| peer.key == key);
         let mut lanes = peer.map(|peer| peer.lanes).unwrap_or_default();
@@ -50,7 +67,7 @@ pub async fn close(
             ));
         }
     }
-    node.say(lines.join("\n"))
+    Ok(lines)
 }
 
 async fn peers(node: &Node) -> anyhow::Result<Vec<PeerView>> {

@@ -272,8 +272,6 @@ impl Node {
         self.say(done)
     }
 
-    /// The API takes the removal of what is not there for a repeat. From a person it is more likely a slip, which
-    /// must not pass for done.
     pub async fn remove(
         &self,
         what: String,
@@ -290,7 +288,13 @@ impl Node {
         path: &str,
         exists: impl FnOnce(&Settings) -> bool,
     ) -> anyhow::Result<String> {
-        if !exists(&self.settings().await?) {
+        self.delete(what, path, exists(&self.settings().await?)).await
+    }
+
+    /// The API takes the removal of what is not there for a repeat. Unless it has been asked for before, it is more
+    /// likely a slip, which must not pass for done.
+    pub async fn delete(&self, what: String, path: &str, exists: bool) -> anyhow::Result<String> {
+        if !exists && !self.has_deleted(path).await? {
             return Err(Exit::Refused.because(format!("the node has no {what}")));
         }
         self.client.delete(path).await.map_err(explain)?;

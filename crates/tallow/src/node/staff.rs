@@ -60,9 +60,17 @@ impl Overseer for &Node {
     }
 
     async fn has_revoked(&mut self, name: Name) -> anyhow::Result<Option<bool>> {
-        let HistoryPage { entries, .. } = self.get(&format!("/v1/actions?limit={MAX_PAGE}")).await?;
-        let request = format!("DELETE /v1/tokens/{name}");
-        Ok(Some(entries.iter().any(|it| matches!(it, Activity::Action(action) if action.request == request))))
+        self.has_deleted(&format!("/v1/tokens/{name}")).await.map(Some)
+    }
+}
+
+impl Node {
+    /// Whether its latest actions include that request.
+    pub async fn has_deleted(&self, path: &str) -> anyhow::Result<bool> {
+        let HistoryPage { entries, .. } =
+            self.get(&format!("/v1/actions?limit={MAX_PAGE}&reference={path}")).await?;
+        let request = format!("DELETE {path}");
+        Ok(entries.iter().any(|it| matches!(it, Activity::Action(action) if action.request == request)))
     }
 }
 
