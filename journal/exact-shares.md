@@ -28,7 +28,25 @@ Lending again when no other asking lane has carried anything for 3 s mended all 
 
 **It lost on `scale/shared-capital-looks-unfair`,** which holds today. The index there fell to 0.92, by one light lane with five times its share.
 And the heaviest lane of another account waited 13 s for a packet's credit, against 3 s, though it had its exact share. The form before the last step let it wait 17 s.
-That wait was not traced. The suspects are that a lane gets nothing while lenders are repaid, which the index does not see, and that it may not borrow.
+
+## With savings
+
+A count of each lane's top-ups showed two causes of such waits.
+
+1. **Small packets eat a share that is paid in crumbs.** One lane got 1,997 USD in 149 top-ups, and went 26 s without 20 at once. So a starved lane's share was made to add up at the hub, to a large packet or for 2.4 s.
+2. **A lane that spent its credit gets nothing while lenders are repaid.** One got 6 USD, where its share of all top-ups was 349. The index scores that as perfect, since it leaves repayments out. And any new money for that lane would score each unpaid lender as zero. This was not mended.
+
+| Network, simulated once a seed | Index before | With savings | Longest wait before | With savings |
+|---|---|---|---|---|
+| Eight of 60 short, operators' limits: seeds 1 to 8 before, fresh 601 to 606 after | 0.44 to 0.75 | 0.928, and five of 0.966 to 0.990 | 23 to 30 s | 27 to 30 s |
+| Default limits: 1 and 2 before, fresh 601 and 602 after | 0.87, 0.93 | 1.000 | 20, 23 s | 24, 26 s |
+| `loans-skew-short-accounts` | 0.938 | 0.996 | 26 s | 28 s |
+| `eight-short-nodes-starve-a-lane` | 0.982 | 0.999 | 16 s | 19 s |
+| `shared-capital-looks-unfair` | 0.973 | 0.992 | 2.6 s | **8.0 s** |
+| `short-account.toml`, seed 918 | | 0.994 | | **9.3 s** |
+
+It is much fairer, but the longest waits grow. The form just before it ordered two to three times as many top-ups, and gave 0.872 and 0.930 on two of the seeds 501 to 506.
+On the worse, three light lanes got over four times their shares, two of them in accounts of two lanes. That form also saved in a lane's reserve, which doubled a light lane's wait.
 
 ## Wrong guesses
 

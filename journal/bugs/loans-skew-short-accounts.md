@@ -6,4 +6,4 @@
 - **Cause:** With no income, credit moves between lanes by need, and the index holds it to their weights. [Fair shares](../fair-shares.md#one-miss-was-the-meters-and-loans-remain) has the traces and what was tried.
 - **Test:** `scale/loans-skew-short-accounts`, which is expected to fail.
 
-Two more scripts began to fail after fixes that did not touch the split, but drew their seeds anew. At aac93412, `eight-short-nodes-starve-a-lane` gave an index of 0.90, and `shared-capital-looks-unfair` a wait of 4.8 s. Both are kept whole, as expected to fail. That the seeds are the only cause has not been shown.
+Two more scripts began to fail after fixes that did not touch the split, but drew their seeds anew. At aac93412, `eight-short-nodes-starve-a-lane` gave an index of 0.90, and `shared-capital-looks-unfair` a wait of 4.8 s. At 15ec87d0 both held again, with 0.98 and 2.6 s. Only those two demands are expected to fail, as the forms `--index` and `--wait`. That the seeds are the only cause has not been shown.

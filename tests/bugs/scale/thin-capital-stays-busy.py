@@ -1,6 +1,7 @@
-"""A limit: on thin capital, payments are refused for as long as the two busiest nodes stay away. In the simulator.
+"""On thin capital, payments are refused for as long as the two busiest nodes stay away. In the simulator.
 
-Each gets an answer, every refusal is temporary, and the audit is clean. --control kills no node, and must deliver 99.9%.
+Each gets an answer, every refusal is temporary, and the audit is clean. --delivered demands 99.9% too, though the kill leaves
+one maker of three, whose price nobody confirms. --control kills no node, and must deliver 99.9%.
 """
 
 import sys
@@ -14,6 +15,7 @@ traffic = { seconds = 30, packets_per_s = 12000 }
 """
 KILL = 'event = [{ at_s = 5, kind = "kill", pick = "busiest", count = 2 }]'
 CONTROL = "--control" in sys.argv
+MUST_DELIVER = CONTROL or "--delivered" in sys.argv
 
 report = report_of(SCENARIO if CONTROL else SCENARIO + KILL, "--seed", "1")
 wrong = [report["unanswered"], [code for code in report["rejected"] if code[0] != "T"], report["audit"]["violations"]]
@@ -21,4 +23,4 @@ print(
     "expected nothing unanswered, no final refusal and no violation; "
     f"saw {wrong}, with {report['fulfilled_share']:.2%} delivered and {report['rejected']} refused"
 )
-sys.exit(1 if any(wrong) or not report["fulfilled"] or (CONTROL and report["fulfilled_share"] < 0.999) else 0)
+sys.exit(1 if any(wrong) or not report["fulfilled"] or (MUST_DELIVER and report["fulfilled_share"] < 0.999) else 0)
