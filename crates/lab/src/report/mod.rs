@@ -127,6 +127,8 @@ pub struct Funding {
     pub jain_index: Option<f64>,
     /// The longest that a lane had too little credit for the scenario's largest packet.
     pub longest_starved_ms: Option<f64>,
+    /// The longest that a lane stayed starved after its fair share would have ended that.
+    pub longest_overdue_ms: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

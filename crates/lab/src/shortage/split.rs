@@ -9,6 +9,8 @@
 //! by the time the hub has answered, a burst may have given another lane a demand.
 //!
 //! A lane is starved while its credit, less its reserve, is under the largest packet that the scenario offers.
+//! It is overdue from when its share of all the top-ups since, repayments too, less what it has carried
+//! meanwhile, would have bought that packet.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,6 +59,7 @@ pub struct Split {
     ratios: Ratios,
     /// `None` if no node was short.
     longest_starved: Option<Duration>,
+    longest_overdue: Option<Duration>,
     /// The longest that a lane could not carry even a mean packet. It is for tests, and is not reported.
     pub longest_dry: Duration,
 }
@@ -65,13 +68,16 @@ impl Split {
     pub fn merge(&mut self, other: Self) {
         self.ratios.merge(other.ratios);
         self.longest_starved = self.longest_starved.max(other.longest_starved);
+        self.longest_overdue = self.longest_overdue.max(other.longest_overdue);
         self.longest_dry = self.longest_dry.max(other.longest_dry);
     }
 
     pub fn report(&self) -> Funding {
+        let millis = |span: Duration| span.as_secs_f64() * 1e3;
         Funding {
             jain_index: self.ratios.jain_index(),
-            longest_starved_ms: self.longest_starved.map(|span| span.as_secs_f64() * 1e3),
+            longest_starved_ms: self.longest_starved.map(millis),
+            longest_overdue_ms: self.longest_overdue.map(millis),
         }
     }
 }
@@ -104,6 +110,10 @@ struct Samples {
     /// What it has released and not been given again.
     lent: Total,
     unmet: Total,
+    /// The same before its last top-up, and with what it has lent.
+    lacking: Total,
+    /// Since the last look, repayments too.
+    topped_up: Total,
     share: f64,
     weight: f64,
     used_at: Option<Time>,
@@ -116,12 +126,21 @@ struct Samples {
 struct Wait {
     since: Option<Time>,
     longest: Duration,
+    /// The lane's share of the top-ups in this wait, less what it has carried.
+    share: f64,
+    overdue_since: Option<Time>,
+    longest_overdue: Duration,
 }
 
 impl Wait {
     /// `peak` is the most credit since the last sample: a grant ends a wait even if it is spent at once.
     fn look(&mut self, now: Time, packet: Total, peak: Total, credit: Total) {
         self.longest = self.longest.max(now.since(self.since.unwrap_or(now)));
+        self.longest_overdue = self.longest_overdue.max(now.since(self.overdue_since.unwrap_or(now)));
+        if self.since.is_none() || peak.max(credit) >= packet {
+            self.share = 0.0;
+        }
+        self.overdue_since = (self.share > packet.to_f64()).then(|| self.overdue_since.unwrap_or(now));
         self.since = (credit < packet).then(|| self.since.filter(|_| peak < packet).unwrap_or(now));
     }
 }
@@ -153,6 +172,7 @@ impl Meter {
             self.samples(id, lane).look_at_grants(now, lane, weight, parts.get(&id).copied());
         }
         self.lanes.values_mut().for_each(share_new_grants);
+        self.lanes.values_mut().for_each(share_top_ups);
     }
 
     fn samples(&mut self, id: LaneId, lane: &Lane) -> &mut Samples {
@@ -164,6 +184,7 @@ impl Meter {
         for lane in self.lanes.values().flat_map(BTreeMap::values) {
             split.ratios.add(lane.granted, lane.share);
             split.longest_starved = split.longest_starved.max(Some(lane.starved.longest));
+            split.longest_overdue = split.longest_overdue.max(Some(lane.starved.longest_overdue));
             split.longest_dry = split.longest_dry.max(lane.dry.longest);
         }
         split
@@ -207,9 +228,11 @@ impl Samples {
         self.used_at = if owed > self.owed { Some(now) } else { self.used_at };
         let in_use = self.used_at.is_some_and(|at| now.since(at) < IN_USE) || self.starved.since.is_some();
         let limit = part.unwrap_or(limits.hold);
-        let room = limit.saturating_sub(credit + self.lent);
-        self.unmet = if in_use && room.0 >= limit.0 / 4 { room } else { Total::ZERO };
-        self.weight = weight;
+        let rooms = [credit + self.lent, credit.saturating_sub(grant)].map(|has| limit.saturating_sub(has));
+        [self.unmet, self.lacking] =
+            rooms.map(|room| if in_use && room.0 >= limit.0 / 4 { room } else { Total::ZERO });
+        self.starved.share -= (owed - self.owed).to_f64();
+        (self.weight, self.topped_up) = (weight, grant);
         (self.ordered, self.released, self.owed) = (self.ordered + grant, hold.released, owed);
     }
 
@@ -242,6 +265,13 @@ fn share_new_grants<K>(lanes: &mut BTreeMap<K, Samples>) {
     let unshared = lanes.values().map(|lane| lane.granted.to_f64() - lane.share).sum();
     let claims: Vec<_> = lanes.values().map(|lane| (lane.demand() - lane.share, lane.weight)).collect();
     lanes.values_mut().zip(max_min(unshared, &claims)).for_each(|(lane, share)| lane.share += share);
+}
+
+/// Adds to the waits of one method's lanes their shares of the last top-ups.
+fn share_top_ups<K>(lanes: &mut BTreeMap<K, Samples>) {
+    let money = lanes.values().map(|lane| lane.topped_up.to_f64()).sum();
+    let claims = Vec::from_iter(lanes.values().map(|lane| (lane.lacking.to_f64(), lane.weight)));
+    lanes.values_mut().zip(max_min(money, &claims)).for_each(|(lane, share)| lane.starved.share += share);
 }
 
 /// Divides `money` among claims of a demand and a weight. It does not use the allocator that it judges.
@@ -285,6 +315,19 @@ mod tests {
         let mut ratios = Ratios::default();
         lanes.values().for_each(|lane| ratios.add(lane.granted, lane.share));
         ratios.jain_index().unwrap()
+    }
+
+    #[test]
+    fn a_wait_is_overdue_from_when_the_lanes_share_buys_the_packet() {
+        let overdue_s = |share_per_s| {
+            let mut wait = Wait::default();
+            for second in 0..=10 {
+                wait.look(Time(0) + Duration::from_secs(second), Total::whole(20), Total::ZERO, Total::ZERO);
+                wait.share += share_per_s;
+            }
+            wait.longest_overdue.as_secs()
+        };
+        assert_eq!([1.0, 6.0, 100.0].map(overdue_s), [0, 6, 9]);
     }
 
     #[test]
