@@ -148,6 +148,10 @@ impl Usage {
         self.fresh = (self.fresh.0 + sent, self.fresh.1 + sent + received);
         self.credit = lane.exposure();
         self.by_customers.observe(self.credit);
+        // Its bundle has left. A second helping of the other lanes' floors would stay with a peer that then dies.
+        if self.by_customers.since.is_none() {
+            self.by_customers = Wanted::default();
+        }
         self.by_anyone.observe(self.credit);
         self.agreed_at = lane.agreed.then(|| self.agreed_at.unwrap_or(now));
         if mem::replace(&mut self.hold_limit, lane.hold_limit()) != self.hold_limit {
