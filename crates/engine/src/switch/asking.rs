@@ -42,6 +42,7 @@ impl Switch {
     ) {
         for id in self.flights.ids(|flight| flight.awaits(link)) {
             let flight = self.flights.get_mut(id).expect("it was just found");
+            flight.was_cut_off = true;
             flight.question.iter_mut().for_each(|question| question.was_asked = true);
             // The peer keeps no answer to a bundle of nothing, and its sender loses nothing by sending another.
             if let Some(flight) = self.flights.remove_if(id, |flight| !flight.has_money()) {

@@ -47,6 +47,8 @@ pub(super) struct Flight {
     pub state: State,
     /// Its record is on disk.
     pub is_durable: bool,
+    /// Its next hop has connected anew since it began.
+    pub was_cut_off: bool,
     /// What it lacked if it left early, once this node has that.
     pub tail: Option<Tail>,
     pub since: Time,
@@ -80,6 +82,7 @@ impl Flight {
             passage,
             downstream,
             state: State::Flying,
+            was_cut_off: false,
             is_durable: true,
             tail: None,
             since,

@@ -312,8 +312,8 @@ impl Switch {
         match *downstream {
             Downstream::Peer { link, lane } => {
                 let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
-                // It is not the source's fault that one from the last run has lingered.
-                let since = if flight.is_of_last_run() { now } else { flight.since };
+                // It is not the source's fault that one has lingered over a restart, or over a break in this very link.
+                let since = if flight.is_of_last_run() || flight.was_cut_off { now } else { flight.since };
                 self.shares.give_back(now, key, limits, passage.load_out(), since);
                 if flight.is_held() {
                     parts.links[link].promised -= flight.promised();
