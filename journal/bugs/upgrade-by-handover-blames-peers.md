@@ -1,9 +1,8 @@
-# An upgrade from 0873548 by handover blames an honest peer
-
-**Open.**
+# An upgrade from 0873548 by handover blamed an honest peer
 
 - **Found by:** Independent testing of upgrades.
-- **Shows as:** A loss of 5 on an honest lane, though nothing was lost.
-- **Cause:** That release stored only a ceiling on what it had in flight, and no ids. `replay_stake` reads the ceiling as blame.
-- **Why it is not fixed:** Nobody can be asked about such bundles. To drop the ceiling would let that peer pass its bound by as much, if they were lost. To judge it needs the old release's trials again. An upgrade from 7ee4699c is not affected, and a write-off clears the figure.
-- **Test:** `flights/upgrade-by-handover-blames-peers`, which is expected to fail.
+- **Showed as:** A loss of 5 on an honest lane, though nothing was lost.
+- **Cause:** That release's handover can leave a ceiling on what is in flight, which was read as blame.
+- **Fix:** [The same as after a crash](upgrade-after-crash-blames-honest-peer.md).
+- **Test:** `flights/upgrade-by-handover-blames-peers`.
+- **Cost:** None beyond that fix's.

@@ -40,10 +40,10 @@ pub enum Frame<'a> {
     Prices(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Every lane that the sender has open on this link, with the key of the hub that it means.
     Lanes(Vec<(Method, PublicKey)>),
-    /// Only for a peer without [`Features::OPEN`]: the sender is capturing up to this total, for the Fulfills before this
-    /// frame and for none after it.
+    /// Only for a peer that has asked, or is without [`Features::OPEN`]: the sender is capturing up to this total, for the
+    /// Fulfills before this frame and for none after it.
     Capturing(Method, Total),
-    /// Only from such a peer. It asks for a `Capturing` in this method, and then a `Told`.
+    /// Asks for a `Capturing` in this method, and then a `Told`.
     Inquiry(Method),
     /// All that the sender had counted when it was asked has come before this frame.
     Told(Method),

@@ -29,12 +29,14 @@ pub struct Charge {
 pub(crate) struct Stakes {
     pub open: Total,
     pub overdue: Total,
+    /// What version 3 left in doubt, for which there are no flights.
+    pub unjudged: Total,
     pub blamed: Total,
 }
 
 impl Stakes {
     fn charged(&self) -> Total {
-        self.overdue + self.blamed
+        self.overdue + self.unjudged + self.blamed
     }
 }
 
@@ -133,7 +135,7 @@ impl Books {
         Vec::from_iter(charged.map(|(pair, stakes)| Charge {
             next_hop: self[pair.to].peer,
             next_method: self[pair.to].method,
-            in_doubt: stakes.overdue,
+            in_doubt: stakes.overdue + stakes.unjudged,
             blamed: stakes.blamed,
         }))
     }

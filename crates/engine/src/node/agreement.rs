@@ -29,16 +29,43 @@ impl Node {
         self.gate.hold(cx.journal.flush(), Held::Frame(link, encode(&Frame::Lanes(lanes)).into()));
     }
 
+    /// Asks the next hops about what version 3 left in doubt, once none of it can be counted any more.
+    pub(super) fn inquire(&mut self, cx: &mut Context<'_>) {
+        if self.switch.is_resuming(cx.now.time) {
+            return;
+        }
+        for id in self.switch.old_doubts.lanes() {
+            let (lane, peer) = (&self.books[id], self.books[id].peer.node_id());
+            let conn = self.links.find(peer).and_then(|link| self.links[link].conn());
+            if lane.agreed && conn.is_some_and(|conn| self.switch.old_doubts.ask(id, conn)) {
+                self.links.send_to(cx, peer, &Frame::Inquiry(lane.method));
+            }
+        }
+    }
+
     /// An honest peer asks again only once it has the answer, so no flood can fill the gate.
     pub(super) fn answer_inquiry(&mut self, cx: &mut Context<'_>, link: LinkId, method: Method) {
         let lane = self.links[link].lane(method);
         let Some(id) = lane.filter(|id| self.gate.has_passed(self.books[*id].answered_at)) else { return };
         self.with_funding(cx, |funding, _, parts| funding.foretell_capture(parts.books, id));
         self.books[id].answered_at = cx.journal.flush();
+        if self.links[link].has_open() {
+            let total = encode(&Frame::Capturing(method, self.books[id].capturable()));
+            self.gate.hold(self.books[id].answered_at, Held::Frame(link, total.into()));
+        }
         self.gate.hold(self.books[id].answered_at, Held::Frame(link, encode(&Frame::Told(method)).into()));
     }
 
-    pub(super) fn hear_capture(&mut self, link: LinkId) {
+    pub(super) fn hear_told(&mut self, cx: &mut Context<'_>, link: LinkId, method: Method) {
+        if let Some(lane) = self.links[link].lane(method) {
+            self.switch.old_doubts.hear_end(cx, &mut self.books, lane);
+        }
+    }
+
+    pub(super) fn hear_capture(&mut self, link: LinkId, method: Method, total: Total) {
+        if let Some(lane) = self.links[link].lane(method) {
+            self.switch.old_doubts.hear_total(&self.books, lane, total);
+        }
         if self.links[link].release == Release::Untold {
             self.links[link].release = Release::Previous;
         }

@@ -239,9 +239,9 @@ impl Node {
                 .lane(method)
                 .into_iter()
                 .for_each(|lane| self.funding.asked_to_release(lane, total)),
-            Frame::Capturing(..) => self.hear_capture(link),
+            Frame::Capturing(method, total) => self.hear_capture(link, method, total),
             Frame::Inquiry(method) => self.answer_inquiry(cx, link, method),
-            Frame::Told(_) => {}
+            Frame::Told(method) => self.hear_told(cx, link, method),
             Frame::Lanes(lanes) => {
                 if self.check_release(cx, link, !lanes.is_empty()) {
                     self.hear_lanes(link, lanes);
@@ -590,6 +590,7 @@ impl Machine for Node {
         self.links.fire_timers(cx);
         self.note_silences();
         self.judge_closed_lanes(cx);
+        self.inquire(cx);
         self.review_memory(cx);
         self.with_payments(|payments, host| payments.step(cx, host));
         self.follow_lost_swaps(cx);

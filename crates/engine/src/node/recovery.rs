@@ -115,6 +115,7 @@ impl Node {
             write(Record::Counters(id, *lane.counters()));
         }
         self.books.blame_records().chain(self.switch.checkpoint()).map(Record::Flight).for_each(&mut write);
+        self.switch.old_doubts.checkpoint().map(Record::Stake).for_each(&mut write);
         let others = Settings { accounts: OpenAccounts::default(), ..self.settings.clone() };
         others
             .changes_since(&Settings::default())

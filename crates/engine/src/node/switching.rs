@@ -111,7 +111,10 @@ impl Node {
             lane.limits.is_none() && lane.flying_out.value <= lane.counters().due
         };
         let asked = std::mem::take(&mut self.switch.closing);
-        for lane in Vec::from_iter(self.switch.lanes_with_overdue().filter(is_due)) {
+        let mut doubted = self.switch.old_doubts.lanes();
+        doubted.extend(self.switch.lanes_with_overdue());
+        doubted.retain(is_due);
+        for lane in doubted {
             let hub = self.books[lane].method.hub();
             if !asked.contains(&lane) {
                 self.funding.ask_for_holds(hub);
@@ -123,6 +126,7 @@ impl Node {
             // A retired hub will never say.
             let is_retired = !self.settings.hubs.contains_key(&hub);
             let unexplained = if is_retired { Total::MAX } else { self.books[lane].unexplained() };
+            self.switch.old_doubts.judge(cx, &mut self.books, lane, unexplained);
             self.with_switch(|switch, parts| switch.give_up_on(cx, parts, lane, unexplained));
         }
     }

@@ -59,6 +59,8 @@ pub(crate) enum FlightRecord {
     Answered(BundleId, bool),
     /// What the pair's lost flights would have earned, less write-offs.
     Blamed(Pair, Total),
+    /// What version 3 had in doubt for the pair has been judged.
+    OldDoubtEnded(Pair),
     /// What an account's lost flights have cost, until the operator settles it.
     Lost(Name, Method, Total),
     /// The part of that which no Fulfill has shown to have arrived.

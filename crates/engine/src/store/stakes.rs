@@ -1,4 +1,4 @@
-//! What version 3 stored of bundles that it had sent on for others. It is only read, at the first start after it.
+//! What version 3 stored of bundles that it had sent on for others. Checkpoints carry its doubts until they are judged.
 
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::WallTime;

@@ -23,6 +23,7 @@ mod listing;
 mod looks;
 mod marks;
 mod notices;
+mod old_doubts;
 mod outcome;
 mod overdue;
 mod overtaken;
@@ -61,10 +62,10 @@ use self::late::Late;
 use self::listing::Listing;
 use self::looks::Looks;
 use self::notices::Dues;
+use self::old_doubts::OldDoubts;
 pub(crate) use self::outcome::{Outcome, lesson};
 pub(crate) use self::owed::owed_data;
 pub(crate) use self::parts::Parts;
-use self::previous::OldCharges;
 use self::revival::Replayed;
 use self::shares::Shares;
 pub(crate) use self::shares::largest_bundle;
@@ -148,7 +149,7 @@ pub(crate) struct Switch {
     committing: Committing,
     pub claims: Claims,
     replayed: BTreeMap<BundleId, Replayed>,
-    old_charges: OldCharges,
+    pub old_doubts: OldDoubts,
     looks: Looks,
     /// When the next hops are next asked about overdue flights.
     ask_again_at: Option<Time>,
@@ -183,7 +184,7 @@ impl Switch {
             committing: Committing::default(),
             claims: Claims::default(),
             replayed: BTreeMap::new(),
-            old_charges: OldCharges::default(),
+            old_doubts: OldDoubts::default(),
             looks: Looks::default(),
             ask_again_at: None,
             closing: Vec::new(),

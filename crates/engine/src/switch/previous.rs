@@ -3,16 +3,13 @@
 //! Such a peer is asked for an answer by a copy of the Prepare that is marked `resent`. It looks for the id before it
 //! looks at the deadline, so with one that has passed it can answer for the first copy, and can begin nothing.
 
-use std::collections::BTreeMap;
-
-use tallow_money::Total;
 use tallow_wire::{Time, decode, encode};
 
 use super::flights::State;
 use super::{Flight, LONGEST_EXPIRY, Switch};
 use crate::books::Books;
-use crate::frame::{Bundle, BundleId, Frame, Part, Timing, Wait};
-use crate::store::{ClientPacket, Departure, FlightRecord, Pair, Source, StakeRecord};
+use crate::frame::{Bundle, Frame, Part, Timing, Wait};
+use crate::store::{ClientPacket, Departure, FlightRecord, Source, StakeRecord};
 
 /// The deadline of a repeat whose sender still waits. A relay that has restarted passes it on.
 const STILL_WAITS: Time = Time(0);
@@ -25,13 +22,6 @@ pub(super) struct Question {
     /// The connection on which the bundle left is gone. The peer may have crashed and forgotten the bundle, so its
     /// Reject no longer says that nothing arrived.
     pub was_asked: bool,
-}
-
-/// What version 3 had charged to each pair, by the record that did so.
-#[derive(Debug, Default)]
-pub(super) struct OldCharges {
-    pairs: BTreeMap<Pair, Total>,
-    listed: BTreeMap<BundleId, (Pair, Total)>,
 }
 
 impl Question {
@@ -73,25 +63,12 @@ pub(super) fn bundle_in(prepare: &[u8]) -> Bundle<'_> {
 }
 
 impl Switch {
-    /// A client's packet becomes a flight. Nothing can be asked about the rest, so all that was in doubt becomes blame.
+    /// A client's packet becomes a flight.
     pub(crate) fn replay_stake(&mut self, books: &mut Books, record: StakeRecord) {
-        let mut recharge = |pair, old: Total, new: Total| {
-            books.restake(pair, |stakes| stakes.blamed = stakes.blamed + new - old)
-        };
         match record {
-            StakeRecord::Pair(pair, it) => {
-                let new = it.blamed + it.doubt.taken + it.forgotten.taken + it.ceiling.taken;
-                recharge(pair, self.old_charges.pairs.insert(pair, new).unwrap_or_default(), new);
-            }
-            StakeRecord::Listed(id, listed) => {
-                if let Some((pair, old)) = self.old_charges.listed.remove(&id) {
-                    recharge(pair, old, Total::ZERO);
-                }
-                if let Some(listed) = listed {
-                    self.old_charges.listed.insert(id, (listed.pair, listed.stake.taken));
-                    recharge(listed.pair, Total::ZERO, listed.stake.taken);
-                }
-            }
+            StakeRecord::Pair(pair, counters) => self.old_doubts.replay_pair(books, pair, counters),
+            StakeRecord::Listed(id, listed) => self.old_doubts.replay_listed(books, id, listed),
+            StakeRecord::Judged(lane, lost) => _ = self.old_doubts.judged.insert(lane, lost),
             StakeRecord::Client(id, Some(ClientPacket { account, method, taken, fill, lane, question })) => {
                 let bundle = bundle_in(&question);
                 let departure = Departure {
@@ -110,7 +87,7 @@ impl Switch {
                 self.replay(books, FlightRecord::Left(id, departure));
             }
             StakeRecord::Client(id, None) => self.replay(books, FlightRecord::Ended(id)),
-            StakeRecord::Judged(..) | StakeRecord::Rate(..) | StakeRecord::Feared(..) => {}
+            StakeRecord::Rate(..) | StakeRecord::Feared(..) => {}
         }
     }
 }

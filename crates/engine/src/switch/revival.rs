@@ -93,6 +93,7 @@ impl Switch {
             FlightRecord::Due(id, lane, given) => self.add_due(books, id, lane, given),
             FlightRecord::Answered(id, is_owed) => self.end_due(books, id, is_owed),
             FlightRecord::Blamed(pair, taken) => books.replay_blame(pair, taken),
+            FlightRecord::OldDoubtEnded(pair) => self.old_doubts.end(books, pair),
             FlightRecord::Lost(account, method, taken) => self.claims.replay_lost((account, method), taken),
             FlightRecord::Unanswered(account, method, taken) => {
                 self.claims.replay_unanswered((account, method), taken)
@@ -133,7 +134,7 @@ impl Switch {
     /// Comes before anything else can use the credit, the caps and the positions that the last run's flights hold.
     pub(crate) fn revive(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
         let now = cx.now.time;
-        self.old_charges = Default::default();
+        self.old_doubts.end_replay();
         self.claims.start(parts.accounts);
         for (id, Replayed { departure, is_overdue, overtaken }) in std::mem::take(&mut self.replayed) {
             let Departure { source, lane, taken, given, fill, parts: count, weight, is_packet, .. } =

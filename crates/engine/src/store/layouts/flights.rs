@@ -43,5 +43,6 @@ layout!(enum FlightRecord {
     16 => Overtaken(id: BundleId, receiver: NodeId),
     17 => TakesBoth(receiver: NodeId),
     18 => TakenTwice(asset: Name, lost: Total),
+    173 => OldDoubtEnded(pair: Pair),
     235 => Unanswered(account: Name, method: Method, taken: Total),
 });
