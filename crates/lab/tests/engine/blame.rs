@@ -422,14 +422,25 @@ fn a_restart_blames_nobody_for_an_older_loss_of_the_relays_own() {
 
 #[test]
 fn a_crash_beside_a_dead_next_hop_leaves_the_whole_cap_for_other_routes() {
-    let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).start(21);
-    fill(&mut rig, units(50), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-    rig.run(SECOND);
-    rig.kill(Process::Node(2), Disk::Kept);
-    restart_relay(&mut rig);
-    rig.run(SECOND * 40);
-    assert_eq!(rig.lane(1, 0).charges, []);
-    assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
+    for are_open in [false, true] {
+        let mut rig = Layout::new(&[(0, 1), (1, 2), (1, 3)]).start(21);
+        let ids = fill(&mut rig, units(50), 5);
+        assert_eq!(ids.len(), 5);
+        if !are_open {
+            ids.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND);
+        }
+        rig.kill(Process::Node(2), Disk::Kept);
+        restart_relay(&mut rig);
+        rig.run(SECOND * 40);
+        if are_open {
+            assert!(rig.lane(1, 0).charges[0].in_doubt > Total::whole(249));
+        } else {
+            assert_eq!(rig.lane(1, 0).charges, []);
+        }
+        let payment = rig.pay(0, 3, units(435));
+        assert_eq!(payment.state, PaymentState::Complete, "{payment:?}");
+    }
 }
 
 fn only_asks(frame: &mut Frame<'_>) -> bool {
