@@ -241,7 +241,9 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
         // A payment that has not ended goes on at once, and says why its receiver cannot be reached.
         let pending = new.get_mut("payments").and_then(Value::as_array_mut).into_iter().flatten();
         for (new, old) in pending.zip(old["payments"].as_array().into_iter().flatten()) {
-            if old["failure"].is_null() && new["failure"]["code"] == "T01" {
+            let goes_on =
+                old["state"] == "pending" || (old["state"] == "abandoned" && old["in_doubt"] != "0.00");
+            if goes_on && old["failure"].is_null() && new["failure"]["code"] == "T01" {
                 new["failure"] = Value::Null;
             }
         }
