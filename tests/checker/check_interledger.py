@@ -9,7 +9,7 @@ from evidence import Evidence
 from ilp import FULFILLED
 from market import LARGEST_JUMP_PPM
 from orders import BILLIONTH
-from plan import ANSWERER, ASKER, CENT, STORE, USD_PRICE, WALLET, Node
+from plan import ANSWERER, ASKER, CENT, CLIENTS, STORE, USD_PRICE, WALLET, Node
 from record import Event
 
 CODE_LENGTH = 3
@@ -90,6 +90,15 @@ def a_client_pays_for_what_was_fulfilled(evidence: Evidence) -> Iterator[str]:
         if not _is_a_sum_of((paid := -moved_by_packets(evidence, node, ASKER)) - due, unanswered):
             amounts = [packet["amount"] for packet in unanswered]
             yield f"{ASKER} at {node.name} paid {paid}, for Fulfills of {due} and no answer to {amounts}"
+
+
+def a_client_loses_only_whole_packets(evidence: Evidence) -> Iterator[str]:
+    """What its account shows as `lost` is a sum of packets that it sent, and for which it got no Fulfill."""
+    unfulfilled = [packet for packet in _packets(evidence) if packet["outcome"] != FULFILLED]
+    for lost in evidence.of("lost sum"):
+        sent = [packet for packet in unfulfilled if (packet["node"], ASKER) == (lost["node"], lost["account"])]
+        if lost["account"] in CLIENTS and not _is_a_sum_of(Decimal(lost["amount"]), sent):
+            yield f"no packets explain {lost}"
 
 
 def a_client_may_reconnect_with_a_packet_out(evidence: Evidence) -> Iterator[str]:

@@ -9,11 +9,13 @@ from itertools import pairwise
 
 from caps import HELD_S, SINK_CODE
 from evidence import Evidence, decimals
-from plan import Node, hub_of
+from plan import USD_PRICE, Node, hub_of
 from record import Event
 
 # How far the clocks of two machines may differ.
 CLOCK_SLACK_S = 0.2
+# How much more a flight may take from an account than it gives to a lane: the fee, and a maker's spread and moving price.
+RELAYS_MARGIN, MAKERS_MARGIN = Decimal("0.001"), Decimal("0.05")
 
 
 @dataclass
@@ -148,6 +150,18 @@ def honest_lanes_drift_only_by_lost_flights(evidence: Evidence) -> Iterator[str]
             drift = Decimal(other.samples[-1]["earned"]) - Decimal(lane.samples[-1]["owed"])
             if drift != Decimal(lane.samples[-1]["lost"]):
                 yield f"{lane} has drifted by {drift}, and shows {lane.samples[-1]['lost']} as lost"
+
+
+def accounts_lose_only_what_lanes_lost(evidence: Evidence) -> Iterator[str]:
+    """No customer's money is frozen as `lost` without a lost flight."""
+    last = [lane.samples[-1] | {"node": lane.node.name} for lane in lanes(evidence)]
+    for node in evidence.plan.honest:
+        of_lanes, of_accounts = (
+            sum(Decimal(row.get(field, 0)) * USD_PRICE[row["method"]] for row in rows if row["node"] == node.name)
+            for rows, field in ((last, "lost"), (evidence.of("lost sum"), "amount"))
+        )
+        if of_accounts > of_lanes * (1 + (MAKERS_MARGIN if node.maker else RELAYS_MARGIN)):
+            yield f"the accounts of {node.name} lost {of_accounts} dollars, and its lanes only {of_lanes}"
 
 
 def hubs_never_forget(evidence: Evidence) -> Iterator[str]:

@@ -41,6 +41,7 @@ from plan import (
     STANDBYS,
     STORE,
     TILL,
+    USD_PRICE,
     WALLET,
     Node,
     Process,
@@ -440,6 +441,25 @@ def a_billionth_of_a_packet_that_had_no_answer(evidence: Evidence) -> Check:
     next(event for event in evidence.of("packet answer") if event["id"] == name)["outcome"] = None
     _pay(evidence, next(packet["node"] for packet in evidence.of("packet") if packet["id"] == name), ASKER, BILLIONTH)
     return check_interledger.a_client_pays_for_what_was_fulfilled
+
+
+def _freeze(evidence: Evidence, account: str, amount: Decimal) -> None:
+    node = evidence.plan.honest[-1]
+    lost = {"t": 0, "node": node.name, "account": account, "method": node.home, "amount": str(amount)}
+    evidence.of("lost sum").append(lost)
+
+
+def a_lost_billionth_of_a_packet(evidence: Evidence) -> Check:
+    _freeze(evidence, ASKER, BILLIONTH)
+    return check_interledger.a_client_loses_only_whole_packets
+
+
+def money_frozen_for_no_lost_flight(evidence: Evidence) -> Check:
+    node = evidence.plan.honest[-1]
+    own = [lane for lane in check_lanes.lanes(evidence) if lane.node.name == node.name]
+    lost = sum(Decimal(lane.samples[-1].get("lost", 0)) * USD_PRICE[lane.method] for lane in own)
+    _freeze(evidence, ACCOUNT, lost * (1 + check_lanes.MAKERS_MARGIN) / USD_PRICE[node.home] + BILLIONTH)
+    return check_lanes.accounts_lose_only_what_lanes_lost
 
 
 def an_answer_that_was_lost_with_its_connection(evidence: Evidence) -> Check:
@@ -877,6 +897,8 @@ DOCTORS: list[Callable[[Evidence], Check]] = [
     a_hold_a_billionth_over_its_limit,
     a_billionth_carried_without_credit,
     a_cent_that_was_never_captured,
+    a_lost_billionth_of_a_packet,
+    money_frozen_for_no_lost_flight,
     a_return_to_the_last_snapshot,
     a_packet_that_was_queued_at_a_cap,
     a_payout_that_was_paid_to_no_account,

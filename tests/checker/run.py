@@ -249,7 +249,7 @@ class Run:
         machine, customers = self._machine, self._customers
         await customers.finish()
         await _each(machine.honest, _wait_until_idle)
-        await _each(machine.honest, _bear_lost_packets)
+        await _each(machine.honest, lambda node: _bear_lost_packets(machine, node))
         await _each(machine.honest, self._empty_accounts)
         await customers.finish()
         for node in machine.honest:
@@ -290,10 +290,14 @@ async def _wait_until_idle(node: Node) -> None:
         await asyncio.sleep(RETRY_S)
 
 
-async def _bear_lost_packets(node: Node) -> None:
+async def _bear_lost_packets(machine: Machine, node: Node) -> None:
     """What was fulfilled too late stays reserved against its account until the operator decides."""
     for account in ACCOUNTS:
         for row in (await get(node, path_of(account)))["balances"]:
+            if Decimal(row["lost"]):
+                machine.record.add(
+                    "lost sum", node=node.name, account=account, method=row["method"], amount=row["lost"]
+                )
             order = {"key": f"{row['method']} {row['lost']}", "method": row["method"], "amount": row["lost"]}
             request = f"POST {path_of(account)}/lost"
             while Decimal(row["lost"]) and (await call(node, request, order | {"charge": False})).status != 204:
