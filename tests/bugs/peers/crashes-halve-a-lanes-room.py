@@ -1,12 +1,14 @@
 """With four crashes of a relay in 14 s, fewer payments complete than with 4724764, since each crash takes room from its lanes.
 
 All are honest: a pays c through b, which is 100 ms from each. The payments keep over half of the cap of 500 in flight, and one that
-is turned away as busy is offered again for 3 s. The same load and crashes are first given to 4724764 (TALLOW_OLD_BIN). With --control nothing crashes.
+is turned away as busy is offered again for 3 s. The same load and crashes are given to 4724764 (TALLOW_OLD_BIN)
+at the same time, so that a busy machine slows both. Every second crash keeps the relay down for 0.7 s. With --control nothing crashes.
 """
 
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 from neighbour import limits, link_over_line
@@ -14,6 +16,9 @@ from operators import Network, SetupError, need, network
 from wire import CONTROL, run
 
 SECONDS, CRASHES_AT, EACH_SECOND, AMOUNT, TIMEOUT_S = 14, (1, 4, 7, 10), 36, "20", 3
+DOWN_S = (0, 0.7, 0, 0.7)
+FORK = get_context("fork")
+BOTH_READY = FORK.Barrier(2)
 
 
 def completed(net: Network) -> int:
@@ -22,6 +27,7 @@ def completed(net: Network) -> int:
     for ends in ((a, b), (b, c)):
         link_over_line(net, *ends, limits(5000, 500), 0.1)
     need("a payment", lambda: a.pay(c.address, "1").complete)
+    BOTH_READY.wait(120)
     began = time.monotonic()
 
     def sleep_until(second: float) -> None:
@@ -36,9 +42,11 @@ def completed(net: Network) -> int:
         return paid.complete
 
     def crash() -> None:
-        for second in () if CONTROL else CRASHES_AT:
+        for second, down in () if CONTROL else zip(CRASHES_AT, DOWN_S, strict=True):
             sleep_until(second)
-            b.restart()
+            b.stop()
+            sleep_until(second + down)
+            b.start()
 
     with ThreadPoolExecutor(SECONDS * EACH_SECOND) as pool:
         crashes, payments = pool.submit(crash), []
@@ -49,13 +57,17 @@ def completed(net: Network) -> int:
         return sum(it.result() for it in payments)
 
 
+def completed_by(binary: Path) -> int:
+    with network() as net:
+        net.binary = binary
+        return completed(net)
+
+
 def case(net: Network) -> tuple[bool, str, str]:
     if "TALLOW_OLD_BIN" not in os.environ:
         raise SetupError("TALLOW_OLD_BIN is not set")
-    with network() as older:
-        older.binary = Path(os.environ["TALLOW_OLD_BIN"])
-        before = completed(older)
-    now = completed(net)
+    with ProcessPoolExecutor(2, FORK) as pool:
+        before, now = pool.map(completed_by, [Path(os.environ["TALLOW_OLD_BIN"]), net.binary])
     return now >= before, f"at least the {before} payments of 4724764", f"{now} of {SECONDS * EACH_SECOND}"
 
 
