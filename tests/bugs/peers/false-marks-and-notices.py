@@ -109,14 +109,18 @@ def lie(ring: Ring) -> tuple[bool, str]:
 
 
 def fulfil_unmarked(ring: Ring) -> tuple[bool, str]:
-    fulfilled, route = 0, [(ring.far.key, USD), (ring.odd.key, USD), (ring.hub.key, USD)]
-    for _ in range(30):
+    route = [(ring.far.key, USD), (ring.odd.key, USD), (ring.hub.key, USD)]
+
+    def offer() -> bool:
         id, preimage = os.urandom(8), os.urandom(32)
         ring.into.send(ring.into.prepare(USD, route, "g.self", [(units(5), bytes(8), preimage)], 2, id, EARLY))
         if it := next_bundle(ring.back, 0.2):
             ring.back.send(notice(it.id, preimage), fulfill_frame(it.id, it.value, [(preimage, b"")]))
-            fulfilled += 1
-    need("an early bundle", lambda: fulfilled, 1)
+        return bool(it)
+
+    # A process that waits for a core sends no bundle early, so the 30 count from the first that arrives.
+    need("an early bundle", offer, 240)
+    fulfilled = 1 + sum(offer() for _ in range(29))
     time.sleep(2)
     is_within, _, cost = ring.verdict()
     owed = lane(ring.far, "odd")["owed"]
