@@ -3,11 +3,13 @@
 The admin token is rotated as docs/guides/rotating-keys.md says, with a different text in each config. The primary takes a
 payment on and is killed. The command exits 4 and says to run it again with its key. That run finds the new primary, gets 401,
 and reports a refusal, as does every other command on that machine.
+With --reset the new primary's own token is put in force during the payment, which is what now brings the 401.
 With --control both configs get the same new token.
 """
 
 import signal
 import subprocess
+import sys
 import time
 
 from operators import SetupError, need, network
@@ -34,15 +36,21 @@ def main(control: bool) -> bool:
             env=net.environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
         )  # fmt: skip
         need("the payment to be taken on", lambda: call(own, "GET", "/v1/accounts/main/payments/rent")[0] == 200)
-        pair.stop(first)
+        token = "the-new-admin-token-0"
+        if "--reset" in sys.argv and not control:
+            token = "the-new-admin-token-1"
+            command.send_signal(signal.SIGSTOP)
+            pair.stop(first)
+            need("the new token", lambda: net.run("token", "reset", "--from-config", "-c", other).code == 0, 60)
+            need("a 401", lambda: call(other, "GET", "/v1/status", "the-new-admin-token-0")[0] == 401)
+            command.send_signal(signal.SIGCONT)
+        else:
+            pair.stop(first)
         b.process.send_signal(signal.SIGCONT)
         said = command.communicate(timeout=90)[0].strip()
         need(
             "it to end",
-            lambda: (
-                call(other, "GET", "/v1/accounts/main/payments/rent", "the-new-admin-token-0")[1].get("state")
-                == "complete"
-            ),
+            lambda: call(other, "GET", "/v1/accounts/main/payments/rent", token)[1].get("state") == "complete",
             40,
         )
         if command.returncode not in (0, 4):

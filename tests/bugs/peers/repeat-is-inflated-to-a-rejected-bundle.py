@@ -52,7 +52,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         back = odd.link(far)
         on_prepare(back, held.put)
         # If far sends the bundle again, the neighbour takes whatever that offers.
-        it = held.get() if within(1, held.qsize) else it
+        it = held.get() if within(10, held.qsize) else it
         back.send(fulfill_frame(it.id, it.value, [(it.parts[0][2], b"")]))
         into.answers.get(timeout=20)
         time.sleep(0.5)
