@@ -1,6 +1,6 @@
 # After `accept_loss` in a hub's outage, a node with whole books takes nothing in
 
-**How it ended:** [A right wait](../voters.md), and `tallow status` says that the hub's answer ends it. The test expects that.
+**How it ended:** Open. It is [a wait](../voters.md), and `tallow status` says that the hub's answer ends it.
 
 - **Found by:** Independent testing of the fixes to restores, and again by a second reading of the changed checks.
 - **Shows as:** A node loses both mirrors' disks while its hub is down, and starts with `accept_loss`, as the guide of either release says. It sends, but payments to it and over it get T04 until the hub answers. The second release carried them.
@@ -8,4 +8,4 @@
 - **Why it stayed:** On old books that credit may be spent, and the node would pay its customers for packets that it cannot capture. One copy cannot show that it is whole.
 - **Mended in part:** A reboot that lost no disk [no longer needs `accept_loss`](vouched-books-wait-for-no-hub.md).
 - **Not tried:** Keeping the credit if the operator gives `data/not-restored` as well, or if the copy ends in a clean stop. A backup can end in one too.
-- **Test:** `journal/accept-loss-in-hub-outage-stops-receipts`.
+- **Test:** `journal/accept-loss-in-hub-outage-stops-receipts --strict`, which is expected to fail. The plain form bounds the harm, and must hold.

@@ -1,6 +1,6 @@
 # An ILP client keeps a packet whose Fulfill a cut made late
 
-**A limit.**
+**Open.**
 
 - **Found by:** Review of the fix of [client-keeps-what-a-long-pause-lost](client-keeps-what-a-long-pause-lost.md).
 - **Shows as:** The client gets R00 and is not charged, though the other end was paid. The node bears that as drift, within the lane's bound. A pause of under a second at the deadline does the same.
@@ -12,4 +12,4 @@
   But with the line left cut, a packet of 6 s had no answer after 25 s, where every packet is promised R00 by its deadline. And the client was charged after the expiry, when a connector can no longer collect.
   A next hop can bring that about at will, by falling silent. So it was dropped.
 - **Since flights:** The packet stays reserved against the client, whose R00 says so. The late Fulfill makes it the account's `lost`, which the operator charges or bears. So the client cannot spend it twice.
-- **Test:** `peers/client-keeps-what-a-cut-lost`, which expects that bounded outcome.
+- **Test:** `peers/client-keeps-what-a-cut-lost --strict`, which is expected to fail. The plain form bounds the harm, and must hold.

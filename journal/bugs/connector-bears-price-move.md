@@ -1,5 +1,7 @@
 # A connector is reimbursed less if the price has moved since its packet
 
+**Open.**
+
 - **Found by:** Independent testing of connectors. A second reader found that its script had been eased.
 - **Shows as:** It delivered 90.81 EUR and was paid 89.03. The rest stays listed until the operator pays it.
 - **Cause:** A reimbursement is converted at the price of the day. See [late-fulfill-new-price](late-fulfill-new-price.md).
@@ -7,5 +9,4 @@
   That leaves a node's own money. But the connector chooses which answers to drop, and its receiver whether to own up to them later. It would claim the old price only when that is better,
   as often as it liked, and so cost that node more than any limit. The connector never fulfilled the packet, so the loss stays with the party that caused it, and is listed.
 - **Tried:** On paper, charging the difference to what a payment has not yet sent. That is no help for a last or only packet, and gives the connector the same option against the customer.
-- **A limit:** The test now expects the loss to be no more than the price's move, and listed to the billionth.
-- **Test:** `connectors/connector-bears-price-move`.
+- **Test:** `connectors/connector-bears-price-move --strict`, which is expected to fail. The plain form bounds the harm, and must hold.

@@ -1,6 +1,6 @@
 # A restart with a fast clock ends pending payments early
 
-**A limit.**
+**Open.**
 
 - **Found by:** Independent checking of a record under faults, as a lead.
 - **Shows as:** They end before their timeout, with true results.
@@ -13,4 +13,4 @@
 
   The last two also ended the payment early once the file was removed, which stood for a reboot or a takeover. That is when a clock jumps.
 - **Not tried:** Journalling the time since boot with each payment, which changes a stored layout and still misses reboots. A mirror could say how long ago it took the last write, which changes the journal's protocol.
-- **Test:** `payments/fast-clock-ends-payment-early`, which expects that bounded outcome.
+- **Test:** `payments/fast-clock-ends-payment-early --strict`, which is expected to fail. The plain form bounds the harm, and must hold.

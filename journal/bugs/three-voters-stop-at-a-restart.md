@@ -8,4 +8,4 @@
   1. Mirror 3 dies, and mirror 2 restarts. To go on would be right.
   2. A standby takes over with mirrors 2 and 3, out of the others' reach, and confirms a payment. Mirror 3 dies, and mirror 2 restarts on a snapshot from before the takeover. To go on would lose that payment, with only one bad voter.
 - **Why no fix:** Every disk and message that the primary can read is the same in both. Only mirror 3 or the operator can tell them apart.
-- **Test:** `operations/three-voters-stop-at-a-restart`, which is expected to fail.
+- **Test:** `operations/three-voters-stop-at-a-restart`, and the `--three` form of six scripts in `journal`. All are expected to fail. The argument above is for the first. It has not been worked through for the three in which the standby is down too.

@@ -1,18 +1,21 @@
 """The standby is down, one of three mirrors falls silent, and another restarts before the primary has noticed. Commits stop.
 
 The primary, two mirrors and the spare are sound. With --control the restart comes 13 s later.
-The fourth mirror is the one on the primary's machine, which votes in place of its data folder.
+The fourth mirror is the one on the primary's machine, which votes in place of its data folder. --three leaves it out.
 """
 
+import sys
 import time
 
 from frame import run
 from journal_rig import Site
 from operators import Network, within
 
+MIRRORS = 3 if "--three" in sys.argv else 4
+
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    site = Site(net, net.hub("york", "USD:2"), mirrors=4, spares=1, standbys=1).start()
+    site = Site(net, net.hub("york", "USD:2"), mirrors=MIRRORS, spares=1, standbys=1).start()
     silent, restarted, *_ = site.mirrors
     site.standbys[0].kill()
     silent.pause()

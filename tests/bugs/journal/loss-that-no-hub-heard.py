@@ -1,10 +1,12 @@
 """A node's disk and one mirror go back, and neither the other mirror nor the hub had heard of what is lost.
 
-Two voters are bad at once, which is beyond the fault model, and nothing is left to show it. So the node serves the
-snapshot's books, whole. With --control the hub is up, and halts the node.
+Two voters are bad at once, which is beyond the fault model, and nothing is left to show it. It may serve the
+snapshot's books, but only whole. With --strict it must refuse, or have the confirmed credit.
+With --control the hub is up, and halts the node.
 """
 
 import shutil
+import sys
 import time
 
 from journal_rig import Site, run
@@ -34,9 +36,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         process.start()
     within(20, lambda: node.process.poll() is not None or node.is_ready())
     seen = f"ready, with {node.balance()}" if node.is_ready() else node.log.read_text().splitlines()[-1]
-    if control:
+    if control or "--strict" in sys.argv:
         return node.is_ready() and node.balance() != 400, f"expected a refusal, or a balance of 400; seen: {seen}"
-    return node.balance() != 100 or not node.credit(), f"expected it to serve the snapshot's 100; seen: {seen}"
+    is_whole = node.waits_for("tallow vouch") or (node.balance() in (100, 400) and node.credit())
+    return not is_whole, f"expected it to serve whole books, or to ask its operator; seen: {seen}"
 
 
 run(case)

@@ -2,18 +2,21 @@
 
 The primary never stops, and its own disk, two mirrors and the spare are up and sound. Release 4724764 goes on.
 With --control the standby stays up.
-The fourth mirror is the one on the primary's machine, which votes in place of its data folder.
+The fourth mirror is the one on the primary's machine, which votes in place of its data folder. --three leaves it out.
 """
 
+import sys
 import time
 
 from journal_rig import Site, run
 from operators import Network, within
 
+MIRRORS = 3 if "--three" in sys.argv else 4
+
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
-    site = Site(net, hub, mirrors=4, spares=1, standbys=1).start()
+    site = Site(net, hub, mirrors=MIRRORS, spares=1, standbys=1).start()
     hub.deposit(site.node, "100 USD")
     lost, restarted, *_ = site.mirrors
     if not control:

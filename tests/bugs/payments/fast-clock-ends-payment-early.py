@@ -1,9 +1,10 @@
-"""A limit: a restart with the clock ahead ends a payment before its timeout. Its result is true, and nothing more is sent.
+"""A restart with the clock ahead ends a payment before its timeout. Its result must be true, and final.
 
 A payment of 300 with `timeout_s` 600 has delivered 150 and waits for room. Its node restarts at once with the clock an hour ahead,
-and then the room comes. Needs `cc`. With --control the clock is right.
+and then the room comes. Needs `cc`. With --strict it must complete. With --control the clock is right.
 """
 
+import sys
 import time
 from decimal import Decimal
 
@@ -31,9 +32,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     time.sleep(3)
     moved = [before - a.balance(), b.balance("shop"), a.balance(field="reserved")]
     is_true = moved == [Decimal(end["sent"]), Decimal(end["delivered"]), 0] and pay(a, order, 0) == end
-    state = "complete" if control else "partial"
+    states = ["complete"] if control or "--strict" in sys.argv else ["complete", "partial"]
     seen = f"{told(end)}; charged, arrived and reserved are {', '.join(map(str, moved))}"
-    return not is_true or end["state"] != state, f"expected `{state}`, with what really moved; seen: {seen}"
+    return not is_true or end[
+        "state"
+    ] not in states, f"expected {' or '.join(states)}, with what really moved; seen: {seen}"
 
 
 run(case)

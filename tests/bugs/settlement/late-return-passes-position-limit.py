@@ -1,7 +1,7 @@
-"""A limit: a maker's withdrawal that comes back after more swaps leaves it past its position limit, by no more than that sum.
+"""A maker's withdrawal that comes back after more swaps must not leave it further past its position limit than that sum.
 
-The maker may be long 1,000 USD. It buys 900, withdraws 900 with a mistyped memo to a node that is paused, and buys 900
-more. The node then sends the withdrawal back. The maker must show all of it, and buy no more. With --control the memo is right.
+The maker may be long 1,000 USD. It buys 900, withdraws 900 with a mistyped memo to a node that is paused, and is asked to buy
+900 more. The node then sends the withdrawal back. The maker must show all of it, and buy no more. With --control the memo is right.
 """
 
 import signal
@@ -9,7 +9,7 @@ import time
 from decimal import Decimal
 
 from frame import run
-from operators import need
+from operators import need, within
 
 
 def case(net, control):
@@ -23,7 +23,8 @@ def case(net, control):
 
     payee.process.send_signal(signal.SIGSTOP)
     need("the withdrawal", lambda: "'paid'" in withdraw())
-    need("the second swap", lambda: way.pay("900").complete)
+    bought = 1800 if within(20, lambda: way.pay("900", mode="whole").complete) else 900
+    need("the second swap", lambda: bought == 1800 or not control, 0)
     payee.process.send_signal(signal.SIGCONT)
     need("the payee to read it", lambda: payee.balance() > 900 or "sent it back" in withdraw())
     time.sleep(1)
@@ -31,7 +32,7 @@ def case(net, control):
     long = next(Decimal(it["long"]) for it in risk["positions"] if it["asset"] == "USD")
     is_buying = way.pay("10").complete
     held = long <= 1000 + (0 if control else 900) and long <= Decimal(risk["bound"]) and is_buying == (long <= 990)
-    return held, (
+    return held and (control or long > bought - 1), (
         "expected at most the limit and the withdrawal, within the bound that is shown, and no purchase past the limit; "
         f"saw {long} USD, a bound of {risk['bound']}, and {'a' if is_buying else 'no'} further purchase"
     )

@@ -1,0 +1,23 @@
+# The checks that were eased before the fourth release
+
+Between 0873548 and 7ee4699c, 35 checks became weaker, and some came to demand the fault that they were written to show.
+Where a script has a `--strict` form, that has the old demand. Its plain form bounds the harm, and allows the right outcome too.
+
+| Check | What it demands now | Outcome |
+|---|---|---|
+| dead-hop-must-now-block-other-routes | A payment of 100 to a healthy node completes | [Open](bugs/dead-hop-in-hub-outage-blocks-funded-route.md), since the bound forbids it: `flights/dead-hop-in-hub-outage-blocks-funded-route` |
+| maker-may-pass-its-position-limit | A position of at most 1,000 | [Open](bugs/returned-withdrawal-passes-position-limit.md): `flights/returned-withdrawal-passes-position-limit` |
+| six-mirror-scripts-got-a-fourth-mirror | Commits with three mirrors too | [Open](bugs/three-voters-stop-at-a-restart.md): the `--three` form of all six |
+| crashes-are-compared-only-on-quiet-cores | As many payments as 4724764, which runs at the same time. Two of four crashes last 0.7 s | Holds. It still runs on quiet cores |
+| week-has-no-floor-on-its-spread | Over 2 USD of spread, and no position that turns round | Holds |
+| checker-writes-off-any-lost-sum | Each `lost` is recorded. A client's is a sum of its unfulfilled packets. A node's accounts lose no more than its lanes, with 0.1% for its fee, or 5% for a maker's prices | Holds |
+| lost-commits-are-the-expected-result | A refusal, or the confirmed credit | `journal/unheard-copy-loses-last-commit` holds. [Open](bugs/loss-that-no-hub-heard.md): `journal/loss-that-no-hub-heard --strict` |
+| hub-outage-may-stop-a-sound-node | Payments complete with no operator | Open: the `--strict` forms of [`journal/reboot-in-hub-outage-stops-node`](bugs/reboot-in-hub-outage-stops-node.md) and [`journal/accept-loss-in-hub-outage-stops-receipts`](bugs/accept-loss-in-hub-outage-stops-receipts.md) |
+| client-is-charged-only-by-hand | A client that paid in 100 has no more, with no operator | [Open](bugs/client-keeps-what-a-cut-lost.md): `peers/client-keeps-what-a-cut-lost --strict` |
+| connectors-may-be-paid-short | The connector is paid what it delivered, the payment ends by itself, and `delivered` is what arrived | Open: the `--strict` forms of [`connectors/connector-bears-price-move`](bugs/connector-bears-price-move.md), [`connectors/unconfirmed-price-holds-reimbursement`](bugs/unconfirmed-price-holds-reimbursement.md) and [`connectors/halved-packet-is-counted-at-its-minimum`](bugs/halved-packet-is-counted-at-its-minimum.md) |
+| fast-clock-must-end-a-payment | `complete` | [Open](bugs/fast-clock-ends-payment-early.md): `payments/fast-clock-ends-payment-early --strict` |
+| crash-test-has-nothing-in-flight | A payment of 435 after a crash with five packets open, and with none | Holds, after [a fix](bugs/peers-restart-shrinks-senders-share.md) |
+| faults-meet-only-sole-payers | In `outside/default-order-meets-faults`, orders without the field meet five faults. Each completes or shows its doubt, and the books are right once that is settled | Holds. A packet that the operator charges is in `sent`, and not in `delivered`. Only part of the strict form: the checker's orders still all have `sole_payer` |
+| three-scripts-lost-their-trigger | `pay-refused-after-takeover-was-paid --reset` meets a 401, `known-connector-credited-twice --expired` fulfils after its reimbursement, and `repeat-is-inflated-to-a-rejected-bundle` waits 10 s | Holds |
+| upgrade-may-add-t01-to-any-payment | Only a payment that was pending, or abandoned with money still in doubt, may gain a T01 | Holds |
+| two-postings-are-never-spoilt | Both are spoilt, under the engine's test of an earlier release's lost deposit | Restored in `tests/broken-rules/postings.py` |
