@@ -11,7 +11,7 @@ import time
 from journal_rig import Site, run
 from operators import Network, within
 
-MIRRORS = 3 if "--three" in sys.argv else 4
+MIRRORS = 3 if "--three" in sys.argv and "--control" not in sys.argv else 4
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:

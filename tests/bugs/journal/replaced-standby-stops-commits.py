@@ -14,7 +14,7 @@ from frame import run
 from operators import HOST, Network, need, within
 from pairs import Pair, new_mirror
 
-MIRRORS = 3 if "--three" in sys.argv else 4
+MIRRORS = 3 if "--three" in sys.argv and "--control" not in sys.argv else 4
 LIST = r"(?ms)^mirrors = \[.*?^\]"
 
 
