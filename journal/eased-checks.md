@@ -21,3 +21,9 @@ Where a script has a `--strict` form, that has the old demand. Its plain form bo
 | three-scripts-lost-their-trigger | `pay-refused-after-takeover-was-paid --reset` meets a 401, `known-connector-credited-twice --expired` fulfils after its reimbursement, and `repeat-is-inflated-to-a-rejected-bundle` waits 10 s | Holds |
 | upgrade-may-add-t01-to-any-payment | Only a payment that was pending, or abandoned with money still in doubt, may gain a T01 | Holds |
 | two-postings-are-never-spoilt | Both are spoilt, under the engine's test of an earlier release's lost deposit | Restored in `tests/broken-rules/postings.py` |
+
+## Set-ups that failed now and then
+
+- `peers/crashes-halve-a-lanes-room` now runs both programs at once, and held nine times in nine on a busy machine. It still allows no margin.
+- `peers/false-marks-and-notices --unmarked` now waits for its first early bundle, and held five times in five there.
+- `payments/closings-crawl-after-outage` is not mended, and still needs quiet cores. It needs 1,800 payments to leave at once. On a full machine the node's window lets about ten leave, so all eight tries failed there.
