@@ -158,7 +158,7 @@ About 220 more ran while the check of balance sheets was being written, and 16 f
 | 530609 | A hop paid a fulfilled packet again with its own money | The lab's |
 | 540969 | A keeper was started while its process was paused | The lab's |
 
-## Every failing seed traced
+## 8,000 more seeds
 
 Each seed ran in a process of its own.
 
@@ -167,6 +167,8 @@ Each seed ran in a process of its own.
 | 15ec87d0 | 600,001 | 2,619 | 12 |
 | With the first fixes of the lab | 603,001 | 503 | 1 |
 | With all fixes of those thirteen | 610,001 | 2,995 | 8 |
+| With the fixes of those eight | 620,001 | 1,367 | [4, which are open](bugs/untraced-worlds.md) |
+| 9fadaf68 | 630,001 | 500 | 0 |
 
 | Seeds | Cause | Whose |
 |---|---|---|

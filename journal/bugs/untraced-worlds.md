@@ -1,4 +1,14 @@
-# Random worlds that failed untraced
+# Random worlds that still fail
+
+**Open.** Four of 1,367 seeds from 620,001 failed, on a build shortly before 9fadaf68. All four pass at 9fadaf68, with no fix, so no script shows them.
+
+| Seed | Shows | As far as is known |
+|---|---|---|
+| 620424, 621250 | In a calm world an outside payment fails for want of its store, with nothing sent | The world had made that store fail. `bills` allows for that only if no point came since the order. Here one came before a restart, or just at the timeout. A wider excuse was written and dropped, since no seed was left to try it on |
+| 621297 | An account has 0.28 USD unanswered, and no lane explains it | Its lane was closed and opened again, and has a loss of 57.94. Why the witness counted no judged flight there was not traced |
+| 620280 | A node does not say that a paused peer hangs | It still heard that peer's price frames 4 s into the pause. Why they came so late was not traced |
+
+## Earlier ones
 
 Six of 5,453 seeds from 550,001 failed, on a build shortly before 57ea7bd0. The first is fixed, in 57de409d. The other five are in `connectors/untraced-worlds`. They pass now, which shows no fix, since any change to the engine can move a seed. Later seeds with the words of 552584, 555069 and 555259 were the lab's fault.
 
@@ -11,7 +21,7 @@ Six of 5,453 seeds from 550,001 failed, on a build shortly before 57ea7bd0. The 
 | 555069 | A sender cannot pay again, long after the last fault | Not traced |
 | 555259 | An atomic payment does not end | Not traced |
 
-Four of the test's 350 seeds failed later. [Three were traced with the next sweeps](../random-world.md#every-failing-seed-traced): 74, 86 and 109.
+Four of the test's 350 seeds failed later. [Three were traced with the next sweeps](../random-world.md#8000-more-seeds): 74, 86 and 109.
 
 In the fourth, 261 at aac93412, an atomic payment did not end. Its receiver had spoilt its preimages until 0.36 USD of the hold was left, so the payment moved about 0.20 USD a second, and each piece renewed its timeout.
 The script tried to charge it without first abandoning it, which is refused while a bundle is in flight. The audit's 19.74 USD came of that script ending before it had booked its payments. That build, with only the script mended, runs the seed with a clean audit, so nothing was lost.
