@@ -31,6 +31,8 @@ FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 60
 TIMES = HERE / "times.tsv"
 SLOW_S, HEAVY_CPU_S = 30, 8
 PATIENCE_S = 420
+# It waits for 1,030 points of a backup, which take about six minutes.
+LONG_S = {"stores/versioned-bucket-restores-old-point --unaided": 720}
 # A simulation only computes, so a busy machine stretches it.
 SIMULATION_PATIENCE_S = 1800
 # These run last, alone, with all the ports. A timed one compares two runs, so both need the same quiet cores.
@@ -105,8 +107,7 @@ def recorded_times() -> dict[str, tuple[float, float]]:
 
 def patience(case: Case) -> float:
     """After how many seconds a case counts as hung. Each script has its own limits for what it judges."""
-    usual, _ = recorded_times().get(str(case), (0, 0))
-    return max(2 * usual, SIMULATION_PATIENCE_S if case.size == "simulated" else PATIENCE_S)
+    return SIMULATION_PATIENCE_S if case.size == "simulated" else LONG_S.get(str(case), PATIENCE_S)
 
 
 def expected_to_fail() -> set[str]:
