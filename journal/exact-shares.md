@@ -43,7 +43,7 @@ A count of each lane's top-ups showed two causes of such waits.
 | `loans-skew-short-accounts` | 0.938 | 0.996 | 26 s | 28 s |
 | `eight-short-nodes-starve-a-lane` | 0.982 | 0.999 | 16 s | 19 s |
 | `shared-capital-looks-unfair` | 0.973 | 0.992 | 2.6 s | **8.0 s** |
-| `short-account.toml`, seed 918 | | 0.994 | | **9.3 s** |
+| `short-account.toml`, seed 918 | 0.993 | 0.994 | 2.7 s | **9.3 s** |
 
 It is much fairer, but the longest waits grow. The form just before it ordered two to three times as many top-ups, and gave 0.872 and 0.930 on two of the seeds 501 to 506.
 On the worse, three light lanes got over four times their shares, two of them in accounts of two lanes. That form also saved in a lane's reserve, which doubled a light lane's wait.
