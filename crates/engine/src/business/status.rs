@@ -67,6 +67,9 @@ pub struct Disbursement {
     pub key: Option<String>,
     /// It cannot be taken or cancelled until the operator has released it.
     pub screened: bool,
+    /// The operator has released it, so only its account can return it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub released: bool,
 }
 
 impl RemittanceState {
@@ -120,7 +123,14 @@ impl SignedStatus {
 
 impl Disbursement {
     pub(crate) fn waiting(at: WallTime, screened: bool) -> Self {
-        Self { state: RemittanceState::Waiting, at, note: String::new(), key: None, screened }
+        Self {
+            state: RemittanceState::Waiting,
+            at,
+            note: String::new(),
+            key: None,
+            screened,
+            released: false,
+        }
     }
 
     pub(crate) fn advance(&mut self, state: RemittanceState, note: String, at: WallTime) {

@@ -42,6 +42,7 @@ impl Node {
         let Some(payout) = &mut review.payout else { return self.credit_review(cx, review) };
         // It goes on waiting, now for its account, and for any of that one's keys.
         let is_waiting = payout.state == RemittanceState::Waiting;
+        payout.released |= payout.screened;
         if std::mem::take(&mut payout.screened)
             || payout.key.take_if(|_| is_waiting).is_some()
             || was_arriving
@@ -105,6 +106,12 @@ impl Node {
             if payout.may_be_taken() || self.payments.aftermath.has_taker(id.bytes) {
                 return Err(Refusal::Invalid(
                     "its account has taken it, and may have paid it out: return it as a remittance".into(),
+                ));
+            }
+            // A restore may have put it before the operator again.
+            if payout.released && !payout.screened {
+                return Err(Refusal::Invalid(
+                    "it has been released, and waits for its account: return it as a remittance".into(),
                 ));
             }
             payout.advance(RemittanceState::Returned, String::new(), cx.now.wall);

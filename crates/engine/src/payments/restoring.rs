@@ -49,8 +49,14 @@ impl Payment {
 impl Payments {
     /// A payment that has ended, as it is now.
     pub(super) fn with_return(&self, key: &EntryKey, mut payment: Box<Payment>) -> Box<Payment> {
-        if let Some(recourse) = self.remittances.recourses.get(key).filter(|it| it.is_awaited) {
+        let recourse = self.remittances.recourses.get(key);
+        if let Some(recourse) = recourse.filter(|it| it.is_awaited) {
             payment.show_return(recourse);
+        } else if payment.returned.is_none()
+            && payment.said().is_none_or(|it| !it.is_decided() || it.goes_back())
+        {
+            // Its cover may have lapsed.
+            payment.covered &= recourse.is_some_and(|it| it.cover.is_some());
         }
         payment
     }

@@ -24,6 +24,8 @@ layout!(
         note: String,
         key: Option<String>,
         screened: bool,
+        #[since(5, false)]
+        released: bool,
     }
 );
 
