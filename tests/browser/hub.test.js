@@ -30,6 +30,7 @@ appendFileSync(hub.config, `[monitor]\nlisten = "${address}"\ntoken = "only-for-
 hub.start();
 const node = await mesh.addNode("west", [hub]);
 const amina = await node.openAccount("amina", { method: USD }, "500");
+const ann = JSON.parse(execFileSync(TALLOW, ["ledger", "token", "new", "--json"]));
 
 const pageOf = (t, as, options) => open(t, browser, `http://${address}/console/#token=${as}`, options);
 const withdraw = (amount) => node.call("POST", "/v1/accounts/amina/withdrawals", { key: amount, amount });
@@ -82,7 +83,6 @@ test("a clerk names a member, settles its withdrawals, closes the day and gets i
 });
 
 test("under a policy a large withdrawal fails only once a second person agrees", async (t) => {
-  const ann = JSON.parse(execFileSync(TALLOW, ["ledger", "token", "new", "--json"]));
   hub.ledger("token", "add", "ann", "--role", "approver", "--hash", ann.hash);
   hub.ledger("policy", "set");
   await withdraw("200");
@@ -122,4 +122,59 @@ test("a withdrawal that may have been paid has its warning, also where it is con
   await page.locator("#withdrawals").getByRole("button", { name: "Confirm" }).first().click();
   await shown(page, "dialog", /may have been paid.*[0-9a-f]{32}/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+for (const [what, dayOf, words] of [
+  ["is closed already", ([last]) => last.day, /Nothing was changed.*already closed at .*\d\d:\d\d/],
+  ["is written in another way", () => "9.1.2027", /year-month-day/],
+])
+  test(`a day that ${what} is refused in plain words`, async (t) => {
+    const page = await pageOf(t, token);
+    const days = await (await page.waitForResponse("**/v1/days")).json();
+    await press(page, "Close a day");
+    await fill(page, { day: dayOf(days) });
+    await confirm(page, "Close the day");
+    await shown(page, "dialog", words);
+  });
+
+test("a withdrawal that another tab has confirmed is failed only as one that came back", async (t) => {
+  const [page, other] = [await pageOf(t, token), await pageOf(t, token)];
+  await page
+    .locator("#withdrawals tr", { hasText: "1.20 USD" })
+    .getByRole("button", { name: "Fail" })
+    .click();
+  await settle(other, "1.20 USD", "Confirm", { reference: "wire 9" });
+  await other.locator("dialog").waitFor({ state: "hidden" });
+  await fill(page, { reason: "no such account" });
+  await confirm(page, "Fail");
+  await shown(page, "dialog", /Nothing was changed.*wire 9/);
+  assert.doesNotMatch(await page.locator("dialog").innerText(), /--came-back/);
+  await confirm(page, "It came back");
+  await shown(page, "dialog", "It will be done once it is approved");
+});
+
+test("a member is found by its key, or by the start that its row shows", async (t) => {
+  for (const typed of [node.key, node.key.slice(0, 8)]) {
+    const page = await pageOf(t, token);
+    await goTo(page, "Members");
+    await page.getByLabel("Find a member").fill("nobody");
+    await shown(page, "#member-list", "No member");
+    await page.getByLabel("Find a member").fill(typed);
+    await shown(page, "#member-list", "west-ltd");
+  }
+});
+
+test("a withdrawal that is confirmed while its failure waits is not given back as well", async (t) => {
+  const [page, before] = [await pageOf(t, token), await amina.balance()];
+  await settle(page, "1.21 USD", "Fail", { reason: "no such bank" });
+  await shown(page, "dialog", "once it is approved");
+  await confirm(page, "Close");
+  await settle(page, /waits to be given back.*1\.21 USD/, "Confirm", { reference: "paid after all" });
+  await page.locator("dialog").waitFor({ state: "hidden" });
+  const second = await pageOf(t, ann.token);
+  await goTo(second, "Approvals");
+  const row = second.locator("#approval-list tr", { hasText: "1.21 USD" });
+  await row.getByRole("button", { name: "Approve" }).click();
+  const [answer] = await Promise.all([second.waitForResponse(/approve$/), confirm(second, "Approve")]);
+  assert.deepEqual([answer.ok(), await amina.balance()], [false, before]);
 });

@@ -142,7 +142,7 @@ test("an expired maker is listed after live ones", async (t) => {
   assert.match(await page.locator("#ladders h2").first().innerText(), /this node/);
 });
 
-test("badges have a contrast of 4.5 or more, light and dark", async (t) => {
+test("badges and links have a contrast of 4.5 or more, light and dark", async (t) => {
   for (const colorScheme of ["light", "dark"]) {
     const page = await pageOf(t, west, "Accounts", { colorScheme });
     await shown(page, ".badge");
@@ -157,11 +157,10 @@ test("badges have a contrast of 4.5 or more, light and dark", async (t) => {
         return 0.05 + 0.2126 * linear[0] + 0.7152 * linear[1] + 0.0722 * linear[2];
       };
       const card = document.querySelector("#accounts-page section.card");
-      return ["good", "warn", "bad", "plain"].map((tone) => {
-        const badge = card.appendChild(
-          Object.assign(document.createElement("span"), { className: `badge ${tone}` }),
-        );
-        const { color, backgroundColor } = getComputedStyle(badge);
+      const badges = ["good", "warn", "bad", "plain"].map((tone) => ["span", `badge ${tone}`]);
+      return [...badges, ["a", ""]].map(([tag, className]) => {
+        const sample = card.appendChild(Object.assign(document.createElement(tag), { className }));
+        const { color, backgroundColor } = getComputedStyle(sample);
         const ratio = luminance(color) / luminance(getComputedStyle(card).backgroundColor, backgroundColor);
         return Math.max(ratio, 1 / ratio);
       });

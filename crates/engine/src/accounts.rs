@@ -291,6 +291,7 @@ impl Accounts {
                 balance: balance.credited.saturating_sub(balance.debited + held),
                 overdrawn: (balance.debited + held).saturating_sub(balance.credited),
                 held,
+                to_pay_out: Some(self.reviews.to_pay_out(account, method)).filter(|it| *it > Total::ZERO),
                 reserved: under_way.set_aside(),
                 overdue: under_way.overdue,
                 lost: under_way.lost - under_way.unanswered,

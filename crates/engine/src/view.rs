@@ -277,6 +277,9 @@ pub struct BalanceView {
     /// What screening keeps apart. It is not in `balance`.
     #[serde(default)]
     pub held: Total,
+    /// The part of `held` that waits for the account to pay it out, if any does. The rest waits for the operator.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub to_pay_out: Option<Total>,
     /// Set aside for payments and packets that have not ended.
     pub reserved: Total,
     /// The part of `reserved` for packets whose next hop has not answered in time. It is free again if they failed.

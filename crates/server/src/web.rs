@@ -36,6 +36,8 @@ pub const SESSION: Asset = asset!("session.js");
 pub const PLOT: Asset = asset!("plot.js");
 pub const UPLOT: Asset = asset!("vendor/uplot.js");
 pub const UPLOT_STYLE: Asset = asset!("vendor/uplot.css");
+const NAMES: Asset = asset!("names.js");
+const PAGER: Asset = asset!("pager.js");
 const DIALOG: Asset = asset!("dialog.js");
 const APPROVALS: Asset = asset!("approvals.js");
 
@@ -44,12 +46,13 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let own = [
         asset!("index.html"),
         asset!("console.js"),
-        asset!("names.js"),
         DIALOG,
         asset!("overview.js"),
         asset!("traffic.js"),
         asset!("lanes.js"),
         APPROVALS,
+        NAMES,
+        PAGER,
         asset!("books.js"),
         asset!("accounts.js"),
         asset!("history.js"),
@@ -75,7 +78,10 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
 
 pub(crate) fn hub_console<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let own = [Asset { name: "index.html", ..asset!("hub.html") }, asset!("hub.js")];
-    pages("console", [STYLE, ICON, DOM, FORMAT, CLIENT, SESSION, DIALOG, APPROVALS].into_iter().chain(own))
+    pages(
+        "console",
+        [STYLE, ICON, DOM, FORMAT, CLIENT, SESSION, DIALOG, APPROVALS, NAMES, PAGER].into_iter().chain(own),
+    )
 }
 
 /// Serves the assets under `/folder/`, and leads there from `/`.

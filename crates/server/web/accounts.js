@@ -3,7 +3,7 @@
 import { accountPath, call, ignoreUnknownName, refreshNow } from "./client.js";
 import { ask } from "./dialog.js";
 import { aimedSubjects, badge, button, byId, el, onPress, show, table } from "./dom.js";
-import { figure, inFull, money } from "./format.js";
+import { figure, heldParts, inFull, money } from "./format.js";
 import { chooseAccount } from "./pay.js";
 import { showReviews } from "./reviews.js";
 
@@ -56,14 +56,13 @@ async function find(prefix, after = "") {
 
 /** @param {Api.Account} account */
 function row({ name, closed, frozen, screened, pays_out: paysOut, holder, balances, fee }) {
-  const amounts = balances.map(({ method, balance, overdrawn, held }) =>
+  const amounts = balances.map(({ method, balance, overdrawn, ...it }) =>
     el(
       "div",
       Number(overdrawn) > 0 ? el("span.bad", "−", money(overdrawn)) : money(balance),
       " ",
       el("span.note", method),
-      Number(held) > 0 &&
-        el("div.warn", money(held), paysOut ? " held for review or payout" : " held for review"),
+      heldParts(it).map(([amount, what]) => el("div.warn", money(amount), ` ${what}`)),
     ),
   );
   const fixed = Object.entries(fee?.fixed ?? {}).map(([method, amount]) => inFull(amount, method));

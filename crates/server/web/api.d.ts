@@ -24,6 +24,8 @@ declare namespace Api {
     awaiting_approval: number | null;
     journal: Journal;
     problems: string[];
+    moves_due: string[];
+    caller: string;
   }
 
   interface Approval {
@@ -100,7 +102,7 @@ declare namespace Api {
 
   interface Lane {
     method: string;
-    limits: { hold: Amount; cap: Amount; largest_packet: Amount } | null;
+    limits: { hold: Amount; cap: Amount; cap_in?: Amount | null; largest_packet: Amount } | null;
     agreed: boolean;
     bound: Amount;
     exposure: Amount;
@@ -165,7 +167,14 @@ declare namespace Api {
     balances: Balance[];
     fee: { fixed: Record<string, Amount>; share_ppm: number } | null;
   };
-  type Balance = { method: string; balance: Amount; overdrawn: Amount; reserved: Amount; held: Amount };
+  type Balance = {
+    method: string;
+    balance: Amount;
+    overdrawn: Amount;
+    reserved: Amount;
+    held: Amount;
+    to_pay_out?: Amount;
+  };
   type Quote = {
     from: string;
     to: string;
@@ -315,7 +324,8 @@ declare namespace Api {
     credit?: { at: number; method: string; amount: Amount; key: string };
     reversal?: Activity["credit"];
     fee?: Activity["credit"];
-    return?: Activity["credit"];
+    /** The console adds the order of the payment that came back. */
+    return?: NonNullable<Activity["credit"]> & { order?: Payment["order"] };
     invoice?: {
       id: string;
       expires_at: number;

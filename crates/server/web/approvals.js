@@ -2,11 +2,14 @@
 
 import { accountPath, call } from "./client.js";
 import { ask } from "./dialog.js";
-import { badge, button, byId, card, el, facts, onPress, show, table } from "./dom.js";
-import { exact, when } from "./format.js";
+import { badge, button, byId, card, el, facts, onPress, queue, show, table } from "./dom.js";
+import { exact, methodOf, when } from "./format.js";
+import { withNames } from "./names.js";
+import { pager } from "./pager.js";
 
 /** @type {Api.Approval[]} */
 let listed = [];
+const pages = pager(byId("approval-list"));
 
 /** @param {Api.Approval} approval */
 const asker = ({ by }) => by ?? "(admin)";
@@ -45,7 +48,7 @@ async function search(account, filter) {
   /** @type {Api.Activity[]} */
   const found = [];
   const query = new URLSearchParams({ ...filter, limit: "1000" });
-  for (let pages = 0; pages < MAX_PAGES; pages++) {
+  for (let read = 0; read < MAX_PAGES; read++) {
     const { entries, next } = await call(`${accountPath(account)}/history?${query}`);
     found.push(...entries);
     if (!next) break;
@@ -109,18 +112,6 @@ async function follow(approval) {
   sequels.set(approval.id, { words, dueAt: Date.now() + (isSettled ? SETTLED_MS : 0) + rows * MS_PER_ROW });
 }
 
-export async function allWaiting() {
-  /** @type {Api.Approval[]} */
-  const all = [];
-  let after = "";
-  do {
-    const page = await call(`/v1/approvals?${new URLSearchParams(after ? { after } : {})}`);
-    all.push(...page.waiting);
-    after = page.next;
-  } while (after);
-  return all;
-}
-
 /** @param {Api.Decision} decision */
 function endedRow(decision) {
   if ("key_use" in decision) {
@@ -164,22 +155,32 @@ function policyOf({ policy, left, approvers }) {
   ]);
 }
 
+/** @returns {Promise<void>} */
 export async function showApprovals() {
+  const query = pages.query();
   /** @type {Api.ApprovalPage} */
-  const page = await call("/v1/approvals");
+  const page = await call(`/v1/approvals${query}`);
+  if (query !== pages.query() || (page.waiting.length === 0 && pages.stepBack())) return showApprovals();
   await Promise.all(page.recent.map((it) => "approval" in it && follow(it.approval)));
   listed = page.waiting;
   show(
     byId("approval-list"),
     card(
-      [
-        "Waiting for a second person",
-        el("span.note", page.next ? `the oldest ${listed.length}` : "oldest first"),
-      ],
-      table(["Asked", "By", "~Request", ">"], listed.map(waitingRow), "Nothing waits."),
+      ["Waiting for a second person", el("span.note", "oldest first")],
+      queue(query, table(["Asked", "By", "~Request", ">"], listed.map(waitingRow), "Nothing waits.")),
+      pages.buttons(page.next),
     ),
     card("Policy", policyOf(page)),
     card("Ended", table(["Time", "By", "~Request", "Outcome"], page.recent.map(endedRow), "Nothing yet.")),
+  );
+}
+
+/** A detail has only the id of a node, and no currency for a minimum. @param {string} line @param {Api.Approval} approval */
+function explained(line, { summary }) {
+  const [, to = ""] = /^(?:Pay|Send) .* to (g\.tallow\.[^\s,]+|\w+@[\w-]+$)/.exec(summary) ?? [];
+  const method = to.includes("@") ? to : methodOf(to);
+  return withNames(
+    method ? line.replace(/^((?:at least|exactly) \S+)(?= must arrive$)/, `$1 ${method}`) : line,
   );
 }
 
@@ -189,7 +190,11 @@ const deciding = (verb, text) => (/** @type {string} */ id) => {
   if (!approval) return;
   const subject = facts([
     ["Request", el("span.memo", approval.summary)],
-    ["Details", approval.details.length > 0 && approval.details.map((line) => el("span.memo", line))],
+    [
+      "Details",
+      approval.details.length > 0 &&
+        approval.details.map((line) => el("span.memo", explained(line, approval))),
+    ],
     ["Asked", `by ${asker(approval)}, ${when(approval.at)}`],
     ["Id", el("code", id)],
   ]);

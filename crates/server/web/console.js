@@ -6,9 +6,9 @@ import { showBooks } from "./books.js";
 import { accountPath, call, explain, keepFresh, Refused } from "./client.js";
 import { showDesk } from "./desk.js";
 import { badge, byId, el, revealPage, show } from "./dom.js";
-import { hubOf, nodeOf, shortId } from "./format.js";
+import { hubOf, money, nodeOf, shortId } from "./format.js";
 import { showFunding } from "./funding.js";
-import { setOwnId } from "./names.js";
+import { readNames, setOwnId } from "./names.js";
 import { showNetwork } from "./network.js";
 import { followOutbox, showOutbox } from "./outbox.js";
 import { showOverview, showWithoutStatus } from "./overview.js";
@@ -31,7 +31,7 @@ const PAGES = {
   desk: showDesk,
   accounts: showAccounts,
   pay: showAccount,
-  approvals: showApprovals,
+  approvals: () => readNames().then(showApprovals),
 };
 
 /** @param {Api.Journal | undefined} journal */
@@ -44,7 +44,14 @@ function role(journal) {
 }
 
 /** @param {Api.Status} status */
-function identity({ id, hub_accounts: accounts, down_peers: peers, journal, awaiting_approval: awaited }) {
+function identity({
+  id,
+  hub_accounts: accounts,
+  down_peers: peers,
+  journal,
+  awaiting_approval: awaited,
+  caller,
+}) {
   const hubs = new Set(accounts.filter(({ hub_up }) => !hub_up).map(({ method }) => hubOf(method)));
   const short = accounts.filter((account) => account.short);
   return [
@@ -55,8 +62,12 @@ function identity({ id, hub_accounts: accounts, down_peers: peers, journal, awai
     !!awaited && badge(`${awaited} to approve`, "warn"),
     role(journal),
     el("span.note", "node ", shortId(id)),
+    el("span.note", `as ${caller}`),
   ];
 }
+
+/** @param {string} sentence */
+const inCents = (sentence) => sentence.replace(/\b\d+\.\d{2,}\b/g, (amount) => money(amount).textContent);
 
 function openPage() {
   const asked = location.hash.slice(1);
@@ -89,7 +100,7 @@ async function refreshOperator(open) {
   let problems = [];
   try {
     const status = await readStatus();
-    problems = status.problems;
+    problems = status.problems.map((it) => (status.moves_due.includes(it) ? inCents(it) : it));
     setOwnId(status.id);
     noteTraffic(status.traffic);
     show(byId("identity"), identity(status));

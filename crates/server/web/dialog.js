@@ -77,7 +77,7 @@ export function ask({ title, text, verb, subject = [], fields = [], isUnrepeatab
     const focused = document.activeElement;
     const typed = fields.map(({ name }) => [name, String(new FormData(form).get(name) ?? "").trim()]);
     setBusy(true);
-    show(news, el("span.warn", "It has been sent, and cannot be called back. Waiting for the node…"));
+    show(news, el("span.warn", "It has been sent, and cannot be called back. Waiting for the answer…"));
     try {
       const edits = typed.filter(
         ([name, value], index) => value !== fields[index].value || (isInDoubt && tried.has(name)),

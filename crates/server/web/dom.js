@@ -133,10 +133,27 @@ function inOldPlaces(old, wanted) {
   return [...kept, ...rest];
 }
 
+const MAX_GONE = 100;
+
+/** Marks a table whose rows others may decide on first. @param {string | undefined} page Tells its pages apart. @param {HTMLElement} list */
+export function queue(page, list) {
+  list.querySelector("tbody")?.setAttribute("data-queue", page ?? "");
+  return list;
+}
+
+/** A finger gives no sign of where it aims, so that is at any queue in view, unless a dialog covers it. @param {Element} rows */
+function mayBeTapped(rows) {
+  if (!rows.hasAttribute("data-queue") || !matchMedia("(any-pointer: coarse)").matches) return false;
+  const { top, bottom } = rows.getBoundingClientRect();
+  const isInView = bottom > 0 && top < innerHeight && !document.querySelector("dialog[open]");
+  return isInView && rows.querySelectorAll(".gone").length < MAX_GONE;
+}
+
 /** @param {Element} parent @param {Node[]} latest */
 function reconcile(parent, latest) {
   const old = [...parent.childNodes];
-  const wanted = parent === aim?.rows && parent.matches(":hover") ? inOldPlaces(old, latest) : latest;
+  const isAimedAt = (parent === aim?.rows && parent.matches(":hover")) || mayBeTapped(parent);
+  const wanted = isAimedAt ? inOldPlaces(old, latest) : latest;
   wanted.forEach((node, index) => (index < old.length ? patch(old[index], node) : parent.append(node)));
   old.slice(wanted.length).forEach((node) => node.remove());
 }
@@ -150,6 +167,7 @@ function patch(old, wanted) {
   if (!isElement || isButton || !(wanted instanceof Element) || old.nodeName !== wanted.nodeName) {
     return old.replaceWith(wanted);
   }
+  if (old.getAttribute("data-queue") !== wanted.getAttribute("data-queue")) return old.replaceWith(wanted);
   for (const name of old.getAttributeNames()) {
     if (!wanted.hasAttribute(name)) old.removeAttribute(name);
   }

@@ -20,6 +20,7 @@ import { nameOf, payee } from "./names.js";
  * @typedef {object} Entry
  * @property {string} id Apart from every other in the account.
  * @property {number} at
+ * @property {number} [changedAt] A history lists it by its last change.
  * @property {string} kind
  * @property {string} state
  * @property {string} method
@@ -27,6 +28,7 @@ import { nameOf, payee } from "./names.js";
  * @property {"+" | "−" | ""} sign Empty if the amount did not move.
  * @property {string} text Written by a payer or an operator.
  * @property {Child} [party]
+ * @property {Api.PayeeDetails} [payee]
  * @property {Api.Payment} [remittance] If its sender may have something to do about it.
  * @property {[string, Child | Child[]][]} details Amounts here are exact.
  */
@@ -99,6 +101,8 @@ function sent(payment) {
     state: fateOf(payment),
     method,
     party: payee(order.to),
+    payee: order.payee,
+    changedAt: Math.max(payment.ended_at ?? at, status?.receipt.at ?? at),
     remittance: order.payee || back ? payment : undefined,
     // A pending payment may have been sent from elsewhere, and its key is how to find it there.
     text: state === "pending" ? `${order.memo} (key ${order.key})` : order.memo,
@@ -151,6 +155,7 @@ function received(receipt) {
     sign: "+",
     text: memo,
     party: from && payee(from),
+    payee: receipt.payee,
     details: [
       ["Arrived", [inFull(delivered, method), shortfallOf(receipt, !receipt.closed)]],
       [
@@ -178,6 +183,17 @@ const booked = (kind, sign, { at, method, amount, key }) => ({
   text: key,
   details: [["Amount", inFull(amount, method)]],
 });
+
+/** @param {NonNullable<Api.Activity["return"]>} credit @returns {Entry} */
+function givenBack({ order, ...credit }) {
+  const entry = booked("Return", "+", credit);
+  return {
+    ...entry,
+    text: order?.memo ?? "",
+    payee: order?.payee,
+    details: [...entry.details, ["The payment's key", code(credit.key)]],
+  };
+}
 
 /** @param {NonNullable<Api.Activity["payout"]>} payout @returns {Entry} */
 function paidOut(payout) {
@@ -236,6 +252,8 @@ export const payoutStateOf = ({ state, payout }) =>
 const reviewed = (review) => ({
   id: `review ${review.id}`,
   at: review.at,
+  changedAt: review.payout?.at,
+  payee: review.payee,
   ...(review.payout?.screened === false
     ? { kind: "Remittance", state: payoutStateOf(review) }
     : { kind: "Review", state: review.state }),
@@ -260,7 +278,7 @@ export const entriesOf = (activity) =>
     activity.received && received(activity.received),
     activity.credit && booked("Credit", "+", activity.credit),
     activity.reversal && booked("Reversal", "−", activity.reversal),
-    activity.return && booked("Return", "+", activity.return),
+    activity.return && givenBack(activity.return),
     activity.fee && booked("Fee", "+", activity.fee),
     activity.payout && paidOut(activity.payout),
     activity.review && reviewed(activity.review),

@@ -78,6 +78,13 @@ export function fromUnits(units) {
 /** @param {bigint[]} amounts */
 export const total = (amounts) => fromUnits(amounts.reduce((all, amount) => all + amount, 0n));
 
+/** What is kept apart from a balance, by what it waits for. @param {Pick<Api.Balance, "held" | "to_pay_out">} balance */
+export const heldParts = ({ held = "0", to_pay_out: due = "0" }) =>
+  [
+    [fromUnits(toUnits(held) - toUnits(due)), "held for review"],
+    [due, "to pay out"],
+  ].filter(([amount]) => Number(amount) > 0);
+
 /** Cut to cents, or under 1 to three digits, with the exact amount as its tooltip. @param {string | null} amount */
 export function money(amount) {
   if (amount === null) return elWith("span.note", {}, "unknown");

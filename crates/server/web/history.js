@@ -3,7 +3,7 @@
 import { accountPath, call, explain, pendingOf } from "./client.js";
 import { inform } from "./dialog.js";
 import { aimedSubjects, badge, button, byId, el, facts, offer, onPress, show, table } from "./dom.js";
-import { entriesOf } from "./entries.js";
+import { entriesOf, payeeOf } from "./entries.js";
 import { methodsOf, money, when } from "./format.js";
 import { nodesNamed } from "./names.js";
 import { RECOURSE, recourseFor } from "./recourse.js";
@@ -79,11 +79,21 @@ async function readPending({ filter: { search = "", state, since, until }, curso
   return found;
 }
 
-/** A row of the history does not follow a return that is under way. @param {Api.Activity} entry @param {string} path */
+/** The orders of payments that came back, by account and key. @type {Map<string, Api.Payment["order"] | undefined>} */
+const orders = new Map();
+
+/** A payment's row does not follow its return, and a return's has only the payment's key. @param {Api.Activity} entry @param {string} path @returns {Promise<Api.Activity>} */
 async function withReturn(entry, path) {
-  const { sent } = entry;
+  const { sent, return: back } = entry;
+  /** @param {string} key */
+  const read = (key) => call(`${path}/payments?${new URLSearchParams({ key })}`);
+  if (back) {
+    const name = `${path} ${back.key}`;
+    if (!orders.has(name)) orders.set(name, (await read(back.key).catch(() => undefined))?.order);
+    return { return: { ...back, order: orders.get(name) } };
+  }
   if (sent?.outcome !== "coming_back") return entry;
-  return { sent: await call(`${path}/payments?${new URLSearchParams({ key: sent.order.key })}`) };
+  return { sent: await read(sent.order.key) };
 }
 
 /** The node may give a short page before the end. @param {typeof view} asked @param {string} path */
@@ -115,9 +125,14 @@ async function readPage(asked, path) {
 }
 
 /** @param {import("./entries.js").Entry} entry */
-const row = ({ id, at, kind, state, party, text, sign, amount, method }) => [
-  el("span.note", when(at)),
-  [kind, " ", party && el("span.note", kind === "Received" ? "from " : "to ", party)],
+const row = ({ id, at, changedAt = at, kind, state, party, payee, text, sign, amount, method }) => [
+  [el("span.note", when(changedAt)), changedAt - at >= 1000 && el("div.note", `began ${when(at)}`)],
+  [
+    payee && el("span.memo", payeeOf(payee)),
+    kind,
+    " ",
+    party && el("span.note", kind === "Received" ? "from " : "to ", party),
+  ],
   badge(state, TONES[state] ?? "bad"),
   el("bdi.memo", text),
   [

@@ -1,34 +1,27 @@
 // A hub's console: the withdrawals to pay, the days, the members and approvals.
 
 import { showApprovals } from "./approvals.js";
-import { call, ignoreUnknownName, keepFresh, refreshNow } from "./client.js";
+import { call, ignoreUnknownName, keepFresh, refreshNow, Refused } from "./client.js";
 import { ask } from "./dialog.js";
-import { badge, button, byId, card, el, elWith, facts, onPress, revealPage, show, table } from "./dom.js";
+import {
+  badge,
+  button,
+  byId,
+  card,
+  el,
+  elWith,
+  facts,
+  onPress,
+  queue,
+  revealPage,
+  show,
+  table,
+} from "./dom.js";
 import { exact, inFull, shortId, when } from "./format.js";
+import { pager } from "./pager.js";
 
 const ROWS = 50;
-
-/** Turns the pages of one list. @param {HTMLElement} parent */
-function pager(parent) {
-  /** Where each page after the first began. @type {string[]} */
-  const cursors = [];
-  onPress(parent, {
-    next: (after) => (after !== cursors.at(-1) && cursors.push(after), refreshNow()),
-    previous: () => (cursors.pop(), refreshNow()),
-  });
-  return {
-    query: () => (cursors.length > 0 ? `?after=${cursors.at(-1)}` : ""),
-    /** Returns whether there was an earlier page. */
-    stepBack: () => cursors.pop() !== undefined,
-    /** @param {string[]} ids Of all that the hub gave, which may be more than is shown. @param {unknown} next */
-    buttons: (ids, next) =>
-      el(
-        "div.buttons",
-        cursors.length > 0 && button("Previous", "previous", ""),
-        (ids.length > ROWS || !!next) && button("Next", "next", ids[Math.min(ROWS, ids.length) - 1]),
-      ),
-  };
-}
+const KEY_LENGTH = 52;
 
 /** @param {Record<string, string>} amounts By asset. */
 const sums = (amounts) => Object.entries(amounts).map(([asset, amount]) => inFull(amount, asset));
@@ -71,26 +64,24 @@ const dayRows = ({ day, closed_at: at, assets }) =>
 
 /** @returns {Promise<void>} */
 async function showDay() {
+  const query = withdrawalPages.query();
   /** @type {[{ withdrawals: Hub.Withdrawal[], next: number | null, owed: Record<string, string> }, Hub.Day[]]} */
-  const [page, days] = await Promise.all([
-    call(`/v1/withdrawals${withdrawalPages.query()}`),
-    call("/v1/days"),
-  ]);
+  const [page, days] = await Promise.all([call(`/v1/withdrawals${query}`), call("/v1/days")]);
   if (page.withdrawals.length === 0 && withdrawalPages.stepBack()) return showDay();
   withdrawals = page.withdrawals.slice(0, ROWS);
   show(
     byId("withdrawals"),
     card(
       ["Withdrawals to pay", el("span.note", sums(page.owed).join(", "))],
-      table(
-        ["Number", "Time", "~Member", ">Amount", ">"],
-        withdrawals.map(withdrawalRow),
-        "None is pending.",
+      queue(
+        query,
+        table(
+          ["Number", "Time", "~Member", ">Amount", ">"],
+          withdrawals.map(withdrawalRow),
+          "None is pending.",
+        ),
       ),
-      withdrawalPages.buttons(
-        page.withdrawals.map((it) => String(it.number)),
-        page.next,
-      ),
+      withdrawalPages.buttons(page.withdrawals.length > ROWS ? withdrawals[ROWS - 1].number : page.next),
     ),
   );
   const heads = ["Day", "~Closed", ">Available", ">In holds", ">Pending withdrawals", ">Owed in all"];
@@ -117,7 +108,22 @@ const settling = (verb, text, field, label) => (/** @type {string} */ number) =>
   ];
   ask(
     { title: `${verb} withdrawal ${number}`, text, verb, subject, fields: textField(field, label) },
-    (typed) => call(`/v1/withdrawals/${number}/${verb.toLowerCase()}`, { [field]: typed[field] ?? "" }),
+    async (typed) => {
+      const [path, body] = [`/v1/withdrawals/${number}`, { [field]: typed[field] ?? "" }];
+      const latest = verb === "Fail" ? await call(path) : undefined;
+      if (latest?.state !== "confirmed") return call(`${path}/${verb.toLowerCase()}`, body);
+      const warning = el(
+        "p.bad",
+        "Nothing was changed: it has been confirmed as paid, with the reference ",
+        el("bdi", latest.note),
+        ".",
+      );
+      const text = "Go on only if the bank has sent that payment back. The member then gets the money.";
+      ask(
+        { title: `Fail withdrawal ${number}`, text, verb: "It came back", subject: [warning, ...subject] },
+        () => call(`${path}/fail`, { ...body, came_back: true }),
+      );
+    },
   );
 };
 
@@ -136,6 +142,22 @@ onPress(byId("withdrawals"), {
   ),
 });
 
+/** @param {string} day */
+function checkDay(day) {
+  if (new Date(day).toJSON()?.slice(0, 10) !== day)
+    throw new Refused(400, "write the day as year-month-day, such as 2027-01-31");
+}
+
+/** The hub answers a repeat as it did the first request. @param {string} day */
+async function closeDay(day) {
+  checkDay(day);
+  /** @type {Hub.Day[] | undefined} */
+  const days = await call(`/v1/days?from=${day}`).catch(ignoreUnknownName);
+  const closed = days?.find((it) => it.day === day);
+  if (closed) throw new Refused(409, `${day} was already closed at ${when(closed.closed_at)}`);
+  await call(`/v1/days/${day}`, {}, "PUT");
+}
+
 onPress(byId("days"), {
   close() {
     const [today, text] = [
@@ -144,7 +166,7 @@ onPress(byId("days"), {
     ];
     ask(
       { title: "Close a day", text, verb: "Close the day", fields: textField("day", "Day", today) },
-      ({ day = today }) => call(`/v1/days/${encodeURIComponent(day)}`, {}, "PUT"),
+      ({ day = today }) => closeDay(day),
     );
   },
 });
@@ -166,14 +188,23 @@ const memberRow = ({ key, name, connected, available }) => [
   [button("Name", "rename", key), !!lastDay && button("Statement", "statement", key)],
 ];
 
+/** Members are listed by key, and `a` is the lowest letter of one. @param {string} text A whole name, or the start of a key. */
+async function find(text) {
+  const before = /^[a-z2-7]{4,}$/.test(text) && text.slice(0, KEY_LENGTH / 2).padEnd(KEY_LENGTH, "a");
+  /** @type {[Hub.Member | undefined, { members: Hub.Member[] }]} */
+  const [named, page] = await Promise.all([
+    call(`/v1/names/${encodeURIComponent(text)}`).catch(ignoreUnknownName),
+    before ? call(`/v1/members?after=${before}`) : { members: [] },
+  ]);
+  const byKey = page.members.filter(({ key }) => key.startsWith(text) && key !== named?.key);
+  return { members: named ? [named, ...byKey] : byKey };
+}
+
 async function showMembers() {
   const name = search.value.trim();
-  const find = async () => ({
-    members: [(await call(`/v1/names/${encodeURIComponent(name)}`).catch(ignoreUnknownName)) ?? []].flat(),
-  });
   /** @type {[{ members: Hub.Member[], next?: string }, Hub.Day[]]} */
   const [page, days] = await Promise.all([
-    name ? find() : call(`/v1/members${memberPages.query()}`),
+    name ? find(name) : call(`/v1/members${memberPages.query()}`),
     call("/v1/days"),
   ]);
   [members, lastDay] = [page.members.slice(0, ROWS), days[0]?.day ?? ""];
@@ -182,18 +213,15 @@ async function showMembers() {
     table(
       ["~Name", "Key", ">Available", ">"],
       members.map(memberRow),
-      name ? "No member has that name." : "There are none.",
+      name ? "No member has that name or key." : "There are none.",
     ),
-    !name &&
-      memberPages.buttons(
-        page.members.map((it) => it.key),
-        page.next,
-      ),
+    !name && memberPages.buttons(page.members.length > ROWS ? members[ROWS - 1].key : page.next),
   );
 }
 
 /** @param {string} key @param {string} day */
 async function download(key, day) {
+  checkDay(day);
   const path = `/v1/members/${key}/days/${encodeURIComponent(day)}`;
   const whole = await call(path);
   while (whole.lines.length < whole.line_count) {

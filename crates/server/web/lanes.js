@@ -26,9 +26,10 @@ export function exposureBar(lane) {
 
 /** The method, and why the lane may carry nothing. @param {Api.Lane} lane */
 export function laneLabel({ method, limits, agreed, exposure }) {
-  if (!limits) return [method, badge("closed", "plain")];
-  if (!agreed) return [method, badge("not agreed", "warn")];
-  return [method, Number(exposure) < LOW * Number(limits.hold) && badge("low", "warn")];
+  const name = el("span", method);
+  if (!limits) return [name, badge("closed", "plain")];
+  if (!agreed) return [name, badge("not agreed", "warn")];
+  return [name, Number(exposure) < LOW * Number(limits.hold) && badge("low", "warn")];
 }
 
 /** Each counts only where those before it are equal. Whole percents keep rows in their places. @param {Api.Peer} peer @param {Api.Lane} lane */

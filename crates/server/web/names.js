@@ -33,6 +33,13 @@ export function nameOf(idOrKey) {
   return name ? elWith("span", { title: peer?.id ?? ownId }, name) : shortId(peer?.id ?? idOrKey);
 }
 
+/** Each peer's id or key is followed by its name. @param {string} text */
+export const withNames = (text) =>
+  text.replace(/\b[a-z2-7]{20,}\b/g, (word) => {
+    const name = peers.find(({ id, key }) => id === word || key === word)?.name;
+    return name ? `${word} (${name})` : word;
+  });
+
 /** The ids and keys of the first 15 nodes whose names have this in them. @param {string} text */
 export function nodesNamed(text) {
   const nodes = [{ name: "this node", id: ownId, key: ownId }, ...peers];

@@ -7,12 +7,12 @@ import { percent } from "./format.js";
 import { nameOf, readNames } from "./names.js";
 
 const ROWS = 50;
-/** The node's own page is far longer, and seldom changes. */
-const FRESH_MS = 10_000;
+/** The node's own page may be far longer, so it is read less often the more it has. */
+const REST_MS_PER_NODE = 10;
 
 /** The last id on each earlier page. @type {string[]} */
 let earlier = [];
-let readAt = 0;
+let rereadAt = 0;
 
 /** @param {Api.KnownNode} node @param {string} ownId */
 function row({ id, fee_ppm: fee, spread_ppm: spread, methods, peers, may_relay: mayRelay }, ownId) {
@@ -29,12 +29,12 @@ function row({ id, fee_ppm: fee, spread_ppm: spread, methods, peers, may_relay: 
 
 /** @param {Api.Status} status */
 export async function showNetwork({ id }) {
-  if (byId("nodes").hasChildNodes() && Date.now() - readAt < FRESH_MS) return;
+  if (byId("nodes").hasChildNodes() && Date.now() < rereadAt) return;
   const [asked, after] = [earlier, earlier.at(-1)];
   /** @type {[{ nodes: Api.KnownNode[], next: string | null }, void]} */
   const [page] = await Promise.all([call(`/v1/nodes${after ? `?after=${after}` : ""}`), readNames()]);
   if (asked !== earlier) return;
-  readAt = Date.now();
+  rereadAt = Date.now() + REST_MS_PER_NODE * page.nodes.length;
   const [rows, next] = [
     page.nodes.slice(0, ROWS),
     page.nodes.length > ROWS ? page.nodes[ROWS - 1].id : page.next,
@@ -52,7 +52,7 @@ export async function showNetwork({ id }) {
 
 /** @param {string[]} ids */
 function turnTo(ids) {
-  [earlier, readAt] = [[...new Set(ids)], 0];
+  [earlier, rereadAt] = [[...new Set(ids)], 0];
   refreshNow();
 }
 

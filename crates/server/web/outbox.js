@@ -37,16 +37,23 @@ let node;
 const sending = new Set();
 /** Those that someone has seen wait, in any tab. Their cards stay to say how they ended. @type {Set<string>} */
 const watched = new Set();
+/** What this tab knows of the entries that a sign-out has left. @type {Map<string, Entry>} */
+const adopted = new Map();
 const otherTabs = new BroadcastChannel(PREFIX);
 otherTabs.addEventListener("message", ({ data: key }) => sending.has(key) && watched.add(key));
 
 /** @param {string} key @returns {Entry | undefined} */
 function load(key) {
   const stored = localStorage.getItem(PREFIX + key);
-  return stored ? { ...JSON.parse(stored), key } : undefined;
+  return stored ? (adopted.get(key) ?? { ...JSON.parse(stored), key }) : undefined;
 }
-/** @param {Entry} entry */
-const save = (entry) => localStorage.setItem(PREFIX + entry.key, JSON.stringify(entry));
+/** What a sign-out has removed is never stored again, since this tab may be closed without one. @param {Entry} entry */
+function save(entry) {
+  const { key, node: to, sentAt, owner } = entry;
+  if (owner !== undefined) adopted.set(key, entry);
+  const kept = owner === undefined ? entry : { key, node: to, sentAt, account: "", owner };
+  localStorage.setItem(PREFIX + key, JSON.stringify(kept));
+}
 /** @param {string} key */
 const forget = (key) => localStorage.removeItem(PREFIX + key);
 /** @param {Entry} entry */
@@ -84,8 +91,8 @@ const markOf = (key, account) =>
 
 /** Takes up what this account left when it signed out. @param {string} account */
 function adopt(account) {
-  for (const { owner, ...entry } of stored()) {
-    if (owner === markOf(entry.key, account)) save({ ...entry, account });
+  for (const entry of stored()) {
+    if (entry.owner === markOf(entry.key, account)) save({ ...entry, account });
   }
 }
 
@@ -101,8 +108,9 @@ recallOutcome();
 
 addEventListener("signout", () => {
   noteOutcomeSeen();
-  for (const { key, node: to, sentAt, account, refusal, awaitsApproval } of entries()) {
-    const whose = customer() ? { account: "", owner: markOf(key, account) } : { account };
+  for (const { key, node: to, sentAt, account, owner, refusal, awaitsApproval } of entries()) {
+    const whose =
+      customer() || owner !== undefined ? { account: "", owner: markOf(key, account) } : { account };
     if (refusal && !awaitsApproval) forget(key);
     else save({ key, node: to, sentAt, ...whose });
   }

@@ -11,7 +11,7 @@ import {
 } from "./client.js";
 import { ask, newKey } from "./dialog.js";
 import { badge, byId, el, facts, offer as offerOptions, show, tile } from "./dom.js";
-import { fromUnits, inFull, methodOf, methodsOf, money, toUnits, when } from "./format.js";
+import { fromUnits, heldParts, inFull, methodOf, methodsOf, money, toUnits, when } from "./format.js";
 import { showHistory } from "./history.js";
 import { payee, readNames } from "./names.js";
 import { checkCanPay, checkTyped, explainNoQuote } from "./order.js";
@@ -115,7 +115,13 @@ async function quote() {
   const order = { key, from: quoted.from, to: quoted.to, amount: quoted.amount, mode, memo, ...terms };
   offer = { account: name, order, formValues: asked };
   show(byId("quote"), quoteView(name, order, quoted));
-  show(confirmation, `Pay ${inFull(order.amount, order.from)}`);
+  const isUnknownPayee = quoted.check?.result === "none";
+  show(
+    confirmation,
+    `Pay ${inFull(order.amount, order.from)}`,
+    isUnknownPayee && " anyway, though there is no such payee",
+  );
+  confirmation.className = isUnknownPayee ? "bad" : "primary";
   confirmation.hidden = false;
 }
 
@@ -242,7 +248,7 @@ function summary({ name, address, balances, frozen, closed, pays_out: paysOut })
     held: "0.00",
   };
   const tiles = (balances.length > 0 ? balances : [none]).map(
-    ({ method, balance, overdrawn, reserved, held }) =>
+    ({ method, balance, overdrawn, reserved, ...it }) =>
       Number(overdrawn) > 0
         ? tile(method, money(overdrawn), "overdrawn", "warn")
         : tile(
@@ -252,11 +258,7 @@ function summary({ name, address, balances, frozen, closed, pays_out: paysOut })
               "span",
               money(reserved),
               " reserved",
-              Number(held) > 0 && [
-                ", and ",
-                money(held),
-                paysOut ? " more held for review or payout" : " more held for review",
-              ],
+              heldParts(it).flatMap(([amount, what]) => [", and ", money(amount), ` more ${what}`]),
             ),
           ),
   );

@@ -221,16 +221,22 @@ function changeLimits(nameAndMethod) {
   const fields = [
     { name: "hold", label: "Hold limit: the most that is prepaid", value: limits.hold },
     { name: "cap", label: "Cap: the most in flight to the peer", value: limits.cap },
+    {
+      name: "cap_in",
+      label: "The most in flight from the peer, if not the cap",
+      value: limits.cap_in ?? "",
+      isOptional: true,
+    },
     { name: "largest_packet", label: "Largest packet", value: limits.largest_packet },
   ];
-  const text = `In ${assetOf(method)}. The most that the peer can cost is the hold limit plus the cap, or plus cap_in if that is set.`;
+  const text = `In ${assetOf(method)}. The most that the peer can cost is the hold limit plus the most in flight from it.`;
   async function read() {
     const latest = limitsIn(await readPeers());
     if (!latest) throw new Refused(404, "the lane has been closed");
     return latest;
   }
   askToEdit({ title: `Limits of ${name} in ${method}`, text, verb: "Save", fields }, read, (entry) =>
-    call(`/v1/peers/${name}/lanes/${method}`, entry, "PUT"),
+    call(`/v1/peers/${name}/lanes/${method}`, { ...entry, cap_in: entry.cap_in || undefined }, "PUT"),
   );
 }
 

@@ -2,9 +2,9 @@
 
 import { accountPath, call, refreshNow, Refused } from "./client.js";
 import { ask, newKey, Unfinished } from "./dialog.js";
-import { badge, button, byId, card, el, facts, onPress, show, table } from "./dom.js";
+import { badge, button, byId, card, el, facts, onPress, queue, show, table } from "./dom.js";
 import { payeeOf, payerOf, payoutStateOf, shortfallOf } from "./entries.js";
-import { inFull, money, when } from "./format.js";
+import { inFull, money, moneyIn, when } from "./format.js";
 
 const ROWS = 25;
 /** Of two clerks who take one remittance, only one gets it. */
@@ -44,7 +44,7 @@ export async function showRemittances(account) {
   if (asked !== view) return;
   if (after && reviews.length === 0) return turnTo(view.cursors.slice(0, -1));
   listed = reviews;
-  const list = table(["Time", "State", "~Payee", "~Memo", ">Amount", ">"], listed.map(row), "");
+  const list = queue(after, table(["Time", "State", "~Payee", "~Memo", ">Amount", ">"], listed.map(row), ""));
   const pages = el(
     "div.buttons",
     after && button("Older", "older", ""),
@@ -93,31 +93,39 @@ function decide(it, step, questionOf, warning) {
       ["Payer, by its own word", payerOf(it)],
       ["Memo", it.memo && el("bdi", it.memo)],
       ["Last sent to", it.state === "returning" && el("code", it.return_address)],
+      ["Arrived, exactly", inFull(it.amount, it.method)],
       ["Id", el("code", id)],
     ]),
   ];
-  ask({ ...question, title: `${question.verb} ${inFull(it.amount, it.method)}`, subject }, async (typed) => {
-    try {
-      /** @type {Api.Review} */
-      const { state, goes_to_origin: goesByItself } = await call(`${path}/remittances/${id}/${step}`, {
-        ...body,
-        ...typed,
-      });
-      if (state === "returning" && !goesByItself)
-        throw new Unfinished(
-          "It has not reached its payer, and stays listed. Return it again, to another address if need be.",
-        );
-    } catch (error) {
-      /** @type {Api.Review | false} */
-      const latest =
-        error instanceof Refused &&
-        error.status === 400 &&
-        step !== "take" &&
-        (await call(`${path}/reviews/${id}`).catch(() => false));
-      if (!latest || latest.payout?.state !== "taken" || it.payout?.state === "taken") throw error;
-      decide(latest, step, questionOf, "Nothing was changed: it has been taken since you opened this.");
-    }
-  });
+  ask(
+    { ...question, title: `${question.verb} ${moneyIn(it.amount, it.method).textContent}`, subject },
+    async (typed) => {
+      try {
+        /** @type {Api.Review} */
+        const { state, goes_to_origin: goesByItself } = await call(`${path}/remittances/${id}/${step}`, {
+          ...body,
+          ...typed,
+        });
+        if (state === "returning" && !goesByItself)
+          throw new Unfinished(
+            "It has not reached its payer, and stays listed. Return it again, to another address if need be.",
+          );
+      } catch (error) {
+        /** @type {Api.Review | false} */
+        const latest =
+          error instanceof Refused &&
+          error.status === 400 &&
+          (await call(`${path}/reviews/${id}`).catch(() => false));
+        if (!latest || latest.payout?.state !== "taken" || it.payout?.state === "taken") throw error;
+        if (step === "take")
+          throw new Refused(
+            400,
+            `it has been taken by someone else, at ${when(latest.payout.at)}. Hand nothing over`,
+          );
+        decide(latest, step, questionOf, "Nothing was changed: it has been taken since you opened this.");
+      }
+    },
+  );
 }
 
 /** The node is told the state that the dialog shows, and refuses if it has been taken since. @type {QuestionOf} */

@@ -2,7 +2,7 @@
 
 import { accountPath, call, refreshNow, Refused } from "./client.js";
 import { ask, Unfinished } from "./dialog.js";
-import { badge, button, byId, card, el, facts, onPress, show, table } from "./dom.js";
+import { badge, button, byId, card, el, facts, onPress, queue, show, table } from "./dom.js";
 import { payeeOf, payerOf, shortfallOf } from "./entries.js";
 import { inFull, money, when } from "./format.js";
 
@@ -55,7 +55,10 @@ export async function showReviews() {
     after && button("Older", "older", ""),
     next && button("Newer", "newer", ""),
   );
-  show(byId("reviews"), listed.length > 0 && card(title, table(heads, listed.map(row), ""), pages));
+  show(
+    byId("reviews"),
+    listed.length > 0 && card(title, queue(after, table(heads, listed.map(row), "")), pages),
+  );
 }
 
 /** @param {string[]} path */

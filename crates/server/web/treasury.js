@@ -80,12 +80,11 @@ export async function showTreasury() {
 /** @param {string} method */
 function changeBand(method) {
   /** @param {Api.Funds[]} all */
-  const bandIn = (all) => ({
-    min: "",
-    max: "",
-    notice_s: undefined,
-    ...all.find((it) => it.method === method)?.band,
-  });
+  function bandIn(all) {
+    const { min = "", max = "", notice_s } = all.find((it) => it.method === method)?.band ?? {};
+    // The node gives zero for a least that was left out.
+    return { min: max && Number(min) === 0 ? "" : min, max, notice_s };
+  }
   const { min, max } = bandIn(known);
   const text =
     "You are warned when the funds leave it, with the amount that brings them back to its middle. Leave both empty for no band.";

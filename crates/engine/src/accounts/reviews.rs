@@ -25,6 +25,7 @@ pub(crate) struct Reviews {
     /// How many are open, and how much of that is held.
     by_balance: BTreeMap<Key, (usize, Total)>,
     held: BTreeMap<Method, Total>,
+    to_pay_out: BTreeMap<Key, Total>,
     /// The deposits that are held, by hub, sender and statement line.
     deposits: BTreeSet<(Name, Option<PublicKey>, u64, u32)>,
     /// Those on their way back, by hub and their refund's key.
@@ -37,6 +38,10 @@ pub(crate) struct Reviews {
 impl Reviews {
     pub fn held(&self, account: Name, method: Method) -> Total {
         self.by_balance.get(&(account, method)).map_or(Total::ZERO, |(_, held)| *held)
+    }
+
+    pub fn to_pay_out(&self, account: Name, method: Method) -> Total {
+        self.to_pay_out.get(&(account, method)).copied().unwrap_or_default()
     }
 
     pub(super) fn all_held_in(&self, method: Method) -> Total {
@@ -136,11 +141,15 @@ impl Reviews {
             false => self.awaiting_payout.remove(&(review.account, review.cursor())),
         };
         let key = (review.account, review.method);
+        let due = |it: &Review| if it.awaits_payout() { it.amount } else { Total::ZERO };
+        let to_pay_out = self.to_pay_out.entry(key).or_default();
+        *to_pay_out += due(&review);
         let (count, total) = self.by_balance.entry(key).or_default();
         let all = self.held.entry(review.method).or_default();
         *all += held(&review);
         if let Some(old) = self.open.remove(&review.cursor()) {
             *all -= held(&old);
+            *to_pay_out -= due(&old);
             (*count, *total) = (*count - 1, *total - held(&old));
         }
         if matches!(review.state, ReviewState::Held | ReviewState::Returning) {
@@ -148,6 +157,7 @@ impl Reviews {
             self.open.insert(review.cursor(), review);
         } else if *count == 0 {
             self.by_balance.remove(&key);
+            self.to_pay_out.remove(&key);
         }
     }
 

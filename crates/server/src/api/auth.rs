@@ -113,6 +113,14 @@ impl Operator {
         Ok(Self { caller, roles, token: token.into(), only_reads })
     }
 
+    pub fn name(&self) -> String {
+        match self.caller {
+            oversight::Caller::Reader => "(reader)".into(),
+            oversight::Caller::Admin(_) => "(admin)".into(),
+            oversight::Caller::Named(name, _) => name.to_string(),
+        }
+    }
+
     /// The name of the request's token, if that is one of the operator's, whatever it may do.
     pub fn recognise(api: &Api, request: &Parts) -> Option<Option<Name>> {
         Self::identify(api, bearer(&request.headers), true).ok().map(|(caller, _)| caller.name())
@@ -153,9 +161,10 @@ impl Operator {
                 .ok_or_else(|| refuse(api, token))?,
         };
         if roles == Roles::NONE && !only_reads {
+            let which = caller.name().map_or("the read token".into(), |name| format!("the token {name}"));
             return Err(ApiError::new(
                 Cause::Forbidden,
-                "the read token changes nothing: use the admin token",
+                format!("{which} changes nothing: use one whose role allows this"),
             ));
         }
         Ok((caller, roles))

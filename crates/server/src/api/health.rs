@@ -33,6 +33,9 @@ pub struct Health {
     pub journal: JournalStatus,
     /// What is wrong, in sentences. It is empty when all is well.
     pub problems: Vec<String>,
+    /// The name of the token that asked, or `(admin)` or `(reader)`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caller: Option<String>,
 }
 
 impl Api {
@@ -190,7 +193,7 @@ impl Api {
                 format!("{MAY_BE_REPLACED}: {}", problems.join("; ")),
             ));
         }
-        Ok(Health { status, journal, problems })
+        Ok(Health { status, journal, problems, caller: None })
     }
 
     pub(super) async fn problems(

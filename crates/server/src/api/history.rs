@@ -66,7 +66,7 @@ pub struct Paging {
     reference: Option<String>,
     /// Part of the receiver's address, or of the payer's address or name.
     counterparty: Option<String>,
-    /// Part of either, or an amount.
+    /// Part of either or of a remittance's note, or an amount.
     search: Option<String>,
     /// With commas between them, up to 32 nodes' ids or keys whose entries `search` finds too.
     aliases: Option<String>,

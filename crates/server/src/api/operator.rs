@@ -184,11 +184,12 @@ async fn ready(State(api): Shared, headers: HeaderMap) -> Done {
 /// The node's identity, links and traffic, and what is wrong. It answers while nothing can commit, too
 #[utoipa::path(get, path = "/v1/status", params(Watch), responses((status = OK, body = Health)))]
 async fn status(
-    _: Operator,
+    operator: Operator,
     State(api): Shared,
     Query(watch): Query<Watch>,
 ) -> Result<Json<Health>, ApiError> {
-    api.health(if watch.probe { Request::Probe } else { Request::Status }).await.map(Json)
+    let health = api.health(if watch.probe { Request::Probe } else { Request::Status }).await?;
+    Ok(Json(Health { caller: Some(operator.name()), ..health }))
 }
 
 /// The journal and its mirrors. It answers while the node is catching up, too

@@ -55,6 +55,7 @@ impl Search {
             && self.either.as_deref().is_none_or(|wanted| {
                 in_reference(wanted)
                     || in_counterparty(wanted)
+                    || payouts_note(activity).is_some_and(|note| has(note, wanted))
                     || self.aliases.iter().any(|alias| in_counterparty(alias))
                     || amounts(activity).into_iter().flatten().any(|amount| reads_as(amount, wanted))
             })
@@ -93,6 +94,15 @@ fn reads_as(amount: Total, wanted: &str) -> bool {
             .to_string()
             .strip_prefix(&number.replace(',', ""))
             .is_some_and(|rest| number.contains('.') || rest.starts_with('.'))
+}
+
+/// A payout's reference, or a return's reason.
+fn payouts_note(activity: &Activity) -> Option<&str> {
+    match activity {
+        Activity::Sent(payment) => Some(&payment.status.as_ref()?.receipt.note),
+        Activity::Review(review) => Some(&review.payout.as_ref()?.note),
+        _ => None,
+    }
 }
 
 fn other_names(activity: &Activity) -> [Option<String>; 2] {

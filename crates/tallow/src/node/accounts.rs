@@ -330,17 +330,16 @@ pub fn rows(account: &AccountView) -> impl Iterator<Item = [String; 5]> {
         let address = tallow_engine::Address { method: view.method, ..account.address };
         let address = if account.closed { "closed".into() } else { address.to_string() };
         let address = if account.frozen { address + " (frozen)" } else { address };
-        let address = if account.pays_out {
-            format!("{address} ({} to pay out)", view.held)
-        } else if account.screened || view.held > Total::ZERO {
-            format!("{address} ({} held for review)", view.held)
-        } else {
-            address
-        };
-        let late = [(view.overdue, "overdue"), (view.lost, "lost"), (view.unanswered, "unanswered")]
-            .into_iter()
-            .filter(|(sum, _)| *sum > Total::ZERO);
-        let address = late.fold(address, |address, (sum, what)| format!("{address} ({sum} {what})"));
+        let due = view.to_pay_out.unwrap_or_default();
+        let sums = [
+            (view.held.saturating_sub(due), "held for review", account.screened),
+            (due, "to pay out", account.pays_out),
+            (view.overdue, "overdue", false),
+            (view.lost, "lost", false),
+            (view.unanswered, "unanswered", false),
+        ];
+        let shown = sums.into_iter().filter(|(sum, _, always)| *always || *sum > Total::ZERO);
+        let address = shown.fold(address, |address, (sum, what, _)| format!("{address} ({sum} {what})"));
         row![account.name, view.method, signed(view), view.reserved, address]
     });
     rows.chain(empty)

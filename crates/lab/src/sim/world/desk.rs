@@ -90,6 +90,7 @@ impl Stage {
             balance,
             overdrawn,
             held,
+            to_pay_out: None,
             reserved,
             overdue,
             lost,
