@@ -74,7 +74,7 @@ test("a treasurer sets a band, is told what to deposit, and sees what was turned
   await shown(page, "dialog", "max must be more than min");
   await answer(page, { max }, "Save");
   await shown(page, "#treasury .badge", "deposit 2,000.00");
-  await shown(page, "#problems", `deposit 2000.00 ${KES}`);
+  await shown(page, "#problems", `deposit 2,000.00 ${KES}`);
   await screenshot(page, "treasury");
   const metrics = await fetch(`${maker.url}/metrics`, { headers });
   assert.match(await metrics.text(), /^tallow_rebalance_due\{method="KES@nairobi",action="deposit"\} 2000/m);
