@@ -204,7 +204,8 @@ fn tried_out(
         bail!("the {key} is wrong: {cause}");
     }
     if config.s3().is_none() {
-        tallow_server::config::check_owner(&process.key_file)?;
+        let lock = process.data.join("lock");
+        tallow_server::config::check_owner(if lock.exists() { &lock } else { &process.key_file })?;
         config.store = make_folder(&config.store, &process.data)?.display().to_string();
     }
     block_on(async {

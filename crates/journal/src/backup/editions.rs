@@ -44,6 +44,11 @@ impl Retention {
         self.floor().offset == 0 && self.days.is_some_and(|days| at >= now + DAY || now >= at + DAY * days)
     }
 
+    /// Whether the store has archive that no disk has.
+    pub fn rests_on_store(&self) -> bool {
+        self.floor().offset > 0 && self.archive_from == 0
+    }
+
     /// Whether some history may be read from the store, or has no other copy beside the data folder's.
     pub fn needs_store(&self) -> bool {
         self.shelved.is_some() || self.hollow > 0

@@ -43,20 +43,28 @@ fn parting(log: &Log, roster: &Roster, cuts: &[Cut], copy: Mark) -> Option<u64> 
     (shared < copy.tip && cuts.iter().all(|cut| cut.epoch <= copy.epoch)).then_some(shared)
 }
 
+#[derive(PartialEq, Eq)]
+enum Fork {
+    /// One bad voter and a crash can look the same.
+    Possible,
+    Proven,
+}
+
 /// Whether any of the batches that a copy has beyond the shared ones may have been confirmed.
-fn is_fork(
+fn fork_in(
     sealer: &Sealer,
     roster: &Roster,
     (holder, noted): (PublicKey, Option<u64>),
     tail: &Tail<'_>,
     shared: u64,
-) -> bool {
+) -> Option<Fork> {
     let copy = tail.mark();
     let committed = tail.batches.last().and_then(|last| committed_in(sealer, copy.tip, last));
     let was_heard_without = |doubt: &Doubt| doubt.missed(copy) && doubt.heard.contains(&holder);
-    Some(copy.epoch) < roster.found_old
-        || committed.max(noted) > Some(shared)
-        || (noted.is_none() && roster.doubts().iter().any(was_heard_without))
+    if Some(copy.epoch) < roster.found_old || committed.max(noted) > Some(shared) {
+        return Some(Fork::Proven);
+    }
+    (noted.is_none() && roster.doubts().iter().any(was_heard_without)).then_some(Fork::Possible)
 }
 
 impl Copies {
@@ -72,7 +80,7 @@ impl Copies {
         let Some(own) = self.own().log() else { return Ok(()) };
         let Some(shared) = parting(log, roster, roster.cuts(), own.mark()) else { return Ok(()) };
         let tail = own.tail(Some(Mark { tip: shared, ..own.mark() }));
-        if is_fork(sealer, roster, (instance, self.store.noted), &tail, shared) {
+        if fork_in(sealer, roster, (instance, self.store.noted), &tail, shared).is_some() {
             return Err(Failure::Forked("the data folder".into()));
         }
         let write = saving(tail, log, archive_end);
@@ -80,8 +88,8 @@ impl Copies {
         Ok(())
     }
 
-    /// A start stops at a mirror that must not be written to, unless witnesses show that it only follows a run that
-    /// served. It then goes on without that mirror, as a process that serves does.
+    /// A start stops at a mirror that must not be written to, unless its fork is unproven and witnesses vouch for
+    /// the log. It then goes on without that mirror, as a process that serves does.
     pub fn vet_mirrors(&mut self, disk: &mut dyn Disk, running: &Running) -> Result<(), Failure> {
         let (sealer, is_witnessed) = (&running.sealer, self.mirrors.is_witnessed);
         let (store, serves, roster) = (&mut self.store, self.mirrors.serves, &self.mirrors.roster);
@@ -110,11 +118,12 @@ impl Copies {
                     else {
                         continue;
                     };
-                    if !is_fork(sealer, roster, (to.mirror, None), &tail, shared) {
+                    let fork = fork_in(sealer, roster, (to.mirror, None), &tail, shared);
+                    if fork.is_none() {
                         let write = saving(tail, log, running.archive.end());
                         store.save_tail(disk, write);
                         to.vetting = Vetting::Saving;
-                    } else if serves || is_witnessed {
+                    } else if serves || is_witnessed && fork == Some(Fork::Possible) {
                         tracing::error!(mirror = %to.mirror, "{REFUSAL}");
                         to.refusal = Some(REFUSAL.into());
                     } else {

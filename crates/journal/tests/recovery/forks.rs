@@ -175,13 +175,10 @@ fn nor_a_mirror_that_they_never_heard_and_whose_commits_another_had_missed() {
     let refusal = world.status(0).mirrors[0].refusal.clone();
     assert!(refusal.is_some_and(|why| why.contains("holds confirmed records")));
 
-    // The next run does without it too.
     world.kill(0);
     world.boot(0);
-    world.run(2 * SECOND);
-    assert!(world.is_ready(0));
-    let refusal = world.status(0).mirrors[0].refusal.clone();
-    assert!(refusal.is_some_and(|why| why.contains("holds confirmed records")));
+    world.run(SECOND);
+    expect_halt(&mut world, 0, "confirmed records");
 }
 
 /// The start after the power cut never hears the disk that has the tail.

@@ -18,13 +18,13 @@ pub fn random_bytes<const N: usize>() -> [u8; N] {
     bytes
 }
 
-/// For a command that makes folders for the process, which runs as the owner of its key.
-pub fn check_owner(key_file: &Path) -> anyhow::Result<()> {
-    let owner = key_file.metadata().with_context(|| format!("cannot read {}", key_file.display()))?.uid();
+/// For a command that makes folders for the process, which runs as the owner of `file`.
+pub fn check_owner(file: &Path) -> anyhow::Result<()> {
+    let owner = file.metadata().with_context(|| format!("cannot read {}", file.display()))?.uid();
     anyhow::ensure!(
         owner == rustix::process::geteuid().as_raw(),
         "run this as the user who owns {}, or the process could not read its data",
-        key_file.display()
+        file.display()
     );
     Ok(())
 }

@@ -46,6 +46,9 @@ impl Upkeep {
             let (volume, edition, contents) = editions::open(&stored.shelf.library, shelved.edition)?;
             stored.shelf.amend(|list| list.follow(volume, edition, contents.salts))?;
         }
+        if retention.rests_on_store() && stored.shelf.list().dropped() > 0 {
+            return self.take_back_rows(&stored, &stored).map(|()| false);
+        }
         let now = wall_time();
         let is_old = |at| retention.is_old(now, at);
         stored.free_dropped_rows()?;
@@ -77,17 +80,24 @@ impl Upkeep {
         if remade.empty_successor().start != end && remade.row(end, Reach::ANYWHERE)?.is_none() {
             return Err(io::Error::other("the archive gives other rows than the index has"));
         }
+        self.take_back_rows(stored, &remade)?;
+        fs::remove_dir_all(folder)
+    }
+
+    /// Puts all the rows that have left the disk back, as `source` gives them.
+    fn take_back_rows(&self, stored: &Stored, source: &Stored) -> io::Result<()> {
+        let end = stored.shelf.local_from();
         for offset in (0..end).step_by(PART_BYTES as usize) {
             self.check_running()?;
-            stored.write_rows(&remade.rows_from(offset, PART_BYTES.min(end - offset) as usize)?, offset)?;
+            stored.write_rows(&source.rows_from(offset, PART_BYTES.min(end - offset) as usize)?, offset)?;
         }
         let kept = stored.shelf.list().kept.clone();
         stored.shelf.amend(|list| {
-            list.salts.push(remade.salt());
+            list.salts.push(source.salt());
             (list.kept, list.local_from) = (Vec::new(), 0);
         })?;
         kept.iter().for_each(|kept| drop(fs::remove_file(stored.folder.join(kept.file_name()))));
-        fs::remove_dir_all(folder)
+        Ok(())
     }
 
     /// The shortest first: filters soon make new keys cheap, and small runs are the first to be deleted.
