@@ -1,7 +1,7 @@
 """With retention on, a store that is emptied or replaced gets all that the disk has, and the node says what is gone.
 
 With --dropped, the oldest rows have left the disk, and the store is replaced. They are made again of the archive.
-With --released, 7ee4699c has dropped that too.
+With --released, 7ee4699c has dropped that too, and the store is lost before the upgrade.
 """
 
 import shutil
@@ -33,13 +33,16 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
         need("an edition", lambda: backup_of(a)["stock"], 120)
         need("old rows to be dropped", lambda: not IS_DROPPED or share_on_disk(data / "history/rows") < 0.9, 120)
     if IS_GONE:
+        # Or the upgraded node would fetch its rows back.
+        first.rename(net.folder / "gone")
         upgrade(a)
         need("the upgrade", a.ready)
     pay_all(a, to, range(COUNT, COUNT + 1_000))
 
     edition = backup_of(a)["edition"]
     if IS_DROPPED:
-        first.rename(net.folder / "gone")
+        if not IS_GONE:
+            first.rename(net.folder / "gone")
         a.must("backup", "set", store, "--old-store-is-lost")
     else:
         (store / a.key).rename(net.folder / "gone")

@@ -44,22 +44,29 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
             lambda: all(share_on_disk(file) < 0.5 for file in (files if IS_RELEASED else files[:1])),
             120,
         )
+
+    def with_store() -> dict[str, bool]:
+        return {"dropped": reading(a, to) == before, "kept": a.run("backup", "off").code != 0}
+
+    # An upgraded node fetches its rows back as soon as it can, so its store is away from the start.
+    seen = {} if IS_RELEASED else with_store()
+    store.rename(net.folder / "away")
     if IS_RELEASED:
         upgrade(a)
         need("the upgrade", a.ready)
-    seen = {"dropped": reading(a, to) == before, "kept": a.run("backup", "off").code != 0}
-
-    store.rename(net.folder / "away")
     a.restart()
     seen["new key"] = a.pay(other, "1", 30).complete
     seen["old key"] = a.insist("POST", PAYMENTS, order(to, 1))[0] == 503
     (net.folder / "away").rename(store)
+    if IS_RELEASED:
+        a.restart()
+        seen |= with_store()
 
     a.stop()
     shutil.rmtree(data)
     a.start()
     seen["empty disk"] = reading(a, to) == before and within(
-        0 if IS_RELEASED else 60, lambda: share_on_disk(files[0]) < 0.5
+        60, lambda: share_on_disk(files[0]) > 0.99 if IS_RELEASED else share_on_disk(files[0]) < 0.5
     )
     need("a point of this run", lambda: a.get("/v1/status")["journal"]["backup"]["stored_at"], 60)
     restore_site(a)
