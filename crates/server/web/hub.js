@@ -34,7 +34,7 @@ let withdrawals = [];
 const withdrawalPages = pager(byId("withdrawals"));
 
 /** @param {Hub.Withdrawal} withdrawal */
-const owedTo = ({ number, name, member, returns, note }) => [
+const owedTo = ({ name, member, returns, note }) => [
   name ?? shortId(member),
   !!note && el("div.warn", note),
   returns !== null &&
