@@ -118,12 +118,16 @@ impl Switch {
                 unreachable!("only a flight on a lane is overdue")
             };
             let link = &parts.links[id];
-            let Some(conn) = link.conn().filter(|_| link.has_open() && link.is_alive()) else { continue };
-            for page in ids.chunks(IDS_PER_PAGE) {
-                let page =
-                    Open { flights: page.iter().map(|id| (*id, Wait::Overdue)).collect(), is_last: false };
-                let question = Held::Question(id, conn, encode(&Frame::Open(page)).into());
-                parts.gate.hold(cx.journal.read_barrier(), question);
+            let Some(conn) = link.conn().filter(|_| link.is_alive()) else { continue };
+            let frames: Vec<_> = if link.has_open() {
+                let pages =
+                    ids.chunks(IDS_PER_PAGE).map(|page| page.iter().map(|id| (*id, Wait::Overdue)).collect());
+                pages.map(|flights| encode(&Frame::Open(Open { flights, is_last: false }))).collect()
+            } else {
+                ids.iter().filter_map(|id| self.flights.get(*id)?.repeat()).collect()
+            };
+            for frame in frames {
+                parts.gate.hold(cx.journal.read_barrier(), Held::Question(id, conn, frame.into()));
             }
         }
     }

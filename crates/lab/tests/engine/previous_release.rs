@@ -1,7 +1,7 @@
 //! Links without `Open`. Two nodes that hear no `Hello` each take the other for the previous release.
 
 use tallow_engine::PaymentState;
-use tallow_engine::frame::Frame;
+use tallow_engine::frame::{Frame, Timing};
 use tallow_ilp::Code;
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
@@ -43,4 +43,21 @@ fn its_reject_of_a_repeat_does_not_say_that_nothing_arrived() {
     assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
     assert_eq!(rig.lane(0, 1).overdue.count, 0);
     assert_eq!(rig.pay(0, 2, units(1)).state, PaymentState::Complete);
+}
+
+#[test]
+fn a_swallowed_bundle_is_asked_about_while_the_connection_lasts() {
+    let loses_one = || {
+        Tamper(|frame| match frame {
+            Frame::Prepare(bundle) => bundle.timing == Timing::Resent || bundle.value() != Ok(units(50)),
+            frame => !matches!(frame, Frame::Hello(_)),
+        })
+    };
+    let silent = || Tamper(|frame| !matches!(frame, Frame::Hello(_)));
+    let mut rig = Rig::line(2).layer(0, loses_one).layer(1, silent).start(3);
+    let ticket = send(&mut rig, 0, 1, units(50));
+    assert_eq!(answer(&mut rig, ticket).unwrap_err().code, Code::R00_TRANSFER_TIMED_OUT);
+    assert_eq!(rig.lane(0, 1).overdue.count, 1);
+    rig.run(SECOND * 16);
+    assert_eq!((rig.lane(0, 1).overdue.count, gain(&mut rig, 0)), (0, 0));
 }

@@ -1,14 +1,11 @@
 //! Peers that swallowed bundles have long stopped, so no payment may still wait for them.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Result, ensure};
 use tallow_engine::{PaymentState, Reply, Request};
 use tallow_money::Total;
 
 use super::stage::{SECOND, Stage};
-use crate::plan::Process;
-use crate::scenario::{Act, Disk};
+use crate::scenario::Act;
 
 pub async fn play(stage: Stage) -> Result<()> {
     let plan = stage.plan();
@@ -20,14 +17,6 @@ pub async fn play(stage: Stage) -> Result<()> {
         let overdue = stage.mesh().node(node).layer.overdue(plan.nodes[peer].key, plan.methods[method].name);
         swallows(peer) && overdue > Total::ZERO
     }));
-    // Release 0873548 drops no bundle while a connection lasts, so one that poses as it is asked only on the next.
-    let peers = BTreeSet::from_iter(waiting.iter().map(|(_, peer, _)| *peer));
-    for peer in peers.into_iter().filter(|it| plan.schedule.ever_performs(*it, Act::PoseAsPrevious)) {
-        let primary = stage.mesh().primary(Process::Node(peer));
-        stage.set_dead(primary, Some(Disk::Kept));
-        stage.set_dead(primary, None);
-        stage.sleep(10 * SECOND).await;
-    }
     for &node in stage.act.nodes.iter().filter(|_| !waiting.is_empty()) {
         check_pending(&stage, node).await?;
     }
