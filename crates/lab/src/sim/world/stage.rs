@@ -326,10 +326,13 @@ impl Stage {
     }
 
     /// Waits a second for a return from this node, and gives the new time to give up. A return waits for a point, so a
-    /// second does not count while the world keeps the node's store from taking one.
+    /// second does not count while the world keeps the node's store from taking one. That trouble ends only with a
+    /// point, so it counts no longer than any other wait.
     pub async fn await_return(&self, node: usize, give_up: Duration) -> Duration {
         self.sleep(SECOND).await;
-        give_up + SECOND * self.had_store_trouble(node, self.now()).into()
+        let is_excused =
+            give_up < self.act.until + HEALING + PATIENCE && self.had_store_trouble(node, self.now());
+        give_up + SECOND * is_excused.into()
     }
 
     /// Whether a fault has struck the hub, or an end of the payment.
