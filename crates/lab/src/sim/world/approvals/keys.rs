@@ -135,6 +135,12 @@ impl Desk<'_> {
                 let shown = self.approval(id).await?;
                 if shown.state == ApprovalState::Expired && self.stage.wall(self.payer.0) >= shown.expires_at
                 {
+                    let account = self.stage.must(self.payer.0, Request::Account(self.payer.1)).await?;
+                    let frozen = reply!(Account, account).frozen.then_some(Refusal::Frozen(self.payer.1));
+                    ensure!(
+                        refusal.is_none() || refusal == frozen,
+                        "the {kind:?} {key} was free again, and got {refusal:?}"
+                    );
                     return Ok(refusal.is_none().then_some(count));
                 }
             }
