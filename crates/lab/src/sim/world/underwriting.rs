@@ -230,6 +230,7 @@ pub(super) async fn follow(
     is_covered: bool,
 ) -> Result<Payment> {
     let read = async || stage.read_payment(node, account, key).await;
+    let (mut last_sent, mut is_stopped) = (None, false);
     let has_ended = async || {
         let payment = read().await?;
         if !is_to_liar {
@@ -242,10 +243,18 @@ pub(super) async fn follow(
         firm.check_funds(stage).await?;
         let is_open = payment.state == PaymentState::Pending || payment.in_doubt > Total::ZERO;
         if is_open && is_to_liar && stage.is_over() {
-            let abandon = |doubt| stage.ask(node, Request::Abandon { account, key: key.into(), doubt });
-            // Each piece renews the timeout, so one that trickles must first be stopped.
-            if let Err(Refusal::Busy(_)) = abandon(Doubt::Charge).await {
-                _ = abandon(Doubt::Reserve).await;
+            let abandon = |doubt| Request::Abandon { account, key: key.into(), doubt };
+            let charged = stage.ask(node, abandon(Doubt::Charge)).await;
+            let is_in_flight = matches!(charged, Err(Refusal::Busy("the payment has a bundle in flight")));
+            let has_moved = last_sent.replace(payment.sent).is_some_and(|sent| sent < payment.sent);
+            if is_stopped {
+                let is_taken = charged.as_ref().err().is_none_or(Refusal::is_temporary);
+                ensure!(is_taken, "the stopped {payment:?} is not charged: {charged:?}");
+            } else if is_in_flight && has_moved {
+                // Each piece renews the timeout, so one that trickles must first be stopped.
+                stage.must(node, abandon(Doubt::Reserve)).await?;
+                stage.count("trickling payments stopped");
+                is_stopped = true;
             }
         }
         Ok((!is_open).then_some(payment))
