@@ -11,8 +11,8 @@ use crate::{Entry, EntryKey, History, Whereabouts};
 
 /// What has been fetched stays at hand for this many rounds.
 const ROUNDS_AT_HAND: u64 = 2_000;
-/// And so many times longer each time it is fetched again. A real cache outlasts any pause between two tries.
-const LONGER_AT_HAND: u64 = 8;
+/// What is fetched again stays until so many others have been. That is the real cache's rule, at a small size.
+const FETCHES_AT_HAND: u64 = 64;
 
 /// A [`MemoryHistory`] that has editions. What one of them holds takes a round or two to fetch, unless it is to stay.
 pub struct ShelvedHistory {
@@ -23,16 +23,24 @@ pub struct ShelvedHistory {
     followed: (Option<Volume>, u64, Vec<Volume>),
     /// Each with its end.
     groups: Vec<(Vec<Entry>, u64)>,
-    /// The round from which each entry that has left is at hand, if it has been asked for.
-    away: HashMap<EntryKey, Option<u64>>,
-    times_forgotten: HashMap<EntryKey, u32>,
+    /// Each entry that has left, with its last fetch.
+    away: HashMap<EntryKey, Option<Fetch>>,
+    fetches: u64,
     round: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Fetch {
+    number: u64,
+    /// The round from which the entry is at hand.
+    from: u64,
+    is_first: bool,
 }
 
 impl ShelvedHistory {
     pub fn new(key: &SecretKey, objects: Objects, stays: fn(&Entry) -> bool) -> Self {
-        let (all, followed, groups, away, times_forgotten, round) = Default::default();
-        Self { all, store: Volumes::new(key, objects), stays, followed, groups, away, times_forgotten, round }
+        let (all, followed, groups, away, fetches, round) = Default::default();
+        Self { all, store: Volumes::new(key, objects), stays, followed, groups, away, fetches, round }
     }
 
     fn draft_from(&self, from: u64, earlier: &[Volume], mould: Volume, least: u64) -> Option<Draft> {
@@ -82,16 +90,17 @@ impl History for ShelvedHistory {
             self.away.entry(*key).or_default();
         }
         let place = if is_known { Whereabouts::InStore } else { Whereabouts::OnDisk };
-        let Some(from) = self.away.get_mut(key) else { return Whereabouts::AtHand };
-        let times = self.times_forgotten.entry(*key).or_default();
-        if from.take_if(|from| self.round > *from + ROUNDS_AT_HAND * LONGER_AT_HAND.pow(*times)).is_some() {
-            *times += 1;
-        }
-        if self.round < *from.get_or_insert(self.round + 2) && place > waits_for {
-            place
-        } else {
-            Whereabouts::AtHand
-        }
+        let Some(last) = self.away.get_mut(key) else { return Whereabouts::AtHand };
+        let is_first = last.is_none();
+        last.take_if(|it| {
+            self.round > it.from + ROUNDS_AT_HAND
+                && (it.is_first || self.fetches >= it.number + FETCHES_AT_HAND)
+        });
+        let fetch = last.get_or_insert_with(|| {
+            self.fetches += 1;
+            Fetch { number: self.fetches, from: self.round + 2, is_first }
+        });
+        if self.round < fetch.from && place > waits_for { place } else { Whereabouts::AtHand }
     }
 
     fn follow(&mut self, retention: Retention) -> io::Result<()> {
