@@ -89,10 +89,10 @@ impl Treasury {
         }
     }
 
-    /// The node has been paid this for a customer that is not the scenario's, so it is no surplus.
-    pub fn leave(&mut self, plan: &Plan, node: usize, amount: Total) {
-        let id = (plan.nodes[node].key, plan.home(node).name.asset());
-        let account = self.accounts.get_mut(&id).expect("its home method is at this hub");
+    /// The node has been paid this by a script, so it is no surplus.
+    pub fn leave(&mut self, plan: &Plan, node: usize, method: usize, amount: Total) {
+        let id = (plan.nodes[node].key, plan.methods[method].name.asset());
+        let account = self.accounts.get_mut(&id).expect("that method is at this hub");
         account.worth += amount;
         account.closing_worth += amount;
     }

@@ -255,8 +255,8 @@ impl Run<'_> {
 
     fn run_treasury(&mut self) {
         let (plan, at) = (self.plan, self.clock());
-        for (node, amount) in self.troupe.iter_mut().flat_map(Troupe::take_banked) {
-            self.treasuries[plan.home(node).hub].leave(plan, node, amount);
+        for (node, method, amount) in self.troupe.iter_mut().flat_map(Troupe::take_banked) {
+            self.treasuries[plan.methods[method].hub].leave(plan, node, method, amount);
         }
         for (hub, treasury) in self.treasuries.iter_mut().enumerate() {
             let key = plan.hubs[hub].key;

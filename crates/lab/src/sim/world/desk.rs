@@ -56,22 +56,6 @@ impl Stage {
         self.note_banked(node, amount);
     }
 
-    /// Until the treasury next sweeps their accounts.
-    pub fn fund_all_nodes(&self) {
-        let plan = self.plan();
-        for (node, planned) in plan.nodes.iter().enumerate() {
-            for method in plan.methods_of(node).into_iter().map(|it| &plan.methods[it]) {
-                let amount = method
-                    .worth(super::VOLUME * plan.scenario.limits.hold_floor_usd)
-                    .round_to(method.decimals, Round::Up);
-                self.move_at_hub(
-                    method.hub,
-                    Movement::Deposit { account: planned.key, asset: method.name.asset(), amount },
-                );
-            }
-        }
-    }
-
     pub fn move_at_hub(&self, hub: usize, movement: Movement) {
         let order = Order::Move { key: self.bytes(), movement };
         self.mesh().order(self.plan().hubs[hub].key, [order]);

@@ -163,8 +163,13 @@ impl Stage {
     /// The treasury leaves this with the node, unless the scenario keeps nodes short.
     pub fn note_banked(&self, node: usize, amount: Total) {
         if self.plan().scenario.network.funding >= 1.0 {
-            self.shared.state.borrow_mut().banked.push((node, amount));
+            self.raise_worth(node, self.plan().nodes[node].home, amount);
         }
+    }
+
+    /// From now on the treasury keeps this account so much higher.
+    pub fn raise_worth(&self, node: usize, method: usize, amount: Total) {
+        self.shared.state.borrow_mut().banked.push((node, method, amount));
     }
 
     /// Notes what is no fault of a machine's, and may yet make the process fail a payment or drop a link.

@@ -54,8 +54,8 @@ pub(super) struct State {
     /// What each node's operator has asked to write off on a lane, beyond what Fulfills had made lost.
     pub forgiven: Vec<((usize, PublicKey, Method), Total)>,
     running: Vec<&'static str>,
-    /// What scripts have paid in for each node's customers, until the treasury is told.
-    pub banked: Vec<(usize, Total)>,
+    /// What scripts have paid in, by node and method, until the treasury is told.
+    pub banked: Vec<(usize, usize, Total)>,
     pub timers: Agenda<oneshot::Sender<()>>,
     asked: BTreeMap<Ticket, Asked>,
     issued: u64,
@@ -167,7 +167,7 @@ impl Troupe {
         self.shared.state.borrow().timers.next_due()
     }
 
-    pub fn take_banked(&mut self) -> Vec<(usize, Total)> {
+    pub fn take_banked(&mut self) -> Vec<(usize, usize, Total)> {
         std::mem::take(&mut self.shared.state.borrow_mut().banked)
     }
 

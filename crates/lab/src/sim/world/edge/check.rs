@@ -157,7 +157,7 @@ impl Edge<'_> {
     }
 
     /// A reimbursement that has no way is offered for ever, and only a write-off ends that. Nor does a total end a doubt
-    /// once a hop has paid old packets again by itself. One that waits for nodes that are kept short must end once they have money.
+    /// once a hop has paid old packets again by itself. One that waits for a maker that is kept short must end once that has money.
     async fn or_write_off(&self, bought: &Bought, ended: Result<Payment>) -> Result<Payment> {
         if ended.is_err()
             && let payment @ Payment { state: PaymentState::Abandoned, .. } = self.payment(bought).await?
@@ -167,13 +167,10 @@ impl Edge<'_> {
         }
         if ended.is_err()
             && self.stage.plan().scenario.network.funding < 1.0
-            && lacks_money(&self.payment(bought).await?)
+            && self.fund_short_maker(&self.payment(bought).await?).await?
         {
-            let fund = async || {
-                self.stage.fund_all_nodes();
-                Ok(Some(self.payment(bought).await?).filter(|it| it.in_doubt == Total::ZERO))
-            };
-            return self.stage.until("a reimbursement had passed nodes with money", fund).await;
+            let look = async || Ok(Some(self.payment(bought).await?).filter(|it| it.in_doubt == Total::ZERO));
+            return self.stage.until("a reimbursement had passed a maker with money", look).await;
         }
         ended
     }
@@ -359,12 +356,6 @@ impl Edge<'_> {
         }
         Ok(())
     }
-}
-
-fn lacks_money(payment: &Payment) -> bool {
-    let last = payment.attempt_log.iter().max_by_key(|it| it.last_at);
-    payment.state == PaymentState::Abandoned
-        && last.is_some_and(|it| it.code == Some(Code::T04_INSUFFICIENT_LIQUIDITY.to_string()))
 }
 
 fn leaves_open(code: Code) -> bool {

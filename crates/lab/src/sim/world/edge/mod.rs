@@ -6,6 +6,7 @@
 mod check;
 mod connectors;
 mod outsiders;
+mod short_maker;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
