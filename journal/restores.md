@@ -19,7 +19,7 @@ Outside payments that are asked for during a restore still wait for `restore --s
 | The store | It is usually down then |
 | The operator, at `--finish` | The safe default would hold outside payments for a day after every restore |
 | A new record at the hub | A hub on 7ee4699c would keep none |
-| **The batch number that each hub already keeps** | It leaps to the next multiple of 2^40, and nothing leaves Tallow until a hub has confirmed that. Restored books see the leap |
+| **The batch number that each hub already keeps** | It leaps to the next multiple of 2^40, and nothing leaves Tallow until a hub has confirmed that. Restored books see the leap. It also leaps at a change of store |
 
 ## Tries
 
@@ -42,10 +42,13 @@ That number is not enough: a try may have gone to another node, and 7ee4699c nei
 
 The node cannot tell a row's first try by its key, so `pay --file` says so in a header.
 
+A try to the node itself has nobody to ask, since its receipt was lost with it. In one method it is simply made again: repeated in its turn, it ends as before, and keeps its id. Across methods a price could end it otherwise, so it fails. Its retry has another id, so the operator must release it before it is paid out.
+
 ## Limits
 
 - A run that is first repeated after `restore --finish`, or with the command of 7ee4699c, has only the receiver's number to guard it.
 - If 7ee4699c sent or received a lost payment, a repeat for more completes, and costs what was taken. A quoted or exact one completes whatever its amount.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
 - A backup does not show that `backup off` followed it. A return that left after that is known only to its sender. An outside payment is paid again if it is first repeated over a day after the finish.
-- A lost receipt is known only to its payer and to whoever had the event.
+- A lost receipt is known only to its payer and to whoever had the event. The credit for it can name it, which pays its invoice and lets it be refunded.
+- An old copy of a store looks like the store itself.

@@ -1,8 +1,8 @@
 # Inherited local payment fails for good
 
 - **Found by:** Independent testing by a record of clients' requests.
-- **Showed as:** A swap to the same node that is pending in the backup, and completes in the lost window, is `failed` for good after the restore.
-- **Cause:** It only asks its receiver, whose receipt was lost with it.
-- **Fix:** None. Letting it go on when it is repeated was thought through and dropped: that would pay one that had been cancelled in the window.
-- **Test:** `tests/bugs/restores/inherited-local-payment-fails-for-good.py`, which is expected to fail.
-- **Cost:** None.
+- **Showed as:** A swap to the same node that was pending in the backup, and completed in the lost window, was `failed` for good after the restore.
+- **Cause:** It only asked its receiver, whose receipt was lost with it.
+- **Fix:** As a payout does, it stays pending, goes on if it is repeated, and fails at the finish otherwise. This was first dropped for fear of paying one that had been cancelled. But that was answered `failed`, and the guide has nobody repeat it.
+- **Test:** `tests/bugs/restores/inherited-local-payment-fails-for-good.py`. Also `unrepeated-local-payment-is-not-sent.py`.
+- **Cost:** Its amount stays reserved until the finish. An atomic payment of which pieces had arrived still ends at once.

@@ -1,8 +1,8 @@
 # Older backup repeats outside payment
 
 - **Found by:** A review of the fixes for restores.
-- **Showed as:** After a restore from an older backup than the node's last, a lost outside payment is paid twice if it is first repeated after `restore --finish`.
-- **Cause:** The hubs remember `backup off`, but not that the node went on to a later point or another store.
-- **Fix:** None, and none has been tried. A plan: let the batch numbers leap at a change of store too, and record `--accept-older` with the restore.
-- **Test:** `tests/bugs/restores/older-backup-repeats-outside-payment.py`, which is expected to fail.
-- **Cost:** None.
+- **Showed as:** After a restore from an older backup than the node's last, a lost outside payment was paid twice if it was first repeated after `restore --finish`.
+- **Cause:** The hubs remembered `backup off`, but not that the node went on to another store. The node did not know of `--accept-older`.
+- **Fix:** The batch numbers leap at a change of store too. A restore with `--accept-older` counts as one whose books may lack what waited for the backup. [An old copy of a store](stale-copy-of-store-repeats-outside-payment.md) is still not noticed.
+- **Test:** `tests/bugs/restores/older-backup-repeats-outside-payment.py`. Also `stale-copy-of-store-repeats-outside-payment.py`.
+- **Cost:** After a change of store, or a takeover by an instance that names it otherwise, outside payments wait until a hub has answered. After `--accept-older`, waiting remittances become reviews.

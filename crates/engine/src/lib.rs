@@ -58,8 +58,9 @@ pub use node::{Engine, Node};
 pub use payee::{Bill, Payee};
 pub use payments::{Invitations, MOST_SUPERSEDED, PreparedOrder, Preparer, StreamDetails, key_of_try};
 pub use request::{
-    Doubt, Edition, LONGEST_KEY, LONGEST_MEMO, Minimum, Mode, Order, Output, Paid, PendingCursor, Proviso,
-    Purpose, Quote, QuoteTerms, QuotedHop, Refusal, Reply, Request, Ruling, Ticket, WaitingPayment,
+    Doubt, Edition, LONGEST_KEY, LONGEST_MEMO, LostReceipt, Minimum, Mode, Order, Output, Paid,
+    PendingCursor, Proviso, Purpose, Quote, QuoteTerms, QuotedHop, Refusal, Reply, Request, Ruling, Ticket,
+    WaitingPayment,
 };
 pub use settings::{
     Account, Change, Difference, Gateway, HIDDEN, Interledger, Limits, OpenAccounts, Peer, Proposal, Seed,

@@ -104,6 +104,17 @@ pub struct WaitingPayment {
     pub order: Order,
 }
 
+/// What the account's own records say of a receipt that a restore has lost.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LostReceipt {
+    pub id: business::Id,
+    /// Where a refund goes.
+    pub return_address: Option<Address>,
+    /// The invoice that it paid.
+    pub invoice: Option<business::Id>,
+}
+
 #[derive(Clone, Debug)]
 pub enum Request {
     /// For an account that pays no fee. Answers [`Reply::Quote`].
@@ -175,6 +186,14 @@ pub enum Request {
         key: String,
         method: Method,
         amount: Total,
+    },
+    /// The same, in the place of a receipt that a restore has lost.
+    CreditLost {
+        account: Name,
+        key: String,
+        method: Method,
+        amount: Total,
+        lost: Box<LostReceipt>,
     },
     /// Moves a balance to the hub account `to`, or out of the hub, once for each key. Answers
     /// [`Reply::Payout`] as soon as the payout is durable, with its state; asking again gives the state then.

@@ -140,14 +140,19 @@ pub trait Journal {
         0
     }
 
-    /// Whether the unfinished restore began from a backup, and so has all that [waited](Journal::backed_up) for that.
+    /// At a restore's first start: whether it has a store's last point, and so all that [waited](Journal::backed_up) for that.
     fn is_restoring_from_backup(&self) -> bool {
         false
     }
 
     /// Whether or not this instance's config names it. Only `backup off` ends that.
     fn has_backup(&self) -> bool {
-        false
+        self.backup_store().is_some()
+    }
+
+    /// If it has one: a number that tells its store from any other.
+    fn backup_store(&self) -> Option<u32> {
+        None
     }
 
     /// An act that nobody else would recognize as a repeat after a restore waits until this says yes, however long that

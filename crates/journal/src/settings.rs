@@ -51,8 +51,12 @@ pub struct JournalSettings {
     pub accept_loss: bool,
     /// With that: the time of the backup that the operator has restored, if any.
     pub lost_from: Option<WallTime>,
+    /// The store may have had a later point than that.
+    pub has_older_point: bool,
     /// Whether the driver runs a [`Keeper`](crate::backup::Keeper) from the start.
     pub has_backup: bool,
+    /// See [`Journal::backup_store`](crate::Journal::backup_store).
+    pub store: u32,
     /// Whether a new journal is begun if no copy has one. Otherwise the copies count as lost.
     pub may_begin: bool,
     /// The number of the epoch that this process had before it started again by itself. No operator has chosen that
@@ -96,7 +100,9 @@ impl JournalSettings {
             sizes: Sizes::REAL,
             accept_loss: false,
             lost_from: None,
+            has_older_point: false,
             has_backup: false,
+            store: 0,
             may_begin: true,
             resumes: None,
             standby: None,

@@ -235,6 +235,11 @@ impl<K: Keeper> Oversight<K> {
         self.waiting.get(id)?.kept()
     }
 
+    /// The same, or the rows of the file with this id.
+    pub fn requests_under(&self, id: Name) -> impl Iterator<Item = Kept<'_>> {
+        self.waiting.rows(id, None).into_iter().flatten().filter_map(Waiting::kept).chain(self.request(id))
+    }
+
     /// The host's requests that wait, by id.
     pub fn requests(&self, after: Option<Name>) -> impl Iterator<Item = Kept<'_>> {
         self.waiting.after(after).filter_map(Waiting::kept)

@@ -393,8 +393,11 @@ impl Restore {
             store.mark_ends().await.ok();
             let mut reader = Reader::new(&read_key(&process.key_file)?, store);
             let extent = if self.whole_history { Extent::History } else { Extent::Needed };
-            let restored =
-                restore.with_backup(&mut reader, extent, admit, |backup| check_books(path, backup)).await;
+            let restored = restore
+                .with_backup(&mut reader, extent, self.accept_older, admit, |backup| {
+                    check_books(path, backup)
+                })
+                .await;
             drop(fetching);
             reader.damage.iter().for_each(|damage| remark(format!("warning: {damage}")));
             let Restored { backup, was_kept, set_aside } =

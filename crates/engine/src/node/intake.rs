@@ -26,7 +26,9 @@ impl Request {
             Self::Business(Business::WithdrawCapital { key, .. }) => {
                 return Some((key, entry_key("payout", own_account(), &Payout::capital_key(key))));
             }
-            Self::Credit { account, key, .. } => ("credit", *account, key),
+            Self::Credit { account, key, .. } | Self::CreditLost { account, key, .. } => {
+                ("credit", *account, key)
+            }
             Self::Payout { account, key, .. } => ("payout", *account, key),
             Self::SettleLost { account, key, .. } => ("lost", *account, key),
             Self::WriteOff { key: Some(key), .. } => ("write-off", own_account(), key),
@@ -41,7 +43,7 @@ impl Request {
     fn role(&self) -> Role {
         match self {
             Self::Defaulted(request) => request.role(),
-            Self::Credit { .. } | Self::SettleLost { .. } => Role::Accounts,
+            Self::Credit { .. } | Self::CreditLost { .. } | Self::SettleLost { .. } => Role::Accounts,
             Self::WriteOff { .. } | Self::Claim { .. } | Self::Business(_) => Role::Treasury,
             _ => Role::Payments,
         }
@@ -168,7 +170,7 @@ impl Node {
                 } else {
                     Default::default()
                 };
-                if self.ask_if_lost(cx, &order) {
+                if self.ask_if_lost(cx, &order, at) {
                     let cancel =
                         Business::Cancel { account: order.account, key: order.key, keeps_cover: false, wait };
                     return self.serve(cx, ticket, cancel.into());

@@ -421,6 +421,9 @@ impl Node {
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)
             }
+            Request::CreditLost { account, key, method, amount, lost } => {
+                self.credit_lost(cx, (account, key), (method, amount), *lost).map(Some)
+            }
             Request::Payout { account, key, method, amount, to, memo } => {
                 self.payout(cx, account, key, method, amount, (to, memo)).map(Some)
             }

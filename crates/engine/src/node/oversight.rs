@@ -7,6 +7,7 @@ mod rows;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::Name;
 use tallow_oversight::{self as oversight, Approval, Caller, Keeper, Notice, Served};
+use tallow_wire::WallTime;
 
 pub(super) use self::rows::Turns;
 use super::Node;
@@ -126,6 +127,13 @@ impl Node {
         Ok(None)
     }
 
+    /// What waits under this id and may repeat something that a restore has lost, with when it was asked for.
+    fn possible_repeats(&self, id: Name) -> impl Iterator<Item = (Request, WallTime)> {
+        let kept =
+            self.oversight.requests_under(id).filter(|it| self.payments.aftermath.expects_repeats(it.at));
+        kept.map(|it| (Request::from_stored(it.request), it.at))
+    }
+
     fn oversee(
         &mut self,
         cx: &mut Context<'_>,
@@ -147,10 +155,8 @@ impl Node {
         let (only_reads, approves) =
             (request.only_reads(), matches!(request, oversight::Request::Approve(_)));
         let rejected = match request {
-            oversight::Request::Reject(id) => {
-                self.oversight.request(id).map(|it| Request::from_stored(it.request))
-            }
-            _ => None,
+            oversight::Request::Reject(id) => Vec::from_iter(self.possible_repeats(id)),
+            _ => Vec::new(),
         };
         let reply = match self.oversight.serve(cx, caller, request)? {
             Served::Reply(reply) if only_reads => reply,
@@ -164,8 +170,8 @@ impl Node {
                 _ => self.oversight.approve(cx, id, caller),
             },
         };
-        if let Some(order) = rejected.as_ref().and_then(Request::order) {
-            self.ask_if_lost(cx, order);
+        for (order, at) in rejected.iter().filter_map(|(request, at)| Some((request.order()?, *at))) {
+            self.ask_if_lost(cx, order, at);
         }
         if approves
             && let oversight::Reply::Approval(approval) = &reply

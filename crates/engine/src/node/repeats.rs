@@ -23,7 +23,8 @@ impl Node {
             | Request::PayUrl { order, .. } => {
                 (order.account, self.payments.method_of(cx, order), &mut order.from)
             }
-            Request::Credit { account, key, method, .. } => {
+            Request::Credit { account, key, method, .. }
+            | Request::CreditLost { account, key, method, .. } => {
                 (*account, of_row(cx, "credit", *account, key), method)
             }
             Request::Payout { account, key, method, .. } => {
@@ -114,9 +115,9 @@ fn method_in(request: &mut Request) -> Option<(Name, &mut Method)> {
             Some((order.account, &mut order.from))
         }
         Request::PayPrepared { order, .. } => Some((order.order().account, order.method_mut())),
-        Request::Credit { account, method, .. } | Request::Payout { account, method, .. } => {
-            Some((*account, method))
-        }
+        Request::Credit { account, method, .. }
+        | Request::CreditLost { account, method, .. }
+        | Request::Payout { account, method, .. } => Some((*account, method)),
         _ => None,
     }
 }

@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tallow_journal::Context;
+use tallow_money::{Method, Name, Total};
+use tallow_wire::WallTime;
 
 use super::Node;
-use crate::business::{RemittanceState, Review};
+use crate::business::{Invoice, InvoiceState, RemittanceState, Review};
+use crate::history::Receipt;
 use crate::payments::HubsWord;
 use crate::payments::PreparedOrder;
-use crate::request::{Order, Purpose, Ticket};
+use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
+use crate::store::entry_key;
 
 impl Node {
     /// Before payments resume. Returns whether all that the books have open came with a restore.
@@ -35,7 +39,7 @@ impl Node {
     pub(super) fn hear_hubs_on_backup(&mut self, cx: &mut Context<'_>) {
         let was_off = self.funding.take_news_of_backup_off();
         let of_lost_books = (was_off || self.funding.has_heard_of_lost_books()).then_some(was_off);
-        let remembers = self.funding.is_backup_off_remembered();
+        let remembers = self.funding.is_backup_off_remembered(cx.journal.backup_store());
         self.payments.aftermath.hear_hubs(cx, HubsWord { remembers, of_lost_books });
     }
 
@@ -53,16 +57,59 @@ impl Node {
 
     /// An order that was turned down while it waited may repeat one that has arrived. Returns whether it became a payment
     /// that asks.
-    pub(super) fn ask_if_lost(&mut self, cx: &mut Context<'_>, order: &Order) -> bool {
+    pub(super) fn ask_if_lost(&mut self, cx: &mut Context<'_>, order: &Order, asked_at: WallTime) -> bool {
         let mut question = PreparedOrder::from(order.clone());
         question.purpose = Purpose::Lost;
-        self.payments.aftermath.expects_repeats(cx.now.wall)
+        self.payments.aftermath.asked_at = Some(asked_at);
+        let asks = self.payments.aftermath.expects_repeats(cx.now.wall)
             && order.to.address().is_some_and(|to| to.node != self.id)
             && self
                 .with_payments(|payments, host| {
                     payments.pay(cx, host, Ticket::APPROVED, question, None, Duration::ZERO)
                 })
-                .is_ok()
+                .is_ok();
+        self.payments.aftermath.asked_at = None;
+        asks
+    }
+
+    /// Its invoice counts it, and it can be refunded, as the receipt could.
+    pub(super) fn credit_lost(
+        &mut self,
+        cx: &mut Context<'_>,
+        (account, key): (Name, String),
+        (method, amount): (Method, Total),
+        LostReceipt { id, return_address, invoice }: LostReceipt,
+    ) -> Result<Reply, Refusal> {
+        let (stand_in, said) =
+            (Receipt::stand_in(account, id), ((method, amount), return_address.map(Box::new)));
+        let first = stand_in.find(cx);
+        if cx.journal.find(&entry_key("credit", account, &key)).is_some() {
+            let is_same = first == Some(said);
+            return if is_same {
+                self.credit(cx, account, key, method, amount)
+            } else {
+                Err(Refusal::KeyReused(key))
+            };
+        }
+        self.payments.check_purpose(cx, Purpose::Lost)?;
+        if first.is_some() || Receipt::find(cx, account, id).is_ok() || Review::find(cx, account, id).is_ok()
+        {
+            return Err(Refusal::Invalid(format!(
+                "the books already have the receipt {id}, or a credit for it"
+            )));
+        }
+        let invoice = invoice.map(|id| Invoice::get(cx, account, id)).transpose()?;
+        if let Some(other) = invoice.as_ref().filter(|it| it.address.method != method) {
+            return Err(Refusal::Invalid(format!("the invoice is in {}", other.address.method)));
+        }
+        let credit = self.credit(cx, account, key, method, amount)?;
+        stand_in.write(cx, &said);
+        if let Some(mut invoice) =
+            invoice.filter(|it| matches!(it.state, InvoiceState::Open | InvoiceState::Expired))
+        {
+            invoice.receive(cx, id, amount, false);
+        }
+        Ok(credit)
     }
 
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {

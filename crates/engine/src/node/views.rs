@@ -48,6 +48,10 @@ impl Node {
         self.payments.has_backlog()
     }
 
+    pub fn restore_finished_at(&self) -> Option<tallow_wire::WallTime> {
+        self.payments.aftermath.finished_at()
+    }
+
     /// The hubs of which one must answer before customers are served, since the books may have gone back.
     pub fn awaited_hubs(&self) -> Vec<Name> {
         self.funding.awaited_hubs()

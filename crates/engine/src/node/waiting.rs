@@ -132,6 +132,11 @@ impl Node {
             Request::Credit { account, key, .. } | Request::Business(Business::Reverse { account, key }) => {
                 needs.keyed(cx, &["credit", "reversal"], *account, key)
             }
+            Request::CreditLost { account, key, lost, .. } => {
+                needs.keyed(cx, &["credit", "reversal"], *account, key);
+                needs.refundable(cx, *account, lost.id);
+                needs.invoice(cx, *account, lost.invoice);
+            }
             Request::Payout { account, key, .. } => needs.keyed(cx, &["payout"], *account, key),
             Request::Business(request) => self.list_business_needs(cx, needs, request),
             Request::Remit(account, Remit::Refresh(key)) => needs.keyed(cx, &["sent"], *account, key),
@@ -166,7 +171,7 @@ impl Node {
             Business::Awaited { after, limit } => self.payments.list_awaited_needs(cx, needs, *after, *limit),
             Business::Receipt { id, .. } => _ = needs.row(cx, id.bytes),
             Business::Refund { account, id, .. } => {
-                needs.receipt(cx, *id);
+                needs.refundable(cx, *account, *id);
                 needs.tries(cx, *account, &format!("refund:{id}"));
             }
             Business::Accept { account, key, .. } | Business::Cancel { account, key, .. } => {

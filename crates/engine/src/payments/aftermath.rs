@@ -24,7 +24,7 @@ pub(crate) struct Aftermath {
     pub asked_at: Option<WallTime>,
 }
 
-/// What the hubs know of `backup off`.
+/// What the hubs know of `backup off`, or of a change of store.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HubsWord {
     /// Whether one remembers that of these books.
@@ -89,6 +89,10 @@ impl Aftermath {
         self.restore.is_some_and(|it| it.finished_at.is_none())
     }
 
+    pub fn finished_at(&self) -> Option<WallTime> {
+        self.restore?.finished_at
+    }
+
     pub fn hear_hubs(&mut self, cx: &mut Context<'_>, word: HubsWord) {
         self.hubs = Some(word);
         if let Some(restore) =
@@ -113,7 +117,11 @@ impl Aftermath {
         self.asked_at.unwrap_or(now)
     }
 
-    /// When that ends, if the request was made after the finish.
+    pub fn was_asked_before_finish(&self) -> bool {
+        self.restore.is_some() && self.repeats_end().is_none()
+    }
+
+    /// When repeats are no longer expected, if the request was made after the finish.
     pub fn repeats_end(&self) -> Option<WallTime> {
         let finished_at =
             self.restore?.finished_at.filter(|at| self.asked_at.is_none_or(|asked| asked > *at));

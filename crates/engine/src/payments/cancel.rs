@@ -14,7 +14,7 @@ use super::host::Host;
 use super::sending::Phase;
 use crate::failure::Failure;
 use crate::frame::Rejection;
-use crate::history::PaymentState;
+use crate::history::{Activity, Payment, PaymentState};
 use crate::request::{Mode, PendingCursor, Refusal, Reply, Ticket};
 use crate::timers::DUE_PER_ROUND;
 
@@ -59,6 +59,11 @@ impl Payments {
             sending.give_up(cx.now.time);
             sending.record(cx);
             self.wake(cx.now.time, entry);
+        }
+        if payment.was_cut_short() {
+            let cancelled =
+                Payment { cancelled: true, failure: Some(Failure::cancelled()), ..*payment.clone() };
+            Activity::Sent(cancelled.into()).archive(cx, entry);
         }
         self.pay(cx, host, ticket, payment.order.into(), None, wait)
     }

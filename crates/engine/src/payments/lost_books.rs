@@ -75,6 +75,14 @@ impl Payments {
         }
         sending.progress.allow_for_lost_books(host);
         sending.only_ask(cx, INHERITED);
+        // This node's own receiver knows no more than these books. Pieces that it has are left to the operator.
+        let progress = &sending.progress;
+        if progress.exit().0 == host.parts.id
+            && progress.payment.order.account.as_str() != OWN_ACCOUNT
+            && !(progress.is_gathered() && sending.is_part_paid())
+        {
+            sending.progress.repeat = Repeat::Awaited;
+        }
         sending.record(cx);
     }
 
@@ -130,15 +138,17 @@ impl Sending {
         if !(is_return || self.progress.outside.is_some()) || self.is_closing(cx.now.time) {
             return None;
         }
-        let state = if cx.journal.has_backup() {
+        let at_store = if cx.journal.has_backup() {
             let position = self
                 .ordered_at
                 .unwrap_or_else(|| if is_return { cx.journal.flush() } else { self.record(cx) });
             cx.journal.backed_up(*self.ordered_at.insert(position))
-        } else if is_return {
-            BackedUp::Yes
         } else {
-            aftermath.is_backup_off_remembered()
+            BackedUp::Yes
+        };
+        let (state, cause) = match at_store {
+            BackedUp::Yes if !is_return => (aftermath.is_backup_off_remembered(), AWAITS_HUB),
+            state => (state, AWAITS_STORE),
         };
         let failure = &mut self.progress.payment.failure;
         match state {
@@ -148,10 +158,8 @@ impl Sending {
             }
             BackedUp::Soon => Some(POLL),
             BackedUp::StoreIsDown => {
-                *failure = Some(Failure {
-                    code: Code::T00_INTERNAL_ERROR.to_string(),
-                    message: if cx.journal.has_backup() { AWAITS_STORE } else { AWAITS_HUB }.into(),
-                });
+                *failure =
+                    Some(Failure { code: Code::T00_INTERNAL_ERROR.to_string(), message: cause.into() });
                 Some(MAX_PAUSE)
             }
         }
@@ -164,6 +172,28 @@ impl Sending {
         if progress.payment.attempts == 0 && progress.repeats_end.is_some_and(|at| at <= cx.now.wall) {
             (progress.reached, progress.repeat) = (Total::ZERO, Repeat::No);
         }
+    }
+
+    /// Only its owner knows whether the lost books completed it, and says so by repeating it before the finish.
+    pub(super) fn awaits_repeat(&self, aftermath: &Aftermath) -> bool {
+        let progress = &self.progress;
+        progress.repeat == Repeat::Awaited
+            && aftermath.is_restoring()
+            && !(progress.payment.cancelled || progress.is_abandoned())
+    }
+
+    pub(super) fn resume_at_repeat(&mut self, cx: &mut Context<'_>) {
+        (self.progress.repeat, self.progress.is_stopped) = (Repeat::Resumed, false);
+        (self.taken_at, self.taken_on) = (cx.now.time, cx.now.wall);
+        self.restart_clock(cx);
+        self.record(cx);
+    }
+
+    /// Once it has waited for somebody's word.
+    pub(super) fn restart_clock(&mut self, cx: &Context<'_>) {
+        let timeout = Duration::from_secs(self.progress.payment.order.timeout_s.into());
+        (self.give_up_at, self.progress.date) = (cx.now.time + timeout, cx.now.wall + timeout);
+        self.progress.payment.failure = None;
     }
 
     pub(super) fn awaits_dead_store(&self) -> bool {

@@ -17,7 +17,9 @@ use crate::accounts::Free;
 use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
-use crate::request::{Doubt, Order, Output, Paid, PendingCursor, Refusal, Reply, Ticket, check_new_key};
+use crate::request::{
+    Doubt, Order, Output, Paid, PendingCursor, Purpose, Refusal, Reply, Ticket, check_new_key,
+};
 use crate::store::{Record, Repeat, entry_key};
 use crate::timers::{DUE_PER_ROUND, Timer};
 
@@ -48,6 +50,10 @@ impl Payments {
             let waits = sending.waiters.len() < MAX_WAITERS && !sending.progress.is_abandoned();
             let until = if waits { until } else { cx.now.time };
             sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
+            if sending.awaits_repeat(&self.aftermath) {
+                sending.resume_at_repeat(cx);
+                self.wake(cx.now.time, key);
+            }
             return Ok(());
         }
         let first = Activity::find(cx, &key);
@@ -61,7 +67,9 @@ impl Payments {
         }
 
         self.check_new(cx, host, &order)?;
-        if order.account.as_str() != OWN_ACCOUNT {
+        // The node's own question about a rejected order has no caller to try again.
+        let is_own_question = ticket == Ticket::APPROVED && purpose == Purpose::Lost;
+        if order.account.as_str() != OWN_ACCOUNT && !is_own_question {
             self.check_window(cx.now.time, order.account)?;
         }
         let outside = self.outside_of(cx, host, &order, details)?;
@@ -74,7 +82,7 @@ impl Payments {
         if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
             // It follows from a decision that has been written, so nothing may turn it away.
             sending.record(cx);
-        } else {
+        } else if !is_own_question {
             self.check_load(cx, &sending)?;
             let account = sending.progress.payment.order.account;
             host.parts.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
@@ -91,6 +99,10 @@ impl Payments {
             sending.only_ask(cx, cause);
         } else if self.may_only_ask(cx, &sending.progress.payment.order) {
             sending.ask_only(cx);
+        }
+        // Or a restart would find an ordinary payment, and send it.
+        if !sending.is_untouched() && (sending.progress.is_stopped || sending.progress.repeat != Repeat::No) {
+            sending.record(cx);
         }
         self.sealing = sealing.map(|sealing| (key, sealing));
         self.advance(cx, host, key, sending);

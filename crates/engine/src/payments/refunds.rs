@@ -11,7 +11,7 @@ use super::orders::KIND;
 use super::prepared::PreparedOrder;
 use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, WayBack};
-use crate::history::{Activity, OWN_ACCOUNT, Payment, PaymentState, Receipt, has_just_begun, own_account};
+use crate::history::{Activity, OWN_ACCOUNT, Payment, PaymentState, Receipt, own_account};
 use crate::order::Mode;
 use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
@@ -43,12 +43,8 @@ impl Payments {
         (account, id): (Name, Id),
         way: WayBack,
     ) -> Result<(PreparedOrder, Option<Total>), Refusal> {
-        let receipt = Receipt::find(cx, account, id)?;
-        if !receipt.closed && has_just_begun(receipt.at, cx.now.wall) {
-            return Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()));
-        }
-        let (Receipt { method, delivered, return_address, .. }, key) = (receipt, format!("refund:{id}"));
-        let fixed = refundable(account, id);
+        let ((method, delivered), return_address) = Receipt::refundable(cx, account, id)?;
+        let (key, fixed) = (format!("refund:{id}"), refundable(account, id));
         // It is written ahead of the first try, and counts only if that was not refused.
         let has_begun = self.find(cx, account, &format!("{key}:1")).is_ok();
         let (known, review) = (fixed.find(cx).filter(|_| has_begun), Review::find(cx, account, id).ok());
@@ -89,6 +85,7 @@ impl Payments {
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
         let (first, mut latest, mut written_off) = (number, None, Vec::new());
         let (mut usual, mut completed) = (return_address.map(|it| *it), None);
+        let mut may_skip = true;
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             // A try that a later one has followed may have brought a part, to the address that it had by default.
             let elsewhere = to.or(usual.filter(|_| it.is_superseded()));
@@ -116,10 +113,12 @@ impl Payments {
                 }
                 return Ok(it.order);
             }
-            // The shortcut never skips a try that was written off.
-            if written_off.is_empty() {
+            // The shortcut never skips a try that was written off, or that may yet be found at another address.
+            if may_skip {
                 latest = Some((number, sent));
             }
+            may_skip &= it.written_off == Total::ZERO
+                && !(it.found_nothing() && self.aftermath.expects_repeats(cx.now.wall));
             // Whoever turned the money away from the payer's address had a reason.
             usual = it.order.to.address().copied();
             (number, sent) = (number + 1, sent + settled);

@@ -292,8 +292,10 @@ impl Sending {
             Bottleneck::Lane(_) => (Code::T04_INSUFFICIENT_LIQUIDITY, "the node's own lanes have no room"),
             _ => (Code::T03_CONNECTOR_BUSY, "the routes to the receiver are congested"),
         };
-        let payment = &mut self.progress.payment;
-        if payment.failure.is_none() || (payment.attempts == 0 && code == Code::T01_PEER_UNREACHABLE) {
+        let Progress { payment, is_stopped, .. } = &mut self.progress;
+        if payment.failure.is_none()
+            || (payment.attempts == 0 && !*is_stopped && code == Code::T01_PEER_UNREACHABLE)
+        {
             payment.failure = Some(Failure { code: code.to_string(), message: message.into() });
         }
     }

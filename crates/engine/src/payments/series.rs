@@ -5,12 +5,14 @@
 
 use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::Total;
+use tallow_money::{Name, Total};
 use tallow_wire::{ExchangeKey, sha256};
 
 use super::envelope::{Earlier, Tally, Try};
+use super::host::Host;
 use super::{Payments, Progress};
-use crate::failure::{PAID_ELSEWHERE, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
+use crate::business::{Id, Review};
+use crate::failure::{INHERITED, PAID_ELSEWHERE, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
 use crate::history::{Payment, PaymentState, own_account};
 use crate::likeness::{Mark, marks_agree};
 use crate::order::{Order, Purpose};
@@ -60,11 +62,36 @@ impl Payments {
         purpose: Purpose,
         is_key_used: bool,
     ) -> Option<&'static str> {
-        let is_barred = self.aftermath.is_restoring() && (purpose == Purpose::Row || order.is_way_back());
+        // Its receipt was lost with it. No route or price has a say, so in its turn it ends as it did before.
+        let is_transfer =
+            || order.to.address().is_some_and(|to| (to.node, to.method) == (self.secrets.home, order.from));
+        let is_barred = self.aftermath.was_asked_before_finish()
+            && (purpose == Purpose::Row || order.is_way_back())
+            && !is_transfer();
         if is_key_used {
             Some(UNFOUND_AGAIN)
         } else {
             (is_barred || purpose == Purpose::Lost).then_some(UNFOUND)
+        }
+    }
+
+    /// For a try that has arrived. An earlier one from this node may have been paid out under another id, by books that
+    /// were lost together with its receipt. So the operator decides on it.
+    pub(super) fn hold_own_retry(
+        &self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (account, id): (Name, Id),
+        (it, from): (Try, ExchangeKey),
+    ) {
+        if it.number > 1
+            && self.aftermath.expects_repeats(cx.now.wall)
+            && from == self.secrets.preparer.own_key()
+            && let Ok(mut review) = Review::find(cx, account, id)
+            && let Some(payout) = review.payout.as_mut().filter(|it| !it.screened)
+        {
+            payout.screened = true;
+            host.parts.accounts.reviews.amend(cx, &review);
         }
     }
 
@@ -148,6 +175,17 @@ impl Payment {
     /// Whether it only asked. A lost try with its key may have gone to another address.
     pub fn found_nothing(&self) -> bool {
         [UNFOUND, UNFOUND_AGAIN, SUPERSEDED].iter().any(|cause| self.has_failed_as(cause))
+    }
+
+    /// Whether it only asks, and has had no answer yet.
+    pub fn is_asking(&self) -> bool {
+        self.state == PaymentState::Pending
+            && self.failure.as_ref().is_some_and(|it| [UNFOUND, UNFOUND_AGAIN].contains(&&*it.message))
+    }
+
+    /// Whether a restore has ended it before its owner could repeat a cancellation.
+    pub(super) fn was_cut_short(&self) -> bool {
+        [UNFOUND, UNFOUND_AGAIN, INHERITED].iter().any(|cause| self.has_failed_as(cause))
     }
 
     /// Whether a repeat that has asked about so many tries before this one goes on to the next.

@@ -4,7 +4,6 @@
 //! operator says which it is.
 
 use std::ops::Bound::{Excluded, Unbounded};
-use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::Context;
@@ -53,7 +52,7 @@ impl Payments {
         let Some(sending) = self.sending.get_mut(&id.bytes).filter(|it| waits(it)) else {
             return Err(Refusal::NotFound(format!("no payment {id} waits for a decision")));
         };
-        let Order { account, key, timeout_s, .. } = sending.progress.payment.order.clone();
+        let Order { account, key, .. } = sending.progress.payment.order.clone();
         if let Ruling::Charge(paid) = ruling {
             return self.charge_lost(cx, host, id.bytes, paid);
         }
@@ -66,9 +65,7 @@ impl Payments {
         (outside.stage, outside.exit) = (Stage::Paying, exit.unwrap_or(outside.exit));
         if !sending.progress.sends_no_more() {
             // It has not been tried yet.
-            let timeout = Duration::from_secs(timeout_s.into());
-            (sending.give_up_at, sending.progress.date) = (cx.now.time + timeout, cx.now.wall + timeout);
-            sending.progress.payment.failure = None;
+            sending.restart_clock(cx);
             if !sending.outside().details.is_payable() {
                 sending.set_back_unlogged(
                     cx.now.time,

@@ -63,6 +63,12 @@ impl Needs {
         }
     }
 
+    /// A receipt, or what stands in for it.
+    pub fn refundable(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
+        self.receipt(cx, id);
+        self.keyed(cx, &["lost receipt"], account, &id.to_string());
+    }
+
     pub fn review(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
         self.row(cx, Review::entry_key(account, id.bytes));
         self.receipt(cx, id);

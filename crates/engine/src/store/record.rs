@@ -285,6 +285,7 @@ pub(crate) struct Stripe {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "a record lives only while it is written or replayed")]
 pub(crate) enum FundingRecord {
     Progress(Name, HubProgress),
     Payout(Payout),

@@ -22,15 +22,25 @@ pub(crate) enum Repeat {
     Completed,
     /// The operator has said what it cost them, with its fee.
     Stated,
+    /// They had it under way to this node, and it waits for its owner to repeat it.
+    Awaited,
+    /// Its owner has done that.
+    Resumed,
 }
 
 /// What the node's batch numbers say to one hub about its backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum BackupNews {
+pub(crate) struct BackupNews {
+    /// The [store](tallow_journal::Journal::backup_store) that the node has had since they last leapt.
+    pub store: Option<u32>,
+    pub leap: Leap,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Leap {
     #[default]
     Never,
-    On,
-    /// The numbers have leapt, and the hub has yet to confirm one.
-    Off,
-    OffAndTold,
+    /// The hub has yet to confirm a number since the last.
+    Untold,
+    Told,
 }

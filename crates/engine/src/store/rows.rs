@@ -56,6 +56,9 @@ impl Id {
     }
 }
 
+/// What had arrived, and the return address.
+type Refundable = ((tallow_money::Method, Total), Option<Box<crate::address::Address>>);
+
 impl Receipt {
     pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
         // The caller chose the key, so it may name any row: another account's, or one that is no activity.
@@ -66,6 +69,21 @@ impl Receipt {
                 Ok(it.credited())
             }
             _ => Err(Refusal::NotFound(format!("account {account} has no receipt with the id {id}"))),
+        }
+    }
+
+    /// What a refund needs of one that a restore has lost.
+    pub(crate) fn stand_in(account: Name, id: Id) -> super::Memo<Refundable> {
+        super::Memo::new(entry_key("lost receipt", account, &id.to_string()))
+    }
+
+    pub(crate) fn refundable(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Refundable, Refusal> {
+        match Self::find(cx, account, id) {
+            Ok(it) if !it.closed && crate::history::has_just_begun(it.at, cx.now.wall) => {
+                Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()))
+            }
+            Ok(it) => Ok(((it.method, it.delivered), it.return_address)),
+            Err(unknown) => Self::stand_in(account, id).find(cx).ok_or(unknown),
         }
     }
 

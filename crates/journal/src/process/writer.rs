@@ -33,10 +33,12 @@ pub struct Writer {
     pub distance: Duration,
     pub reads: Reads,
     pub has_accepted_loss: bool,
+    pub has_older_point: bool,
     pub restore: Option<LostWindow>,
     pub restored_in: u64,
     /// None without a backup.
     pub offsite: Option<Offsite>,
+    pub store: u32,
     pub is_witnessed: bool,
     pub has_mirrors: bool,
     pub is_on_one_machine: bool,
@@ -91,9 +93,11 @@ impl Writer {
             distance: Duration::ZERO,
             reads: Reads::default(),
             has_accepted_loss: false,
+            has_older_point: false,
             restore: None,
             restored_in: 0,
             offsite: None,
+            store: 0,
             is_witnessed: false,
             has_mirrors: false,
             is_on_one_machine: false,
@@ -319,11 +323,11 @@ impl Journal for Writer {
     }
 
     fn is_restoring_from_backup(&self) -> bool {
-        self.restore.is_some_and(|window| window.from.is_some())
+        self.restore.is_some_and(|window| window.from.is_some()) && !self.has_older_point
     }
 
-    fn has_backup(&self) -> bool {
-        self.offsite.is_some()
+    fn backup_store(&self) -> Option<u32> {
+        self.offsite.as_ref().map(|_| self.store)
     }
 
     fn backed_up(&mut self, position: Position) -> BackedUp {

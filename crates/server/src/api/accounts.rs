@@ -5,8 +5,8 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, Keep};
 use tallow_engine::{
-    Account, AccountView, Address, Change, CreditView, HIDDEN, Interledger, PayoutView, Proviso, Refusal,
-    Request,
+    Account, AccountView, Address, Change, CreditView, HIDDEN, Interledger, LostReceipt, PayoutView, Proviso,
+    Refusal, Request,
 };
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{PublicKey, TokenHash};
@@ -99,6 +99,9 @@ pub struct NewCredit {
     /// Defaults to the account's home method.
     pub method: Option<Method>,
     pub amount: Total,
+    /// Only for a credit, until a day after a restore: the receipt that it replaces.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<LostReceipt>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -259,7 +262,10 @@ async fn credit(
     Json(new): Json<NewCredit>,
 ) -> Result<Json<CreditView>, ApiError> {
     let (account, key, amount) = (sender.name, key.or_field(new.key)?, new.amount);
-    let request = sender.request(new.method, |method| Request::Credit { account, key, method, amount });
+    let request = sender.request(new.method, |method| match new.lost {
+        Some(lost) => Request::CreditLost { account, key, method, amount, lost: lost.into() },
+        None => Request::Credit { account, key, method, amount },
+    });
     Ok(Json(ask!(api.ask_with_hub(request) => Credit)))
 }
 
@@ -303,6 +309,9 @@ async fn withdraw(
     key: KeyHeader,
     Json(new): Json<NewCredit>,
 ) -> Result<Json<PayoutView>, ApiError> {
+    if new.lost.is_some() {
+        return Err(ApiError::invalid("lost is only for a credit"));
+    }
     let (account, key, amount) = (sender.name, key.or_field(new.key)?, new.amount);
     let request = sender.request(new.method, |method| Request::Payout {
         account,

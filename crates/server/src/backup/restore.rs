@@ -29,6 +29,9 @@ const STAGING: &str = "restoring";
 pub struct Acceptance {
     /// The time of the backup, if there was one.
     pub lost_from: Option<WallTime>,
+    /// The store may have had a later one.
+    #[serde(default)]
+    pub has_older_point: bool,
 }
 
 impl Acceptance {
@@ -96,7 +99,7 @@ impl Restore {
 
     /// The start takes the furthest copy that is left.
     pub fn without_backup(self) -> anyhow::Result<()> {
-        Acceptance { lost_from: None }.write(&self.path)
+        Acceptance { lost_from: None, has_older_point: false }.write(&self.path)
     }
 
     /// `admit` may refuse a point, and `check` replays it.
@@ -104,6 +107,7 @@ impl Restore {
         self,
         reader: &mut Reader<Store>,
         extent: Extent,
+        has_older_point: bool,
         admit: impl Fn(&Backup) -> anyhow::Result<()>,
         check: impl Fn(&Backup) -> anyhow::Result<()>,
     ) -> anyhow::Result<Restored> {
@@ -121,7 +125,7 @@ impl Restore {
         let was_kept = self.has_all_of(&backup)?;
         let set_aside = if was_kept { None } else { check(&backup).and_then(|()| self.install(&backup))? };
         fs::remove_dir_all(self.path.join(STAGING)).ok();
-        Acceptance { lost_from: Some(backup.at()) }.write(&self.path)?;
+        Acceptance { lost_from: Some(backup.at()), has_older_point }.write(&self.path)?;
         Ok(Restored { backup, was_kept, set_aside })
     }
 

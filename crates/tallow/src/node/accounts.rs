@@ -6,8 +6,10 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use futures_util::{Stream, stream};
 use serde::Serialize;
+use tallow_engine::business::Id;
 use tallow_engine::{
-    Account, AccountView, BalanceView, CreditView, Interledger, PayoutState, PayoutView, PayoutWait,
+    Account, AccountView, Address, BalanceView, CreditView, Interledger, LostReceipt, PayoutState,
+    PayoutView, PayoutWait,
 };
 use tallow_money::{Name, Total};
 use tallow_server::api::{
@@ -94,6 +96,15 @@ pub struct Settlement {
 
 #[derive(Args)]
 pub struct Deposit {
+    /// After a restore: the id of the lost receipt that this replaces
+    #[arg(long, value_name = "ID")]
+    lost: Option<Id>,
+    /// That receipt's return address
+    #[arg(long, value_name = "ADDRESS", requires = "lost")]
+    return_address: Option<Address>,
+    /// The id of the invoice that it paid
+    #[arg(long, value_name = "ID", requires = "lost")]
+    invoice: Option<Id>,
     #[command(flatten)]
     sum: SumWords,
     #[command(flatten)]
@@ -233,6 +244,11 @@ impl Deposit {
             key: self.key.or_new(),
             method: Some(node.method(sum.currency).await?),
             amount: sum.total,
+            lost: self.lost.map(|id| LostReceipt {
+                id,
+                return_address: self.return_address,
+                invoice: self.invoice,
+            }),
         };
         let waiting = spinner_with_key("Crediting", &new.key);
         let credit = node.client.post(&node.account_path("/credits"), &new).await;

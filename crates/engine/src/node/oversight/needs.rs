@@ -81,11 +81,15 @@ impl Node {
             Request::Payout { account, key, method, amount, to, memo } => {
                 self.paying_out(cx, Payments, (*account, key), (*method, *amount), (*to, *memo))?
             }
-            Request::Credit { account, key, method, amount } => {
-                let meaning = Meaning::with(
-                    format!("Credit {amount} {method} to {account}"),
-                    [format!("key: {key:?}")],
-                );
+            Request::Credit { account, key, method, amount }
+            | Request::CreditLost { account, key, method, amount, .. } => {
+                let mut details = vec![format!("key: {key:?}")];
+                if let Request::CreditLost { lost, .. } = request {
+                    details.push(format!("for the lost receipt {}", lost.id));
+                    details.extend(lost.invoice.map(|id| format!("it pays the invoice {id}")));
+                    details.extend(lost.return_address.map(|to| format!("a refund goes to {to}")));
+                }
+                let meaning = Meaning::with(format!("Credit {amount} {method} to {account}"), details);
                 Need::counted(Accounts, Purse::Credits, (method.asset(), *amount), meaning)
                     .unless(self.is_repeat(cx, "credit", (*account, key))?)
             }
@@ -255,7 +259,7 @@ impl Node {
                 self.returning(cx, Accounts, (account, id), way)?
             }
             Request::Refund { account, id, way, .. } => {
-                let payer = Receipt::find(cx, account, id)?.return_address;
+                let (_, payer) = Receipt::refundable(cx, account, id)?;
                 let (order, _) =
                     self.with_payments(|payments, host| payments.refund_order(cx, host, (account, id), way))?;
                 let (order, what) = (order.order(), format!("the receipt {id} of {account}"));

@@ -112,7 +112,7 @@ layout!(
         decisions: Option<Decisions>,
         #[since(5, true)]
         lacks_stages: bool,
-        #[since(5, BackupNews::Never)]
+        #[since(5, BackupNews::default())]
         backup: BackupNews,
         #[since(5, line)]
         unsearched_lines: u64,

@@ -8,7 +8,7 @@ use crate::business::{self, FeeSchedule, Id, Keep, LostPayouts, Remit, WayBack};
 use crate::order::{DEFAULT_SLIPPAGE, Minimum, Order, Purpose};
 use crate::payee::StreamDetails;
 use crate::prices::{Adjustment, HedgeSide, NewHedge, Price};
-use crate::request::{Doubt, Request};
+use crate::request::{Doubt, LostReceipt, Request};
 use crate::store::codec::{read_whole, with_written};
 
 /// As `layout!`, for some of an enum's variants. Each is written as its pattern, and then the fields that are stored.
@@ -57,6 +57,8 @@ requests! {
     0 => [Request::Pay { order, wait }] order: Order;
     1 => [Request::PayOutside { order, details, wait }] order: Order, details: Box<StreamDetails>;
     2 => [Request::Credit { account, key, method, amount }] account: Name, key: String, method: Method, amount: Total;
+    149 => [Request::CreditLost { account, key, method, amount, lost }]
+        account: Name, key: String, method: Method, amount: Total, lost: Box<LostReceipt>;
     3 => [Request::Payout { account, key, method, amount, to, memo }]
         account: Name, key: String, method: Method, amount: Total, to: Option<PublicKey>, memo: Option<Name>;
     4 => [Request::Abandon { account, key, doubt }] account: Name, key: String, doubt: Doubt;
@@ -106,6 +108,13 @@ const WITH_PURPOSE: u8 = 173;
 layout!(enum Purpose { 0 => Plain, 1 => Row, 2 => Lost });
 layout!(enum Doubt { 0 => Reserve, 1 => WriteOff, 2 => Charge });
 layout!(enum LostPayouts { 0 => Paid, 1 => Returned });
+layout!(
+    struct LostReceipt {
+        id: Id,
+        return_address: Option<Address>,
+        invoice: Option<Id>,
+    }
+);
 layout!(
     struct WayBack {
         to: Option<Address>,

@@ -1,5 +1,5 @@
 use super::*;
-use crate::store::{BackupNews, Repeat};
+use crate::store::{BackupNews, Leap, Repeat};
 
 layout!(
     struct Restore {
@@ -9,5 +9,11 @@ layout!(
         finished_at: Option<WallTime>,
     }
 );
-layout!(enum Repeat { 0 => No, 1 => Maybe, 2 => Completed, 11 => Stated });
-layout!(enum BackupNews { 0 => Never, 1 => On, 2 => Off, 3 => OffAndTold });
+layout!(enum Repeat { 0 => No, 1 => Maybe, 2 => Completed, 11 => Stated, 23 => Awaited, 24 => Resumed });
+layout!(enum Leap { 0 => Never, 1 => Untold, 2 => Told });
+layout!(
+    struct BackupNews {
+        store: Option<u32>,
+        leap: Leap,
+    }
+);

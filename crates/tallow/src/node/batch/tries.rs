@@ -42,6 +42,10 @@ impl Tries {
                     answer => found = answer,
                 }
             }
+            // Its receiver may be gone for good, which is why a later try went elsewhere.
+            let asks_elsewhere = |it: &Payment| {
+                it.is_asking() && row.is_none_or(|row| NewPayment::from(it.order.clone()).to != row.to)
+            };
             match found {
                 Ok(payment)
                     if is_new
@@ -51,7 +55,7 @@ impl Tries {
                     break;
                 }
                 Ok(payment) if may_be_tried_again(&payment) => tries.latest = Some(payment),
-                Ok(payment) if may_have_been_followed(&payment) => {
+                Ok(payment) if may_have_been_followed(&payment) || !is_new && asks_elsewhere(&payment) => {
                     barrier = Some(Self { latest: Some(payment), key: tries.key });
                 }
                 Ok(payment) => return Ok(Self { latest: Some(payment), ..tries }),
