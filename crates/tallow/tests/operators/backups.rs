@@ -151,7 +151,12 @@ fn a_destroyed_node_comes_back(mut world: World) {
     guide.follow_until(&mut world, "When all is settled");
     let (arrived, interrupted) = (total(&world.balance("bob")), payroll(&world, confirmed.len()));
     (0..confirmed.len()).for_each(|number| drop(world.run("alice", &payroll(&world, number))));
-    assert!(matches!(world.output_of("alice", &interrupted).status.code(), Some(0 | 3 | 5)));
+    let exit = match arrived - total(&"5027.50".into()) - paid(confirmed.len()) {
+        Total::ZERO => 3,
+        part if part < paid(1) => 5,
+        _ => 0,
+    };
+    assert_eq!(world.output_of("alice", &interrupted).status.code(), Some(exit));
     assert_eq!(total(&world.balance("bob")), arrived);
     assert_eq!(total(&world.balance("alice")), Total::whole(10_000) - arrived);
     eventually("Alice has lost nothing", || world.json("alice", "tallow books")[0]["equity"] == "100.00");
