@@ -5,7 +5,7 @@
 use anyhow::Result;
 use futures_util::future::join_all;
 use tallow_engine::business::{Request as Business, WayBack};
-use tallow_engine::{Account, Change, Reply, Request};
+use tallow_engine::{Account, Change, LaneView, PeerView, Reply, Request};
 use tallow_ledger::{Movement, Order, making_good};
 use tallow_money::{Round, Total};
 
@@ -71,16 +71,20 @@ async fn serve(stage: &Stage, node: usize) {
     }
 }
 
-pub(super) async fn write_offs(stage: &Stage, node: usize) -> Vec<Request> {
+async fn write_offs(stage: &Stage, node: usize) -> Vec<Request> {
     let Some(Ok(Reply::Peers(peers))) = stage.ask_once(node, Request::Peers).await else { return Vec::new() };
-    let mut requests = Vec::new();
-    for (view, peer) in peers.iter().filter_map(|view| Some((view, view.name?))) {
-        for lane in view.lanes.iter().filter(|lane| lane.loss > Total::ZERO) {
-            stage.forgive((node, view.key, lane.method), lane.loss.saturating_sub(lane.counters.lost));
-            requests.push(Request::WriteOff { key: None, peer, method: lane.method, amount: lane.loss });
-        }
-    }
-    requests
+    let lanes = peers.iter().flat_map(|view| view.lanes.iter().map(move |lane| (view, lane)));
+    lanes.filter_map(|(view, lane)| write_off(stage, (node, view, lane), lane.loss)).collect()
+}
+
+pub(super) fn write_off(
+    stage: &Stage,
+    (node, view, lane): (usize, &PeerView, &LaneView),
+    amount: Total,
+) -> Option<Request> {
+    let peer = view.name.filter(|_| amount > Total::ZERO)?;
+    stage.forgive((node, view.key, lane.method), amount.min(lane.loss.saturating_sub(lane.counters.lost)));
+    Some(Request::WriteOff { key: None, peer, method: lane.method, amount })
 }
 
 /// On the deposits that are held. Other scripts decide on their own payments.

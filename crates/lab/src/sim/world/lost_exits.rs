@@ -101,7 +101,14 @@ pub async fn decide_all(stage: &Stage, process: Process) -> Result<()> {
         Reply::Pending(payments, _) => anyhow::Ok(payments),
         _ => unreachable!("it lists payments"),
     };
-    let payments = list().await?;
+    let count =
+        async || anyhow::Ok(reply!(Status, stage.must(node, Request::Status).await?).undecided_payments);
+    let (before, payments, after) = (count().await?, list().await?, count().await?);
+    // New ones may come meanwhile, and a crash may take those.
+    ensure!(
+        payments.len() >= before.min(after),
+        "{before} payments are undecided, but the list is {payments:?}"
+    );
     for payment in &payments {
         let ruling = if stage.once_in(3) { CHARGE } else { Ruling::Send };
         _ = stage.insist(node, Request::Decide { id: payment.order.decision_id(), ruling }).await?;

@@ -4,7 +4,7 @@
 use anyhow::{Result, ensure};
 use tallow_engine::business::Request as Business;
 use tallow_engine::{
-    Account, Change, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, key_of_try,
+    Account, Change, Engine, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, key_of_try,
 };
 use tallow_money::{Name, Total};
 use tallow_wire::WallTime;
@@ -43,7 +43,19 @@ impl LostWindow {
         Some(Self { node, frozen, business, row: pay_at_second_try(stage, node).await })
     }
 
-    /// Before the restore is finished, or after that was asked for at `finished_at`.
+    /// By the node's own record.
+    pub async fn finished_at(&self, stage: &Stage) -> Result<WallTime> {
+        let read = async || {
+            let mesh = stage.mesh();
+            Ok(mesh
+                .is_ready(Process::Node(self.node))
+                .then(|| mesh.node(self.node).node().restore_finished_at())
+                .flatten())
+        };
+        stage.until(&format!("node{} had recorded its finish", self.node), read).await
+    }
+
+    /// Before the restore is finished, or after.
     pub async fn repeat(&self, stage: &Stage, finished_at: Option<WallTime>) -> Result<()> {
         if let Some(account) = self.frozen {
             let view = reply!(Account, stage.must(self.node, Request::Account(account)).await?);

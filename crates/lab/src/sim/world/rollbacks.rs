@@ -4,7 +4,7 @@
 //! That is outside the fault model, so the audit's promises end. But a node must notice, the others' customers must
 //! lose nothing, and at rest all books must agree with the hubs again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -16,14 +16,14 @@ use tallow_ledger::{Movement, making_good};
 use tallow_money::{Round, Signed, Total};
 
 use super::backups::Vault;
-use super::counter::write_offs;
+use super::counter::write_off;
 use super::desk::reply;
 use super::lost_exits::{self, LostExit};
 use super::lost_pieces::Pieces;
 use super::lost_window::LostWindow;
 use super::old_history;
 use super::stage::{SECOND, Stage};
-use super::vouching::{Contacts, true_funders};
+use super::vouching::{Contacts, has_pretended};
 use crate::plan::{Instance, Process, customer};
 use crate::scenario::Disk;
 
@@ -88,7 +88,7 @@ async fn trade(stage: &Stage, node: usize, vault: Option<&Vault<'_>>) {
 async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &Contacts) -> Result<()> {
     // Whether each has a copy to go back to. An acceptance is final, so one from before it does not count.
     let mut has_copy = BTreeMap::from_iter(stage.act.put_back.iter().map(|it| (*it, false)));
-    let mut pieces = Vec::new();
+    let (mut pieces, mut restored) = (Vec::new(), BTreeSet::new());
     while !stage.is_over() {
         stage.sleep(stage.millis(&[100, 1_000, 3_000, 6_000])).await;
         let process = stage.one_of(&stage.act.put_back);
@@ -104,6 +104,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
                     pieces.extend(Pieces::send(stage, process).await);
                 }
                 contacts.note_loss(stage, process);
+                restored.insert(process);
                 destroy(stage, vault, window).await?;
                 if let Some(erased) = erased {
                     erased.check(stage).await?;
@@ -112,6 +113,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
         } else if has_copy[&process] {
             pieces.extend(Pieces::send(stage, process).await);
             contacts.note_loss(stage, process);
+            restored.insert(process);
             put_back(stage, process).await?;
         } else {
             copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
@@ -121,16 +123,31 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
     let pieces = try_join_all(pieces.into_iter().map(|it| it.follow(stage)));
     let mend = async {
         contacts.vouch_where_needed(stage).await?;
-        try_join_all(true_funders(stage).map(|node| take_back_surplus(stage, node))).await?;
-        // As the manual says. What lost books have paid shows as a loss, and may have used up a lane.
-        for node in (0..stage.plan().nodes.len()).filter(|it| stage.is_apart(Process::Node(*it))) {
-            for request in write_offs(stage, node).await {
-                stage.ask_once(node, request).await;
-            }
+        try_join_all((0..stage.plan().nodes.len()).map(|node| take_back_surplus(stage, node))).await?;
+        for process in restored {
+            write_off_lost_window(stage, process).await?;
         }
         Ok(())
     };
     try_join(pieces, mend).await.map(drop)
+}
+
+/// As the manual says. What lost books have paid shows as a loss, and may have used up a lane. Any other loss stays.
+async fn write_off_lost_window(stage: &Stage, process: Process) -> Result<()> {
+    let (Process::Node(node), nodes) = (process, &stage.plan().nodes) else { return Ok(()) };
+    let peers_of = async |node| anyhow::Ok(reply!(Peers, stage.must(node, Request::Peers).await?));
+    for view in peers_of(node).await? {
+        let Some(peer) = nodes.iter().position(|it| it.key == view.key) else { continue };
+        let theirs = peers_of(peer).await?.into_iter().filter(|it| it.key == nodes[node].key);
+        for other in theirs.flat_map(|it| it.lanes) {
+            let Some(lane) = view.lanes.iter().find(|it| it.method == other.method) else { continue };
+            let forgotten = other.counters.earned.saturating_sub(lane.counters.owed);
+            if let Some(request) = write_off(stage, (node, &view, lane), lane.loss.min(forgotten)) {
+                stage.ask_once(node, request).await;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// As the manual says. Until then the node spends none of it, while the treasury counts it as the node's.
@@ -138,7 +155,7 @@ async fn take_back_surplus(stage: &Stage, node: usize) -> Result<()> {
     let (plan, account) = (stage.plan(), stage.plan().nodes[node].key);
     let take_back = async || {
         let mut listed = reply!(Status, stage.must(node, Request::Status).await?).hub_accounts;
-        listed.retain(|it| it.to_make_good < Signed::ZERO);
+        listed.retain(|it| it.to_make_good < Signed::ZERO && (it.hub_up || !has_pretended(stage, node)));
         for it in &listed {
             let (hub, asset) = (plan.method(it.method).hub, it.method.asset());
             let amount = Total(it.to_make_good.0.unsigned_abs());
@@ -179,7 +196,6 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, window: Option<LostWindow>) -
     if let Some(window) = window.as_ref().filter(|_| is_in_time) {
         window.repeat(stage, None).await?;
     }
-    let finished_at = stage.mesh().wall(process);
     if let Some(exit) = exit {
         exit.repeat_around(stage, finish(stage, process)).await?;
     } else {
@@ -187,7 +203,7 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, window: Option<LostWindow>) -
     }
     lost_exits::decide_all(stage, process).await?;
     if let Some(window) = window.as_ref().filter(|_| !is_in_time) {
-        window.repeat(stage, Some(finished_at)).await?;
+        window.repeat(stage, Some(window.finished_at(stage).await?)).await?;
     }
     if let Some(business) = window.and_then(|it| it.business) {
         business.check(stage).await?;

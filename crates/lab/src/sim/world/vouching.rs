@@ -27,9 +27,9 @@ fn memberships(stage: &Stage) -> impl Iterator<Item = (usize, usize)> {
     (0..plan.nodes.len()).flat_map(move |node| plan.hubs_of(node).into_iter().map(move |hub| (node, hub)))
 }
 
-/// One that has only pretended to fund its holds takes its hubs to have gone back, and hears them no more.
-pub fn true_funders(stage: &Stage) -> impl Iterator<Item = usize> {
-    (0..stage.plan().nodes.len()).filter(|node| !stage.plan().schedule.ever_performs(*node, Act::NeverFund))
+/// One that has only pretended to fund its holds may take a hub to have gone back, and then hears it no more.
+pub fn has_pretended(stage: &Stage, node: usize) -> bool {
+    stage.plan().schedule.ever_performs(node, Act::NeverFund)
 }
 
 impl Contacts {
@@ -66,7 +66,7 @@ impl Contacts {
 
     pub async fn vouch_where_needed(&self, stage: &Stage) -> Result<()> {
         stage.await_healing().await;
-        try_join_all(true_funders(stage).map(|node| self.end_doubt(stage, node))).await.map(drop)
+        try_join_all((0..stage.plan().nodes.len()).map(|node| self.end_doubt(stage, node))).await.map(drop)
     }
 
     async fn end_doubt(&self, stage: &Stage, node: usize) -> Result<()> {
@@ -77,7 +77,9 @@ impl Contacts {
         let look = async || {
             let mesh = stage.mesh();
             let awaited = mesh.is_ready(process).then(|| mesh.node(node).node().awaited_hubs());
-            Ok(awaited.filter(|hubs| hubs.iter().all(is_parted)))
+            let is_shunned =
+                |hub: &_| has_pretended(stage, node) && mesh.node(node).node().down_hubs().contains(hub);
+            Ok(awaited.filter(|hubs| hubs.iter().all(|hub| is_parted(hub) || is_shunned(hub))))
         };
         if stage.until(&format!("{process} waited for no hub that can end its doubt"), look).await?.is_empty()
         {
