@@ -1,0 +1,55 @@
+"""A payout that its payee has, and that was rightly retired as `paid`, is called "never made" once the hub is restored.
+
+The hub is lost with its answer. With --control the node does not retire it, and only waits for the restore.
+"""
+
+import signal
+import time
+
+from frame import run
+from operators import Network, SetupError, need, within
+from restores import back_up_once, listed, restore_site
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    lima, york = net.hub("lima", "USD:2"), net.hub("york", "USD:2")
+    a, b = net.node("a", lima, "1 USD"), net.node("b", york, "1 USD")
+    a.must("join", york.invite)
+    york.must("ledger", "deposit", a.invite, "0", "USD")
+    york.must("ledger", "deposit", a.invite, "1000", "USD", "--customer", "main")
+    need("the deposit", lambda: a.balance(asset="USD@york") == 1000)
+    back_up_once(york)
+    # The node has one batch under way at a time, and that may be an empty one. So it can take several tries.
+    for key in "abcdefghij":
+        york.process.send_signal(signal.SIGSTOP)
+        order = {"key": key, "method": "USD@york", "amount": "100", "to": b.key, "memo": "main"}
+        a.api("POST", "/v1/accounts/main/payouts", order)
+        time.sleep(1)
+        a.process.send_signal(signal.SIGSTOP)
+        before = b.balance()
+        york.process.send_signal(signal.SIGCONT)
+        if within(3, lambda before=before: b.balance() > before):
+            break
+        a.process.send_signal(signal.SIGCONT)
+        need("the payee's credit", lambda before=before: b.balance() > before)
+    else:
+        raise SetupError("no answer was lost")
+    a.stop()
+    york.stop()
+    a.start()
+    if not control:
+        a.must("retire-hub", "york", "--paid", f"main/{key}")
+    restore_site(york)
+    if not control:
+        a.must("join", york.invite)
+    need("the books", lambda: a.get("/v1/books")[1]["reconciled"] and b.get("/v1/books")[0]["reconciled"], 90)
+    time.sleep(10)
+    memos = [it["memo"] for it in a.must("review", "list", "--json").json()]
+    at_payer = [it["to_make_good"] for it in a.get("/v1/status")["hub_accounts"] if it["method"] == "USD@york"]
+    return not memos and listed(b) == 0, (
+        f"expected the lost payout to be repeated; saw the payee list {listed(b)} to make good, the payer list "
+        f"{at_payer} with an equity of {a.get('/v1/books')[1]['equity']} for 0, and the reviews {memos}"
+    )
+
+
+run(case)
