@@ -21,13 +21,18 @@ The plan was to make lost top-ups and payouts again in their first order. That n
 - A list ends with its connection, so no order of an earlier connection can act later.
 - The hub tells each payee what is listed for it. The payee leaves that out of `to_make_good`, if its trail has the line. It does not for as much as the payer has withdrawn since, or after the finish.
 - A list has up to 20 pages. Each replaces the same page of the last list, so that two long lists are whole at the same time.
-- Until the finish, the hub refuses no repeat for good. So a lasting refusal gives back a payout that was never answered.
+- Until the finish, the hub refuses no repeat for good. After it, a lasting refusal opens a review of a payout that was never answered.
 
 A lost withdrawal is ordered again as `MoveAgain`, which the hub lists as one that may have been paid. A hub of 7ee4699c could not say that, so there it stays a surplus.
 
+## What only the operator knows
+
+Three fixes each took a missing record for proof, and each could pay twice. A key with no account may be mistyped, or its account may be lost. A payout on no line may never have been made, or its line may be lost. A failed withdrawal with no credit may be unsettled, or settled in cash.
+
+**The rule: the node asks by a review, and moves money only if that is returned.** The return does the whole correction, under the payout's own key, so the operator books nothing by hand. It takes two people under a policy. See `crates/engine/src/funding/payout_doubts.rs`.
+
 ## What it cannot do
 
-- If the operator finishes before it reopens a lost account whose node is away, an unanswered payout to that account is given back. Its payee may have credited it, and then lists it.
 - A member that is away lists nothing, so its payees still show its debts as theirs to make good.
 - Lines that 7ee4699c read have no record of a withdrawal's key, or of a deposit that went back.
 - If the node has lost a withdrawal too and never saw its line, its repeat has no warning.

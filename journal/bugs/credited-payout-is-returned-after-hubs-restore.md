@@ -5,4 +5,4 @@
 - **Cause:** A restored hub's refusal was taken as final for a payout that the lost data may have paid.
 - **Fix:** The node journals that a payout has left. If the hub is restored before it answers, the payout is treated as a lost one, which no refusal returns.
 - **Test:** `tests/bugs/hubs/credited-payout-is-returned-after-hubs-restore.py`.
-- **Cost:** A small record for each payout. Such a payout to a mistyped key stays pending.
+- **Cost:** A small record for each payout. Such a payout to a mistyped key stays pending until the operator returns its review.

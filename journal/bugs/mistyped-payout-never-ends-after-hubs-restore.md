@@ -5,4 +5,4 @@
 - **Cause:** No refusal ended a payout that the lost data may have paid, since the node could not tell whether the payee's account would be reopened.
 - **Fix:** That of [the unanswered payout](unanswered-payout-never-returns.md).
 - **Test:** `tests/bugs/hubs/mistyped-payout-never-ends-after-hubs-restore.py`.
-- **Cost:** None.
+- **Cost:** The payout waits for the operator.

@@ -31,7 +31,7 @@ BEYOND_THE_WORLD = {
 IN_SCRIPTS = {
     "node/operator.rs claim 1": "journal/restore-strands-what-peers-paid.py",
     "funding/hub_client/reading.rs on_line 2": "hubs/returned-hub-shows-payout-made-after-all.py",
-    "funding/own_doubts.rs note_paid_twice 1": "hubs/returned-hub-shows-payout-made-after-all.py",
+    "funding/payout_doubts.rs give_back_failed 1": "hubs/old-node-keeps-failed-withdrawal.py",
 }
 
 

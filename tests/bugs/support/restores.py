@@ -112,6 +112,17 @@ def payout(node: Node, to: Node, key: str, amount: str = "10") -> Any:
     return node.api("POST", "/v1/accounts/main/payouts", order)[1]
 
 
+def reviews_of(node: Node, key: str) -> list[Any]:
+    """The open reviews of the payout or withdrawal with this key."""
+    return [it for it in node.get("/v1/reviews")["reviews"] if f'"{key}"' in it["memo"]]
+
+
+def decide(node: Node, key: str, verb: str) -> None:
+    """Returns or releases each of those."""
+    for it in reviews_of(node, key):
+        node.must("review", verb, it["id"], "--account", it["account"])
+
+
 def withdraw_cash(node: Node, amount: str) -> None:
     order = {"key": "cash", "amount": amount}
     need("the withdrawal", lambda: node.api("POST", "/v1/accounts/main/withdrawals", order)[1].get("state") == "paid")

@@ -98,6 +98,10 @@ impl Reviews {
             .collect()
     }
 
+    pub fn open_at(&self, cursor: ReviewCursor) -> Option<&Review> {
+        self.open.get(&cursor)
+    }
+
     pub fn all_open(&self) -> impl Iterator<Item = &Review> {
         self.open.values()
     }

@@ -393,8 +393,8 @@ impl HubClient {
                 (orders.into_iter().zip(outcomes))
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }
-            (Request::Statement { after, .. }, reply) if self.old_failures.is_asking() => {
-                self.on_old_lines(cx, own, after, reply)
+            (Request::Statement { after, .. }, reply) if self.old_failures.is_asking => {
+                self.on_old_lines(cx, own, (after, reply), parts)
             }
             (Request::Statement { after, .. }, Reply::Statement(lines))
                 if !Needs::of_lines(cx, own, &lines).is_in_store() =>
@@ -638,7 +638,7 @@ impl HubClient {
             self.read_on(cx, parts, identity.key);
         }
         if self.next_search_at().is_some_and(|at| at <= cx.now.time) {
-            self.seek_old_failures(cx, identity.key, parts);
+            self.seek_old_failures(cx, identity.key);
         }
         if self.trail.awaits_store_until.take_if(|at| *at <= cx.now.time).is_some() {
             self.reconcile(cx, parts, |_| true);

@@ -20,6 +20,7 @@ mod lost_refunds;
 pub mod need;
 mod outbox;
 mod own_doubts;
+mod payout_doubts;
 mod refunds;
 mod reserve;
 mod retirement;

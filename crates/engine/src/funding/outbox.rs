@@ -22,7 +22,7 @@ use super::{Parts, Record};
 use crate::accounts::{Cause, Free};
 use crate::business::{HubDeposit, Id, Review};
 use crate::history::{Activity, Payout, PayoutState};
-use crate::store::{Loss, PayoutStage, Side, Spill};
+use crate::store::{Loss, PayoutStage, Question, Side, Spill};
 use crate::view::PayoutWait;
 
 /// For one method. A customer may hold no more of these places than it leaves free.
@@ -336,7 +336,6 @@ impl Outbox {
         payable: &Payable,
         orders: &mut Vec<Order>,
     ) -> bool {
-        orders.extend(self.again.probe(own, payable));
         let (mut batch, mut held_up, before) = (Batch::new(own), BTreeSet::new(), orders.len());
         for &place in &payable.again {
             if let Some(rest) = self.set_aside.0.checked_sub(self.again.queue[place].1.amount.0) {
@@ -386,8 +385,7 @@ impl Outbox {
     /// Why a pending payout has not been paid, given that the hub is up.
     pub fn wait_of(&self, payout: &Payout, available: Total, short: bool) -> PayoutWait {
         let oldest_of_customer = self.first_tries().find(|pending| queue_of(pending) == queue_of(payout));
-        let is_again =
-            self.again.queue.iter().any(|(_, it)| (it.account, &it.key) == (payout.account, &payout.key));
+        let is_again = self.again.has(payout);
         if self.inherited.contains(&key_of(payout)) {
             PayoutWait::Repeat
         } else if is_again || (self.is_hub_restoring && oldest_of_customer.is_some_and(|it| it.to.is_none()))
@@ -410,9 +408,6 @@ impl Outbox {
         key: MovementKey,
         outcome: Outcome,
     ) -> Total {
-        if key == again::PROBE {
-            self.again.has_old_hub_finished = outcome == Err(Refusal::Zero);
-        }
         let Some(payout) = self.find(key).cloned() else { return Total::ZERO };
         let is_again = self.again.queue.iter().any(|(again, _)| *again == key);
         if payout.to.is_none() && !is_again && outcome != Err(Refusal::OutOfTurn) {
@@ -422,7 +417,12 @@ impl Outbox {
             Ok(_) => (PayoutState::Paid, payout.amount),
             // Books that were lost added to it, and paid the sum.
             Err(Refusal::KeyReused) if payout.is_refund() => (PayoutState::Paid, Total::ZERO),
-            Err(refusal) if is_again && !self.again.is_ended_by(cx, &payout, refusal) => {
+            Err(refusal)
+                if is_again && (refusal.is_temporary() || !Question::Refused.is_returned(cx, &payout)) =>
+            {
+                if !refusal.is_temporary() && again::may_be_unmade(cx, &payout) {
+                    Question::Refused.ask(cx, parts.accounts, &payout);
+                }
                 let will_last = !refusal.is_temporary() || refusal == Refusal::restoring();
                 self.again.refused.extend(will_last.then_some(payout.to));
                 return Total::ZERO;
@@ -485,7 +485,11 @@ impl Outbox {
     /// If it is paid, that goes to `paid_to`: the hub when it says so now, and otherwise the equity, which bears its line.
     pub fn end(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, payout: Payout, paid_to: Side) {
         let Payout { account, method, amount, .. } = payout;
-        let is_again = is_sent_again(cx, &payout);
+        let mut is_again = is_sent_again(cx, &payout);
+        if self.again.has(&payout) {
+            is_again &= !(payout.is_back() && Question::Refused.is_returned(cx, &payout));
+            Question::Refused.withdraw(cx, parts.accounts, &payout);
+        }
         let to = match &payout.state {
             // Its payee may have credited it, so its payer does not get it back.
             PayoutState::Returned(cause) if is_again => {

@@ -52,40 +52,14 @@ pub fn hold(
     accounts.post(cx, Side::Equity, Side::Held(own_account()), (method, held), Cause::Review(&review));
 }
 
-/// For a payout that was given back when its hub was retired, and that the hub had made.
+/// For a payout that was given back when its hub was retired, and that the hub had made. The review is only a notice.
 pub fn note_paid_twice(cx: &mut Context<'_>, accounts: &mut Accounts, payout: &Payout) {
-    let Payout { account, key, amount, .. } = payout;
+    let Payout { account, key, amount, method, .. } = payout;
     let memo = format!(
         "the hub had made the payout {key:?} of {amount}, which {account} got back when the hub was retired. The equity \
          bears that until you have charged it. Then release this"
     );
-    notify(cx, accounts, "paid twice", payout, memo);
-}
-
-/// For one that counted as paid then, and that the hub has not made. The operator may have paid it in another way.
-pub fn note_never_made(cx: &mut Context<'_>, accounts: &mut Accounts, payout: &Payout) {
-    let Payout { account, key, amount, .. } = payout;
-    let memo = format!(
-        "the hub never made {account}'s payout {key:?} of {amount}, which counted as paid when the hub was retired. The \
-         money is in the equity. Unless you have paid the payee yourself, do that or credit {account}. Then release this"
-    );
-    notify(cx, accounts, "never made", payout, memo);
-}
-
-/// For a failed withdrawal that an earlier release took for capital, and that the operator may have given back by hand.
-pub fn note_old_failure(cx: &mut Context<'_>, accounts: &mut Accounts, payout: &Payout) {
-    let Payout { account, key, amount, .. } = payout;
-    let memo = format!(
-        "the hub failed {account}'s withdrawal {key:?} of {amount}, and an earlier release put the money in the equity. \
-         The account has had a credit of that amount since. Unless that was for this, credit it. Then release this"
-    );
-    notify(cx, accounts, "old failure", payout, memo);
-}
-
-/// The review is only a notice.
-fn notify(cx: &mut Context<'_>, accounts: &mut Accounts, kind: &str, payout: &Payout, memo: String) {
-    let Payout { account, key, method, .. } = payout;
-    let id = Id { bytes: entry_key(kind, *account, key) };
+    let id = Id { bytes: entry_key("paid twice", *account, key) };
     let review = Review { memo, ..Review::new(id, own_account(), *method, Total::ZERO, cx.now.wall) };
     tracing::error!(%method, "{}", review.memo);
     OwnDoubt { change: 0, at: cx.now.wall }.write(cx, id);

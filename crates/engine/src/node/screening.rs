@@ -10,7 +10,7 @@ use crate::accounts::Cause;
 use crate::business::{Id, Invoice, RemittanceState, Review, ReviewState, WayBack};
 use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
 use crate::request::{Refusal, Reply, Ticket};
-use crate::store::{OwnDoubt, Side};
+use crate::store::{OwnDoubt, PayoutDoubt, Side};
 
 impl Node {
     pub(super) fn release_review(
@@ -32,6 +32,12 @@ impl Node {
         }
         if let Some(doubt) = OwnDoubt::find(cx, id) {
             self.funding.end_own_doubt(cx, &mut self.accounts, (&mut review, doubt), ReviewState::Released);
+            return Ok(review);
+        }
+        if let Some(doubt) = PayoutDoubt::find(cx, id) {
+            self.with_funding(cx, |funding, cx, parts| {
+                funding.end_payout_doubt(cx, parts, (&mut review, doubt), ReviewState::Released)
+            })?;
             return Ok(review);
         }
         if account == own_account() && review.deposit.is_none() {
@@ -143,6 +149,17 @@ impl Node {
                     (&mut review, doubt),
                     ReviewState::Returned,
                 );
+            }
+            return Ok(Some(Reply::Review(review.into())));
+        }
+        if let Some(doubt) = PayoutDoubt::find(cx, id) {
+            if way.to.is_some() || way.minimum.is_some() {
+                return invalid("the review of a payout takes no address, minimum or slippage");
+            }
+            if state == ReviewState::Held {
+                self.with_funding(cx, |funding, cx, parts| {
+                    funding.end_payout_doubt(cx, parts, (&mut review, doubt), ReviewState::Returned)
+                })?;
             }
             return Ok(Some(Reply::Review(review.into())));
         }

@@ -50,5 +50,7 @@ pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
 pub(crate) use self::stakes::{ClientPacket, Listed, PairCounters, Stake, StakeRecord};
 pub use self::trades::TradePage;
-pub(crate) use self::trail::{LostLine, LostPayout, OwnDoubt, Step, TrailPage, UntracedOf};
+pub(crate) use self::trail::{
+    LostLine, LostPayout, OwnDoubt, PayoutDoubt, Question, Step, TrailPage, UntracedOf,
+};
 pub(crate) use self::unpaid::{Unpaid, UnpaidList};

@@ -77,6 +77,11 @@ impl Needs {
     /// A review, and the payments that have tried to send it back.
     pub fn return_of(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
         self.review(cx, account, id);
+        if account == crate::history::own_account()
+            && let Some(doubt) = super::PayoutDoubt::find(cx, id)
+        {
+            self.row(cx, doubt.payout);
+        }
         self.tries(cx, crate::history::own_account(), &format!("return:{account}:{id}"));
     }
 

@@ -7,7 +7,7 @@ use tallow_wire::{PublicKey, WallTime, encode, sha256};
 
 use super::codec::{Stored, read_whole, with_written};
 use super::entry_key;
-use crate::business::Id;
+use crate::business::{HubDeposit, Id};
 use crate::history::own_account;
 
 /// What is kept of a statement line.
@@ -73,6 +73,40 @@ impl OwnDoubt {
 
     fn key(review: Id) -> EntryKey {
         entry_key("doubted movement", own_account(), &review.to_string())
+    }
+}
+
+/// What the review of a payout stands for, if only the operator can know how that ended.
+pub struct PayoutDoubt {
+    pub payout: EntryKey,
+    pub question: Question,
+    /// The review's time.
+    pub at: WallTime,
+    /// The review is. That one's own row may move to the store.
+    pub is_returned: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Question {
+    /// The hub never answered it, was restored, and refuses it now.
+    Refused,
+    /// It counted as paid when its hub was retired. The hub is back, and its statement lacks it.
+    Unlisted,
+    /// A withdrawal that came back by this deposit, which a release before 7ee4699c took for capital.
+    Failed(HubDeposit),
+}
+
+impl PayoutDoubt {
+    pub(crate) fn write(&self, cx: &mut Context<'_>, review: Id) {
+        put(cx, Self::key(review), self);
+    }
+
+    pub(crate) fn find(cx: &mut Context<'_>, review: Id) -> Option<Self> {
+        get(cx, Self::key(review))
+    }
+
+    fn key(review: Id) -> EntryKey {
+        entry_key("doubted payout", own_account(), &review.to_string())
     }
 }
 

@@ -14,7 +14,7 @@ use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
 use crate::funding::{OwnLine, Parts, Record, lost_payouts, own_doubts, retirement};
 use crate::history::{Payout, own_account};
-use crate::store::{DoubtedLines, HubProgress, Needs, Side};
+use crate::store::{DoubtedLines, HubProgress, Needs, Question, Side};
 
 impl HubClient {
     /// Once the hub has said how long the statement is. The lost books may also have sent back what these hold, or
@@ -241,7 +241,7 @@ impl HubClient {
         for payout in self.trail.take_unlisted(cx) {
             let Some(account) = self.accounts.get_mut(&payout.method.asset()) else { continue };
             if self.progress.retired_key.is_some() && retirement::take_guess(cx, key_of(&payout)) {
-                own_doubts::note_never_made(cx, parts.accounts, &payout);
+                Question::Unlisted.ask(cx, parts.accounts, &payout);
             } else if is_counting {
                 account.outbox.send_again(cx, parts, &self.trail, payout);
             }

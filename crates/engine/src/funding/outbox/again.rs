@@ -1,5 +1,5 @@
 //! Payouts that a restored hub has lost, or may have. Their payees may have the money, so only one that was never
-//! answered can be given back, and only when the hub refuses it after the end of its restore.
+//! answered can be given back, and only when the hub refuses it and the operator says so.
 //!
 //! They are older than all others, and go first. One that cannot be paid holds up nothing: the hub sets it off against
 //! what others owe the node.
@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tallow_journal::{Context, EntryKey, Urgency};
-use tallow_ledger::{Movement, MovementKey, Order, Refusal};
+use tallow_ledger::{MovementKey, Order};
 use tallow_money::{Method, Total};
 use tallow_wire::PublicKey;
 
@@ -17,11 +17,10 @@ use crate::business::Id;
 use crate::funding::trail::Trail;
 use crate::funding::{Parts, Record};
 use crate::history::{Payout, PayoutState, own_account};
-use crate::store::{Memo, PayoutStage, Side, entry_key};
+use crate::store::{Memo, PayoutStage, Question, Side, entry_key};
 
 /// With the other payouts', it keeps a batch within the hub's budget for one account.
 const MAX_PER_BATCH: usize = 128;
-pub(super) const PROBE: MovementKey = *b"is it restoring?";
 
 #[derive(Default)]
 pub struct Again {
@@ -36,13 +35,16 @@ pub struct Again {
     /// The withdrawals that the node has too little money within reach to order, as when it is in an absent peer's hold.
     pub stuck: Total,
     pub is_known_to_hub: bool,
-    /// By its answer to the last [`Again::probe`].
-    pub(super) has_old_hub_finished: bool,
 }
 
 /// It is there for the refund of a deposit that had gone back before the hub lost it.
 pub fn repeated_refund(key: EntryKey) -> Memo<bool> {
     Memo::new(entry_key("repeated refund", own_account(), &Id { bytes: key }.to_string()))
+}
+
+/// Whether the hub is not known to have ever made it.
+pub(super) fn may_be_unmade(cx: &mut Context<'_>, payout: &Payout) -> bool {
+    !payout.is_refund() && (!is_sent_again(cx, payout) || Question::Unlisted.is_returned(cx, payout))
 }
 
 impl Outbox {
@@ -81,7 +83,6 @@ impl Outbox {
 
     /// The hub has been restored, and the data that it lost may have paid those that it never answered.
     pub fn doubt_unanswered(&mut self, cx: &mut Context<'_>, method: Method) {
-        self.again.has_old_hub_finished = false;
         let keys = self.pending.iter().map(|(key, _)| *key).filter(|key| self.unanswered.contains(key));
         for key in Vec::from_iter(keys) {
             self.set_stage(cx, method, key, PayoutStage::Again);
@@ -95,12 +96,16 @@ impl Outbox {
         // A hub of an earlier release would list a withdrawal as new, though its operator may have paid it.
         let is_safe = payout.to.is_some() || self.again.is_known_to_hub;
         if is_safe && payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
-            let (method, key) = (payout.method, key_of(&payout));
-            let loss = self.loss.add(cx, method, payout.amount.0.cast_signed());
-            parts.accounts.post(cx, loss, Side::Payouts, (method, payout.amount), Cause::LostRecords);
-            self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
-            self.set_stage(cx, method, key, PayoutStage::Again);
+            let loss = self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
+            self.owe_again(cx, parts, loss, payout);
         }
+    }
+
+    pub fn owe_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, from: Side, payout: Payout) {
+        let (method, key) = (payout.method, key_of(&payout));
+        parts.accounts.post(cx, from, Side::Payouts, (method, payout.amount), Cause::LostRecords);
+        self.journal(cx, Payout { state: PayoutState::Pending, ..payout });
+        self.set_stage(cx, method, key, PayoutStage::Again);
     }
 
     /// The operator's own had the equity behind them when they first left. So they wait for it only while the hub lacks
@@ -169,22 +174,8 @@ impl Again {
         transfers.map(move |(place, _)| self.order(own, place))
     }
 
-    /// A hub of release 7ee4699c refuses a transfer in the same words before and after the end of its restore, but not
-    /// a withdrawal of nothing.
-    pub(super) fn probe(&self, own: PublicKey, payable: &Payable) -> Option<Order> {
-        let asset = self.queue[*payable.again.first().filter(|_| !self.is_known_to_hub)?].1.method.asset();
-        Some(Order::Move {
-            key: PROBE,
-            movement: Movement::Withdraw { account: own, asset, amount: Total::ZERO },
-        })
-    }
-
-    /// Whether the refusal shows that the payout was never made.
-    pub(super) fn is_ended_by(&self, cx: &mut Context<'_>, payout: &Payout, refusal: Refusal) -> bool {
-        (self.is_known_to_hub || self.has_old_hub_finished)
-            && !refusal.is_temporary()
-            && !payout.is_refund()
-            && Payout::find(cx, &key_of(payout)).is_some_and(|it| it.state == PayoutState::Pending)
+    pub(super) fn has(&self, payout: &Payout) -> bool {
+        self.queue.iter().any(|(_, it)| (it.account, &it.key) == (payout.account, &payout.key))
     }
 
     pub fn total(&self) -> Total {

@@ -19,7 +19,7 @@ use crate::payee::Payee;
 use crate::prices::{Adjustment, NewHedge};
 use crate::request::{Doubt, Minimum, Order, Refusal, Reply, Request, check_key};
 use crate::settings::{Account, Change};
-use crate::store::{Unpaid, entry_key};
+use crate::store::{PayoutDoubt, Unpaid, entry_key};
 
 impl Node {
     /// A request that is plainly wrong is refused here, so that nobody is asked to approve it.
@@ -417,6 +417,11 @@ impl Node {
             }
         }
         let what = format!("the review {id} of {account}");
+        // It holds nothing, so no allowance would count what it moves.
+        if let Some(doubt) = PayoutDoubt::find(cx, id) {
+            let summary = format!("{} in {} of {what}", doubt.question.effect(), review.method);
+            return Ok(Need::two(role, Meaning::with(summary, [review.memo])));
+        }
         Ok(sending_back(role, &what, (review.method, amount), &way, payer.as_deref(), Some(&review)))
     }
 

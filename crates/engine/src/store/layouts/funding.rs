@@ -1,11 +1,12 @@
 use tallow_ledger::{Decisions, Mark};
 
 use super::*;
+use crate::business::HubDeposit;
 use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
 use crate::store::{
-    BackupNews, DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutStage, Spill, Step,
-    TrailPage,
+    BackupNews, DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutDoubt, PayoutStage,
+    Question, Spill, Step, TrailPage,
 };
 
 layout!(enum FundingRecord {
@@ -73,6 +74,15 @@ layout!(
     struct OwnDoubt {
         change: i128,
         at: WallTime,
+    }
+);
+layout!(enum Question { 0 => Refused, 1 => Unlisted, 2 => Failed(deposit: HubDeposit) });
+layout!(
+    struct PayoutDoubt {
+        payout: EntryKey,
+        question: Question,
+        at: WallTime,
+        is_returned: bool,
     }
 );
 layout!(
