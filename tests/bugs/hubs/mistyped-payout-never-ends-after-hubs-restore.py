@@ -1,5 +1,6 @@
 """A payout to a key with no account, ordered as its hub is lost, stays pending for good after the hub's restore.
 
+Only the operator can know that the key is nobody's, so it returns the payout's review.
 With --control the hub is only restarted, and the payout comes back. With --old-hub it runs 7ee4699c.
 """
 
@@ -10,7 +11,7 @@ import time
 from frame import run
 from operators import Network, need, within
 from releases import on_released
-from restores import has_hub, restore_site
+from restores import decide, has_hub, restore_site
 
 PAYOUTS = "/v1/accounts/main/payouts"
 
@@ -30,12 +31,18 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         hub.restart() if control else restore_site(hub)
     need("the node to call", lambda: has_hub(a), 90)
     hub.must("restore", "--finish")
-    is_back = within(20, lambda: a.balance() == 1000)
+
+    def has_it_back() -> bool:
+        if not control:
+            decide(a, "slip", "return")
+        return a.balance() == 1000
+
+    is_back = within(20, has_it_back)
     if not is_back:
         with on_released(net, not is_old):
             hub.restart()
         a.restart()
-        is_back = within(20, lambda: a.balance() == 1000)
+        is_back = within(20, has_it_back)
     return is_back, (
         f"expected the customer to have its 1000 again; saw {a.balance()}, the payout {a.api('POST', PAYOUTS, order)[1]}, "
         f"and the problems {a.get('/v1/status')['problems']}"

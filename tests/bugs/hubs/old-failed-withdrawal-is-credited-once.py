@@ -1,6 +1,6 @@
 """The operator of a node of 0873548 has credited a failed withdrawal by hand, so the upgrade must not do it again.
 
-With --control the credit is of another amount, and the customer gets the withdrawal back too.
+With --control the credit is of another amount, and the operator gives the withdrawal back too.
 """
 
 import os
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from frame import run
 from operators import Network, Node, need, within
-from restores import has_hub, upgrade, withdraw_cash
+from restores import decide, has_hub, reviews_of, upgrade, withdraw_cash
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -28,6 +28,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     def outcome() -> tuple[object, bool]:
         return a.balance(), "review list" in a.must("status").out
 
+    if control:
+        within(10, lambda: reviews_of(a, "cash"))
+        decide(a, "cash", "return")
     wanted = (1001, False) if control else (1000, True)
     within(10, lambda: outcome() == wanted)
     a.restart()

@@ -1,5 +1,6 @@
 """A payout to a key with no account at the hub is on its way when the hub's site is lost. The hub is restored.
 
+Only the operator can know that the key is nobody's, so it returns the payout's review.
 In the control the hub is only killed and started again.
 """
 
@@ -9,7 +10,7 @@ from types import SimpleNamespace
 
 from firm import CONTROL, run
 from operators import need, within
-from restores import back_up_once, has_hub, payout, restore_site
+from restores import back_up_once, decide, has_hub, payout, restore_site
 
 
 def case(net):
@@ -34,7 +35,13 @@ def case(net):
     need("the hub", lambda: has_hub(*nodes), 90)
     if not CONTROL:
         hub.must("restore", "--finish")
-    within(45, lambda: not pending())
+
+    def have_ended():
+        for node in [] if CONTROL else nodes:
+            decide(node, "k", "return")
+        return not pending()
+
+    within(45, have_ended)
     for node in nodes:
         node.restart()
     return (

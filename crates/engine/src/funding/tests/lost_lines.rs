@@ -9,7 +9,8 @@ use super::world::*;
 use crate::business::ReviewState;
 use crate::funding::trail::Trail;
 use crate::history::{Payout, PayoutState, own_account};
-use crate::store::OwnDoubt;
+use crate::request::Refusal;
+use crate::store::{OwnDoubt, PayoutDoubt};
 
 pub(super) fn to_make_good(world: &World) -> Signed {
     world.views()[0].to_make_good
@@ -366,7 +367,15 @@ fn p7_a_payout_whose_answer_was_lost_with_the_hub_is_not_given_back() {
 }
 
 #[test]
-fn p7_an_unanswered_payout_to_nobody_is_given_back_once_the_hubs_restore_is_finished() {
+fn p7_an_unanswered_payout_to_nobody_is_given_back_on_the_operators_word() {
+    fn decide(world: &mut World, state: ReviewState) -> Result<(), Refusal> {
+        world.node.call(|node, cx| {
+            let mut review = node.accounts.reviews.all_held().next().unwrap().clone();
+            let doubt = PayoutDoubt::find(cx, review.id).unwrap();
+            let (funding, mut parts) = node.split();
+            funding.end_payout_doubt(cx, &mut parts, (&mut review, doubt), state)
+        })
+    }
     let mut world = World::new(0, "1000");
     world.credit_customer("1000");
     world.run(1.0);
@@ -378,7 +387,14 @@ fn p7_an_unanswered_payout_to_nobody_is_given_back_once_the_hubs_restore_is_fini
     restore(&mut world, &snapshot, true);
     assert!(join(&mut world));
     assert_eq!([world.customer_balance(), world.views()[0].to_repeat], ["900", "100"].map(usd));
+    assert_eq!(world.views()[0].notices, 0);
     world.hub.journal.is_restoring = false;
+    world.run(8.0);
+    restart(&mut world);
+    assert!(join(&mut world));
+    assert_eq!((world.customer_balance(), world.views()[0].notices), (usd("900"), 1));
+    assert!(decide(&mut world, ReviewState::Released).is_err());
+    decide(&mut world, ReviewState::Returned).unwrap();
     world.run(4.0);
     assert_eq!((world.customer_balance(), world.views()[0].problems().count()), (usd("1000"), 0));
 }
