@@ -111,15 +111,22 @@ test("a last page that has been settled steps back to the withdrawals that still
 });
 
 test("a withdrawal that may have been paid has its warning, also where it is confirmed", async (t) => {
+  await withdraw("6");
   await withdraw("7");
   const page = await pageOf(t, token);
-  await page.route("**/v1/withdrawals", async (route) => {
+  await page.route(/\/v1\/withdrawals(\?.*)?$/, async (route) => {
     const json = await (await route.fetch()).json();
-    for (const it of json.withdrawals) it.note = "may have been paid";
+    for (const it of json.withdrawals) if (Number(it.amount) === 7) it.note = "may have been paid";
     await route.fulfill({ json });
   });
-  await shown(page, "#withdrawals tr", /may have been paid/);
-  await page.locator("#withdrawals").getByRole("button", { name: "Confirm" }).first().click();
+  const warned = page.locator("#withdrawals tr", { hasText: "may have been paid" });
+  await shown(page, "#withdrawals tr", "1.10");
+  assert.equal(await warned.count(), 0);
+  await press(page, "Next");
+  await shown(page, "#withdrawals tr", /may have been paid.*7\.00/);
+  await shown(page, "#withdrawals tr", "6.00");
+  assert.equal(await warned.count(), 1);
+  await warned.getByRole("button", { name: "Confirm" }).click();
   await shown(page, "dialog", /may have been paid.*[0-9a-f]{32}/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -18,8 +18,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         """As recovery.md says: one with a `note` is matched by its `fingerprint`, and by nothing else."""
         need("a withdrawal", lambda: hub.must("ledger", "withdrawals", "--json").json())
         for it in hub.must("ledger", "withdrawals", "--json").json():
-            if not (it["note"] and it.get("fingerprint", it["key"]) in bank.values()):
-                bank[it["member"]] = it.get("fingerprint", it["key"])
+            if not (it["note"] and it["fingerprint"] in bank.values()):
+                bank[it["member"]] = it["fingerprint"]
             hub.must("ledger", "confirm", str(it["number"]), "--reference", "wire")
 
     def withdraw(node, key: str) -> None:

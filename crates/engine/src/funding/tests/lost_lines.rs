@@ -344,26 +344,29 @@ fn p7_a_lost_withdrawal_is_ordered_again_ahead_of_a_new_one() {
 
 #[test]
 fn p7_a_payout_whose_answer_was_lost_with_the_hub_is_not_given_back() {
-    let mut world = World::new(0, "1000");
-    world.credit_customer("1000");
-    world.run(1.0);
-    let mut snapshot = world.hub.journal.clone();
-    snapshot.is_restoring = true;
-    world.deposit(7, Total::ZERO);
-    world.node_is_deaf = true;
-    world.payout("rent", "100", Some(7)).unwrap();
-    world.run(1.0);
-    assert_eq!(world.available(7), usd("100"));
-    world.node_is_deaf = false;
-    restore(&mut world, &snapshot, true);
-    for _ in 0..2 {
-        restart(&mut world);
-        assert!(join(&mut world));
-        assert_eq!(world.payout("rent", "100", Some(7)), Ok(PayoutState::Pending));
+    for is_restoring in [false, true] {
+        let mut world = World::new(0, "1000");
+        world.credit_customer("1000");
+        world.run(1.0);
+        let mut snapshot = world.hub.journal.clone();
+        snapshot.is_restoring = is_restoring;
+        world.deposit(7, Total::ZERO);
+        world.node_is_deaf = true;
+        world.payout("rent", "100", Some(7)).unwrap();
+        world.run(1.0);
+        assert_eq!(world.available(7), usd("100"));
+        world.node_is_deaf = false;
+        restore(&mut world, &snapshot, true);
+        for _ in 0..2 {
+            restart(&mut world);
+            assert!(join(&mut world));
+            assert_eq!(world.payout("rent", "100", Some(7)), Ok(PayoutState::Pending));
+        }
+        world.deposit(7, Total::ZERO);
+        world.run(4.0);
+        assert_eq!([world.customer_balance(), world.available(7)], ["900", "100"].map(usd));
+        assert_eq!(world.views()[0].problems().count(), 0);
     }
-    world.deposit(7, Total::ZERO);
-    world.run(4.0);
-    assert_eq!([world.customer_balance(), world.available(7)], ["900", "100"].map(usd));
 }
 
 #[test]
