@@ -394,7 +394,7 @@ impl HubClient {
                     .for_each(|(order, outcome)| self.on_outcome(cx, order, outcome, parts));
             }
             (Request::Statement { after, .. }, reply) if self.old_failures.is_asking => {
-                self.on_old_lines(cx, own, (after, reply), parts)
+                self.on_old_lines(cx, after, reply, parts)
             }
             (Request::Statement { after, .. }, Reply::Statement(lines))
                 if !Needs::of_lines(cx, own, &lines).is_in_store() =>

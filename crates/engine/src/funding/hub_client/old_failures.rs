@@ -55,14 +55,21 @@ impl HubClient {
     pub(super) fn on_old_lines(
         &mut self,
         cx: &mut Context<'_>,
-        own: PublicKey,
-        (after, reply): (u64, Reply),
+        after: u64,
+        reply: Reply,
         parts: &mut Parts<'_>,
     ) {
         self.old_failures = Search { due: cx.now.time + BACK_OFF, is_asking: false };
         let Reply::Statement(mut lines) = reply else { return };
         lines.retain(|it| it.posting.from.is_none() && it.number <= self.progress.unsearched_lines);
-        if Needs::of_lines(cx, own, &lines).is_in_store() {
+        // Nothing waits behind these lines, so they can wait for a store that has failed.
+        let mut needs = Needs::default();
+        for line in &lines {
+            if let Some(Trace::Returns(key)) = line.trace {
+                needs.row(cx, key);
+            }
+        }
+        if needs.is_in_store() {
             return;
         }
         for line in &lines {
