@@ -23,6 +23,6 @@ pub use cpu::Costs;
 pub use hardware::Hardware;
 pub use mesh::{Mesh, Notice};
 pub use random::{Draw, sweep};
-pub use rig::{Layout, Rig};
+pub use rig::{Commits, Layout, Rig};
 pub use run::{Options, Outcome, run};
 pub use world::{Counts, World};

@@ -51,6 +51,17 @@ pub struct Layout {
     wraps: BTreeMap<usize, Wrap>,
 }
 
+/// Whether a node uses marks and notices. A cheat may choose.
+#[derive(Clone, Copy, Debug)]
+pub enum Commits {
+    InTurn,
+    Overlapping,
+}
+
+impl Commits {
+    pub const BOTH: [Self; 2] = [Self::InTurn, Self::Overlapping];
+}
+
 pub struct Rig {
     pub mesh: Mesh,
     /// What the nodes have said other than replies, oldest first.
@@ -96,6 +107,19 @@ impl Layout {
     pub fn bare_layer<L: Layer + 'static>(mut self, node: usize, layer: impl Fn() -> L + 'static) -> Self {
         self.wraps.insert(node, Rc::new(move |node, _| inside(layer(), node)));
         self
+    }
+
+    /// Either of those, for a test that runs [both ways](Commits::BOTH).
+    pub fn layer_with<L: Layer + 'static>(
+        self,
+        commits: Commits,
+        node: usize,
+        layer: impl Fn() -> L + 'static,
+    ) -> Self {
+        match commits {
+            Commits::InTurn => self.layer(node, layer),
+            Commits::Overlapping => self.bare_layer(node, layer),
+        }
     }
 
     /// Returns once every lane is funded, every route is known and every customer has [`Rig::FUNDS`].

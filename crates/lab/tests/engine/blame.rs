@@ -7,7 +7,7 @@ use tallow_engine::{Limits, Output, PaymentState, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::{Amount, Total};
 use tallow_wire::{Conn, NetEvent, Time, decode, encode};
 
@@ -40,8 +40,8 @@ fn gives_up(frame: &mut Frame<'_>) -> bool {
 }
 
 /// Node 0 pays node 2 through node 1, which gives it a bound of 120.
-fn cheat_and_relay(seed: u64) -> Rig {
-    let mut layout = Rig::line(3).layer(0, || Cheat);
+fn cheat_and_relay(commits: Commits, seed: u64) -> Rig {
+    let mut layout = Rig::line(3).layer_with(commits, 0, || Cheat);
     *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
     layout.start(seed)
 }
@@ -76,54 +76,60 @@ fn check_cost(rig: &mut Rig) {
 
 #[test]
 fn crashes_do_not_add_up_past_the_bound_however_they_are_spaced() {
-    for (seed, between) in [(1, SECOND * 30), (2, Duration::ZERO)] {
-        let (mut rig, mut held) = (cheat_and_relay(seed), Vec::new());
-        for crash in 1..=12 {
-            held.extend(fill(&mut rig, units(5), 8));
-            restart_relay(&mut rig);
-            // With no pause, several crashes go by before anything shows at the hub.
-            if between > Duration::ZERO || crash % 4 == 0 {
-                held.drain(..).for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+    for commits in Commits::BOTH {
+        for (seed, between) in [(1, SECOND * 30), (2, Duration::ZERO)] {
+            let (mut rig, mut held) = (cheat_and_relay(commits, seed), Vec::new());
+            for crash in 1..=12 {
+                held.extend(fill(&mut rig, units(5), 8));
+                restart_relay(&mut rig);
+                // With no pause, several crashes go by before anything shows at the hub.
+                if between > Duration::ZERO || crash % 4 == 0 {
+                    held.drain(..).for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+                }
+                rig.run(between);
             }
-            rig.run(between);
+            check_cost(&mut rig);
+        }
+    }
+}
+
+#[test]
+fn a_few_small_packets_at_each_crash_are_charged_too() {
+    for commits in Commits::BOTH {
+        let mut rig = cheat_and_relay(commits, 3);
+        for _ in 0..20 {
+            fill(&mut rig, units(1), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(MOMENT);
+            let held = fill(&mut rig, units(1), 5);
+            restart_relay(&mut rig);
+            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND * 30);
         }
         check_cost(&mut rig);
     }
 }
 
 #[test]
-fn a_few_small_packets_at_each_crash_are_charged_too() {
-    let mut rig = cheat_and_relay(3);
-    for _ in 0..20 {
-        fill(&mut rig, units(1), 5).into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-        rig.run(MOMENT);
-        let held = fill(&mut rig, units(1), 5);
-        restart_relay(&mut rig);
-        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-        rig.run(SECOND * 30);
-    }
-    check_cost(&mut rig);
-}
-
-#[test]
 fn crashes_before_a_flight_is_on_disk_do_not_add_up_past_the_bound() {
-    let mut layout = Rig::line(3).layer(0, || Cheat);
-    layout.apart = Some(1);
-    *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
-    let mut rig = layout.start(13);
-    for _ in 0..6 {
-        let disks = [RELAY, Process::Mirror(2), Process::Mirror(3)];
-        let slow = Condition { sync_delay: SECOND, ..Condition::default() };
-        disks.into_iter().for_each(|disk| rig.mesh.set_condition(disk, slow.clone()));
-        let held = fill(&mut rig, units(5), 4);
-        disks.into_iter().for_each(|disk| rig.kill(disk, Disk::UnsyncedLost));
-        disks.into_iter().for_each(|disk| rig.heal(disk));
-        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-        rig.run(SECOND * 40);
+    for commits in Commits::BOTH {
+        let mut layout = Rig::line(3).layer_with(commits, 0, || Cheat);
+        layout.apart = Some(1);
+        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+        let mut rig = layout.start(13);
+        for _ in 0..6 {
+            let disks = [RELAY, Process::Mirror(2), Process::Mirror(3)];
+            let slow = Condition { sync_delay: SECOND, ..Condition::default() };
+            disks.into_iter().for_each(|disk| rig.mesh.set_condition(disk, slow.clone()));
+            let held = fill(&mut rig, units(5), 4);
+            disks.into_iter().for_each(|disk| rig.kill(disk, Disk::UnsyncedLost));
+            disks.into_iter().for_each(|disk| rig.heal(disk));
+            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND * 40);
+        }
+        let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
+        assert!(lost <= CAP && shown + Total::unit(2) >= lost, "{shown} of {lost}");
+        assert_eq!(fill(&mut rig, units(5), 4).len(), 4);
     }
-    let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
-    assert!(lost <= CAP && shown + Total::unit(2) >= lost, "{shown} of {lost}");
-    assert_eq!(fill(&mut rig, units(5), 4).len(), 4);
 }
 
 /// It needs no credit, so it can leave on a lane that was never funded, which is forgotten with its peer.
@@ -139,36 +145,41 @@ fn a_bundle_that_gives_nothing_is_never_in_doubt() {
 
 #[test]
 fn a_bundle_that_gives_nothing_hides_no_loss_of_those_beside_it() {
-    let mut rig = Rig::line(3).layer(0, || Cheat).start(18);
-    let held = [units(4), units(1), Amount(1), Amount::ZERO].map(|size| fill(&mut rig, size, 1)).concat();
-    restart_relay(&mut rig);
-    held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-    rig.run(SECOND * 40);
-    let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
-    assert!(lost > Total::whole(4) && shown + Total::unit(2) >= lost, "{shown} of {lost}");
+    for commits in Commits::BOTH {
+        let mut rig = Rig::line(3).layer_with(commits, 0, || Cheat).start(18);
+        let held = [units(4), units(1), Amount(1), Amount::ZERO].map(|size| fill(&mut rig, size, 1)).concat();
+        restart_relay(&mut rig);
+        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+        rig.run(SECOND * 40);
+        let (lost, shown) = (drift(&mut rig, 1, 2), rig.lane(1, 0).loss);
+        assert!(lost > Total::whole(4) && shown + Total::unit(2) >= lost, "{shown} of {lost}");
+    }
 }
 
 #[test]
 fn a_next_hop_that_cannot_reach_the_hub_hides_no_loss() {
-    for is_relay_back in [true, false] {
-        let mut layout = Rig::line(3).layer(0, || Cheat).layer(2, || CutFromHub);
-        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
-        let mut rig = layout.start(14);
-        rig.run(SECOND * 60);
-        for _ in 0..8 {
-            let held = fill(&mut rig, units(5), 3);
-            if is_relay_back {
-                restart_relay(&mut rig);
-            } else {
-                rig.kill(RELAY, Disk::Kept);
+    for commits in Commits::BOTH {
+        for is_relay_back in [true, false] {
+            let mut layout =
+                Rig::line(3).layer_with(commits, 0, || Cheat).layer_with(commits, 2, || CutFromHub);
+            *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+            let mut rig = layout.start(14);
+            rig.run(SECOND * 60);
+            for _ in 0..8 {
+                let held = fill(&mut rig, units(5), 3);
+                if is_relay_back {
+                    restart_relay(&mut rig);
+                } else {
+                    rig.kill(RELAY, Disk::Kept);
+                }
+                held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+                rig.run(SECOND * 10);
+                rig.heal(RELAY);
+                rig.run(SECOND * 35);
             }
-            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-            rig.run(SECOND * 10);
-            rig.heal(RELAY);
-            rig.run(SECOND * 35);
+            assert_eq!(rig.hold(1, 2).captured, Total::ZERO);
+            check_cost(&mut rig);
         }
-        assert_eq!(rig.hold(1, 2).captured, Total::ZERO);
-        check_cost(&mut rig);
     }
 }
 
@@ -183,15 +194,17 @@ fn keep_busy(rig: &mut Rig, span: Duration) {
 
 #[test]
 fn a_busy_next_lane_hides_no_loss() {
-    let mut rig = cheat_and_relay(8);
-    for _ in 0..8 {
-        let held = fill(&mut rig, units(5), 2);
-        restart_relay(&mut rig);
-        keep_busy(&mut rig, SECOND);
-        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-        keep_busy(&mut rig, SECOND * 30);
+    for commits in Commits::BOTH {
+        let mut rig = cheat_and_relay(commits, 8);
+        for _ in 0..8 {
+            let held = fill(&mut rig, units(5), 2);
+            restart_relay(&mut rig);
+            keep_busy(&mut rig, SECOND);
+            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            keep_busy(&mut rig, SECOND * 30);
+        }
+        check_cost(&mut rig);
     }
-    check_cost(&mut rig);
 }
 
 #[test]
@@ -207,24 +220,26 @@ fn a_busy_next_lane_gets_no_honest_peer_blamed() {
 
 #[test]
 fn late_fulfills_do_not_add_up_past_the_bound_until_the_blame_is_written_off() {
-    let mut rig = cheat_and_relay(4);
-    for _ in 0..6 {
-        let held = fill(&mut rig, units(5), 3);
-        rig.run(SECOND * 13);
-        pause(&mut rig, 1);
-        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-        rig.run(SECOND * 3);
-        rig.heal(RELAY);
-        rig.run(SECOND * 10);
-    }
-    check_cost(&mut rig);
-    restart_relay(&mut rig);
-    assert_eq!(fill(&mut rig, units(5), 1), []);
+    for commits in Commits::BOTH {
+        let mut rig = cheat_and_relay(commits, 4);
+        for _ in 0..6 {
+            let held = fill(&mut rig, units(5), 3);
+            rig.run(SECOND * 13);
+            pause(&mut rig, 1);
+            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND * 3);
+            rig.heal(RELAY);
+            rig.run(SECOND * 10);
+        }
+        check_cost(&mut rig);
+        restart_relay(&mut rig);
+        assert_eq!(fill(&mut rig, units(5), 1), []);
 
-    let (peer, method, amount) = (Process::Node(0).name(), Rig::method(), rig.lane(1, 0).loss);
-    rig.ask(1, Request::WriteOff { key: None, peer, method, amount }).unwrap();
-    assert_eq!((rig.lane(1, 0).loss, rig.lane(1, 0).counters.owed), (Total::ZERO, Total::ZERO));
-    assert_eq!(fill(&mut rig, units(5), 7).len(), 7);
+        let (peer, method, amount) = (Process::Node(0).name(), Rig::method(), rig.lane(1, 0).loss);
+        rig.ask(1, Request::WriteOff { key: None, peer, method, amount }).unwrap();
+        assert_eq!((rig.lane(1, 0).loss, rig.lane(1, 0).counters.owed), (Total::ZERO, Total::ZERO));
+        assert_eq!(fill(&mut rig, units(5), 7).len(), 7);
+    }
 }
 
 /// A flight that its next hop never answers stays overdue, and is charged as a lost one is.
@@ -314,17 +329,19 @@ impl Layer for Overstates {
 
 #[test]
 fn a_false_total_of_captures_gets_nobody_blamed() {
-    let mut layout = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer(2, || Overstates);
-    *limits(&mut layout, 1, 2) = Limits::for_hold(Total::whole(100));
-    let mut rig = layout.start(15);
-    for _ in 0..12 {
-        assert_eq!(rig.pay(0, 2, units(5)).state, PaymentState::Complete);
-        assert_ne!(fill(&mut rig, units(10), 3), []);
-        restart_relay(&mut rig);
-        rig.run(SECOND * 40);
+    for commits in Commits::BOTH {
+        let mut layout = Layout::new(&[(0, 1), (1, 2), (1, 3)]).layer_with(commits, 2, || Overstates);
+        *limits(&mut layout, 1, 2) = Limits::for_hold(Total::whole(100));
+        let mut rig = layout.start(15);
+        for _ in 0..12 {
+            assert_eq!(rig.pay(0, 2, units(5)).state, PaymentState::Complete);
+            assert_ne!(fill(&mut rig, units(10), 3), []);
+            restart_relay(&mut rig);
+            rig.run(SECOND * 40);
+        }
+        assert_eq!(charged(&mut rig), Total::ZERO);
+        assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
     }
-    assert_eq!(charged(&mut rig), Total::ZERO);
-    assert_eq!(rig.pay(0, 3, units(435)).state, PaymentState::Complete);
 }
 
 #[test]
@@ -358,24 +375,26 @@ fn room_that_blame_has_narrowed_a_little_still_carries_other_routes_in_pieces() 
 
 #[test]
 fn a_flight_that_outlasts_a_restart_erases_no_known_loss() {
-    for restarted in [Process::Node(2), RELAY] {
-        let mut rig = cheat_and_relay(11);
-        let held = fill(&mut rig, units(5), 2);
-        restart_relay(&mut rig);
-        held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
-        rig.run(SECOND * 30);
-        let lost = rig.lane(1, 2).loss;
-        assert!(lost > Total::whole(9));
+    for commits in Commits::BOTH {
+        for restarted in [Process::Node(2), RELAY] {
+            let mut rig = cheat_and_relay(commits, 11);
+            let held = fill(&mut rig, units(5), 2);
+            restart_relay(&mut rig);
+            held.into_iter().for_each(|id| fulfill(&mut rig, 2, id, PREIMAGE));
+            rig.run(SECOND * 30);
+            let lost = rig.lane(1, 2).loss;
+            assert!(lost > Total::whole(9));
 
-        pause(&mut rig, 2);
-        let order = rig.order(2, units(20));
-        rig.begin(1, order);
-        rig.run(MOMENT);
-        rig.kill(Process::Node(2), Disk::Kept);
-        rig.kill(restarted, Disk::Kept);
-        [Process::Node(2), RELAY].into_iter().for_each(|process| rig.heal(process));
-        rig.run_until(|rig| rig.lane(1, 2).counters.owed >= Total::whole(20));
-        assert_eq!(rig.lane(1, 2).loss, lost);
+            pause(&mut rig, 2);
+            let order = rig.order(2, units(20));
+            rig.begin(1, order);
+            rig.run(MOMENT);
+            rig.kill(Process::Node(2), Disk::Kept);
+            rig.kill(restarted, Disk::Kept);
+            [Process::Node(2), RELAY].into_iter().for_each(|process| rig.heal(process));
+            rig.run_until(|rig| rig.lane(1, 2).counters.owed >= Total::whole(20));
+            assert_eq!(rig.lane(1, 2).loss, lost);
+        }
     }
 }
 
@@ -460,46 +479,57 @@ fn repeats_briefly(frame: &mut Frame<'_>) -> bool {
 
 #[test]
 fn questions_about_new_bundles_put_nothing_at_risk() {
-    let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
-    for tamper in [only_asks, repeats_briefly] {
-        let mut layout = Rig::line(3).layer(0, move || Tamper(tamper)).layer(2, never_answers);
-        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
-        let mut rig = layout.start(22);
-        restart_relay(&mut rig);
-        for _ in 0..5 {
-            assert_eq!(fill(&mut rig, units(5), 8), []);
-            rig.run(SECOND * 2);
+    for commits in Commits::BOTH {
+        let never_answers = || Tamper(|frame| !matches!(frame, Frame::Reject(..)));
+        for tamper in [only_asks, repeats_briefly] {
+            let mut layout = Rig::line(3).layer_with(commits, 0, move || Tamper(tamper)).layer_with(
+                commits,
+                2,
+                never_answers,
+            );
+            *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+            let mut rig = layout.start(22);
+            restart_relay(&mut rig);
+            for _ in 0..5 {
+                assert_eq!(fill(&mut rig, units(5), 8), []);
+                rig.run(SECOND * 2);
+            }
+            let lane = rig.lane(1, 0);
+            let risked = lane.flying_in.value + lane.charges.iter().map(|it| it.in_doubt).sum::<Total>();
+            assert_eq!(risked, Total::ZERO, "{lane:?}");
         }
-        let lane = rig.lane(1, 0);
-        let risked = lane.flying_in.value + lane.charges.iter().map(|it| it.in_doubt).sum::<Total>();
-        assert_eq!(risked, Total::ZERO, "{lane:?}");
     }
 }
 
 #[test]
 fn a_question_is_not_passed_on_by_relays_that_have_restarted() {
-    // To node 2 it is as if node 3 fulfilled a question about a bundle that it never had.
-    let gives_time = || {
-        Tamper(|frame| {
-            if let Frame::Prepare(bundle) = frame {
-                (bundle.timing, bundle.deadline) = (Timing::Durable, Time(0) + SECOND * 1_000);
-            }
-            true
-        })
-    };
-    let mut rig = Rig::line(4).layer(0, || Tamper(only_asks)).layer(2, gives_time).start(23);
-    restart_relay(&mut rig);
-    rig.run(SECOND * 8);
-    rig.kill(Process::Node(2), Disk::Kept);
-    rig.heal(Process::Node(2));
-    rig.run(SECOND * 2);
-    rig.kill(Process::Node(3), Disk::Kept);
-    send(&mut rig, 0, 3, units(50));
-    rig.run(SECOND * 10);
-    rig.heal(Process::Node(3));
-    assert_eq!(fill(&mut rig, units(50), 0), []);
-    rig.run(SECOND * 40);
-    assert_eq!((fill(&mut rig, units(50), 0), drift(&mut rig, 1, 2)), (Vec::new(), Total::ZERO));
+    for commits in Commits::BOTH {
+        // To node 2 it is as if node 3 fulfilled a question about a bundle that it never had.
+        let gives_time = || {
+            Tamper(|frame| {
+                if let Frame::Prepare(bundle) = frame {
+                    (bundle.timing, bundle.deadline) = (Timing::Durable, Time(0) + SECOND * 1_000);
+                }
+                true
+            })
+        };
+        let mut rig = Rig::line(4)
+            .layer_with(commits, 0, || Tamper(only_asks))
+            .layer_with(commits, 2, gives_time)
+            .start(23);
+        restart_relay(&mut rig);
+        rig.run(SECOND * 8);
+        rig.kill(Process::Node(2), Disk::Kept);
+        rig.heal(Process::Node(2));
+        rig.run(SECOND * 2);
+        rig.kill(Process::Node(3), Disk::Kept);
+        send(&mut rig, 0, 3, units(50));
+        rig.run(SECOND * 10);
+        rig.heal(Process::Node(3));
+        assert_eq!(fill(&mut rig, units(50), 0), []);
+        rig.run(SECOND * 40);
+        assert_eq!((fill(&mut rig, units(50), 0), drift(&mut rig, 1, 2)), (Vec::new(), Total::ZERO));
+    }
 }
 
 /// Releases nothing, and tampers with what it sends.
@@ -610,28 +640,30 @@ fn a_replay_while_its_fulfill_commits_puts_nothing_in_doubt() {
 
 #[test]
 fn a_next_hop_that_cannot_commit_hides_no_loss() {
-    for crashes in [false, true] {
-        let mut layout = Rig::line(3).layer(0, || Cheat);
-        layout.apart = Some(2);
-        *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
-        let mut rig = layout.start(32);
-        let mirrors = [Process::Mirror(2), Process::Mirror(3)];
-        for _ in 0..6 {
-            let held = fill(&mut rig, units(5), 3);
-            if crashes {
-                restart_relay(&mut rig);
+    for commits in Commits::BOTH {
+        for crashes in [false, true] {
+            let mut layout = Rig::line(3).layer_with(commits, 0, || Cheat);
+            layout.apart = Some(2);
+            *limits(&mut layout, 1, 0) = Limits::for_hold(CAP + CAP);
+            let mut rig = layout.start(32);
+            let mirrors = [Process::Mirror(2), Process::Mirror(3)];
+            for _ in 0..6 {
+                let held = fill(&mut rig, units(5), 3);
+                if crashes {
+                    restart_relay(&mut rig);
+                }
+                let paused = Condition { paused: true, ..Condition::default() };
+                mirrors.into_iter().for_each(|mirror| rig.mesh.set_condition(mirror, paused.clone()));
+                for id in held {
+                    let answer = Ok(tallow_ilp::Fulfill { preimage: PREIMAGE, data: Vec::new() });
+                    rig.send(2, Request::Answer { id, answer });
+                }
+                rig.run(SECOND * 30);
+                mirrors.into_iter().for_each(|mirror| rig.heal(mirror));
+                rig.run(SECOND * 30);
             }
-            let paused = Condition { paused: true, ..Condition::default() };
-            mirrors.into_iter().for_each(|mirror| rig.mesh.set_condition(mirror, paused.clone()));
-            for id in held {
-                let answer = Ok(tallow_ilp::Fulfill { preimage: PREIMAGE, data: Vec::new() });
-                rig.send(2, Request::Answer { id, answer });
-            }
-            rig.run(SECOND * 30);
-            mirrors.into_iter().for_each(|mirror| rig.heal(mirror));
-            rig.run(SECOND * 30);
+            check_cost(&mut rig);
         }
-        check_cost(&mut rig);
     }
 }
 

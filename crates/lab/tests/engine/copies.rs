@@ -10,7 +10,7 @@ use tallow_engine::{BalanceView, Change, Minimum, Mode, Order, PaymentState, Req
 use tallow_lab::hostile::{Denier, Part};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::Time;
 
@@ -114,9 +114,9 @@ fn copies_that_are_under_way_together_stay_within_the_limit() {
     }
 }
 
-fn taking_both(layout: Layout, node: usize) -> Layout {
+fn taking_both(commits: Commits, layout: Layout, node: usize) -> Layout {
     let (key, settings) = (Rig::secret_key(Process::Node(node)), layout.settings[node].clone());
-    layout.layer(node, move || {
+    layout.layer_with(commits, node, move || {
         let (brief, notes) = Default::default();
         Denier::new(&Part { key: &key, settings: &settings, brief: &brief, cue: Arc::new(|_| true), notes })
     })
@@ -124,27 +124,29 @@ fn taking_both(layout: Layout, node: usize) -> Layout {
 
 #[test]
 fn a_receiver_that_fulfils_both_costs_the_customer_nothing_and_gets_no_copy_again() {
-    for amount in [100, 41].map(Total::whole) {
-        let mut rig = start(taking_both(Rig::diamond(), 3));
-        let mut twice = Total::ZERO;
-        for is_copied in [true, false] {
-            let order = Order { amount, minimum: Minimum::Exact(Total::whole(40)), ..whole(&mut rig) };
-            let before = rig.balance(0);
-            assert_eq!(pay_past_mute_relay(&mut rig, order.clone()), is_copied);
-            rig.heal(Process::Node(1));
-            rig.run(SECOND * 10);
-            restart(&mut rig, 0);
-            rig.run(SECOND * 60);
-            let ticket = rig.begin(0, order);
-            let payment = rig.payment(ticket);
-            assert!(before - rig.balance(0) == payment.sent && payment.sent <= Total::whole(41));
-            assert_eq!(payment.taken_twice.is_some(), is_copied);
-            twice += *payment.taken_twice.unwrap_or_default();
-            let owed = rig.lane(0, 1).counters.owed + rig.lane(0, 2).counters.owed;
-            assert_eq!(Rig::FUNDS - rig.balance(0) + twice, owed);
-            let shown = status(&mut rig, 0).copy_limits[0];
-            assert_eq!((shown.lost, shown.at_risk), (twice, Total::ZERO));
-            assert_at_rest(&mut rig);
+    for commits in Commits::BOTH {
+        for amount in [100, 41].map(Total::whole) {
+            let mut rig = start(taking_both(commits, Rig::diamond(), 3));
+            let mut twice = Total::ZERO;
+            for is_copied in [true, false] {
+                let order = Order { amount, minimum: Minimum::Exact(Total::whole(40)), ..whole(&mut rig) };
+                let before = rig.balance(0);
+                assert_eq!(pay_past_mute_relay(&mut rig, order.clone()), is_copied);
+                rig.heal(Process::Node(1));
+                rig.run(SECOND * 10);
+                restart(&mut rig, 0);
+                rig.run(SECOND * 60);
+                let ticket = rig.begin(0, order);
+                let payment = rig.payment(ticket);
+                assert!(before - rig.balance(0) == payment.sent && payment.sent <= Total::whole(41));
+                assert_eq!(payment.taken_twice.is_some(), is_copied);
+                twice += *payment.taken_twice.unwrap_or_default();
+                let owed = rig.lane(0, 1).counters.owed + rig.lane(0, 2).counters.owed;
+                assert_eq!(Rig::FUNDS - rig.balance(0) + twice, owed);
+                let shown = status(&mut rig, 0).copy_limits[0];
+                assert_eq!((shown.lost, shown.at_risk), (twice, Total::ZERO));
+                assert_at_rest(&mut rig);
+            }
         }
     }
 }
@@ -169,11 +171,11 @@ fn a_copy_that_finds_no_room_waits_for_it_and_keeps_off_the_relay_that_stalled()
 }
 
 /// The customer runs the cheaper relay too, and draws copies by falling silent there.
-fn taken_by_league(seed: u64, limit: u64) -> Total {
+fn taken_by_league(commits: Commits, seed: u64, limit: u64) -> Total {
     const RECEIVERS: std::ops::Range<usize> = 3..9;
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let links = Vec::from_iter(RECEIVERS.chain([0]).flat_map(|end| [(end, 1), (end, 2)]));
-    let mut rig = start(RECEIVERS.fold(Layout::new(&links), taking_both));
+    let mut rig = start(RECEIVERS.fold(Layout::new(&links), |it, node| taking_both(commits, it, node)));
     set_limit(&mut rig, limit);
     if seed % 2 == 1 {
         rig.kill(Process::Hub(0), Disk::Kept);
@@ -215,37 +217,41 @@ fn taken_by_league(seed: u64, limit: u64) -> Total {
 
 #[test]
 fn a_customer_with_many_receivers_takes_at_most_the_limit_through_crashes_pauses_and_a_hubs_outage() {
-    for seed in 0..12 {
-        let taken = taken_by_league(seed, 100);
-        assert!(taken <= Total::whole(100), "seed {seed}: {taken}");
+    for commits in Commits::BOTH {
+        for seed in 0..12 {
+            let taken = taken_by_league(commits, seed, 100);
+            assert!(taken <= Total::whole(100), "seed {seed}: {taken}");
+        }
+        assert!(
+            (0..12).any(|seed| taken_by_league(commits, seed, 10_000) > Total::whole(150)),
+            "it must be the limit that stops it"
+        );
     }
-    assert!(
-        (0..12).any(|seed| taken_by_league(seed, 10_000) > Total::whole(150)),
-        "it must be the limit that stops it"
-    );
 }
 
 #[test]
 fn a_copy_keeps_off_that_relay_only_until_it_has_answered() {
-    let spoils = || {
-        Tamper(|frame| {
-            if let Frame::Prepare(bundle) = frame
-                && bundle.value() != Ok(Amount::ZERO)
-            {
-                bundle.deadline = Time(0);
-            }
-            true
-        })
-    };
-    let mut rig = start(Rig::diamond().layer(2, spoils));
-    pause(&mut rig, 1);
-    let order = whole(&mut rig);
-    let ticket = rig.begin(0, order);
-    rig.run(SECOND);
-    assert_eq!(status(&mut rig, 0).copy_limits[0].at_risk, Total::whole(100));
-    rig.kill(Process::Node(1), Disk::Kept);
-    rig.heal(Process::Node(1));
-    rig.run(SECOND * 2);
-    assert!(rig.reply(ticket).is_some() && rig.payment(ticket).state == PaymentState::Complete);
-    assert_at_rest(&mut rig);
+    for commits in Commits::BOTH {
+        let spoils = || {
+            Tamper(|frame| {
+                if let Frame::Prepare(bundle) = frame
+                    && bundle.value() != Ok(Amount::ZERO)
+                {
+                    bundle.deadline = Time(0);
+                }
+                true
+            })
+        };
+        let mut rig = start(Rig::diamond().layer_with(commits, 2, spoils));
+        pause(&mut rig, 1);
+        let order = whole(&mut rig);
+        let ticket = rig.begin(0, order);
+        rig.run(SECOND);
+        assert_eq!(status(&mut rig, 0).copy_limits[0].at_risk, Total::whole(100));
+        rig.kill(Process::Node(1), Disk::Kept);
+        rig.heal(Process::Node(1));
+        rig.run(SECOND * 2);
+        assert!(rig.reply(ticket).is_some() && rig.payment(ticket).state == PaymentState::Complete);
+        assert_at_rest(&mut rig);
+    }
 }

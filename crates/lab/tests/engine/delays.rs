@@ -4,7 +4,7 @@ use tallow_engine::frame::{Features, Frame};
 use tallow_engine::{EXTRA_TIME, PaymentState};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::Total;
 
 use crate::support::*;
@@ -41,16 +41,18 @@ fn no_hop_waits_beyond_the_extra_time() {
 
 #[test]
 fn no_relay_outwaits_a_source_that_knows_no_delays() {
-    let older = || {
-        Tamper(|frame| {
-            if let Frame::Hello(features) = frame {
-                features.0 &= !Features::DELAYS.0;
-            }
-            true
-        })
-    };
-    assert_eq!(losers(Rig::line(4).layer(1, older), 7), [2]);
-    assert_eq!(losers(Rig::line(4).layer(0, older), 7), [2]);
+    for commits in Commits::BOTH {
+        let older = || {
+            Tamper(|frame| {
+                if let Frame::Hello(features) = frame {
+                    features.0 &= !Features::DELAYS.0;
+                }
+                true
+            })
+        };
+        assert_eq!(losers(Rig::line(4).layer_with(commits, 1, older), 7), [2]);
+        assert_eq!(losers(Rig::line(4).layer_with(commits, 0, older), 7), [2]);
+    }
 }
 
 /// Node 2 crashes once it has passed the payment on. The Fulfill comes so many seconds after its return.

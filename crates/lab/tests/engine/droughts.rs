@@ -6,7 +6,7 @@ use tallow_engine::{Mode, Order, PaymentState, Reply, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::Rig;
+use tallow_lab::sim::{Commits, Rig};
 use tallow_money::Total;
 use tallow_wire::{NetEvent, decode, encode};
 
@@ -42,11 +42,13 @@ fn payments_use_the_credit_that_is_left_and_none_begins_that_cannot_end() {
 
 #[test]
 fn a_receiver_without_its_hub_says_so_and_takes_no_part_of_what_it_cannot_take_whole() {
-    let mut rig = Rig::line(3).layer(2, || CutFromHub).start(1);
-    rig.run(10 * SECOND);
-    assert!(arrives(&mut rig, 2, 300));
-    rig.run(8 * SECOND);
-    assert_eq!([3_000, 100].map(|it| arrives(&mut rig, 2, it)), [false, true]);
+    for commits in Commits::BOTH {
+        let mut rig = Rig::line(3).layer_with(commits, 2, || CutFromHub).start(1);
+        rig.run(10 * SECOND);
+        assert!(arrives(&mut rig, 2, 300));
+        rig.run(8 * SECOND);
+        assert_eq!([3_000, 100].map(|it| arrives(&mut rig, 2, it)), [false, true]);
+    }
 }
 
 struct CriesOutage;
@@ -63,11 +65,13 @@ impl Layer for CriesOutage {
 
 #[test]
 fn a_relay_that_says_falsely_that_the_hub_is_down_stops_no_payment() {
-    for liar in [1, 2] {
-        let mut rig = Rig::diamond().layer(liar, || CriesOutage).start(1);
-        let began = rig.mesh.now();
-        assert!([10, 900, 10, 900].into_iter().all(|it| arrives(&mut rig, 3, it)));
-        assert!(rig.mesh.now() < began + 2 * SECOND);
+    for commits in Commits::BOTH {
+        for liar in [1, 2] {
+            let mut rig = Rig::diamond().layer_with(commits, liar, || CriesOutage).start(1);
+            let began = rig.mesh.now();
+            assert!([10, 900, 10, 900].into_iter().all(|it| arrives(&mut rig, 3, it)));
+            assert!(rig.mesh.now() < began + 2 * SECOND);
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use tallow_engine::frame::Frame;
 use tallow_engine::{Address, Change, Limits, Minimum, Mode, Order, PaymentState, Reply, Request};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::customer;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::{Ppm, Total};
 use tallow_wire::{Conn, decode};
 
@@ -206,17 +206,19 @@ impl Layer for NoSummaries {
 
 #[test]
 fn an_exact_amount_passes_a_raised_fee_that_has_yet_to_spread() {
-    let links = Vec::from_iter((1..56).map(|node| (if node < 8 { node - 1 } else { node / 2 }, node)));
-    let is_late = Arc::new(AtomicBool::new(false));
-    let flag = is_late.clone();
-    let mut rig = Layout::new(&links).layer(2, move || NoSummaries(flag.clone())).start(1);
-    rig.run(SECOND * 5);
-    is_late.store(true, Relaxed);
-    rig.ask(3, Request::Change(Change::Fee(Ppm(20_000)))).unwrap();
-    rig.run(SECOND);
+    for commits in Commits::BOTH {
+        let links = Vec::from_iter((1..56).map(|node| (if node < 8 { node - 1 } else { node / 2 }, node)));
+        let is_late = Arc::new(AtomicBool::new(false));
+        let flag = is_late.clone();
+        let mut rig = Layout::new(&links).layer_with(commits, 2, move || NoSummaries(flag.clone())).start(1);
+        rig.run(SECOND * 5);
+        is_late.store(true, Relaxed);
+        rig.ask(3, Request::Change(Change::Fee(Ppm(20_000)))).unwrap();
+        rig.run(SECOND);
 
-    let order = Order { minimum: Minimum::Exact(total("10")), timeout_s: 2, ..rig.order(5, units(11)) };
-    let payment = pay(&mut rig, 0, order);
-    assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, total("10")), "{payment:?}");
-    assert!(payment.attempts > 1 && payment.sent < total("10.21"), "{payment:?}");
+        let order = Order { minimum: Minimum::Exact(total("10")), timeout_s: 2, ..rig.order(5, units(11)) };
+        let payment = pay(&mut rig, 0, order);
+        assert_eq!((payment.state, payment.delivered), (PaymentState::Complete, total("10")), "{payment:?}");
+        assert!(payment.attempts > 1 && payment.sent < total("10.21"), "{payment:?}");
+    }
 }

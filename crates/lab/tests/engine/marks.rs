@@ -7,7 +7,7 @@ use tallow_engine::frame::{Bundle, Frame, Mark, Timing};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::Process;
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::Total;
 use tallow_wire::{NetEvent, decode, encode};
 
@@ -78,19 +78,21 @@ fn a_relay_cannot_deliver_what_its_sender_may_yet_forget() {
 
 #[test]
 fn the_last_node_takes_no_early_bundle() {
-    let early = || {
-        Tamper(|frame| {
-            if let Frame::Prepare(bundle) = frame {
-                bundle.timing = Timing::Early;
-            }
-            true
-        })
-    };
-    let mut rig = Rig::line(2).layer(0, early).start(1);
-    let order = rig.order(1, units(5));
-    rig.begin(0, order);
-    rig.run(SECOND);
-    assert!(status(&mut rig, 1).traffic.rejected.contains_key("F01") && gain(&mut rig, 1) == 0);
+    for commits in Commits::BOTH {
+        let early = || {
+            Tamper(|frame| {
+                if let Frame::Prepare(bundle) = frame {
+                    bundle.timing = Timing::Early;
+                }
+                true
+            })
+        };
+        let mut rig = Rig::line(2).layer_with(commits, 0, early).start(1);
+        let order = rig.order(1, units(5));
+        rig.begin(0, order);
+        rig.run(SECOND);
+        assert!(status(&mut rig, 1).traffic.rejected.contains_key("F01") && gain(&mut rig, 1) == 0);
+    }
 }
 
 #[test]

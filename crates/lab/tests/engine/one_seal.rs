@@ -2,7 +2,7 @@
 
 use tallow_engine::frame::{Features, Frame};
 use tallow_engine::{Mode, Order, PaymentState};
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::Amount;
 
 use crate::support::*;
@@ -36,18 +36,20 @@ fn only_a_streamed_payment_has_a_seal_for_each_packet() {
 
 #[test]
 fn a_peer_that_has_not_named_the_feature_gets_packets() {
-    let plain = || {
-        Tamper(|frame| {
-            if let Frame::Hello(features) = frame {
-                *features = Features::OPEN;
-            }
-            true
-        })
-    };
-    for node in [1, 2] {
-        let mut layout = narrow().layer(node, plain);
-        limits(&mut layout, 0, 1).largest_packet = units(1);
-        assert!(cost(layout, Mode::Whole).0 >= 100);
+    for commits in Commits::BOTH {
+        let plain = || {
+            Tamper(|frame| {
+                if let Frame::Hello(features) = frame {
+                    *features = Features::OPEN;
+                }
+                true
+            })
+        };
+        for node in [1, 2] {
+            let mut layout = narrow().layer_with(commits, node, plain);
+            limits(&mut layout, 0, 1).largest_packet = units(1);
+            assert!(cost(layout, Mode::Whole).0 >= 100);
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use tallow_ilp::{Answer, Code, Fulfill, MAX_DATA_BYTES, Prepare, Reject, conditi
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Conn, NetEvent, decode, encode, sha256};
 
@@ -414,16 +414,18 @@ fn send_briefly(rig: &mut Rig, to: usize) {
 
 #[test]
 fn a_clients_late_reject_does_not_end_a_later_packet_with_the_same_id() {
-    let mut rig = Rig::line(2).layer(0, || Tamper(one_id)).start(19);
-    send_briefly(&mut rig, 1);
-    let (stale, _) = delivery(&mut rig);
-    rig.run(SECOND * 3);
-    send(&mut rig, 0, 1, units(10));
-    let (id, _) = delivery(&mut rig);
-    let late = Err(Reject::new(Code::R00_TRANSFER_TIMED_OUT, "", ""));
-    rig.send(1, Request::Answer { id: stale, answer: late });
-    fulfill(&mut rig, 1, id, PREIMAGE);
-    assert_eq!(gain(&mut rig, 1), i128::from(units(10).0));
+    for commits in Commits::BOTH {
+        let mut rig = Rig::line(2).layer_with(commits, 0, || Tamper(one_id)).start(19);
+        send_briefly(&mut rig, 1);
+        let (stale, _) = delivery(&mut rig);
+        rig.run(SECOND * 3);
+        send(&mut rig, 0, 1, units(10));
+        let (id, _) = delivery(&mut rig);
+        let late = Err(Reject::new(Code::R00_TRANSFER_TIMED_OUT, "", ""));
+        rig.send(1, Request::Answer { id: stale, answer: late });
+        fulfill(&mut rig, 1, id, PREIMAGE);
+        assert_eq!(gain(&mut rig, 1), i128::from(units(10).0));
+    }
 }
 
 /// Stands for a queue on the line: a Reject leaves only when the next Prepare has come.
@@ -449,18 +451,23 @@ impl Layer for SlowRejects {
 
 #[test]
 fn a_next_hops_late_reject_does_not_end_a_later_bundle_with_the_same_id() {
-    let mut rig = Rig::line(3).layer(0, || Tamper(one_id)).layer(2, SlowRejects::default).start(20);
-    send_briefly(&mut rig, 2);
-    delivery(&mut rig);
-    rig.run(SECOND * 3);
-    send(&mut rig, 0, 2, units(10));
-    rig.run(SECOND);
-    if has_delivery(&rig) {
-        let (id, _) = delivery(&mut rig);
-        fulfill(&mut rig, 2, id, PREIMAGE);
+    for commits in Commits::BOTH {
+        let mut rig = Rig::line(3)
+            .layer_with(commits, 0, || Tamper(one_id))
+            .layer_with(commits, 2, SlowRejects::default)
+            .start(20);
+        send_briefly(&mut rig, 2);
+        delivery(&mut rig);
+        rig.run(SECOND * 3);
+        send(&mut rig, 0, 2, units(10));
+        rig.run(SECOND);
+        if has_delivery(&rig) {
+            let (id, _) = delivery(&mut rig);
+            fulfill(&mut rig, 2, id, PREIMAGE);
+        }
+        rig.run(SECOND);
+        assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
     }
-    rig.run(SECOND);
-    assert_eq!(drift(&mut rig, 1, 2), Total::ZERO);
 }
 
 /// Refuses each Prepare as the previous release refuses a replay, and carries it all the same.
@@ -481,14 +488,16 @@ impl Layer for StaleRefusals {
 
 #[test]
 fn a_next_hop_that_refuses_a_bundle_and_takes_it_uses_only_its_own_hold() {
-    let mut rig = Rig::line(3).layer(2, || StaleRefusals).start(20);
-    let ticket = send(&mut rig, 0, 2, units(10));
-    let (id, _) = delivery(&mut rig);
-    fulfill(&mut rig, 2, id, PREIMAGE);
-    rig.run(SECOND * 40);
-    assert!(answer(&mut rig, ticket).is_err());
-    assert!(rig.lane(1, 2).loss + Total::unit(2) > drift(&mut rig, 1, 2));
-    assert_eq!((gain(&mut rig, 0), rig.lane(1, 0).loss), (0, Total::ZERO));
+    for commits in Commits::BOTH {
+        let mut rig = Rig::line(3).layer_with(commits, 2, || StaleRefusals).start(20);
+        let ticket = send(&mut rig, 0, 2, units(10));
+        let (id, _) = delivery(&mut rig);
+        fulfill(&mut rig, 2, id, PREIMAGE);
+        rig.run(SECOND * 40);
+        assert!(answer(&mut rig, ticket).is_err());
+        assert!(rig.lane(1, 2).loss + Total::unit(2) > drift(&mut rig, 1, 2));
+        assert_eq!((gain(&mut rig, 0), rig.lane(1, 0).loss), (0, Total::ZERO));
+    }
 }
 
 fn restart(rig: &mut Rig, node: usize) {

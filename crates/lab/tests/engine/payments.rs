@@ -8,7 +8,7 @@ use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::Rig;
+use tallow_lab::sim::{Commits, Rig};
 use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::{Conn, decode};
 
@@ -168,33 +168,37 @@ fn a_receiver_takes_no_bundle_with_a_part_missing() {
 
 #[test]
 fn a_fulfill_that_a_hop_turns_into_a_reject_is_found_out_and_not_paid_again() {
-    let deny = |frame: &mut Frame<'_>| {
-        if let Frame::Fulfill(id, ..) = frame {
-            *frame = Frame::Reject(*id, Rejection::new(Code::F02_UNREACHABLE, "no"));
-        }
-        true
-    };
-    let mut rig = Rig::line(3).layer(1, move || Tamper(deny)).start(10);
-    let payment = rig.pay(0, 2, units(10));
-    assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
-    assert_eq!(
-        (gain(&mut rig, 0), gain(&mut rig, 2)),
-        (-i128::from(units(10).0), payment.delivered.0 as i128)
-    );
+    for commits in Commits::BOTH {
+        let deny = |frame: &mut Frame<'_>| {
+            if let Frame::Fulfill(id, ..) = frame {
+                *frame = Frame::Reject(*id, Rejection::new(Code::F02_UNREACHABLE, "no"));
+            }
+            !matches!(frame, Frame::Notice(..))
+        };
+        let mut rig = Rig::line(3).layer_with(commits, 1, move || Tamper(deny)).start(10);
+        let payment = rig.pay(0, 2, units(10));
+        assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
+        assert_eq!(
+            (gain(&mut rig, 0), gain(&mut rig, 2)),
+            (-i128::from(units(10).0), payment.delivered.0 as i128)
+        );
+    }
 }
 
 #[test]
 fn a_fulfill_stripped_of_its_data_is_followed_by_a_query() {
-    let strip = |frame: &mut Frame<'_>| {
-        if let Frame::Fulfill(.., proofs) = frame {
-            proofs[0].data = &[];
-        }
-        true
-    };
-    let mut rig = Rig::line(3).layer(1, move || Tamper(strip)).start(11);
-    let payment = rig.pay(0, 2, units(10));
-    assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
-    assert_eq!(gain(&mut rig, 2), payment.delivered.0 as i128);
+    for commits in Commits::BOTH {
+        let strip = |frame: &mut Frame<'_>| {
+            if let Frame::Fulfill(.., proofs) | Frame::Notice(_, proofs) = frame {
+                proofs[0].data = &[];
+            }
+            true
+        };
+        let mut rig = Rig::line(3).layer_with(commits, 1, move || Tamper(strip)).start(11);
+        let payment = rig.pay(0, 2, units(10));
+        assert_eq!((payment.state, payment.attempts), (PaymentState::Complete, 2));
+        assert_eq!(gain(&mut rig, 2), payment.delivered.0 as i128);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tallow_ilp::Code;
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::{Conn, decode, encode};
 
@@ -93,12 +93,16 @@ fn a_crash_at_any_moment_of_a_volley_pays_once() {
 
 #[test]
 fn stripes_whose_fulfills_are_denied_are_found_out_and_not_paid_again() {
-    for liars in [&[1][..], &[2], &[3], &[1, 2], &[2, 3]] {
-        let mut rig =
-            liars.iter().fold(fan(), |layout, liar| layout.layer(*liar, || Tamper(refuse))).start(3);
-        let order = auto(&mut rig, 2_000);
-        let payment = pay(&mut rig, 0, order);
-        assert_paid_once(&mut rig, &payment);
+    for commits in Commits::BOTH {
+        for liars in [&[1][..], &[2], &[3], &[1, 2], &[2, 3]] {
+            let mut rig = liars
+                .iter()
+                .fold(fan(), |layout, liar| layout.layer_with(commits, *liar, || Tamper(refuse)))
+                .start(3);
+            let order = auto(&mut rig, 2_000);
+            let payment = pay(&mut rig, 0, order);
+            assert_paid_once(&mut rig, &payment);
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use tallow_ilp::{Code, Prepare};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_lab::plan::{Condition, Process, customer};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Layout, Rig};
+use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::{Amount, Method, Total};
 use tallow_wire::{Conn, NetEvent, decode};
 
@@ -414,15 +414,17 @@ impl Layer for Forger {
 
 #[test]
 fn the_witness_judges_the_snapshot_that_was_accepted_and_not_the_last_that_came() {
-    let mut layout = market_layout().bare_layer(0, LatePrices::default).layer(1, || Forger);
-    layout.settings[0].subscribe.insert(Rig::address(1).node);
-    let mut rig = layout.start(1);
-    for _ in 0..3 {
-        price_the_euro(&mut rig, "1.25");
-        rig.pay(0, 2, units(1));
+    for commits in Commits::BOTH {
+        let mut layout = market_layout().bare_layer(0, LatePrices::default).layer_with(commits, 1, || Forger);
+        layout.settings[0].subscribe.insert(Rig::address(1).node);
+        let mut rig = layout.start(1);
+        for _ in 0..3 {
+            price_the_euro(&mut rig, "1.25");
+            rig.pay(0, 2, units(1));
+        }
+        let node = rig.mesh.node(0);
+        let counters = node.node().prices().counters();
+        assert!(counters.accepted >= 3 && counters.rejected.values().sum::<u64>() >= 3, "{counters:?}");
+        assert_eq!(node.layer.price_tally().bad_snapshots, 0);
     }
-    let node = rig.mesh.node(0);
-    let counters = node.node().prices().counters();
-    assert!(counters.accepted >= 3 && counters.rejected.values().sum::<u64>() >= 3, "{counters:?}");
-    assert_eq!(node.layer.price_tally().bad_snapshots, 0);
 }

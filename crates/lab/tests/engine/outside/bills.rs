@@ -2,6 +2,7 @@
 
 use tallow_engine::{Bill, Payment};
 use tallow_ilp::{Answer, Code, Reject};
+use tallow_lab::sim::Commits;
 use tallow_money::{Ppm, Total};
 
 use super::*;
@@ -238,30 +239,36 @@ fn a_relay_cannot_set_the_rate_of_an_exact_amount_that_stays_in_the_mesh() {
 
 #[test]
 fn a_tiny_packet_limit_is_believed_only_if_no_other_route_does_better() {
-    // The next node's F08 for the swollen packet names a share of it that is worth about 0.1.
-    let choke = || {
-        Tamper(|frame| {
-            if let Frame::Prepare(bundle) = frame
-                && bundle.parts[0].amount > Amount(100_000_000)
-            {
-                bundle.parts[0].amount.0 *= 1_000;
+    for commits in Commits::BOTH {
+        // The next node's F08 for the swollen packet names a share of it that is worth about 0.1.
+        let choke = || {
+            Tamper(|frame| {
+                if let Frame::Prepare(bundle) = frame
+                    && bundle.parts[0].amount > Amount(100_000_000)
+                {
+                    bundle.parts[0].amount.0 *= 1_000;
+                }
+                true
+            })
+        };
+        for (chokers, packets) in [(&[1][..], 1..=1), (&[1, 2], 500..=501)] {
+            let mut layout = Rig::diamond();
+            (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(1_000));
+            for &relay in chokers {
+                limits(&mut layout, 3, relay).largest_packet = units(100);
+                layout = layout.layer_with(commits, relay, choke);
             }
-            true
-        })
-    };
-    for (chokers, packets) in [(&[1][..], 1..=1), (&[1, 2], 500..=501)] {
-        let mut layout = Rig::diamond();
-        (layout.settings[1].fee_ppm, layout.settings[2].fee_ppm) = (Ppm(0), Ppm(1_000));
-        for &relay in chokers {
-            limits(&mut layout, 3, relay).largest_packet = units(100);
-            layout = layout.layer(relay, choke);
+            let mut rig = layout.start(1);
+            let usual =
+                Order::new(customer(), "key", Rig::method(), Payee::Outside("$shop".into()), units(50));
+            let order = Order { mode: Mode::Auto, ..usual };
+            let ticket =
+                rig.send(0, Request::PayOutside { order, details: invitation(3).into(), wait: SECOND * 60 });
+            let payment = rig.payment(ticket);
+            assert!(
+                payment.state == PaymentState::Complete && packets.contains(&payment.packets),
+                "{payment:?}"
+            );
         }
-        let mut rig = layout.start(1);
-        let usual = Order::new(customer(), "key", Rig::method(), Payee::Outside("$shop".into()), units(50));
-        let order = Order { mode: Mode::Auto, ..usual };
-        let ticket =
-            rig.send(0, Request::PayOutside { order, details: invitation(3).into(), wait: SECOND * 60 });
-        let payment = rig.payment(ticket);
-        assert!(payment.state == PaymentState::Complete && packets.contains(&payment.packets), "{payment:?}");
     }
 }

@@ -13,7 +13,7 @@ use tallow_engine::frame::{Bundle, Handover, Proof};
 use tallow_engine::{Account, Address, Change, Doubt, Payment, Reply};
 use tallow_ilp::{Answer, Code, Reject};
 use tallow_lab::layer::{Layer, Verdict, Wire};
-use tallow_lab::sim::Layout;
+use tallow_lab::sim::{Commits, Layout};
 use tallow_money::{Method, Ppm, Total};
 use tallow_wire::{Conn, NetEvent, decode, encode};
 
@@ -736,14 +736,17 @@ impl Layer for Thief {
 
 #[test]
 fn a_relay_can_neither_keep_a_reimbursement_nor_have_a_packet_given_again() {
-    for is_lost in [false, true] {
-        let mut world = World::on(Rig::line(3).layer(1, Thief::default), 2, Counting::Remembers);
-        world.pay("key");
-        if is_lost {
-            world.lose_answer();
+    for commits in Commits::BOTH {
+        for is_lost in [false, true] {
+            let mut world =
+                World::on(Rig::line(3).layer_with(commits, 1, Thief::default), 2, Counting::Remembers);
+            world.pay("key");
+            if is_lost {
+                world.lose_answer();
+            }
+            world.assert_paid_once("key");
+            world.assert_connector_paid();
         }
-        world.assert_paid_once("key");
-        world.assert_connector_paid();
     }
 }
 
@@ -797,11 +800,14 @@ impl Layer for Denier {
 
 #[test]
 fn a_relay_cannot_make_a_sender_stop_offering_a_reimbursement() {
-    let mut world = World::on(Rig::line(3).layer(1, Denier::default), 2, Counting::Remembers);
-    world.pay("key");
-    world.lose_answer();
-    world.assert_paid_once("key");
-    world.assert_connector_paid();
+    for commits in Commits::BOTH {
+        let mut world =
+            World::on(Rig::line(3).layer_with(commits, 1, Denier::default), 2, Counting::Remembers);
+        world.pay("key");
+        world.lose_answer();
+        world.assert_paid_once("key");
+        world.assert_connector_paid();
+    }
 }
 
 #[test]

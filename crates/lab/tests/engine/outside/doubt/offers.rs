@@ -2,6 +2,7 @@
 
 use tallow_engine::frame::PacketId;
 use tallow_ilp::condition_of;
+use tallow_lab::sim::Commits;
 use tallow_wire::hmac;
 
 use super::*;
@@ -195,7 +196,7 @@ fn packet() -> PacketId {
     PacketId::of(&condition_of(&PREIMAGE))
 }
 
-fn rig_that_offers_for(mark: fn(Amount) -> Handover) -> Rig {
+fn rig_that_offers_for(commits: Commits, mark: fn(Amount) -> Handover) -> Rig {
     struct Offerer(fn(Amount) -> Handover);
     impl Layer for Offerer {
         fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, bytes: &[u8]) -> Verdict {
@@ -208,7 +209,7 @@ fn rig_that_offers_for(mark: fn(Amount) -> Handover) -> Rig {
             Verdict::Drop
         }
     }
-    Rig::line(2).layer(0, move || Offerer(mark)).start(1)
+    Rig::line(2).layer_with(commits, 0, move || Offerer(mark)).start(1)
 }
 
 /// With the client's own Reject, or else with no answer.
@@ -250,59 +251,77 @@ fn assert_marked_copy_is_refused(rig: &mut Rig) {
 
 #[test]
 fn no_account_is_reimbursed_for_a_packet_that_it_was_never_given() {
-    assert_eq!(offer(&mut rig_that_offers_for(only_marked), Amount(1)), Err(Code::F00_BAD_REQUEST));
+    for commits in Commits::BOTH {
+        assert_eq!(
+            offer(&mut rig_that_offers_for(commits, only_marked), Amount(1)),
+            Err(Code::F00_BAD_REQUEST)
+        );
+    }
 }
 
 #[test]
 fn reimbursements_of_next_to_nothing_cannot_fill_the_history() {
-    let (mut rig, offer) = (rig_that_offers_for(|_| Handover::Once), offerer());
-    fail_at_client(&mut rig, units(1), None);
-    for _ in 0..210 {
-        (0..100).for_each(|_| _ = offer(&mut rig, Amount(1)));
-        rig.run(SECOND / 25);
-        rig.outputs.clear();
+    for commits in Commits::BOTH {
+        let (mut rig, offer) = (rig_that_offers_for(commits, |_| Handover::Once), offerer());
+        fail_at_client(&mut rig, units(1), None);
+        for _ in 0..210 {
+            (0..100).for_each(|_| _ = offer(&mut rig, Amount(1)));
+            rig.run(SECOND / 25);
+            rig.outputs.clear();
+        }
+        let rows = gain(&mut rig, 1);
+        assert!((19_000..20_200).contains(&rows), "{rows}");
     }
-    let rows = gain(&mut rig, 1);
-    assert!((19_000..20_200).contains(&rows), "{rows}");
 }
 
 #[test]
 fn smaller_copies_of_an_unmarked_packet_do_not_take_its_reimbursement() {
-    let mut rig = rig_that_offers_for(only_marked);
-    for amount in [Amount(2), units(8), Amount(3)] {
-        fail_at_client(&mut rig, amount, None);
+    for commits in Commits::BOTH {
+        let mut rig = rig_that_offers_for(commits, only_marked);
+        for amount in [Amount(2), units(8), Amount(3)] {
+            fail_at_client(&mut rig, amount, None);
+        }
+        assert_marked_copy_is_refused(&mut rig);
+        assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), (units(8).0 + 5).into()));
+        assert_eq!(
+            (offer(&mut rig, units(9)), unpaid(&mut rig, 1)),
+            (Err(Code::F00_BAD_REQUEST), Vec::new())
+        );
     }
-    assert_marked_copy_is_refused(&mut rig);
-    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), (units(8).0 + 5).into()));
-    assert_eq!((offer(&mut rig, units(9)), unpaid(&mut rig, 1)), (Err(Code::F00_BAD_REQUEST), Vec::new()));
 }
 
 #[test]
 fn no_reimbursement_is_refused_for_good_while_an_unmarked_packet_is_in_flight() {
-    let mut rig = rig_that_offers_for(|_| Handover::Repeatable);
-    send(&mut rig, 0, 1, units(10));
-    delivery(&mut rig);
-    assert_eq!(offer(&mut rig, units(9)), Err(Code::T00_INTERNAL_ERROR));
+    for commits in Commits::BOTH {
+        let mut rig = rig_that_offers_for(commits, |_| Handover::Repeatable);
+        send(&mut rig, 0, 1, units(10));
+        delivery(&mut rig);
+        assert_eq!(offer(&mut rig, units(9)), Err(Code::T00_INTERNAL_ERROR));
+    }
 }
 
 #[test]
 fn a_crumb_does_not_take_the_reimbursement_of_an_unmarked_packet_in_flight() {
-    let mut rig = rig_that_offers_for(only_marked);
-    send(&mut rig, 0, 1, units(8));
-    delivery(&mut rig);
-    assert_marked_copy_is_refused(&mut rig);
-    assert_eq!(offer(&mut rig, units(9)), Err(Code::T00_INTERNAL_ERROR));
-    rig.run(SECOND * 16);
-    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
+    for commits in Commits::BOTH {
+        let mut rig = rig_that_offers_for(commits, only_marked);
+        send(&mut rig, 0, 1, units(8));
+        delivery(&mut rig);
+        assert_marked_copy_is_refused(&mut rig);
+        assert_eq!(offer(&mut rig, units(9)), Err(Code::T00_INTERNAL_ERROR));
+        rig.run(SECOND * 16);
+        assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
+    }
 }
 
 #[test]
 fn a_rejected_packet_is_reimbursed_in_pieces_and_never_listed() {
-    let mut rig = rig_that_offers_for(|_| Handover::Once);
-    fail_at_client(&mut rig, units(8), Some(Code::F06_UNEXPECTED_PAYMENT));
-    assert_eq!((offer(&mut rig, Amount(1)), unpaid(&mut rig, 1)), (Ok(()), Vec::new()));
-    // The node has forgotten the packet, and has only its row.
-    rig.run(SECOND * 60);
-    assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
-    assert_eq!(unpaid(&mut rig, 1), []);
+    for commits in Commits::BOTH {
+        let mut rig = rig_that_offers_for(commits, |_| Handover::Once);
+        fail_at_client(&mut rig, units(8), Some(Code::F06_UNEXPECTED_PAYMENT));
+        assert_eq!((offer(&mut rig, Amount(1)), unpaid(&mut rig, 1)), (Ok(()), Vec::new()));
+        // The node has forgotten the packet, and has only its row.
+        rig.run(SECOND * 60);
+        assert_eq!((offer(&mut rig, units(9)), gain(&mut rig, 1)), (Ok(()), units(8).0.into()));
+        assert_eq!(unpaid(&mut rig, 1), []);
+    }
 }
