@@ -210,17 +210,22 @@ impl<'a> Run<'a> {
     }
 
     /// Whether every way needs a hold that is spent: on bundles that its payer's books never saw, or that its hostile
-    /// payee has swallowed, or has counted without showing a Fulfill.
+    /// payee has swallowed and cannot yet answer for, or has counted without showing a Fulfill.
     fn needs_a_spent_hold(&self, payment: &Payment) -> bool {
         let (plan, usd) = (self.plan, |method| self.market.usd(method, self.clock()));
         let needed_usd = payment.amount().total().to_f64() * usd(plan.nodes[payment.sender].home);
+        // One that poses as release 0873548 is not asked again while its connection lasts.
+        let is_mute = |peer: usize| {
+            !plan.schedule.condition(Process::Node(peer), self.clock()).acts.is_empty()
+                || plan.schedule.ever_performs(peer, Act::PoseAsPrevious)
+        };
         let is_spent = |node: usize, lane: &Lane| {
             let method = &plan.methods[lane.method];
             let [payer, payee] = [node, lane.peer_of(node)].map(|it| plan.nodes[it].key);
             let id = HoldId { payer, payee, asset: method.name.asset() };
             let left = self.mesh.ledger(method.hub).map(|ledger| ledger.hold(&id).locked());
             let swallowed = Some(self.mesh.node(node).layer.overdue(payee, method.name))
-                .filter(|it| *it > Total::ZERO && plan.schedule.is_hostile(lane.peer_of(node)));
+                .filter(|it| *it > Total::ZERO && is_mute(lane.peer_of(node)));
             let left = left.map(|left| left.saturating_sub(swallowed.unwrap_or_default()));
             let has_denied = [Act::Recant, Act::BadPreimage]
                 .iter()
