@@ -204,6 +204,7 @@ impl Journal for Tee<'_> {
         let found = self.journal.find(key);
         // The store could be down now, and that would stop the node.
         if found.is_some() && self.journal.fetch(key, Whereabouts::OnDisk) >= Whereabouts::InStore {
+            tracing::debug!("the row was read at {}", std::backtrace::Backtrace::force_capture());
             *self.broken = Some(format!("{BROKEN}: it read a row of the store that it had not sent for"));
         }
         found
