@@ -70,6 +70,6 @@ pub use store::stays_on_disk;
 pub use store::{HistoryRow, TradePage};
 pub use switch::{CopyLimit, EXTRA_TIME, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{
-    AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, PayoutView, PayoutWait,
-    PeerView, Status, Traffic,
+    AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, OwnFlight, PayoutView,
+    PayoutWait, PeerView, Status, Traffic,
 };

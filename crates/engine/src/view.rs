@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallow_money::{Method, Name, Signed, Total};
+use tallow_money::{Amount, Method, Name, Signed, Total};
 use tallow_wire::{NodeId, PublicKey, Timings};
 use utoipa::ToSchema;
 
@@ -328,4 +328,12 @@ pub(crate) fn describe_loss(method: Method, missing: i128) -> String {
         "the hub has lost records, so the node has {amount} {method} {less} there than its books say. Have the lost \
          deposits and payouts repeated, or ask the hub's operator to correct it under a key that begins with `make-good:`"
     )
+}
+
+/// A bundle that the node has sent for one of its accounts. Only the lab asks.
+#[derive(Clone, Copy, Debug)]
+pub struct OwnFlight {
+    pub balance: (Name, Method),
+    pub taken: Amount,
+    pub lane: (PublicKey, Method),
 }

@@ -24,6 +24,9 @@ pub trait Layer {
     /// Comes before the node starts, which a standby may never do.
     fn start(&mut self) {}
 
+    /// Comes just before the node takes an event that [`Layer::inbound`] passed.
+    fn handing(&mut self, _node: &dyn Engine) {}
+
     /// Comes after the node has taken an event that [`Layer::inbound`] passed.
     fn handled(&mut self, _now: Now, _node: &dyn Engine) {}
 
@@ -32,6 +35,9 @@ pub trait Layer {
     }
 
     fn request(&mut self, _wire: &mut Wire<'_>, _request: &mut Request) {}
+
+    /// Comes just before the node takes a request.
+    fn asking(&mut self, _ticket: Ticket, _request: &Request, _node: &dyn Engine) {}
 
     /// A layer drops the replies to its own requests.
     fn output(&mut self, _output: &Output) -> Verdict {
@@ -166,6 +172,7 @@ impl<L: Layer> Machine for Layered<L> {
             self.port.conns.insert(conn, key);
         }
         if self.outside(cx, |layer, wire| layer.inbound(wire, event)) == Verdict::Pass {
+            self.layer.handing(&*self.inner);
             self.inside(cx, |node, cx| node.on_net(cx, event));
             self.layer.handled(cx.now, &*self.inner);
         }
@@ -212,6 +219,7 @@ impl<L: Layer> Engine for Layered<L> {
             asked = inner;
         }
         self.outside(cx, |layer, wire| layer.request(wire, asked));
+        self.layer.asking(ticket, asked, &*self.inner);
         self.inside(cx, |node, cx| node.request(cx, ticket, request));
     }
 

@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use tallow_journal::Context;
 use tallow_money::{Name, Total};
-use tallow_wire::Time;
+use tallow_wire::{NodeId, Time};
 
 use super::Node;
 use crate::address::Address;
@@ -15,7 +15,7 @@ use crate::link::Link;
 use crate::prices::PricesView;
 use crate::request::Refusal;
 use crate::switch::CopyLimit;
-use crate::view::{AccountView, LaneView, PeerView, Status, Traffic};
+use crate::view::{AccountView, LaneView, OwnFlight, PeerView, Status, Traffic};
 
 const ACCOUNTS_PAGE: usize = 1_000;
 const FETCHED_MAKERS: usize = 3;
@@ -36,6 +36,20 @@ impl Node {
     /// Whether this flight is open, and its payment has stopped waiting for it so as to send a second copy.
     pub fn is_overtaken(&self, id: BundleId) -> bool {
         self.switch.is_overtaken(id)
+    }
+
+    /// The id of the open flight that was made from a peer's bundle.
+    pub fn forwards_as(&self, peer: NodeId, id: BundleId) -> Option<BundleId> {
+        self.switch.forwards_as(self.links.find(peer)?, id)
+    }
+
+    /// Open and overdue.
+    pub fn flight_ids(&self) -> impl Iterator<Item = BundleId> {
+        self.switch.flight_ids()
+    }
+
+    pub fn own_flight(&self, id: BundleId) -> Option<OwnFlight> {
+        self.switch.own_flight(&self.books, id)
     }
 
     /// Those of which any is used.

@@ -70,14 +70,14 @@ use self::revival::Replayed;
 use self::shares::Shares;
 pub(crate) use self::shares::largest_bundle;
 use crate::address::Address;
-use crate::books::{LaneId, Load};
+use crate::books::{Books, LaneId, Load};
 pub use crate::frame::LONGEST_EXPIRY;
 use crate::frame::{Bundle, BundleId};
 use crate::link::LinkId;
 use crate::prices::Fill;
 use crate::store::{Party, Transfer};
 use crate::upstream::Upstream;
-use crate::view::Traffic;
+use crate::view::{OwnFlight, Traffic};
 
 /// Each hop gives the next this much less time, in which to commit a Fulfill and send it on.
 pub const MARGIN: Duration = Duration::from_millis(500);
@@ -227,6 +227,17 @@ impl Switch {
     /// The id under which the bundle that the peer calls `id` has gone on, while the peer waits for it.
     pub fn forwards_as(&self, link: LinkId, id: BundleId) -> Option<BundleId> {
         self.sources.get(&(link, id)).copied()
+    }
+
+    pub(crate) fn flight_ids(&self) -> impl Iterator<Item = BundleId> {
+        self.flights.iter().map(|(id, _)| id)
+    }
+
+    pub(crate) fn own_flight(&self, books: &Books, id: BundleId) -> Option<OwnFlight> {
+        let flight = self.flights.get(id)?;
+        let Party::Account(account, method) = flight.passage.upstream.party() else { return None };
+        let (lane, taken) = (&books[flight.next_lane()?], flight.passage.taken);
+        Some(OwnFlight { balance: (account, method), taken, lane: (lane.peer, lane.method) })
     }
 
     pub fn in_flight(&self) -> usize {

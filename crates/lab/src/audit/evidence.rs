@@ -63,6 +63,8 @@ pub struct Claim {
     pub earned: Total,
     /// Flights that the peer fulfilled after their sources had stopped waiting.
     pub lost: Total,
+    /// What its operator has taken off the lane's loss.
+    pub written_off: Total,
 }
 
 /// One node's customer, in the node's home method.
@@ -82,6 +84,8 @@ pub struct Customer {
     pub copied: Total,
     /// What its node said at the end that it had paid for second copies.
     pub taken_twice: Option<Total>,
+    /// How often its node sent a copy past the limit then in force. Only a simulation sees that.
+    pub copies_over_limit: u32,
     /// What honest customers paid to it beyond the floor of what it said had arrived.
     pub overpaid_usd: f64,
     /// What its node said at the end, once no payout was pending.
@@ -201,6 +205,9 @@ impl Evidence {
         self.witnessed.insert(node);
         self.settlement_lags_ms.merge(witness.settlement_lags_ms());
         self.senders_heard.insert(node);
+        if witness.accounts.copies_over_limit > 0 {
+            self.customer(node).copies_over_limit = witness.accounts.copies_over_limit;
+        }
         self.tries.extend(plan.schedule.is_hostile(node).then(|| (node, witness.tries().clone())));
         let ends = ends_of(plan, node);
         let busy = witness.tallies().filter(|(.., tally)| *tally != LaneTally::default());
@@ -251,6 +258,7 @@ impl Evidence {
                 due: counters.due,
                 earned: counters.earned,
                 lost: counters.lost,
+                written_off: counters.written_off,
             };
             let end = ends.get(&(peer, method)).filter(|_| claim != Claim::default());
             self.claims.extend(end.map(|end| (*end, claim)));
@@ -278,6 +286,7 @@ impl Evidence {
             ours.received += theirs.received;
             ours.doubtful_sent += theirs.doubtful_sent;
             ours.copied += theirs.copied;
+            ours.copies_over_limit += theirs.copies_over_limit;
             ours.taken_twice = ours.taken_twice.or(theirs.taken_twice);
             ours.doubtful_usd += theirs.doubtful_usd;
             ours.overpaid_usd += theirs.overpaid_usd;

@@ -21,8 +21,11 @@ struct Flow {
 pub fn check(plan: &Plan, market: &Market, evidence: &Evidence, found: &mut Findings) {
     let prices = Vec::from_iter((0..plan.methods.len()).map(|method| market.extremes(method)));
     for node in (0..plan.nodes.len()).filter(|&node| !plan.schedule.is_hostile(node)) {
-        let Some(flows) = flows(plan, evidence, node) else { continue };
         let name = Process::Node(node);
+        if evidence.customers.get(&node).is_some_and(|it| it.copies_over_limit > 0) {
+            found.violations.push(format!("flow: {name} sent a second copy past its `copy_limits`"));
+        }
+        let Some(flows) = flows(plan, evidence, node) else { continue };
         if plan.traded(node).is_empty() {
             for (method, Flow { taken, given }) in
                 flows.into_iter().filter(|(_, flow)| flow.given > flow.taken)

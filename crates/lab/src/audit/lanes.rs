@@ -160,6 +160,7 @@ impl Flow<'_> {
             wrong_fee,
             sent_twice,
             dropped,
+            over_extended,
             ..
         }) = self.payer.tally
         else {
@@ -173,6 +174,12 @@ impl Flow<'_> {
         }
         if dropped > 0 {
             self.report(found, format_args!("flights: the payer gave up {dropped} that had no answer"));
+        }
+        if over_extended > 0 {
+            self.report(
+                found,
+                format_args!("flights: the payer gave {over_extended} more time than their sources had"),
+            );
         }
         if wrong_fee > 0 {
             self.report(
@@ -230,14 +237,15 @@ impl Flow<'_> {
         }
     }
 
-    /// A payer counts nothing that its payee has not, and all else that the payee counts is a flight that it knows it lost.
+    /// A payer counts nothing that its payee has not, and all else that the payee counts is a flight that it knows it lost,
+    /// has written off, or gave up when it closed the lane.
     fn check_agreement(&self, found: &mut Findings) {
-        let (Some(Claim { owed, due, lost, .. }), Some(Claim { earned, .. })) =
+        let (Some(Claim { owed, due, lost, written_off, .. }), Some(Claim { earned, .. })) =
             (self.payer.claim, self.payee.claim)
         else {
             return;
         };
-        let was_cleared = self.payer.tally.is_some_and(|tally| tally.was_cleared);
+        let (known, cut_off) = (lost + written_off, self.payer.tally.map_or(Total::ZERO, |it| it.cut_off));
         if due > Total::ZERO {
             self.report(found, format_args!("flights: the payer still awaits an answer for {due}"));
         } else if owed > earned {
@@ -245,11 +253,11 @@ impl Flow<'_> {
                 found,
                 format_args!("rule 4: the payer owes {owed}, and the payee earned only {earned}"),
             );
-        } else if earned - owed != lost && !was_cleared {
+        } else if !(known..=known + cut_off).contains(&(earned - owed)) {
             let drift = earned - owed;
             self.report(
                 found,
-                format_args!("flights: the lane has drifted by {drift}, and the payer has lost {lost}"),
+                format_args!("flights: the lane has drifted by {drift}, and the payer has lost {known}"),
             );
         }
     }

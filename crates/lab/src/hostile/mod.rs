@@ -43,6 +43,7 @@ pub use self::in_turn::InTurn;
 use self::many_makers::ManyMakers;
 use self::marks::Marker;
 use self::noise::Noise;
+pub use self::packets::GREEDIEST_PPM;
 use self::packets::Meddler;
 pub use self::perjury::Perjurer;
 pub use self::pump::war_chest;

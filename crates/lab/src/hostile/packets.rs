@@ -24,7 +24,7 @@ const COPIES: u64 = 100;
 /// would be sent again on the next.
 const FULLEST: usize = 2 << 20;
 /// A skimmer takes up to this much, so that some thefts fit inside the sender's slippage.
-const GREEDIEST_PPM: u64 = 30_000;
+pub const GREEDIEST_PPM: u64 = 30_000;
 
 /// Performs one of `stall`, `stall-money`, `fulfil-late`, `fulfil-twice`, `bad-preimage`, `skim` and `overspend`.
 pub struct Meddler {

@@ -4,7 +4,7 @@ use std::hash::Hasher;
 
 use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
 use serde::{Deserialize, Serialize};
-use tallow_engine::frame::{Bundle, Proof, Timing};
+use tallow_engine::frame::{Bundle, BundleId, Proof, Timing};
 use tallow_engine::{LONGEST_EXPIRY, MARGIN};
 use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{NodeId, Time, sha256};
@@ -70,6 +70,10 @@ pub struct Waiting {
     pub had_stale_prices: bool,
     /// The last that had been ordered when it came. It may wait for the disk while later bundles leave.
     pub fee: Ppm,
+    /// How many fees had been replaced by then, in this life. It may be charged any that was replaced later.
+    pub fees_replaced: usize,
+    /// The id of its forward, if the node has named one.
+    pub leaves_as: Option<BundleId>,
     pub deadline: Time,
     pub is_early: bool,
 }
@@ -106,6 +110,8 @@ pub struct Arrivals {
     waiting: FxHashMap<Trail, Vec<Waiting>>,
     /// It outlasts them: once a forward has taken the wrong one, the only one that seems to wait may be wrong too.
     likenesses: FxHashMap<Trail, Likeness>,
+    /// That of the bundle which the node is taking in. It is the last of those that wait there.
+    pub entering: Option<Trail>,
     /// What the pages of each peer's `Open` have named so far.
     named: FxHashSet<Key>,
     /// Unknown ids that a peer has asked about, and when.
@@ -117,6 +123,10 @@ impl Conditions {
         let mut hasher = FxHasher::default();
         hashes.for_each(|hash| hasher.write(&hash));
         Self(hasher.finish())
+    }
+
+    pub fn of_packet(condition: [u8; 32]) -> Self {
+        Self::new([condition].into_iter())
     }
 
     pub fn of(bundle: &Bundle<'_>) -> Self {
@@ -152,7 +162,7 @@ impl Arrivals {
         at: Time,
         source: Source,
         bundle: &Bundle<'_>,
-        (is_stale, fee): (bool, Ppm),
+        (is_stale, fee, fees_replaced): (bool, Ppm, usize),
         record: &mut Record,
     ) {
         let (Source { key, lane, value, .. }, conditions) = (source, Conditions::of(bundle));
@@ -163,12 +173,15 @@ impl Arrivals {
             method: next.method,
             hops_after: rest.len(),
         });
+        self.entering = trail;
         if let Some(trail) = trail {
             let alike = self.waiting.entry(trail).or_default();
             alike.push(Waiting {
                 source,
                 had_stale_prices: is_stale,
                 fee,
+                fees_replaced,
+                leaves_as: None,
                 deadline: bundle.deadline.min(at + LONGEST_EXPIRY + MARGIN),
                 is_early: bundle.timing == Timing::Early,
             });
@@ -198,6 +211,13 @@ impl Arrivals {
             },
         };
         record.set_arrival(key, Some(Arrival::Open(received)));
+    }
+
+    /// The node has made this flight from the bundle that it is taking in.
+    pub fn name(&mut self, flight: BundleId) {
+        if let Some(entered) = self.entering.take().and_then(|it| self.waiting.get_mut(&it)?.last_mut()) {
+            entered.leaves_as = Some(flight);
+        }
     }
 
     /// Takes the bundle that a forward was made from. Of several that look alike, it is the first with the least `misfit`.
@@ -257,7 +277,7 @@ impl Arrivals {
         if let Some(trail) = unsent
             .filter(|it| self.waiting.get(it).is_some_and(|all| all.iter().any(|it| it.source.key == key)))
         {
-            self.take(trail, |it| it.source.key != key);
+            self.take(trail, |it| (it.source.key != key, it.leaves_as.is_some()));
         }
         Some(received)
     }

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
-use tallow_engine::frame::{Bundle, BundleId, Features, Proof, Timing, Wait};
-use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, PAYMENT_MARK};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tallow_engine::frame::{Bundle, BundleId, Proof, Timing, Wait};
+use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, PAYMENT_MARK, Ticket};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Now, Time};
 
 use super::arrivals::{Arrival, Arrivals, Conditions, Likeness, Trail, Waiting};
 use super::clock::Expiry;
-use super::flights::{Books, Flight, Flights, GRACE, Source, Stage};
+use super::flights::{Books, Delay, Flight, Flights, GRACE, Source, Stage};
 use super::lane::Lane;
 use super::prices::PriceWatch;
 use super::record::{Key, Record};
@@ -27,15 +27,16 @@ pub struct Bundles {
     flights: Flights,
     /// Honest peers' early bundles, until their marks come.
     unmarked: FxHashSet<Key>,
-    /// The peers that can wait longer after a `Delayed`.
-    patient: FxHashSet<usize>,
+    /// This life's orders of a fee, and the fees that their confirmations have put out of force.
+    fee_orders: Vec<Ticket>,
+    replaced_fees: Vec<Ppm>,
     /// `None` until the node's first step with this record.
     next_sweep: Option<Time>,
 }
 
 impl Bundles {
     pub fn new(lanes: Vec<Lane>, prices: PriceWatch, first_fee: Ppm) -> Self {
-        let (arrivals, flights, unmarked, patient, next_sweep) = Default::default();
+        let (arrivals, flights, unmarked, fee_orders, replaced_fees, next_sweep) = Default::default();
         Self {
             record: Record::new(lanes.len()),
             lanes,
@@ -44,7 +45,8 @@ impl Bundles {
             arrivals,
             flights,
             unmarked,
-            patient,
+            fee_orders,
+            replaced_fees,
             next_sweep,
         }
     }
@@ -80,10 +82,13 @@ impl Bundles {
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
         if let Some(value) = money_in(bundle) {
-            let (source, is_stale) =
-                (Source { key, lane, value, least: value, is_certain: true }, self.prices.is_stale(now));
+            let (source, is_stale) = (
+                Source { key, lane, value, least: value, is_certain: true, is_named: false },
+                self.prices.is_stale(now),
+            );
             let fee = *fees(&self.record, &self.first_fee).last().expect("there is always one");
-            self.arrivals.receive(now, source, bundle, (is_stale, fee), &mut self.record);
+            let terms = (is_stale, fee, self.replaced_fees.len());
+            self.arrivals.receive(now, source, bundle, terms, &mut self.record);
             self.unmarked
                 .extend((bundle.timing == Timing::Early && self.lanes[lane].is_honest).then_some(key));
         }
@@ -91,11 +96,12 @@ impl Bundles {
 
     pub fn send(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>, expiry: Expiry) {
         let Some(value) = money_in(bundle) else { return };
-        let Self { lanes, record, first_fee, arrivals, .. } = self;
+        let Self { lanes, record, first_fee, replaced_fees, arrivals, .. } = self;
         let is_swap = |source: Source| lanes[source.lane].method != lanes[lane].method;
         let fee_kept = |it: &Waiting| {
             let was_kept = |fee: &Ppm| fee.take_from(it.source.value) == value;
-            fees(record, first_fee).iter().position(was_kept).or(was_kept(&it.fee).then_some(0))
+            let is_from_before = replaced_fees[it.fees_replaced..].iter().chain([&it.fee]).any(was_kept);
+            fees(record, first_fee).iter().position(was_kept).or(is_from_before.then_some(0))
         };
         let is_wrong = |it: &Waiting| {
             if is_swap(it.source) { it.had_stale_prices } else { fee_kept(it).is_none() }
@@ -104,9 +110,16 @@ impl Bundles {
         let is_old = |it: &Waiting| it.deadline + GRACE < expiry.earliest + MARGIN;
         // The node ignores a copy of one that it has in flight.
         let is_copy = |it: &Waiting| matches!(record.arrival(&it.source.key), Some(Arrival::Open(first)) if first.flight.is_some());
-        let misfit = |it: &Waiting| (is_wrong(it), is_old(it), is_swap(it.source), is_copy(it));
+        let is_other = |it: &Waiting| (it.leaves_as != Some(key.id), it.leaves_as.is_some());
+        let misfit = |it: &Waiting| (is_other(it), is_wrong(it), is_old(it), is_swap(it.source), is_copy(it));
         let trail = Trail::of_forward(bundle, lanes[lane].peer.node_id());
+        // An early bundle leaves before the node can be asked.
+        if arrivals.entering == Some(trail) {
+            arrivals.name(key.id);
+        }
         let (waiting, likeness) = (arrivals.take(trail, misfit), arrivals.likeness(&trail));
+        let is_named = waiting.is_some_and(|it| it.leaves_as == Some(key.id));
+        let likeness = likeness.filter(|_| !is_named);
         match waiting.map(|it| (is_swap(it.source), it.had_stale_prices, fee_kept(&it))) {
             Some((true, true, _)) => record.count_prices(|tally| tally.stale_swaps += 1),
             Some((false, _, None)) => record.tally_mut(lane).wrong_fee += 1,
@@ -115,7 +128,7 @@ impl Bundles {
             _ => {}
         }
         let source = waiting.map(|Waiting { source, .. }| match likeness {
-            None => source,
+            None => Source { is_named, ..source },
             Some(Likeness { lane: None, .. }) => Source { least: Amount::ZERO, ..source },
             Some(Likeness { least, .. }) => {
                 Source { least: if is_swap(source) { least } else { least.max(value) }, ..source }
@@ -130,7 +143,7 @@ impl Bundles {
         } else {
             expiry
         };
-        let converts = source.is_some_and(|it| it.is_certain && self.lanes[it.lane].method != bundle.method);
+        let converts = source.is_some_and(|it| it.is_known() && self.lanes[it.lane].method != bundle.method);
         let longest = now + if converts { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
         let (stage, is_heard, is_forgotten) = (Stage::Flying, false, false);
         let flight = Flight {
@@ -146,9 +159,24 @@ impl Bundles {
             is_early,
             is_noticed: false,
             longest: bundle.destination.contains(PAYMENT_MARK).then_some(longest),
+            delay: Delay::None,
+            is_cut_off: false,
         };
         let (flights, books) = &mut self.split();
         flights.send(now, key, flight, books);
+    }
+
+    /// The node has dealt with the last bundle that it was sent, and has made this flight of it, if any.
+    pub fn name_forward(&mut self, flight: Option<BundleId>) {
+        flight.into_iter().for_each(|it| self.arrivals.name(it));
+        self.arrivals.entering = None;
+    }
+
+    pub fn set_closed(&mut self, lane: usize, is_closed: bool) {
+        self.lanes[lane].is_closed = is_closed;
+        if is_closed {
+            self.split().1.close(lane);
+        }
     }
 
     /// The node asks a peer of the previous release for an answer.
@@ -178,8 +206,18 @@ impl Bundles {
         }
     }
 
-    pub fn order_fee(&mut self, fee: Ppm) {
+    pub fn order_fee(&mut self, ticket: Ticket, fee: Ppm) {
+        self.fee_orders.push(ticket);
         self.record.set_fees([fees(&self.record, &self.first_fee), &[fee]].concat());
+    }
+
+    /// The node has carried out a request. If that set a fee, no bundle that comes from now on may pay an earlier one.
+    pub fn confirm(&mut self, ticket: Ticket) {
+        let Some(later) = self.fee_orders.iter().rev().position(|it| *it == ticket) else { return };
+        self.fee_orders.drain(..self.fee_orders.len() - later);
+        let mut fees = self.record.fees().to_vec();
+        self.replaced_fees.extend(fees.drain(..fees.len().saturating_sub(later + 1)));
+        self.record.set_fees(fees);
     }
 
     pub fn hear_fulfill(&mut self, now: Now, key: Key, proofs: &[Proof<'_>], is_notice: bool) {
@@ -198,14 +236,24 @@ impl Bundles {
         self.flights.drop_notice(key);
     }
 
-    pub fn hear_hello(&mut self, peer: usize, features: Features) {
-        self.patient.remove(&peer);
-        self.patient.extend(features.has(Features::DELAYS).then_some(peer));
+    pub fn hear_delayed(&mut self, key: Key) {
+        self.flights.delay(key, &mut self.record);
     }
 
-    pub fn hear_delayed(&mut self, key: Key) {
-        let can_wait = |source: Source| !source.is_certain || self.patient.contains(&source.key.peer);
-        self.flights.delay(key, can_wait, &mut self.record);
+    pub fn hear_extended(&mut self, peer: usize, grants: &[(BundleId, u16)]) {
+        // The first for each id counts.
+        let offers = FxHashMap::from_iter(grants.iter().rev().map(|&(id, ms)| (Key { peer, id }, ms)));
+        let most = offers.values().max();
+        let offer = |source: Source| if source.is_known() { offers.get(&source.key) } else { most };
+        let offered = self.record.flights().filter_map(|(key, it)| Some((key, *offer(it.source?)?)));
+        for (key, ms) in Vec::from_iter(offered) {
+            self.flights.extend(key, Duration::from_millis(ms.into()), &mut self.record);
+        }
+    }
+
+    /// The node's own `Extended`.
+    pub fn extend(&mut self, key: Key, ms: u16) {
+        self.flights.promise(key, Duration::from_millis(ms.into()), &mut self.record);
     }
 
     pub fn hear_reject(&mut self, key: Key) {
@@ -355,11 +403,16 @@ mod tests {
             let Lane { peer, method, .. } = self.0.lanes[1];
             let route = vec![Hop { node: peer.node_id(), method, least: Amount::ZERO }];
             self.0.receive(at(second).time, key(0, id), 0, &self.bundle(taken, route));
+            self.0.name_forward(None);
         }
 
         /// Under an id that says nothing of the first, and with 5 s to live.
         fn forward(&mut self, second: u64, id: u64, taken: u64, given: u64) {
             self.receive(second, id, taken);
+            self.send(second, id, given);
+        }
+
+        fn send(&mut self, second: u64, id: u64, given: u64) {
             let (until, bundle) = (at(second + 5).time, self.bundle(given, vec![]));
             self.0.send(at(second).time, key(1, !id), 1, &bundle, Expiry { earliest: until, latest: until });
         }
@@ -502,11 +555,72 @@ mod tests {
     fn a_relay_may_keep_a_new_fee_only_once_it_is_ordered_and_never_goes_back() {
         let mut relay = Relay::new(["USD@hub"; 2]);
         relay.forward(1, 0, 1000, 999);
-        relay.0.order_fee(Ppm(1000));
+        relay.0.order_fee(Ticket(1), Ppm(1000));
         let wrong_fees = [(1, 1000), (2, 999), (3, 1000)].map(|(id, given)| {
             relay.forward(1, id, 1000, given);
             relay.tally(1).wrong_fee
         });
         assert_eq!(wrong_fees, [1, 1, 2]);
+    }
+
+    #[test]
+    fn only_a_bundle_that_came_before_a_fee_was_confirmed_may_pay_the_old_one() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        relay.0.order_fee(Ticket(1), Ppm(1000));
+        relay.receive(1, 1, 1000);
+        relay.0.confirm(Ticket(1));
+        relay.send(1, 1, 1000);
+        assert_eq!(relay.tally(1).wrong_fee, 0);
+        relay.forward(1, 2, 1000, 1000);
+        assert_eq!(relay.tally(1).wrong_fee, 1);
+    }
+
+    #[test]
+    fn a_look_alike_on_another_lane_hides_no_breach_of_the_cap() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        let Lane { peer, method, .. } = relay.0.lanes[1];
+        let bundle = relay.bundle(CAP, vec![Hop { node: peer.node_id(), method, least: Amount::ZERO }]);
+        relay.0.receive(at(1).time, key(1, 9), 1, &bundle);
+        for id in 1..=2 {
+            relay.0.receive(at(1).time, key(0, id), 0, &bundle);
+            relay.0.name_forward(Some(BundleId(!id)));
+            relay.send(1, id, CAP);
+        }
+        assert_eq!(relay.tally(0).over_cap, 1);
+    }
+
+    #[test]
+    fn a_relay_has_only_the_extra_time_that_its_source_gave() {
+        for (is_asked, given_ms, heard) in
+            [(true, 5000, 100), (true, 1000, 0), (true, 0, 0), (false, 5000, 0)]
+        {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.receive(1, 1, 100);
+            let (until, bundle) =
+                (at(6).time, Bundle { destination: PAYMENT_MARK, ..relay.bundle(100, vec![]) });
+            relay.0.send(at(1).time, key(1, 2), 1, &bundle, Expiry { earliest: until, latest: until });
+            if is_asked {
+                relay.0.hear_delayed(key(1, 2));
+            }
+            relay.0.hear_extended(0, &[(BundleId(1), given_ms)][..(given_ms > 0).into()]);
+            relay.0.extend(key(1, 2), 5000);
+            relay.0.end_round(at(9));
+            relay.0.hear_fulfill(at(9), key(1, 2), &PROOFS, false);
+            relay.0.forget(key(1, 2));
+            let tally = relay.tally(1);
+            assert_eq!([tally.heard, tally.acknowledged], [Total(heard); 2]);
+            assert_eq!(tally.over_extended, u32::from(heard == 0));
+        }
+    }
+
+    #[test]
+    fn a_closing_excuses_only_the_flights_that_it_found() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        relay.forward(1, 1, 100, 100);
+        [true, false].into_iter().for_each(|is_closed| relay.0.set_closed(1, is_closed));
+        relay.forward(2, 2, 50, 50);
+        (1..=2).for_each(|id| relay.0.forget(key(1, !id)));
+        let LaneTally { cut_off, judged, dropped, .. } = relay.tally(1);
+        assert_eq!((cut_off, judged, dropped), (Total(100), 1, 1));
     }
 }

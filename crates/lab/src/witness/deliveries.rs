@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use tallow_engine::frame::Bundle;
 use tallow_ilp::Code;
 use tallow_money::{Amount, Method, Total};
 
+use super::arrivals::Conditions;
 use super::record::Key;
 
 /// A node's answers about a bundle that it does not know: with whole books, and without.
@@ -16,6 +18,10 @@ pub struct Deliveries {
     watched: BTreeSet<String>,
     /// Those that the node has not rejected.
     packets: BTreeMap<Key, Packet>,
+    /// By destination: the conditions of all that the node was sent, whatever it answered.
+    had: BTreeMap<String, BTreeSet<[u8; 32]>>,
+    /// What it sent, and whether it has surely charged a customer for a Fulfill.
+    sent: FxHashMap<Conditions, bool>,
 }
 
 struct Packet {
@@ -35,20 +41,49 @@ impl Deliveries {
         self.watched.insert(destination.into());
     }
 
-    /// A packet counts once, however often it came.
-    pub fn most_brought(&self, destination: &str, worth: impl Fn(Method, Total) -> Total) -> Total {
+    pub fn has_had_any(&self, destination: &str) -> bool {
+        self.had.contains_key(destination)
+    }
+
+    pub fn has_had(&self, destination: &str, condition: [u8; 32]) -> bool {
+        self.had.get(destination).is_some_and(|all| all.contains(&condition))
+    }
+
+    pub fn has_paid(&self, condition: [u8; 32]) -> bool {
+        self.sent.get(&Conditions::of_packet(condition)) == Some(&true)
+    }
+
+    /// By condition, so a packet counts once, however often it came.
+    pub fn most_brought(
+        &self,
+        destination: &str,
+        worth: impl Fn(Method, Total) -> Total,
+    ) -> BTreeMap<[u8; 32], Total> {
         let mut amounts = BTreeMap::<_, Total>::new();
         for packet in self.packets.values().filter(|it| it.destination == destination) {
             let amount = amounts.entry(packet.condition).or_default();
             *amount = worth(packet.method, packet.amount.total()).max(*amount);
         }
-        amounts.into_values().sum()
+        amounts
+    }
+
+    pub(super) fn send(&mut self, bundle: &Bundle<'_>) {
+        if self.watched.contains(bundle.destination) {
+            self.sent.entry(Conditions::of(bundle)).or_default();
+        }
+    }
+
+    pub(super) fn pay(&mut self, flights: impl Iterator<Item = Conditions>) {
+        if !self.sent.is_empty() {
+            flights.for_each(|it| _ = self.sent.entry(it).and_modify(|is_paid| *is_paid = true));
+        }
     }
 
     pub(super) fn receive(&mut self, key: Key, bundle: &Bundle<'_>) {
         if let [part] = &bundle.parts[..]
             && self.watched.contains(bundle.destination)
         {
+            self.had.entry(bundle.destination.into()).or_default().insert(part.condition);
             let (destination, condition, amount) = (bundle.destination.into(), part.condition, part.amount);
             let new = Packet {
                 destination,

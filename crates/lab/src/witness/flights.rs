@@ -44,10 +44,22 @@ pub struct Flight {
     pub is_early: bool,
     /// Only a notice has come, so the next hop may still reject it.
     pub is_noticed: bool,
-    /// How far a `Delayed` may put off its expiry, if one still may.
+    /// How far its expiry may be put off, if it still may.
     pub longest: Option<Time>,
+    pub delay: Delay,
+    /// It is in its lane's `cut_off`, so the node may give it up.
+    pub is_cut_off: bool,
     /// The node has shown that its end is durable. Until then a crash can bring it back, however old it is.
     pub is_forgotten: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delay {
+    None,
+    /// The next hop has asked for more time, which only the source can give.
+    Asked,
+    /// The most that the node may yet offer the next hop.
+    Granted(Duration),
 }
 
 /// The bundle that a flight forwards.
@@ -60,6 +72,8 @@ pub struct Source {
     pub least: Amount,
     /// No other bundle has looked like it. Otherwise its answer may be that of another flight.
     pub is_certain: bool,
+    /// The node has shown that it forwarded this one, whatever looked like it.
+    pub is_named: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,9 +115,20 @@ pub struct Books<'a> {
     pub record: &'a mut Record,
 }
 
+impl Source {
+    /// Otherwise it is a guess among bundles that looked alike.
+    pub fn is_known(&self) -> bool {
+        self.is_certain || self.is_named
+    }
+}
+
 impl Flight {
     fn is_unanswered(&self) -> bool {
         matches!(self.stage, Stage::Flying | Stage::Overdue)
+    }
+
+    pub fn surely_counts(&self) -> bool {
+        self.stage == Stage::Fulfilled { surely_counts: true }
     }
 
     fn has_certain_source(&self) -> bool {
@@ -168,7 +193,25 @@ impl Books<'_> {
             self.record.flight(&key).filter(|flight| flight.is_heard && flight.stage != Stage::Due)
         {
             self.record.tally_mut(flight.lane).acknowledged += flight.value;
+            let flight = self.set_cut_off(flight, false);
             self.put(key, flight.is_noticed.then_some(Flight { stage: Stage::Due, ..flight }));
+        }
+    }
+
+    fn set_cut_off(&mut self, flight: Flight, is_cut_off: bool) -> Flight {
+        if flight.is_cut_off != is_cut_off {
+            let step = if is_cut_off { add } else { take };
+            step(&mut self.record.tally_mut(flight.lane).cut_off, flight.value);
+        }
+        Flight { is_cut_off, ..flight }
+    }
+
+    /// The node will judge the lane's overdue flights by its hub.
+    pub fn close(&mut self, lane: usize) {
+        let is_open = |flight: &Flight| flight.lane == lane && !flight.is_forgotten;
+        for (key, flight) in Vec::from_iter(self.record.flights().filter(|(_, it)| is_open(it))) {
+            let flight = self.set_cut_off(flight, true);
+            self.record.set_flight(key, Some(flight));
         }
     }
 
@@ -192,7 +235,7 @@ impl Flights {
         books.lanes.iter_mut().for_each(Lane::empty);
         for (key, mut flight) in Vec::from_iter(books.record.flights()) {
             flight.expiry = match flight.source {
-                Some(Source { is_certain: false, .. }) => {
+                Some(Source { is_certain: false, is_named: false, .. }) => {
                     Expiry { earliest: now.time, latest: now.time + LONGEST_EXPIRY + LONGEST_EXPIRY }
                 }
                 Some(_) => Expiry {
@@ -221,10 +264,11 @@ impl Flights {
             books.record.tally_mut(flight.lane).sent_twice += 1;
         }
         self.expire(now + GRACE, books);
+        let flight = books.set_cut_off(flight, books.lanes[flight.lane].is_closed);
         books.put(key, Some(flight));
         self.list(key, flight.expiry);
         let (lane, tally) = (&books.lanes[flight.lane], books.record.tally(flight.lane));
-        let overdue = if tally.was_cleared { Total::ZERO } else { lane.overdue };
+        let overdue = lane.overdue.saturating_sub(tally.cut_off);
         let over_credit =
             lane.funded.is_some_and(|funded| tally.acknowledged + lane.flying_out + overdue > funded);
         let is_over_cap_in = flight.source.is_some_and(|source| books.lanes[source.lane].is_over_cap_in());
@@ -311,18 +355,39 @@ impl Flights {
         flight.source
     }
 
-    /// The next hop says that its Fulfill is delayed. That lets the node wait longer, but only once.
-    pub fn delay(&self, key: Key, can_wait: impl Fn(Source) -> bool, record: &mut Record) {
-        let Some(mut flight) = record.flight(&key) else { return };
-        let latest = flight.expiry.latest;
-        if flight.is_unanswered()
-            && self.last_round.time <= latest + GRACE
-            && flight.source.is_none_or(can_wait)
+    /// The next hop says that its Fulfill is delayed. A sender may then wait longer, but a relay must ask its source.
+    pub fn delay(&self, key: Key, record: &mut Record) {
+        let Some(flight) = record.flight(&key).filter(|it| it.delay == Delay::None) else { return };
+        record.set_flight(key, Some(Flight { delay: Delay::Asked, ..flight }));
+        if flight.source.is_none() {
+            self.extend(key, EXTRA_TIME, record);
+        }
+    }
+
+    /// The flight's source offers more time. The node may take it once, and only if the next hop has asked.
+    pub fn extend(&self, key: Key, offered: Duration, record: &mut Record) {
+        let Some(mut flight) = record.flight(&key).filter(|it| it.delay == Delay::Asked) else { return };
+        let (latest, extra) = (flight.expiry.latest, offered.min(EXTRA_TIME));
+        if self.last_round.time <= latest + GRACE
             && let Some(longest) = flight.longest.take()
         {
-            flight.expiry.latest = latest.max(longest.min(latest + EXTRA_TIME));
-            record.set_flight(key, Some(flight));
+            flight.expiry.latest = latest.max(longest.min(latest + extra));
+            record.set_flight(key, Some(Flight { delay: Delay::Granted(extra), ..flight }));
         }
+    }
+
+    /// The node's own `Extended`. It must have that time to give, and must then count a Fulfill that comes within it.
+    pub fn promise(&mut self, key: Key, extra: Duration, record: &mut Record) {
+        let Some(mut flight) = record.flight(&key) else { return };
+        if !matches!(flight.delay, Delay::Granted(most) if extra <= most) {
+            tracing::debug!(?key, ?extra, ?flight, "a flight got time that its source had not given");
+            return record.tally_mut(flight.lane).over_extended += 1;
+        }
+        if flight.source.is_none_or(|it| it.is_known()) && flight.stage == Stage::Flying {
+            flight.expiry.earliest = flight.expiry.earliest + extra;
+        }
+        record.set_flight(key, Some(Flight { delay: Delay::Granted(Duration::ZERO), ..flight }));
+        self.list(key, flight.expiry);
     }
 
     pub fn drop_notice(&mut self, key: Key) {
@@ -360,18 +425,22 @@ impl Flights {
             Stage::Fulfilled { surely_counts: false } => {
                 // A late Fulfill may come while the Forget of a judged flight waits for its commit.
                 let tally = books.record.tally_mut(flight.lane);
-                tally.judged += u32::from(tally.was_cleared && !flight.is_heard && is_first);
+                tally.judged += u32::from(flight.is_cut_off && !flight.is_heard && is_first);
                 books.put(key, Some(flight))
             }
             Stage::Unrecorded => {
                 let tally = books.record.tally_mut(flight.lane);
-                tally.perhaps_judged += u32::from(tally.was_cleared);
+                tally.perhaps_judged += u32::from(flight.is_cut_off);
                 books.put(key, None)
             }
-            Stage::Rejected | Stage::Unsure | Stage::Due => books.put(key, None),
+            Stage::Rejected => {
+                books.set_cut_off(flight, false);
+                books.put(key, None)
+            }
+            Stage::Unsure | Stage::Due => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
                 let tally = books.record.tally_mut(flight.lane);
-                *(if tally.was_cleared { &mut tally.judged } else { &mut tally.dropped }) += 1;
+                *(if flight.is_cut_off { &mut tally.judged } else { &mut tally.dropped }) += 1;
                 books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false });
             }
         }
@@ -411,6 +480,8 @@ impl Flights {
                 is_early: false,
                 is_noticed: false,
                 longest: None,
+                delay: Delay::None,
+                is_cut_off: false,
             };
             books.put(key, Some(flight));
         }

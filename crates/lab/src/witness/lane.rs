@@ -13,6 +13,8 @@ pub struct Lane {
     /// Of the hold that the node pays into, once the hub has reported it in this life. Releases are left out:
     /// one may come between a bundle's check and its leaving.
     pub funded: Option<Total>,
+    /// Its operator has asked to close it in this life, and not yet to open it again.
+    pub is_closed: bool,
     pub lag: Lag,
     pub flying_out: Total,
     pub overdue: Total,
@@ -24,7 +26,18 @@ pub struct Lane {
 impl Lane {
     pub fn new(peer: PublicKey, is_honest: bool, method: Method, limits: Limits) -> Self {
         let (funded, lag, flying_out, overdue, flying_in) = Default::default();
-        Self { peer, method, is_honest, funded, lag, flying_out, overdue, flying_in, limits }
+        Self {
+            peer,
+            method,
+            is_honest,
+            funded,
+            is_closed: false,
+            lag,
+            flying_out,
+            overdue,
+            flying_in,
+            limits,
+        }
     }
 
     pub fn empty(&mut self) {

@@ -1,8 +1,10 @@
-//! Stands on a node's wire, and tallies each lane from the frames alone. It never sees the node's books.
+//! Stands on a node's wire, and tallies each lane from the frames. It never sees the node's books, and asks it only
+//! what no frame shows, such as which bundle or account a flight came from.
 //!
 //! It knows a bundle's expiry only as well as the frames tell it, so every tally is a bound that errs in the
 //! node's favour. A node that is outside those bounds has broken a rule.
 
+mod accounts;
 mod arrivals;
 mod bundles;
 mod clock;
@@ -18,6 +20,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use accounts::Accounts;
 use bundles::Bundles;
 use clock::PeerClock;
 use deliveries::Deliveries;
@@ -26,10 +29,10 @@ use prices::PriceWatch;
 use record::Key;
 pub use record::{LaneTally, PriceTally};
 use tallow_engine::frame::{Bundle, Frame, Open, Timing, Wait};
-use tallow_engine::{Change, Engine, Request, Settings};
+use tallow_engine::{Change, Engine, Output, Request, Settings, Ticket};
 use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{Conn, NetEvent, Now, PublicKey, Time, WallTime};
+use tallow_wire::{Conn, NetEvent, NodeId, Now, PublicKey, Time, WallTime};
 
 use crate::hostile::{Brief, Notes, Taking};
 use crate::kind::Kind;
@@ -43,6 +46,8 @@ pub struct Witness {
     pub notes: Notes,
     /// They are not in the record's file.
     pub deliveries: RefCell<Deliveries>,
+    /// Nor are these.
+    pub accounts: Accounts,
     /// The method of the node's customer.
     home: Option<Method>,
     /// The audit holds a hostile node to nothing that it sends, and it sends floods.
@@ -53,6 +58,9 @@ pub struct Witness {
     bundles: Bundles,
     /// The flight whose notice the node is taking in.
     noticed: Option<Key>,
+    /// The same for a peer's Prepare, and for a Fulfill or notice.
+    entering: Option<Key>,
+    fulfilled: Option<Key>,
     unopened: Option<Unopened>,
 }
 
@@ -64,12 +72,13 @@ struct Unopened {
 
 struct Peer {
     name: Name,
+    node: NodeId,
     honest: bool,
     lanes: BTreeMap<Method, usize>,
     clock: PeerClock,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Party {
     Peer(usize),
     Hub(Name),
@@ -91,6 +100,7 @@ impl Witness {
             );
             peers.push(Peer {
                 name,
+                node: peer.key.node_id(),
                 honest: brief.is_honest(peer.key),
                 lanes: places,
                 clock: PeerClock::default(),
@@ -99,6 +109,7 @@ impl Witness {
         Self {
             notes: Notes::default(),
             deliveries: RefCell::default(),
+            accounts: Accounts::default(),
             home: settings.accounts.get(&customer()).map(|account| account.method),
             ignores_sent: !brief.acts.is_empty(),
             peers,
@@ -106,6 +117,8 @@ impl Witness {
             conns: BTreeMap::new(),
             bundles: Bundles::new(lanes, PriceWatch::new(settings.maker.as_ref()), settings.fee_ppm),
             noticed: None,
+            entering: None,
+            fulfilled: None,
             unopened: None,
         }
     }
@@ -126,7 +139,11 @@ impl Witness {
     pub fn succeed(&mut self, earlier: &mut Self) {
         std::mem::swap(&mut self.bundles.record, &mut earlier.bundles.record);
         self.deliveries.swap(&earlier.deliveries);
-        [self, earlier].into_iter().for_each(|witness| witness.bundles.restart());
+        std::mem::swap(&mut self.accounts, &mut earlier.accounts);
+        for witness in [self, earlier] {
+            witness.bundles.restart();
+            witness.accounts.restart();
+        }
     }
 
     pub fn tallies(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
@@ -204,18 +221,28 @@ impl Witness {
 
     fn on_up(&mut self, conn: Conn, key: PublicKey) {
         let Some(&party) = self.parties.get(&key) else { return };
+        let replaces = self.conns.values().any(|it| *it == party);
         self.conns.insert(conn, party);
         if let Party::Peer(peer) = party {
+            if replaces {
+                self.bundles.disconnect(peer);
+            }
             // It may have restarted, and its clock with it.
             self.peers[peer].clock = PeerClock::default();
             self.bundles.connect(peer);
         }
     }
 
-    fn clear(&mut self, peer: Name, is_meant: impl Fn(Method) -> bool) {
-        let lanes = self.peers.iter().filter(|it| it.name == peer).flat_map(|peer| &peer.lanes);
-        for (_, &lane) in lanes.filter(|(method, _)| is_meant(**method)) {
-            self.bundles.record.tally_mut(lane).was_cleared = true;
+    /// `is_closed` gives `None` for a lane that the operator leaves as it is.
+    fn set_closed(&mut self, node: &dyn Engine, peer: Name, is_closed: impl Fn(Method) -> Option<bool>) {
+        let (node, lanes) =
+            (node.node(), self.peers.iter().filter(|it| it.name == peer).flat_map(|it| &it.lanes));
+        for (&method, &lane) in lanes {
+            let Some(is_closed) = is_closed(method) else { continue };
+            self.bundles.set_closed(lane, is_closed);
+            let closed = is_closed.then_some((self.bundles.lanes[lane].peer, method));
+            let own = node.flight_ids().filter_map(|id| Some((id, node.own_flight(id)?)));
+            self.accounts.cut_off.extend(own.filter(|(_, it)| Some(it.lane) == closed));
         }
     }
 
@@ -233,7 +260,6 @@ impl Witness {
         }
         let Peer { honest, lanes, clock, .. } = &mut self.peers[peer];
         match frame {
-            Frame::Hello(features) => bundles.hear_hello(peer, features),
             Frame::Ping(reading) | Frame::Pong(reading) => clock.read(now.time, reading),
             // The previous release asks for one bundle at a time, by sending it again.
             Frame::Prepare(Bundle { id, deadline, timing: Timing::Resent, .. }) => {
@@ -241,6 +267,7 @@ impl Witness {
             }
             Frame::Prepare(bundle) => {
                 self.deliveries.get_mut().receive(key(bundle.id), &bundle);
+                self.entering = (!bundle.route.is_empty()).then_some(key(bundle.id));
                 let lane = lanes.get(&bundle.method);
                 lane.into_iter().for_each(|&lane| bundles.receive(now.time, key(bundle.id), lane, &bundle));
             }
@@ -255,12 +282,16 @@ impl Witness {
                 marks.iter().for_each(|it| bundles.hear_mark(now.time, key(it.id), it.deadline));
                 forgotten.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest));
             }
-            Frame::Fulfill(id, _, proofs) => bundles.hear_fulfill(now, key(id), &proofs, false),
+            Frame::Fulfill(id, _, proofs) => {
+                self.fulfilled = Some(key(id));
+                bundles.hear_fulfill(now, key(id), &proofs, false);
+            }
             Frame::Notice(id, proofs) => {
-                self.noticed = Some(key(id));
+                (self.noticed, self.fulfilled) = (Some(key(id)), Some(key(id)));
                 bundles.hear_fulfill(now, key(id), &proofs, true);
             }
             Frame::Delayed(ids) => ids.into_iter().for_each(|id| bundles.hear_delayed(key(id))),
+            Frame::Extended(grants) => bundles.hear_extended(peer, &grants),
             Frame::Reject(id, _) => bundles.hear_reject(key(id)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
             Frame::Prices(_) => bundles.prices.is_suspect |= !*honest,
@@ -275,6 +306,11 @@ impl Witness {
         let Ok(Some(frame)) = Frame::read(frame) else { return };
         tracing::trace!(peer, said = ?frame);
         let (key, bundles) = (|id| Key { peer, id }, &mut self.bundles);
+        if let Frame::Forget(ids) | Frame::Marks(_, ids) = &frame {
+            let flights = ids.iter().filter_map(|id| bundles.record.flight(&key(*id)));
+            let counted = flights.filter(|it| it.source.is_none() && it.surely_counts());
+            self.deliveries.get_mut().pay(counted.map(|it| it.conditions));
+        }
         let Peer { lanes, clock, .. } = &self.peers[peer];
         match frame {
             Frame::Prepare(bundle) => match lanes.get(&bundle.method) {
@@ -282,6 +318,7 @@ impl Witness {
                     bundles.send_again(now, key(bundle.id), lane, &bundle)
                 }
                 Some(&lane) => {
+                    self.deliveries.get_mut().send(&bundle);
                     bundles.send(now, key(bundle.id), lane, &bundle, clock.expiry(bundle.deadline))
                 }
                 None => {}
@@ -302,6 +339,7 @@ impl Witness {
                 bundles.reject(now, key(id));
             }
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.forget(key(id))),
+            Frame::Extended(grants) => grants.into_iter().for_each(|(id, ms)| bundles.extend(key(id), ms)),
             _ => {}
         }
     }
@@ -345,6 +383,7 @@ impl Witness {
 
 impl Layer for Witness {
     fn start(&mut self) {
+        self.accounts.restart();
         self.bundles.restart();
         if let Some(Unopened { path, .. }) = &self.unopened {
             self.bundles.record.load(path).expect("a witness without its file would falsify the audit");
@@ -379,7 +418,28 @@ impl Layer for Witness {
         Verdict::Pass
     }
 
+    fn handing(&mut self, node: &dyn Engine) {
+        let node = node.node();
+        // The flight that is already under this id was not made from this copy.
+        if self
+            .entering
+            .take_if(|key| node.forwards_as(self.peers[key.peer].node, key.id).is_some())
+            .is_some()
+        {
+            self.bundles.name_forward(None);
+        }
+        if let Some(key) = self.fulfilled.take()
+            && let Some(own) = node.own_flight(key.id)
+            && (node.is_overtaken(key.id)
+                || !self.bundles.record.flight(&key).is_some_and(|it| it.surely_counts()))
+        {
+            self.accounts.late.insert(key.id, own);
+        }
+    }
+
     fn handled(&mut self, now: Now, node: &dyn Engine) {
+        let forward = |key: Key| node.node().forwards_as(self.peers[key.peer].node, key.id);
+        self.bundles.name_forward(self.entering.take().and_then(forward));
         if let Some(key) = self.noticed.take().filter(|key| node.node().is_overtaken(key.id)) {
             self.bundles.drop_notice(key);
         }
@@ -387,23 +447,38 @@ impl Layer for Witness {
     }
 
     fn request(&mut self, wire: &mut Wire<'_>, request: &mut Request) {
-        match request {
-            Request::Feed(reading) => self.bundles.prices.feed(wire.now, reading),
-            Request::Change(Change::Fee(fee)) => self.bundles.order_fee(*fee),
-            Request::Change(Change::Lane(peer, method, None)) | Request::WriteOff { peer, method, .. } => {
-                self.clear(*peer, |it| it == *method);
+        if let Request::Feed(reading) = request {
+            self.bundles.prices.feed(wire.now, reading);
+        }
+    }
+
+    fn asking(&mut self, ticket: Ticket, request: &Request, node: &dyn Engine) {
+        let Request::Change(change) = request else { return };
+        self.accounts.watch_copies(&node.node().copy_limits());
+        match change {
+            Change::Fee(fee) => self.bundles.order_fee(ticket, *fee),
+            Change::Lane(peer, method, limits) => {
+                self.set_closed(node, *peer, |it| (it == *method).then_some(limits.is_none()));
             }
-            Request::Change(Change::Peer(name, peer)) => {
-                self.clear(*name, |method| {
-                    peer.as_ref().is_none_or(|peer| !peer.lanes.contains_key(&method))
+            Change::Peer(name, peer) => {
+                self.set_closed(node, *name, |it| {
+                    Some(peer.as_ref().is_none_or(|peer| !peer.lanes.contains_key(&it)))
                 });
             }
             _ => {}
         }
     }
 
+    fn output(&mut self, output: &Output) -> Verdict {
+        if let Output::Reply(ticket, Ok(_)) = output {
+            self.bundles.confirm(*ticket);
+        }
+        Verdict::Pass
+    }
+
     fn round_ended(&mut self, now: Now, node: &dyn Engine) {
         self.watch_snapshots(now, node);
+        self.accounts.watch_copies(&node.node().copy_limits());
         self.bundles.wake(now);
         self.bundles.end_round(now);
         self.write_record();

@@ -21,7 +21,7 @@ use super::flights::Flight;
 use crate::report::Histogram;
 use crate::scenario::Act;
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 /// The file is written afresh once this much, and as much again as its first entry, follows that entry.
 const SLACK_BYTES: usize = 256 * 1024;
 
@@ -58,9 +58,11 @@ pub struct LaneTally {
     pub dropped: u32,
     /// The peer's early bundles that it called durable before their marks had come.
     pub passed_unmarked: u32,
-    /// Its operator has closed the lane or written its loss off, either of which may end overdue flights.
-    pub was_cleared: bool,
-    /// Flights that it has given up since then.
+    /// Bundles for which it gave the next hop more extra time than their sources had given.
+    pub over_extended: u32,
+    /// Flights that were unended when its operator closed the lane, and that it has neither acknowledged nor seen rejected.
+    pub cut_off: Total,
+    /// How many of those it has given up.
     pub judged: u32,
     /// And those that a crash may have kept out of its journal.
     pub perhaps_judged: u32,
@@ -90,7 +92,7 @@ pub struct Record {
     arrivals: FxHashMap<Key, Arrival>,
     flights: FxHashMap<Key, Flight>,
     pub prices: PriceTally,
-    /// The fee that the node was last seen to keep, and those that its operator has ordered since. Empty until an order.
+    /// The fee that the node last confirmed or was seen to keep, and those that its operator has ordered since. Empty until an order.
     fees: Vec<Ppm>,
     /// The highest that the node could have used from each maker.
     sequences: BTreeMap<NodeId, u64>,

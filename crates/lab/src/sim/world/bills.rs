@@ -40,8 +40,8 @@ pub async fn play(stage: Stage) -> Result<()> {
                 continue;
             }
             let details = invite(&stage, to, &invoice);
-            stage.mesh().node(to).layer.deliveries.borrow_mut().watch(&details.destination);
-            destinations.push(details.destination.clone());
+            stage.watch(&details.destination);
+            destinations.push((payer.0, details.destination.clone()));
             let since = stage.now();
             let (payment, before) =
                 (pay(&stage, *payer, (&invoice, details), (part, wanted)).await?, invoice.received);
@@ -52,10 +52,13 @@ pub async fn play(stage: Stage) -> Result<()> {
             ensure!(is_complete || is_excused, "nothing was in the way of {payment:?}");
             let is_paid = !is_complete || rest > Total::ZERO || invoice.state == InvoiceState::Paid;
             let (told, gifts) = (before + payment.delivered, Total(wanted.0 * replayable(&stage, &payment)));
+            let gifts =
+                gifts.min(destinations.iter().map(|(from, it)| most_given(&stage, (*from, to), it)).sum());
             let is_told = (told..=told + gifts).contains(&invoice.received);
             ensure!(is_paid && is_told, "{payment:?} was for {invoice:?}");
             paid_here += if payer.0 == to { payment.delivered } else { Total::ZERO };
-            let brought = paid_here + most_brought(&stage, to, &destinations);
+            let brought = paid_here
+                + destinations.iter().map(|(_, it)| most_brought(&stage, to, it, |_| true)).sum::<Total>();
             ensure!(invoice.received <= brought, "only {brought} came for {invoice:?}");
             *spent += payment.sent;
             stage.book(payer.0, payment.sent, Total::ZERO);
@@ -82,8 +85,13 @@ pub(super) fn replayable(stage: &Stage, payment: &Payment) -> u128 {
     sent.filter(|it| it.route.iter().any(|hop| is_keeper(hop.node))).map(|it| u128::from(it.count)).sum()
 }
 
+/// What hostile hops may have paid, with their own money, to a node's own receiver.
+pub(super) fn most_given(stage: &Stage, (from, to): (usize, usize), destination: &str) -> Total {
+    most_brought(stage, to, destination, |condition| stage.may_be_gift(from, destination, condition))
+}
+
 /// It is exact unless the receiver, as a maker, has converted what came.
-fn most_brought(stage: &Stage, to: usize, destinations: &[String]) -> Total {
+fn most_brought(stage: &Stage, to: usize, destination: &str, counts: impl Fn([u8; 32]) -> bool) -> Total {
     let (plan, home) = (stage.plan(), stage.plan().home(to));
     let worth = |method, amount| {
         if method == home.name {
@@ -92,10 +100,8 @@ fn most_brought(stage: &Stage, to: usize, destinations: &[String]) -> Total {
             Total((plan.most_paid_usd(method, amount) / home.usd * Total::whole(1).0 as f64).ceil() as u128)
         }
     };
-    destinations
-        .iter()
-        .map(|it| stage.mesh().node(to).layer.deliveries.borrow().most_brought(it, worth))
-        .sum()
+    let brought = stage.mesh().node(to).layer.deliveries.borrow().most_brought(destination, worth);
+    brought.into_iter().filter(|(condition, _)| counts(*condition)).map(|(_, amount)| amount).sum()
 }
 
 fn invite(stage: &Stage, to: usize, invoice: &Invoice) -> StreamDetails {

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use futures_util::future::{try_join_all, try_join3};
 use tallow_engine::business::{BalanceSheet, Request as Business};
-use tallow_engine::{AccountView, PeerView, Request, own_account};
+use tallow_engine::{AccountView, Engine, PeerView, Request, own_account};
 use tallow_ledger::HoldId;
 use tallow_money::{Method, Total};
 
@@ -113,7 +113,7 @@ fn check_holds(stage: &Stage, node: usize, sheet: &BalanceSheet, peers: &[PeerVi
     Ok(())
 }
 
-/// No customer's money is held for a flight that no lane has.
+/// No customer's money is held for a flight that no lane has, or that was not its own.
 fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers: &[PeerView]) -> Result<()> {
     let (plan, brief) = (stage.plan(), Brief::new(stage.plan(), node));
     let (mut overdue, mut lost, mut taken) = (0.0, 0.0, 0.0);
@@ -134,6 +134,15 @@ fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers:
     }
     for (name, it) in accounts.iter().flat_map(|account| account.balances.iter().map(|it| (account.name, it)))
     {
+        let (mesh, balance) = (stage.mesh(), (name, it.method));
+        let (engine, [late, cut_off]) =
+            (mesh.node(node).node(), mesh.node(node).layer.accounts.most_held(name, it.method));
+        let own = engine.flight_ids().filter_map(|id| engine.own_flight(id));
+        let open: Total = own.filter(|it| it.balance == balance).map(|it| it.taken).sum();
+        ensure!(
+            it.overdue <= open && it.lost <= late && it.unanswered <= cut_off,
+            "{name} at node{node} has {it:?}, for flights of {open} open, {late} late and {cut_off} cut off"
+        );
         overdue -= plan.method(it.method).in_usd(it.overdue);
         lost -= plan.method(it.method).in_usd(it.lost);
         let is_explained = plan.method(it.method).in_usd(it.unanswered) <= taken;

@@ -101,6 +101,32 @@ impl Stage {
         Ok((lost, unanswered))
     }
 
+    /// Has every node's witness follow the packets for this address.
+    pub fn watch(&self, destination: &str) {
+        for node in 0..self.plan().nodes.len() {
+            self.mesh().node(node).layer.deliveries.borrow_mut().watch(destination);
+        }
+    }
+
+    /// The nodes that have been sent any packet for a watched address. A payment's own log may lack some.
+    pub fn hops_to(&self, destination: &str) -> Vec<usize> {
+        let had_one =
+            |node: &usize| self.mesh().node(*node).layer.deliveries.borrow().has_had_any(destination);
+        (0..self.plan().nodes.len()).filter(had_one).collect()
+    }
+
+    /// Whether a hostile node has been sent this packet.
+    pub fn was_exposed(&self, destination: &str, condition: [u8; 32]) -> bool {
+        let mut hostile = (0..self.plan().nodes.len()).filter(|node| self.plan().schedule.is_hostile(*node));
+        hostile.any(|node| self.mesh().node(node).layer.deliveries.borrow().has_had(destination, condition))
+    }
+
+    /// Whether such a node may have paid for it, since its sender did not count a Fulfill.
+    pub fn may_be_gift(&self, sender: usize, destination: &str, condition: [u8; 32]) -> bool {
+        self.was_exposed(destination, condition)
+            && !self.mesh().node(sender).layer.deliveries.borrow().has_paid(condition)
+    }
+
     /// Whether nothing would excuse a payment between these nodes for failing.
     pub fn must_pass(&self, from: usize, to: usize) -> bool {
         self.is_calm() && self.has_way(&[from], self.plan().nodes[from].home, to)

@@ -14,9 +14,10 @@ use super::connectors::LATE_BOOKING;
 use super::outsiders::Counting;
 use super::{Bought, Edge, FUNDS, Given};
 use crate::audit::least_share;
+use crate::hostile::GREEDIEST_PPM;
 use crate::plan::{MARKET_PLAY, RELAY_FEE};
 use crate::scenario::Act;
-use crate::sim::world::bills::replayable;
+use crate::sim::world::bills::{most_given, replayable};
 use crate::sim::world::desk::{check_ending, reply};
 use crate::sim::world::stage::{Answer, SECOND};
 
@@ -46,15 +47,30 @@ impl Edge<'_> {
         self.check_connectors(&replayed).await
     }
 
+    /// The most that the hops on the way to an address may have skimmed, as a share. `None` if one had false prices.
+    fn skimmed(&self, destination: &str) -> Option<f64> {
+        let (plan, hops) = (self.stage.plan(), self.stage.hops_to(destination));
+        let misprices = |&node: &usize| plan.schedule.lies_about_prices(node) || plan.follows_a_liar(node);
+        let skims = |node: &&usize| {
+            [Act::Skim, Act::Garbage].iter().any(|act| plan.schedule.ever_performs(**node, *act))
+        };
+        let share = hops.iter().filter(skims).count() as f64 * GREEDIEST_PPM as f64 / 1e6;
+        (!hops.iter().chain([&self.payer.0]).any(misprices)).then_some(share)
+    }
+
+    fn was_exposed(&self, prepare: &Prepare) -> bool {
+        self.stage.was_exposed(&prepare.destination, prepare.condition)
+    }
+
     /// By how much two packets of this amount may differ when they arrive, since their routes or prices did.
-    fn play(&self, amount: Total) -> Total {
+    fn play(&self, destination: &str, amount: Total) -> Total {
         let plan = self.stage.plan();
         let share = match (plan.methods.len(), plan.nodes.len()) {
-            _ if self.stage.has_hostile_nodes() => 1.0,
             (1, nodes) if nodes == 2 || (plan.lanes.len() < nodes && self.stage.is_calm()) => 0.0,
             (1, nodes) => f64::from(RELAY_FEE.0) / 1e6 * nodes as f64,
             _ => MARKET_PLAY,
         };
+        let share = self.skimmed(destination).map_or(1.0, |skimmed| (share + skimmed) / (1.0 - skimmed));
         Total((CRUMB / plan.home(self.exit).usd.min(1.0) + amount.0 as f64 * share) as u128)
     }
 
@@ -102,16 +118,19 @@ impl Edge<'_> {
             payment = self.settle_doubt(bought).await?;
         }
         let received = self.received(bought).await?;
-        let received =
-            received - self.gifts(bought, &payment).min(received.saturating_sub(payment.delivered));
+        let replayed = self.gifts(bought, &payment).min(received.saturating_sub(payment.delivered));
+        let (received, denied) = (received - replayed, self.paid_by_hops(bought).saturating_sub(replayed));
         // A hostile hop can pay for a packet itself and deny it, which only a total shows.
-        let is_unseen = counting == Counting::Never && stage.has_hostile_nodes();
-        let bought_in = if is_unseen { received.min(payment.delivered) } else { received };
-        check_ending(&payment, bought_in)?;
-        self.check_cost(&payment, received)?;
+        let unseen = if counting == Counting::Never { denied } else { Total::ZERO };
+        check_ending(&payment, received - unseen.min(received.saturating_sub(payment.delivered)))?;
+        let destination = &bought.details.destination;
+        self.check_cost(&payment, destination, (received, denied))?;
         if payment.state == PaymentState::Complete {
             stage.count("outside payments");
-            let is_exact = payment.order.exact().is_none_or(|exact| received <= exact + self.play(exact));
+            let is_exact = payment
+                .order
+                .exact()
+                .is_none_or(|exact| received <= exact + denied + self.play(destination, exact));
             ensure!(is_exact, "{received} was received of {payment:?}");
         }
         stage.book(entry, payment.sent + payment.written_off, Total::ZERO);
@@ -130,17 +149,37 @@ impl Edge<'_> {
             .sum()
     }
 
-    fn check_cost(&self, payment: &Payment, received: Total) -> Result<()> {
+    /// What its receiver took of the packets that a hostile hop has had, beyond the one Fulfill that its sender counted.
+    fn paid_by_hops(&self, bought: &Bought) -> Total {
+        let (stage, entry, destination) = (self.stage, self.payer.0, &bought.details.destination);
+        if bought.shop.is_some() {
+            return most_given(stage, (entry, self.exit), destination);
+        }
+        let (given, mut seen) = (self.given.borrow(), BTreeSet::new());
+        let taken = given.iter().filter(|it| it.is_taken).map(|it| &it.prepare);
+        taken
+            .filter(|it| it.destination == *destination && self.was_exposed(it))
+            .filter(|it| !seen.insert(it.condition) || stage.may_be_gift(entry, destination, it.condition))
+            .map(|it| Amount(it.amount).total())
+            .sum()
+    }
+
+    fn check_cost(
+        &self,
+        payment: &Payment,
+        destination: &str,
+        (received, denied): (Total, Total),
+    ) -> Result<()> {
         let plan = self.stage.plan();
+        // An outside receiver's rate is what the first packet shows, so a hop that converts it can set that.
+        let Some(skimmed) = self.skimmed(destination) else { return Ok(()) };
         let worth = self.stage.worth(payment.sent, self.payer.0, self.exit).to_f64();
         let (least, most) = match plan.methods.len() {
-            // An outside receiver's rate is what the first packet shows, so a hostile hop can set it.
-            _ if self.stage.has_hostile_nodes() => return Ok(()),
             1 => (1.0 - f64::from(RELAY_FEE.0) / 1e6 * (plan.nodes.len() - 2) as f64 - 1e-5, 1.0 + 1e-9),
             _ => (least_share(plan) * (1.0 - MARKET_PLAY), 1.0 + MARKET_PLAY),
         };
         ensure!(
-            (worth * least..=worth * most).contains(&received.to_f64()),
+            (worth * least * (1.0 - skimmed)..=worth * most + denied.to_f64()).contains(&received.to_f64()),
             "{received} was received of {payment:?}"
         );
         Ok(())
@@ -212,7 +251,7 @@ impl Edge<'_> {
                     let is_open = leaves_open(reject.code);
                     // A hostile hop may say anything.
                     ensure!(
-                        is_open || !is_taken || self.stage.has_hostile_nodes(),
+                        is_open || !is_taken || self.was_exposed(prepare),
                         "a packet was taken, and got {reject:?}"
                     );
                     if is_taken {
@@ -296,7 +335,7 @@ impl Edge<'_> {
             let earlier = given.insert(HEXLOWER.encode(&packet.prepare.condition), packet);
             // Only a plain packet that its connector has rejected may come again, or one that a hostile hop pays for again.
             let may_repeat = |it: &Given| {
-                (!it.is_taken || self.stage.has_hostile_nodes()) && it.prepare.destination == plain
+                (!it.is_taken || self.was_exposed(&it.prepare)) && it.prepare.destination == plain
                     || replayed.contains(&it.prepare.destination)
             };
             ensure!(earlier.as_ref().is_none_or(may_repeat), "a packet was given again: {earlier:?}");
@@ -317,7 +356,7 @@ impl Edge<'_> {
                 let is_right = if prepare.destination == plain {
                     listed.amount.0 == prepare.amount
                 } else {
-                    listed.amount.total() <= self.play(Amount(prepare.amount).total())
+                    listed.amount.total() <= self.play(&prepare.destination, Amount(prepare.amount).total())
                 };
                 ensure!(is_right && listed.account == *account, "{listed:?} is listed for {prepare:?}");
                 borne += listed.amount;

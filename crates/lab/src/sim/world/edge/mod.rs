@@ -121,6 +121,7 @@ impl<'a> Edge<'a> {
 
     async fn trade(&self) -> Result<()> {
         let (stage, mut bought) = (self.stage, Vec::new());
+        stage.watch(&self.plain_address());
         for number in 0..stage.within(1..5) {
             bought.push(self.draw_payment(number).await?);
         }
@@ -152,6 +153,7 @@ impl<'a> Edge<'a> {
             let invitations = Invitations::new(&stage.plan().secret_key(Process::Node(self.exit)));
             (invitations.invite(&stage.address(shop), [0; 16]), Some(shop))
         };
+        stage.watch(&details.destination);
         let (amount, to) = (self.amount(), Payee::Outside(details.destination.clone()));
         let usual = Order::new(account, number.to_string(), stage.address(self.payer).method, to, amount);
         let half = stage.worth(Total(amount.total().0 / 2), entry, self.exit);
