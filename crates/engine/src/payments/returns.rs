@@ -86,9 +86,7 @@ impl Payments {
 
     pub(super) fn ask_minimum(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, id: EntryKey) {
         let back @ Return { origin, method, .. } = *self.remittances.returns.get(&id).expect("it is due");
-        let mut needs = Needs::default();
-        needs.receipt(cx, Id { bytes: id });
-        if needs.is_in_store() {
+        if Needs::awaits_receipt(cx, id) {
             return self.remittances.returns.pause(cx.now.time, id);
         }
         if self.may_give_up(cx, host, &id) {
@@ -152,7 +150,11 @@ impl Payments {
         let sending = &self.sending[&key];
         let has_money_out = sending.progress.attempts.iter().any(|attempt| attempt.value > Amount::ZERO)
             || host.switch.claims.of(&key).overdue > Total::ZERO;
-        if has_money_out || !sending.is_closing(cx.now.time) || !self.may_give_up(cx, host, &id) {
+        if has_money_out
+            || !sending.is_closing(cx.now.time)
+            || !self.may_give_up(cx, host, &id)
+            || Needs::awaits_receipt(cx, id)
+        {
             return self.remittances.returns.pause(cx.now.time, id);
         }
         let sending = self.sending.remove(&key).expect("just found");

@@ -79,6 +79,7 @@ impl Untold {
             self.add(cx, id.bytes, Duration::ZERO, false);
         }
         *self.watched.entry(id.bytes).or_default()
+            && !Needs::awaits_receipt(cx, id.bytes)
             && remittance(cx, &id.bytes)
                 .and_then(|it| it.origin)
                 .is_some_and(|it| it.node != self.key.public().node_id())
@@ -148,9 +149,7 @@ impl Payments {
         for _ in 0..PER_ROUND {
             let Some(&(_, id)) = self.untold.due.first().filter(|(at, _)| *at <= now) else { break };
             let entry = self.untold.entries[&id];
-            let mut needs = Needs::default();
-            needs.receipt(cx, Id { bytes: id });
-            if needs.is_in_store()
+            if Needs::awaits_receipt(cx, id)
                 || (self.may_have_old_books() && !entry.may_be_old)
                 || self.is_held
                 || host.parts.is_draining

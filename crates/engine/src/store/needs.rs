@@ -69,6 +69,13 @@ impl Needs {
         self.keyed(cx, &["lost receipt"], account, &id.to_string());
     }
 
+    /// Sends for those, and says whether any must come from the store.
+    pub fn awaits_receipt(cx: &mut Context<'_>, id: EntryKey) -> bool {
+        let mut needs = Self::default();
+        needs.receipt(cx, Id { bytes: id });
+        needs.is_in_store()
+    }
+
     pub fn review(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
         self.row(cx, Review::entry_key(account, id.bytes));
         self.receipt(cx, id);
