@@ -33,7 +33,7 @@ Where a script has a `--strict` form, that has the old demand. Its plain form bo
 | witness-lets-look-alikes-pass-caps | The node names each forward's source, which must fit it, and takes its whole value of that lane's `cap_in`. The broken rule is `admit-repeats-over-the-cap` | Holds. **Still eased** for a bundle that waits behind a read of the disk, whose source is guessed as before |
 | progress-is-asked-of-fewer-senders | Swallowed flights excuse a sender only while their peer still misbehaves | Holds. **Still eased** for a peer that poses as 0873548. A hold that its payee has emptied by denied bundles excuses it too, as the bound demands |
 | cheating-tests-run-without-marks | The tests whose layers only change frames run with marks and notices, and without | Holds. Layers that hold, drop or copy frames still run without |
-| worlds-have-more-money-and-room | Only makers have more money and room, and only in worlds that begin calm | **Still eased** there. Scripts' deposits also stay with their nodes |
+| worlds-have-more-money-and-room | Only makers have more money and room, and only in worlds that begin calm | **Still eased** there. Without them, 2 of 267 mild worlds fail on a maker's T04, and no check yet tells whether it was truly at its limit. Scripts' deposits also stay with their nodes |
 
 The witness also knows [`Extended`](delayed-fulfills.md). A relay may wait, and offer, only the time that its source gave, and must count a Fulfill that comes within what it offered.
 

@@ -8,6 +8,14 @@
 | 621297 | An account has 0.28 USD unanswered, and no lane explains it | Its lane was closed and opened again, and has a loss of 57.94. Why the witness counted no judged flight there was not traced |
 | 620280 | A node does not say that a paused peer hangs | It still heard that peer's price frames 4 s into the pause. Why they came so late was not traced |
 
+Three more failed shortly before 2205c901.
+
+| Seed | Shows | As far as is known |
+|---|---|---|
+| 134 | The same as 620424 | The store seems to have come back 0.8 s before the timeout. A payment that waits for it looks once a second |
+| 810034 | In a calm world a return fails for want of its store | `trading` makes no allowance for a store that the world has made fail. Whether it had was not checked |
+| 840827 | A node waits for a hub that should end its doubt | The hub was put back twice, and the node restarted after the second time. Not traced |
+
 ## Earlier ones
 
 Six of 5,453 seeds from 550,001 failed, on a build shortly before 57ea7bd0. The first is fixed, in 57de409d. The other five are in `connectors/untraced-worlds`. They pass now, which shows no fix, since any change to the engine can move a seed. Later seeds with the words of 552584, 555069 and 555259 were the lab's fault.
