@@ -21,7 +21,7 @@ Where a script has a `--strict` form, that has the old demand. Its plain form bo
 | three-scripts-lost-their-trigger | `pay-refused-after-takeover-was-paid --reset` meets a 401, `known-connector-credited-twice --expired` fulfils after its reimbursement, and `repeat-is-inflated-to-a-rejected-bundle` waits 10 s | Holds |
 | upgrade-may-add-t01-to-any-payment | Only a payment that was pending, or abandoned with money still in doubt, may gain a T01 | Holds |
 | two-postings-are-never-spoilt | Both are spoilt, under the engine's test of an earlier release's lost deposit | Restored in `tests/broken-rules/postings.py` |
-| world-resets-links-to-end-any-stall | No link is reset. The node asks again by itself, and every payment to an honest node must end | Holds. **Still eased** for a peer that poses as 0873548, which is restarted, since it is asked only on a new connection |
+| world-resets-links-to-end-any-stall | No link is reset. The node asks again by itself, and every payment to an honest node must end | Holds |
 | any-hostile-node-excuses-outside-payments | Cost, exactness and surplus are checked in every world. The wires show who had each packet. A receiver may have more only by packets that a hostile hop had and their sender did not count. Each hop that skims or garbles allows 3% less | Holds. **Still eased:** the cost is not checked, and an exact amount may double, if a node on that payment's route has false prices |
 | invoice-may-be-credited-again | No more than the distinct packets that came. Beyond what its payers were told, only packets that a hostile hop had and their sender did not count | Holds |
 | second-copies-excuse-missing-money | Only what the node shows as taken twice or still at risk. That sum never grows past the limit in force | Holds. A drill checks only the default limit, which it never lowers |
@@ -31,7 +31,7 @@ Where a script has a `--strict` form, that has the old demand. Its plain form bo
 | world-writes-off-doubts-that-stay | The replaying hop must be on the payment's route | Holds |
 | new-fee-need-never-apply | The new fee, of every bundle that arrives after the order is confirmed | Holds |
 | witness-lets-look-alikes-pass-caps | The node names each forward's source, which must fit it, and takes its whole value of that lane's `cap_in`. The broken rule is `admit-repeats-over-the-cap` | Holds. **Still eased** for a bundle that waits behind a read of the disk, whose source is guessed as before |
-| progress-is-asked-of-fewer-senders | Swallowed flights excuse a sender only while their peer still misbehaves | Holds. **Still eased** for a peer that poses as 0873548. A hold that its payee has emptied by denied bundles excuses it too, as the bound demands |
+| progress-is-asked-of-fewer-senders | Swallowed flights excuse a sender only while their peer still misbehaves | Holds. A hold that its payee has emptied by denied bundles excuses it too, as the bound demands |
 | cheating-tests-run-without-marks | The tests whose layers only change frames run with marks and notices, and without | Holds. Layers that hold, drop or copy frames still run without |
 | worlds-have-more-money-and-room | Only makers have more money and room, and only in worlds that begin calm | **Still eased** there. Without them, 2 of 267 mild worlds fail on a maker's T04, and no check yet tells whether it was truly at its limit. Scripts' deposits also stay with their nodes |
 

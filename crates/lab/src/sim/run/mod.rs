@@ -214,11 +214,7 @@ impl<'a> Run<'a> {
     fn needs_a_spent_hold(&self, payment: &Payment) -> bool {
         let (plan, usd) = (self.plan, |method| self.market.usd(method, self.clock()));
         let needed_usd = payment.amount().total().to_f64() * usd(plan.nodes[payment.sender].home);
-        // One that poses as release 0873548 is not asked again while its connection lasts.
-        let is_mute = |peer: usize| {
-            !plan.schedule.condition(Process::Node(peer), self.clock()).acts.is_empty()
-                || plan.schedule.ever_performs(peer, Act::PoseAsPrevious)
-        };
+        let is_mute = |peer| !plan.schedule.condition(Process::Node(peer), self.clock()).acts.is_empty();
         let is_spent = |node: usize, lane: &Lane| {
             let method = &plan.methods[lane.method];
             let [payer, payee] = [node, lane.peer_of(node)].map(|it| plan.nodes[it].key);
