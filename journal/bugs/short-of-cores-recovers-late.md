@@ -13,3 +13,4 @@
 - **Left:** During an overload of shared cores, 3 seeds of 24 have one second [outside that test's limits](overload-swings.md).
 - **It came back:** Seed 12 on one core refused 1 of 843 payments in the second second after the surge. Each refusal renews a node's overload, and refusals keep its line short, so a clump of payments was refused though all were on time again.
   The line is now short only while payments are late. Of 32 seeds none then recovers late, against one without that, which is thin evidence.
+- **Still open:** After other changes to the engine, seeds 11 and 12 of the script's 24 recover late, so that was no cure.

@@ -23,8 +23,11 @@ impl Payments {
         if !cx.journal.fetch_values(place) {
             return Ok(Reply::Place(Some(place)));
         }
+        // What is open at this very node is a review, which stops an erasure by itself.
+        let own = host.parts.id;
         let is_open = |it: &Payment| {
             it.at < before
+                && it.order.to.address().is_none_or(|to| to.node != own)
                 && it.awaits_status()
                 && it.outcome() == PaymentOutcome::Arrived
                 && it.order.payee.iter().all(|it| !it.is_erased())

@@ -314,6 +314,8 @@ impl Switch {
                 let (key, limits) = ((passage.upstream.party(), lane), parts.books[lane].limits.as_ref());
                 // It is not the source's fault that one has lingered over a restart, or over a break in this very link.
                 let since = if flight.is_of_last_run() || flight.was_cut_off { now } else { flight.since };
+                // Nor that it was given extra time for a hop that is slow or gone.
+                let since = since + now.since(since).saturating_sub(flight.life);
                 self.shares.give_back(now, key, limits, passage.load_out(), since);
                 if flight.is_held() {
                     parts.links[link].promised -= flight.promised();
