@@ -242,6 +242,16 @@ PATCHES = [
         """$0 && !crate::broken("queue-without-a-window")""",
     ),
     (
+        "link/mod.rs",
+        "connection.window.is_line_full()",
+        """$0 && !crate::broken("queue-without-a-window")""",
+    ),
+    (
+        "link/mod.rs",
+        "connection.window.queue(now)",
+        """if crate::broken("queue-without-a-window") { Duration::ZERO } else { $0 }""",
+    ),
+    (
         "payments/totals.rs",
         "let proven = match self.payment.order.exact() {",
         """$0 _ if crate::broken("believe-what-was-delivered") => Total::ZERO,""",
