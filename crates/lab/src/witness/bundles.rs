@@ -161,6 +161,7 @@ impl Bundles {
             longest: bundle.destination.contains(PAYMENT_MARK).then_some(longest),
             delay: Delay::None,
             is_cut_off: false,
+            was_called_overdue: false,
         };
         let (flights, books) = &mut self.split();
         flights.send(now, key, flight, books);
@@ -297,6 +298,12 @@ impl Bundles {
         page.into_iter().for_each(|id| flights.ask(Key { peer, id }, books));
         if is_last {
             flights.end_asking(peer, books);
+        }
+    }
+
+    pub fn call_overdue(&mut self, key: Key) {
+        if let Some(flight) = self.record.flight(&key) {
+            self.record.set_flight(key, Some(Flight { was_called_overdue: true, ..flight }));
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Flight {
     pub delay: Delay,
     /// It is in its lane's `cut_off`, so the node may give it up.
     pub is_cut_off: bool,
+    /// The node has said so in an `Open`, which waits for the disk. So no start gives it more time.
+    pub was_called_overdue: bool,
     /// The node has shown that its end is durable. Until then a crash can bring it back, however old it is.
     pub is_forgotten: bool,
 }
@@ -213,6 +215,12 @@ impl Books<'_> {
             let flight = self.set_cut_off(flight, true);
             self.record.set_flight(key, Some(flight));
         }
+    }
+
+    fn judge(&mut self, flight: &Flight) {
+        let tally = self.record.tally_mut(flight.lane);
+        tally.judged += 1;
+        tally.judged_value += flight.value;
     }
 
     fn flights_to(&self, peer: usize) -> Vec<(Key, Flight)> {
@@ -420,27 +428,33 @@ impl Flights {
     pub fn forget(&mut self, key: Key, books: &mut Books<'_>) {
         let Some(flight) = books.record.flight(&key) else { return };
         let (is_first, flight) = (!flight.is_forgotten, Flight { is_forgotten: true, ..flight });
+        // A Reject may also have come only after the judging, or have been missed.
+        if matches!(flight.stage, Stage::Rejected | Stage::Unsure)
+            && flight.is_cut_off
+            && flight.was_called_overdue
+        {
+            books.record.tally_mut(flight.lane).judged_value += flight.value;
+        }
         match flight.stage {
             Stage::Fulfilled { surely_counts: true } => books.acknowledge(key),
             Stage::Fulfilled { surely_counts: false } => {
                 // A late Fulfill may come while the Forget of a judged flight waits for its commit.
-                let tally = books.record.tally_mut(flight.lane);
-                tally.judged += u32::from(flight.is_cut_off && !flight.is_heard && is_first);
+                if flight.is_cut_off && (!flight.is_heard || flight.was_called_overdue) && is_first {
+                    books.judge(&flight);
+                }
                 books.put(key, Some(flight))
-            }
-            Stage::Unrecorded => {
-                let tally = books.record.tally_mut(flight.lane);
-                tally.perhaps_judged += u32::from(flight.is_cut_off);
-                books.put(key, None)
             }
             Stage::Rejected => {
                 books.set_cut_off(flight, false);
                 books.put(key, None)
             }
-            Stage::Unsure | Stage::Due => books.put(key, None),
+            Stage::Unsure | Stage::Unrecorded | Stage::Due => books.put(key, None),
             Stage::Flying | Stage::Overdue => {
-                let tally = books.record.tally_mut(flight.lane);
-                *(if flight.is_cut_off { &mut tally.judged } else { &mut tally.dropped }) += 1;
+                if flight.is_cut_off {
+                    books.judge(&flight);
+                } else {
+                    books.record.tally_mut(flight.lane).dropped += 1;
+                }
                 books.set_stage(key, flight, Stage::Fulfilled { surely_counts: false });
             }
         }
@@ -482,6 +496,7 @@ impl Flights {
                 longest: None,
                 delay: Delay::None,
                 is_cut_off: false,
+                was_called_overdue: false,
             };
             books.put(key, Some(flight));
         }

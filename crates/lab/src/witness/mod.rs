@@ -324,6 +324,10 @@ impl Witness {
                 None => {}
             },
             Frame::Open(Open { flights, is_last }) => {
+                flights
+                    .iter()
+                    .filter(|it| it.1 == Wait::Overdue)
+                    .for_each(|it| bundles.call_overdue(key(it.0)));
                 bundles.ask(peer, flights.iter().map(|(id, _)| *id), is_last)
             }
             Frame::Marks(marks, forgotten) => {

@@ -64,8 +64,8 @@ pub struct LaneTally {
     pub cut_off: Total,
     /// How many of those it has given up.
     pub judged: u32,
-    /// And those that a crash may have kept out of its journal.
-    pub perhaps_judged: u32,
+    /// Their value, with that of overdue ones whose Rejects may have come too late.
+    pub judged_value: Total,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,13 +124,15 @@ fn check_unanswered(stage: &Stage, node: usize, accounts: &[AccountView], peers:
         );
         overdue += plan.most_paid_usd(lane.method, lane.overdue.value);
         lost += plan.most_paid_usd(lane.method, lane.counters.lost + lane.counters.written_off);
-        let was_judged = stage.mesh().node(node).layer.tallies().any(|(key, method, it)| {
-            (key, method) == (peer, lane.method) && it.judged + it.perhaps_judged > 0
-        });
-        if lane.limits.is_none() || was_judged {
-            let forgiven = stage.forgiven((node, peer, lane.method)).min(lane.counters.written_off);
-            taken += plan.most_paid_usd(lane.method, lane.loss.saturating_sub(lane.counters.lost) + forgiven);
+        let forgiven = stage.forgiven((node, peer, lane.method)).min(lane.counters.written_off);
+        let mut unexplained = lane.loss.saturating_sub(lane.counters.lost) + forgiven;
+        // One that is open again may have lost more since.
+        if lane.limits.is_some() {
+            let tally =
+                stage.mesh().node(node).layer.tallies().find(|it| (it.0, it.1) == (peer, lane.method));
+            unexplained = unexplained.min(tally.map_or(Total::ZERO, |(.., it)| it.judged_value));
         }
+        taken += plan.most_paid_usd(lane.method, unexplained);
     }
     for (name, it) in accounts.iter().flat_map(|account| account.balances.iter().map(|it| (account.name, it)))
     {

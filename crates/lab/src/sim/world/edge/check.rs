@@ -283,14 +283,8 @@ impl Edge<'_> {
             is_among_others || losses.iter().any(|sum| (lost..=most).contains(&Amount(*sum).total())),
             "the client answers for {lost}, and not one of {losses:?}"
         );
-        let may_have_judged = stage
-            .mesh()
-            .node(self.client.0)
-            .layer
-            .tallies()
-            .any(|(.., it)| it.judged + it.perhaps_judged > 0);
         ensure!(
-            unanswered == Total::ZERO || (may_have_judged && lost <= open),
+            unanswered == Total::ZERO || (judged > 0 && lost <= open),
             "{unanswered} of {open} is unanswered"
         );
         let charged = stage.of_hold(self.client.0, FUNDS) - stage.balance(self.client).await?.balance - lost;
@@ -305,8 +299,7 @@ impl Edge<'_> {
     /// A closing judges a lane's overdue flights by its hub, which shows only whole units.
     fn unseen_loss(&self) -> Total {
         let (plan, node, mesh) = (self.stage.plan(), self.client.0, self.stage.mesh());
-        let judged =
-            mesh.node(node).layer.tallies().filter(|(.., tally)| tally.judged + tally.perhaps_judged > 0);
+        let judged = mesh.node(node).layer.tallies().filter(|(.., tally)| tally.judged > 0);
         let methods = judged.map(|(_, name, _)| plan.method(name));
         let usd: f64 = methods.map(|method| method.in_usd(method.unit())).sum();
         Total((usd * (1.0 + MARKET_PLAY) / plan.home(node).usd * Total::whole(1).0 as f64) as u128)
