@@ -76,11 +76,14 @@ pub async fn play(stage: Stage) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn keeps_frames(stage: &Stage, node: usize) -> bool {
+    [Act::Replay, Act::Garbage].iter().any(|act| stage.plan().schedule.ever_performs(node, *act))
+}
+
 /// A hop that sends old frames again can deliver any packet that it has had once more, with its own money.
 pub(super) fn replayable(stage: &Stage, payment: &Payment) -> u128 {
     let plan = stage.plan();
-    let keeps = |node| [Act::Replay, Act::Garbage].iter().any(|act| plan.schedule.ever_performs(node, *act));
-    let is_keeper = |id| (0..plan.nodes.len()).any(|it| plan.nodes[it].id == id && keeps(it));
+    let is_keeper = |id| (0..plan.nodes.len()).any(|it| plan.nodes[it].id == id && keeps_frames(stage, it));
     let sent = payment.attempt_log.iter().filter(|it| it.took_ms.is_some());
     sent.filter(|it| it.route.iter().any(|hop| is_keeper(hop.node))).map(|it| u128::from(it.count)).sum()
 }

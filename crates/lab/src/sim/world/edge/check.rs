@@ -17,7 +17,7 @@ use crate::audit::least_share;
 use crate::hostile::GREEDIEST_PPM;
 use crate::plan::{MARKET_PLAY, RELAY_FEE};
 use crate::scenario::Act;
-use crate::sim::world::bills::{most_given, replayable};
+use crate::sim::world::bills::{keeps_frames, most_given, replayable};
 use crate::sim::world::desk::{check_ending, reply};
 use crate::sim::world::stage::{Answer, SECOND};
 
@@ -38,13 +38,12 @@ impl Edge<'_> {
             == (stage.of_hold(entry, FUNDS) - spent, left.overdue + left.lost + left.unanswered);
         ensure!(is_right, "the payer has {left:?}, and sent {spent}");
         self.check_client(sent).await?;
-        let mut replayed = BTreeSet::new();
+        let mut replays = BTreeMap::new();
         for bought in bought {
-            if replayable(stage, &self.payment(bought).await?) > 0 {
-                replayed.insert(bought.details.destination.clone());
-            }
+            replays
+                .insert(bought.details.destination.clone(), replayable(stage, &self.payment(bought).await?));
         }
-        self.check_connectors(&replayed).await
+        self.check_connectors(replays).await
     }
 
     /// The most that the hops on the way to an address may have skimmed, as a share. `None` if one had false prices.
@@ -56,6 +55,13 @@ impl Edge<'_> {
         };
         let share = hops.iter().filter(skims).count() as f64 * GREEDIEST_PPM as f64 / 1e6;
         (!hops.iter().chain([&self.payer.0]).any(misprices)).then_some(share)
+    }
+
+    /// Whether a hop that sends old frames again has had this very packet.
+    fn was_kept(&self, Prepare { destination, condition, .. }: &Prepare) -> bool {
+        let mut keepers = (0..self.stage.plan().nodes.len()).filter(|node| keeps_frames(self.stage, *node));
+        keepers
+            .any(|it| self.stage.mesh().node(it).layer.deliveries.borrow().has_had(destination, *condition))
     }
 
     fn was_exposed(&self, prepare: &Prepare) -> bool {
@@ -142,7 +148,8 @@ impl Edge<'_> {
     fn gifts(&self, bought: &Bought, payment: &Payment) -> Total {
         let (given, mut seen) = (self.given.borrow(), BTreeSet::new());
         let own = given.iter().filter(|it| it.prepare.destination == bought.details.destination);
-        let copies = own.filter(|it| !seen.insert(it.prepare.condition) && it.is_taken);
+        let copies =
+            own.filter(|it| !seen.insert(it.prepare.condition) && it.is_taken && self.was_kept(&it.prepare));
         copies
             .take(replayable(self.stage, payment) as usize)
             .map(|it| Amount(it.prepare.amount).total())
@@ -311,8 +318,8 @@ impl Edge<'_> {
         Ok(listed.into_iter().filter(|it| self.connectors.contains(&it.account)).collect())
     }
 
-    /// A hop that sends old frames again has had packets for the addresses in `replayed`.
-    async fn check_connectors(&self, replayed: &BTreeSet<String>) -> Result<()> {
+    /// A hop that sends old frames again may have sent each address as many copies as `replays` has.
+    async fn check_connectors(&self, mut replays: BTreeMap<String, u128>) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
         let (mut carried, mut copies) = (BTreeMap::<_, Total>::new(), BTreeMap::<_, Vec<_>>::new());
         let mut repeated = BTreeSet::new();
@@ -328,8 +335,11 @@ impl Edge<'_> {
             let earlier = given.insert(HEXLOWER.encode(&packet.prepare.condition), packet);
             // Only a plain packet that its connector has rejected may come again, or one that a hostile hop pays for again.
             let may_repeat = |it: &Given| {
+                if let Some(left @ 1..) = replays.get_mut(&it.prepare.destination) {
+                    *left -= 1;
+                    return self.was_kept(&it.prepare);
+                }
                 (!it.is_taken || self.was_exposed(&it.prepare)) && it.prepare.destination == plain
-                    || replayed.contains(&it.prepare.destination)
             };
             ensure!(earlier.as_ref().is_none_or(may_repeat), "a packet was given again: {earlier:?}");
             repeated.extend(earlier.map(|it| HEXLOWER.encode(&it.prepare.condition)));
