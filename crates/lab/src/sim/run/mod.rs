@@ -10,7 +10,7 @@ use std::time::Duration;
 pub(super) use acts::run_world;
 use chores::Chore;
 use rand_chacha::ChaCha8Rng;
-use tallow_engine::{Request, Ticket};
+use tallow_engine::{Engine, Request, Ticket};
 use tallow_ledger::HoldId;
 use tallow_money::Total;
 use tallow_wire::{Time, WallTime};
@@ -223,10 +223,11 @@ impl<'a> Run<'a> {
             let swallowed = Some(self.mesh.node(node).layer.overdue(payee, method.name))
                 .filter(|it| *it > Total::ZERO && is_mute(lane.peer_of(node)));
             let left = left.map(|left| left.saturating_sub(swallowed.unwrap_or_default()));
-            let has_denied = [Act::Recant, Act::BadPreimage]
-                .iter()
-                .any(|it| plan.schedule.ever_performs(lane.peer_of(node), *it));
-            (plan.schedule.ever_performs(node, Act::PumpAndCapture) || has_denied || swallowed.is_some())
+            (plan.schedule.ever_performs(node, Act::PumpAndCapture)
+                || self
+                    .left_by_denials(node, lane)
+                    .is_some_and(|it| it.to_f64() * usd(lane.method) < needed_usd)
+                || swallowed.is_some())
                 && left.is_some_and(|left| left.to_f64() * usd(lane.method) < needed_usd)
         };
         let [from, to] = [payment.sender, payment.receiver].map(|node| plan.nodes[node].home);
@@ -235,6 +236,18 @@ impl<'a> Run<'a> {
             && plan.scenario.traffic.slippage_ppm < 2 * SWAP_COST.0
             && has_way(plan, payment, |_, lane| lane.method == from);
         !has_way(plan, payment, |node, lane| !is_spent(node, lane) && (lane.method == from || !keeps_method))
+    }
+
+    /// The most that a lane's limit lets its hold have, beside what its payee has counted and then denied, if it has.
+    fn left_by_denials(&self, payer: usize, lane: &Lane) -> Option<Total> {
+        let (plan, payee) = (self.plan, lane.peer_of(payer));
+        [Act::Recant, Act::BadPreimage].iter().find(|it| plan.schedule.ever_performs(payee, **it))?;
+        let [out, inward] = [payer, payee].map(|node| {
+            let books = self.mesh.node(node).node().books();
+            Some(&books[books.find(plan.nodes[lane.peer_of(node)].key, plan.methods[lane.method].name)?])
+        });
+        let denied = inward?.counters().earned.saturating_sub(out?.counters().owed);
+        Some(out?.limits?.hold.saturating_sub(denied)).filter(|_| denied > Total::ZERO)
     }
 
     fn settle(&mut self) {
