@@ -23,7 +23,7 @@ use super::lost_pieces::Pieces;
 use super::lost_window::LostWindow;
 use super::old_history;
 use super::stage::{SECOND, Stage};
-use super::vouching::{Contacts, has_pretended};
+use super::vouching::{Contacts, disowns};
 use crate::plan::{Instance, Process, customer};
 use crate::scenario::Disk;
 
@@ -155,7 +155,7 @@ async fn take_back_surplus(stage: &Stage, node: usize) -> Result<()> {
     let (plan, account) = (stage.plan(), stage.plan().nodes[node].key);
     let take_back = async || {
         let mut listed = reply!(Status, stage.must(node, Request::Status).await?).hub_accounts;
-        listed.retain(|it| it.to_make_good < Signed::ZERO && (it.hub_up || !has_pretended(stage, node)));
+        listed.retain(|it| it.to_make_good < Signed::ZERO && !disowns(stage, node, it.method.hub()));
         for it in &listed {
             let (hub, asset) = (plan.method(it.method).hub, it.method.asset());
             let amount = Total(it.to_make_good.0.unsigned_abs());

@@ -8,6 +8,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::future::{select, try_join_all};
 use tallow_engine::Engine;
+use tallow_engine::books::Lane;
+use tallow_ledger::HoldId;
+use tallow_money::Name;
 
 use super::stage::Stage;
 use crate::plan::Process;
@@ -27,9 +30,18 @@ fn memberships(stage: &Stage) -> impl Iterator<Item = (usize, usize)> {
     (0..plan.nodes.len()).flat_map(move |node| plan.hubs_of(node).into_iter().map(move |hub| (node, hub)))
 }
 
-/// One that has only pretended to fund its holds may take a hub to have gone back, and then hears it no more.
-pub fn has_pretended(stage: &Stage, node: usize) -> bool {
-    stage.plan().schedule.ever_performs(node, Act::NeverFund)
+/// A node that has only pretended to fund a hold takes that hub to have gone back, and hears it no more.
+pub fn disowns(stage: &Stage, node: usize, hub: Name) -> bool {
+    let (plan, mesh) = (stage.plan(), stage.mesh());
+    let (engine, payer) = (mesh.node(node).node(), plan.nodes[node].key);
+    let is_pretended = |lane: &Lane| {
+        let id = HoldId { payer, payee: lane.peer, asset: lane.method.asset() };
+        let ledger = mesh.ledger(plan.method(lane.method).hub);
+        ledger.is_some_and(|it| it.hold(&id).funded < lane.counters().hold_out.funded)
+    };
+    plan.schedule.ever_performs(node, Act::NeverFund)
+        && engine.down_hubs().contains(&hub)
+        && engine.books().iter().any(|(_, lane)| lane.method.hub() == hub && is_pretended(lane))
 }
 
 impl Contacts {
@@ -77,9 +89,8 @@ impl Contacts {
         let look = async || {
             let mesh = stage.mesh();
             let awaited = mesh.is_ready(process).then(|| mesh.node(node).node().awaited_hubs());
-            let is_shunned =
-                |hub: &_| has_pretended(stage, node) && mesh.node(node).node().down_hubs().contains(hub);
-            Ok(awaited.filter(|hubs| hubs.iter().all(|hub| is_parted(hub) || is_shunned(hub))))
+            drop(mesh);
+            Ok(awaited.filter(|hubs| hubs.iter().all(|hub| is_parted(hub) || disowns(stage, node, *hub))))
         };
         if stage.until(&format!("{process} waited for no hub that can end its doubt"), look).await?.is_empty()
         {
