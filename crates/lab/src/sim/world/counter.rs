@@ -5,9 +5,10 @@
 use anyhow::Result;
 use futures_util::future::join_all;
 use tallow_engine::business::{Request as Business, WayBack};
-use tallow_engine::{Account, Change, LaneView, PeerView, Reply, Request};
+use tallow_engine::{Account, Change, Reply, Request};
 use tallow_ledger::{Movement, Order, making_good};
-use tallow_money::{Round, Total};
+use tallow_money::{Method, Round, Total};
+use tallow_wire::PublicKey;
 
 use super::stage::{SECOND, Stage};
 
@@ -50,7 +51,7 @@ async fn serve(stage: &Stage, node: usize) {
                 stage.bank(node, amount);
                 vec![Business::WithdrawCapital { key, method, amount, to, memo }.into()]
             }
-            8 => write_offs(stage, node).await,
+            8 => write_offs(stage, node, |_| Total::MAX).await,
             9 => {
                 let movement =
                     Movement::Deposit { account: plan.nodes[node].key, asset: method.asset(), amount };
@@ -71,20 +72,21 @@ async fn serve(stage: &Stage, node: usize) {
     }
 }
 
-async fn write_offs(stage: &Stage, node: usize) -> Vec<Request> {
-    let Some(Ok(Reply::Peers(peers))) = stage.ask_once(node, Request::Peers).await else { return Vec::new() };
-    let lanes = peers.iter().flat_map(|view| view.lanes.iter().map(move |lane| (view, lane)));
-    lanes.filter_map(|(view, lane)| write_off(stage, (node, view, lane), lane.loss)).collect()
-}
-
-pub(super) fn write_off(
+pub(super) async fn write_offs(
     stage: &Stage,
-    (node, view, lane): (usize, &PeerView, &LaneView),
-    amount: Total,
-) -> Option<Request> {
-    let peer = view.name.filter(|_| amount > Total::ZERO)?;
-    stage.forgive((node, view.key, lane.method), amount.min(lane.loss.saturating_sub(lane.counters.lost)));
-    Some(Request::WriteOff { key: None, peer, method: lane.method, amount })
+    node: usize,
+    most: impl Fn((PublicKey, Method)) -> Total,
+) -> Vec<Request> {
+    let Some(Ok(Reply::Peers(peers))) = stage.ask_once(node, Request::Peers).await else { return Vec::new() };
+    let mut requests = Vec::new();
+    for (view, peer) in peers.iter().filter_map(|view| Some((view, view.name?))) {
+        let losses = view.lanes.iter().map(|lane| (lane, lane.loss.min(most((view.key, lane.method)))));
+        for (lane, amount) in losses.filter(|(_, amount)| *amount > Total::ZERO) {
+            stage.forgive((node, view.key, lane.method), amount.saturating_sub(lane.counters.lost));
+            requests.push(Request::WriteOff { key: None, peer, method: lane.method, amount });
+        }
+    }
+    requests
 }
 
 /// On the deposits that are held. Other scripts decide on their own payments.

@@ -21,6 +21,7 @@ mod limits;
 mod lost_business;
 mod lost_exits;
 mod lost_pieces;
+mod lost_spending;
 mod lost_window;
 mod old_history;
 mod remittances;

@@ -4,7 +4,7 @@
 //! That is outside the fault model, so the audit's promises end. But a node must notice, the others' customers must
 //! lose nothing, and at rest all books must agree with the hubs again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -16,10 +16,10 @@ use tallow_ledger::{Movement, making_good};
 use tallow_money::{Round, Signed, Total};
 
 use super::backups::Vault;
-use super::counter::write_off;
 use super::desk::reply;
 use super::lost_exits::{self, LostExit};
 use super::lost_pieces::Pieces;
+use super::lost_spending::LostSpending;
 use super::lost_window::LostWindow;
 use super::old_history;
 use super::stage::{SECOND, Stage};
@@ -88,7 +88,7 @@ async fn trade(stage: &Stage, node: usize, vault: Option<&Vault<'_>>) {
 async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &Contacts) -> Result<()> {
     // Whether each has a copy to go back to. An acceptance is final, so one from before it does not count.
     let mut has_copy = BTreeMap::from_iter(stage.act.put_back.iter().map(|it| (*it, false)));
-    let (mut pieces, mut restored) = (Vec::new(), BTreeSet::new());
+    let (mut pieces, mut spending) = (Vec::new(), LostSpending::default());
     while !stage.is_over() {
         stage.sleep(stage.millis(&[100, 1_000, 3_000, 6_000])).await;
         let process = stage.one_of(&stage.act.put_back);
@@ -104,8 +104,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
                     pieces.extend(Pieces::send(stage, process).await);
                 }
                 contacts.note_loss(stage, process);
-                restored.insert(process);
-                destroy(stage, vault, window).await?;
+                spending.count_during(stage, process, destroy(stage, vault, window)).await?;
                 if let Some(erased) = erased {
                     erased.check(stage).await?;
                 }
@@ -113,8 +112,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
         } else if has_copy[&process] {
             pieces.extend(Pieces::send(stage, process).await);
             contacts.note_loss(stage, process);
-            restored.insert(process);
-            put_back(stage, process).await?;
+            spending.count_during(stage, process, put_back(stage, process)).await?;
         } else {
             copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
         }
@@ -124,30 +122,10 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
     let mend = async {
         contacts.vouch_where_needed(stage).await?;
         try_join_all((0..stage.plan().nodes.len()).map(|node| take_back_surplus(stage, node))).await?;
-        for process in restored {
-            write_off_lost_window(stage, process).await?;
-        }
+        spending.write_off(stage).await;
         Ok(())
     };
     try_join(pieces, mend).await.map(drop)
-}
-
-/// As the manual says. What lost books have paid shows as a loss, and may have used up a lane. Any other loss stays.
-async fn write_off_lost_window(stage: &Stage, process: Process) -> Result<()> {
-    let (Process::Node(node), nodes) = (process, &stage.plan().nodes) else { return Ok(()) };
-    let peers_of = async |node| anyhow::Ok(reply!(Peers, stage.must(node, Request::Peers).await?));
-    for view in peers_of(node).await? {
-        let Some(peer) = nodes.iter().position(|it| it.key == view.key) else { continue };
-        let theirs = peers_of(peer).await?.into_iter().filter(|it| it.key == nodes[node].key);
-        for other in theirs.flat_map(|it| it.lanes) {
-            let Some(lane) = view.lanes.iter().find(|it| it.method == other.method) else { continue };
-            let forgotten = other.counters.earned.saturating_sub(lane.counters.owed);
-            if let Some(request) = write_off(stage, (node, &view, lane), lane.loss.min(forgotten)) {
-                stage.ask_once(node, request).await;
-            }
-        }
-    }
-    Ok(())
 }
 
 /// As the manual says. Until then the node spends none of it, while the treasury counts it as the node's.
