@@ -183,11 +183,11 @@ Each seed ran in a process of its own.
 | 601764 | A hop paid a STREAM packet again with its own money | The lab's |
 | 610220 | A closing left a sum unanswered, and the lane was opened again | The lab's |
 | 610592 | A payee that recants had used up its hold, which is the bound at work | The lab's |
-| 610865 | A closing judged flights that had left unmarked before a crash, and the witness had dropped them | The lab's |
+| 610865 | [The witness missed flights that a closing judged just after a crash](narrowed-excuses.md#a-wrong-guess) | The lab's |
 | 611098, 611384 | A node that had only pretended to fund took its hubs to have gone back | The lab's |
 | 611481 | Nobody wrote off a restored relay's losses, so its lane stayed dead. The seed moved before the fix was tried | The lab's |
 | 611614 | A maker that the scenario keeps short could not take a reimbursement. It is now given money, and must then take it | A stated wait |
-| 612492 | A swallower posed as release 0873548, which is asked for its answers only on a new connection. It is now restarted | A stated wait |
+| 612492 | [A peer without `Open` was never asked again](bugs/peer-without-open-is-never-asked-again.md) | The product's |
 
 Earlier sweeps at 7ee4699c had shown three more faults of the lab, which were mended by reading, since their seeds have moved. An acceptance of a loss was spent before its first commit (9102644).
 The end of a pause started a destroyed node (9205514). The witness tied a forward to a replayed id (9102462).
