@@ -30,7 +30,7 @@ A third flight's Reject came then too. The seed moved before the count of such a
 |---|---|---|
 | 2a66b836, with the first nine | 1 to 350, and 300 from 640,001 | 134, 241 and 640144, which all fail without them too |
 | 833e2e16, with the witness's strict checks | 100 from 641,001 | 641065, which fails at 71b54b71 too |
-| f09a3895, with all | 1 to 350 | None |
+| f09a3895, with all | 1 to 350, and 200 from 642,001 | None |
 
 None of these three is traced to its cause.
 
