@@ -14,7 +14,7 @@ use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Switch, previous};
 use crate::failure::NOT_ARRIVED;
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
-use crate::link::LinkId;
+use crate::link::{LinkId, not_keeping_up};
 use crate::store::Record;
 use crate::upstream::Upstream;
 
@@ -71,7 +71,7 @@ impl Switch {
 
     /// It waits for the disk, since the peer forgets every answer that it does not name.
     fn ask(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, id: LinkId, memory: Memory) {
-        self.refuse_early(cx, parts, id);
+        self.refuse_held(cx, parts, id);
         let (link, now) = (&parts.links[id], cx.now.time);
         let Some(conn) = link.conn() else { return };
         let ids = self.flights.ids(|flight| flight.is_bound_for(id) && flight.has_money());
@@ -132,12 +132,17 @@ impl Switch {
         }
     }
 
-    /// No bundle may leave after the question about it, since the peer would deny it and then take it. One that waits
-    /// for its record is ahead of the question in the gate, but a mark can come at any time.
-    fn refuse_early(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
-        for id in self.flights.ids(|it| it.is_bound_for(link) && matches!(it.state, State::Early(_))) {
+    /// No bundle may leave after the question about it, since the peer would deny it and then take it. A mark, or room in
+    /// the line, can come at any time. Nor can one go unnamed, since the last page makes the peer forget its answer.
+    fn refuse_held(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
+        let may_yet_leave = |flight: &Flight| match flight.state {
+            State::Early(_) => true,
+            State::Held(conn) => flight.has_money() && conn == parts.links[link].conn(),
+            _ => false,
+        };
+        for id in self.flights.ids(|it| it.is_bound_for(link) && may_yet_leave(it)) {
             let flight = self.flights.remove_if(id, |_| true).expect("it was just found");
-            let rejection = self.counted(unmarked());
+            let rejection = self.counted(if flight.is_unmarked() { unmarked() } else { not_keeping_up() });
             self.fail(cx, parts, id, flight, rejection);
         }
     }
@@ -152,11 +157,12 @@ impl Switch {
     ) -> Result<(), Malformed> {
         let barrier = cx.journal.read_barrier();
         parts.links[link].asking().admit(parts.gate, barrier, flights.len())?;
-        for question in flights {
+        for &question in &flights {
             if self.answer_for(cx, parts, (link, conn), question, (barrier, memory)) {
                 parts.links[link].asking().note_named(question.0);
             }
         }
+        self.repeat_delays(cx, parts, link, flights.into_iter().map(|(id, _)| id));
         if is_last {
             let named = parts.links[link].asking().finish()?;
             let is_unnamed = |flight: &Flight| matches!(flight.passage.upstream, Upstream::Peer { link: from, id, .. } if from == link && !named.contains(&id));

@@ -29,9 +29,12 @@ type Words<T> = BTreeMap<NodeId, Vec<T>>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Delay {
     None,
-    /// The next hop's Fulfill may be delayed, and the source has been told.
+    /// The next hop's Fulfill may be delayed, and the source is told so on each connection.
     Asked,
-    Granted,
+    /// The source waits this much longer, of which the next hop has had no need so far.
+    Offered(Duration),
+    /// The deadline has moved by this much. The next hop is told so whenever it asks.
+    Granted(Duration),
 }
 
 /// The Fulfills that wait for a commit, and of which their peers have had no word. Oldest first.
@@ -75,16 +78,21 @@ impl Switch {
         ids: Vec<BundleId>,
     ) {
         let (now, mut asked, mut granted) = (cx.now.time, Words::new(), Words::new());
-        let is_open = |it: &Flight| {
-            it.is_bound_for(link) && it.is_waiting(now, Delay::None) && it.has_patient_source(parts.links)
-        };
+        let is_open =
+            |it: &Flight| it.is_bound_for(link) && it.is_waiting(now) && it.has_patient_source(parts.links);
         for id in ids {
             let Some(mut flight) = self.flights.remove_if(id, is_open) else { continue };
-            if let Upstream::Peer { link, id, .. } = flight.passage.upstream {
-                flight.delay = Delay::Asked;
-                asked.entry(parts.links[link].node).or_default().push(id);
-            } else {
-                flight.extend(id, EXTRA_TIME, parts.links, &mut granted);
+            match (flight.delay, flight.passage.upstream) {
+                (Delay::None, Upstream::Peer { link, id, .. }) => {
+                    flight.delay = Delay::Asked;
+                    if parts.links[link].has(Features::DELAYS) {
+                        asked.entry(parts.links[link].node).or_default().push(id);
+                    }
+                }
+                (Delay::None, _) => flight.extend(id, EXTRA_TIME, parts.links, &mut granted),
+                (Delay::Offered(extra), _) => flight.extend(id, extra, parts.links, &mut granted),
+                (Delay::Granted(extra), _) => flight.grant(id, extra, parts.links, &mut granted),
+                (Delay::Asked, _) => {}
             }
             self.flights.insert(id, flight);
         }
@@ -97,6 +105,46 @@ impl Switch {
         self.on_delayed(cx, parts, link, self.flights.ids(|flight| flight.awaits(link)));
     }
 
+    /// The peer has named these bundles. A `Delayed` about one, or the answer, may have found no link to go on.
+    pub(super) fn repeat_delays(
+        &self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        link: LinkId,
+        named: impl Iterator<Item = BundleId>,
+    ) {
+        if parts.links[link].has(Features::DELAYS) {
+            let flight = |source| self.flights.get(self.forwards_as(link, source)?);
+            let ids = named.filter(|id| flight(*id).is_some_and(|it| it.wants_time(cx.now.time))).collect();
+            let asked = Words::from([(parts.links[link].node, ids)]);
+            tell(cx, parts.links, asked, Frame::Delayed);
+        }
+    }
+
+    /// The source of a marked flight lets it wait `until` then. One that has restarted has no other way to give the extra
+    /// time, since it no longer knows the deadline that it first set.
+    pub(super) fn hear_later_deadline(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        until: Time,
+    ) {
+        // Within a margin it is the same deadline, by a new reading of the clocks.
+        let is_later = |it: &Flight| {
+            until > it.deadline + MARGIN && it.is_waiting(cx.now.time) && it.has_patient_source(parts.links)
+        };
+        let Some(mut flight) = self.flights.remove_if(id, is_later) else { return };
+        let (extra, mut granted) = (until.since(flight.deadline), Words::new());
+        match flight.delay {
+            Delay::None | Delay::Offered(_) => flight.delay = Delay::Offered(extra),
+            Delay::Asked => flight.extend(id, extra, parts.links, &mut granted),
+            Delay::Granted(_) => {}
+        }
+        self.flights.insert(id, flight);
+        tell(cx, parts.links, granted, Frame::Extended);
+    }
+
     pub(crate) fn on_extended(
         &mut self,
         cx: &mut Context<'_>,
@@ -107,7 +155,7 @@ impl Switch {
         let (now, mut granted) = (cx.now.time, Words::new());
         for (source, extra_ms) in grants {
             let Some(&id) = self.sources.get(&(link, source)) else { continue };
-            if let Some(mut flight) = self.flights.remove_if(id, |it| it.is_waiting(now, Delay::Asked)) {
+            if let Some(mut flight) = self.flights.remove_if(id, |it| it.wants_time(now)) {
                 flight.extend(id, Duration::from_millis(extra_ms.into()), parts.links, &mut granted);
                 self.flights.insert(id, flight);
             }
@@ -117,8 +165,12 @@ impl Switch {
 }
 
 impl Flight {
-    fn is_waiting(&self, now: Time, delay: Delay) -> bool {
-        matches!(self.state, State::Flying) && self.delay == delay && now <= self.deadline
+    fn is_waiting(&self, now: Time) -> bool {
+        matches!(self.state, State::Flying) && now <= self.deadline
+    }
+
+    fn wants_time(&self, now: Time) -> bool {
+        self.is_waiting(now) && self.delay == Delay::Asked
     }
 
     /// The most that its source could have had it wait, in one run.
@@ -136,7 +188,11 @@ impl Flight {
     ) {
         let left = self.passage.longest_life().saturating_sub(self.deadline.since(self.since));
         let extra = offered.min(EXTRA_TIME).min(left);
-        (self.deadline, self.delay) = (self.deadline + extra, Delay::Granted);
+        (self.deadline, self.delay) = (self.deadline + extra, Delay::Granted(extra));
+        self.grant(id, extra, links, granted);
+    }
+
+    fn grant(&self, id: BundleId, extra: Duration, links: &Links, granted: &mut Words<(BundleId, u16)>) {
         if let Downstream::Peer { link, .. } = self.downstream {
             granted.entry(links[link].node).or_default().push((id, extra.as_millis() as u16));
         }
@@ -145,7 +201,8 @@ impl Flight {
     /// Only a payment between Tallow nodes has an expiry that can move.
     fn has_patient_source(&self, links: &Links) -> bool {
         let can_wait = match self.passage.upstream {
-            Upstream::Peer { link, .. } => links[link].has(Features::DELAYS),
+            // One that is away is asked when it is back.
+            Upstream::Peer { link, .. } => links[link].has(Features::DELAYS) || links[link].conn().is_none(),
             Upstream::Payment { .. } => true,
             Upstream::Client { .. } => false,
         };
