@@ -5,4 +5,4 @@
 - **Cause:** The request's words had only its arguments.
 - **Fix:** They name the first 20 payouts that it would end, with the sum of the rest and a digest of all. Any other list makes it stale.
 - **Test:** `tests/bugs/requests/approved-retirement-ends-later-payouts.py`.
-- **Cost:** While customers go on ordering payouts at the lost hub, their accounts must be frozen first.
+- **Cost:** While customers go on ordering payouts at the lost hub, their accounts had to be frozen first, until [that was fixed](customers-payouts-keep-retirement-stale.md).

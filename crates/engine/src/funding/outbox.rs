@@ -12,7 +12,7 @@ use std::time::Duration;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_ledger::{Movement, MovementKey, Order, Outcome, Refusal};
 use tallow_money::{Method, Name, Round, Total};
-use tallow_wire::{PublicKey, Time};
+use tallow_wire::{PublicKey, Time, WallTime};
 
 use self::again::Again;
 pub use self::again::repeated_refund;
@@ -441,6 +441,16 @@ impl Outbox {
     /// What the operator must decide if the hub is lost. Refunds stay owed, and go if it ever comes back.
     pub fn undecided(&self) -> impl Iterator<Item = &Payout> {
         self.iter().filter(|payout| !payout.is_refund())
+    }
+
+    /// Those of them that a retirement decides. If it has waited for approval since `asked_at`, it says nothing of those
+    /// that were ordered meanwhile and that the hub cannot have seen.
+    pub fn to_decide(&self, asked_at: Option<WallTime>) -> impl Iterator<Item = &Payout> {
+        let is_later = |(key, payout): &&(MovementKey, Payout)| {
+            asked_at.is_some_and(|at| payout.at > at) && !self.unanswered.contains(key)
+        };
+        let later = BTreeSet::from_iter(self.pending.iter().filter(is_later).map(|(key, _)| *key));
+        self.undecided().filter(move |payout| !later.contains(&key_of(payout)))
     }
 
     /// For a hub that will never answer.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_money::{Name, Total};
-use tallow_wire::{PublicKey, encode, sha256};
+use tallow_wire::{PublicKey, WallTime, encode, sha256};
 
 use super::outbox::key_of;
 use super::{Funding, Parts, Record};
@@ -74,14 +74,17 @@ impl Funding {
         self.hubs.iter().find(|(_, client)| client.progress.retired_key == Some(key)).map(|(hub, _)| *hub)
     }
 
-    fn undecided_at(&self, hub: Name) -> BTreeMap<String, &Payout> {
+    fn undecided_at(&self, hub: Name, asked_at: Option<WallTime>) -> BTreeMap<String, &Payout> {
         let accounts = self.hubs.get(&hub).into_iter().flat_map(|client| client.accounts.values());
-        accounts.flat_map(|it| it.outbox.undecided()).map(|payout| (name_of(payout), payout)).collect()
+        accounts
+            .flat_map(|it| it.outbox.to_decide(asked_at))
+            .map(|payout| (name_of(payout), payout))
+            .collect()
     }
 
     /// The payouts that a retirement would end, in words that fit no others.
-    pub fn describe_undecided(&self, hub: Name) -> Vec<String> {
-        let (all, mut totals) = (self.undecided_at(hub), BTreeMap::<Name, Total>::new());
+    pub fn describe_undecided(&self, hub: Name, asked_at: Option<WallTime>) -> Vec<String> {
+        let (all, mut totals) = (self.undecided_at(hub, asked_at), BTreeMap::<Name, Total>::new());
         all.values()
             .skip(MAX_NAMED)
             .for_each(|it| *totals.entry(it.method.asset()).or_default() += it.amount);
@@ -103,9 +106,10 @@ impl Funding {
         hub: Name,
         payouts: Option<LostPayouts>,
         paid: &[String],
+        asked_at: Option<WallTime>,
     ) -> Result<(), Refusal> {
         let Some(client) = self.hubs.get(&hub) else { return Ok(()) };
-        let mut undecided = self.undecided_at(hub);
+        let mut undecided = self.undecided_at(hub, asked_at);
         let unknown = paid.iter().find(|name| !undecided.contains_key(*name));
         paid.iter().for_each(|name| _ = undecided.remove(name));
         let cause = if client.is_up() {
@@ -132,12 +136,18 @@ impl Funding {
         hub: Name,
         payouts: Option<LostPayouts>,
         paid: &[String],
+        asked_at: Option<WallTime>,
     ) {
+        let decided = BTreeSet::from_iter(self.undecided_at(hub, asked_at).into_values().map(key_of));
         let client = self.client(hub);
         let (terms, paid) = (terms(payouts, paid), BTreeSet::from_iter(paid));
         let state_of = |payout: &Payout| {
             let is_paid = payouts == Some(LostPayouts::Paid) || paid.contains(&name_of(payout));
-            if is_paid { PayoutState::Paid } else { PayoutState::Returned("the hub was retired".into()) }
+            if is_paid && decided.contains(&key_of(payout)) {
+                PayoutState::Paid
+            } else {
+                PayoutState::Returned("the hub was retired".into())
+            }
         };
         let guessed = Vec::from_iter(client.accounts.values().flat_map(|account| account.outbox.undecided()));
         decision(hub).write(cx, &(!guessed.is_empty()).then_some(terms));

@@ -99,15 +99,6 @@ impl Node {
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
         let mut review = Review::find(cx, account, id)?;
-        if review.state == ReviewState::Held && way.to.is_none() && way.minimum.is_some() {
-            let has_origin =
-                matches!(Activity::find(cx, &id.bytes), Some(Activity::Received(it)) if it.origin.is_some());
-            if has_origin || review.deposit.is_some() {
-                return Err(Refusal::Invalid(
-                    "it goes back the way it came, and takes no minimum or slippage".into(),
-                ));
-            }
-        }
         if let Some(payout) = review.payout.as_mut().filter(|payout| !payout.state.is_decided()) {
             if payout.may_be_taken() || self.payments.aftermath.has_taker(id.bytes) {
                 return Err(Refusal::Invalid(
@@ -134,6 +125,7 @@ impl Node {
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
         let invalid = |cause: &str| Err(Refusal::Invalid(cause.into()));
+        check_minimum(cx, &review, &way)?;
         let Review { id, account, method, amount, state, .. } = review;
         if state == ReviewState::Released {
             return invalid("it has been released, so only a refund can send it back");
@@ -220,6 +212,19 @@ impl Node {
         self.with_payments(|payments, host| payments.pay(cx, host, ticket, order.into(), None, wait))?;
         Ok(None)
     }
+}
+
+/// Refuses a minimum that the return would ignore.
+pub(super) fn check_minimum(cx: &mut Context<'_>, review: &Review, way: &WayBack) -> Result<(), Refusal> {
+    if review.state == ReviewState::Held && way.to.is_none() && way.minimum.is_some() {
+        let has_origin = matches!(Activity::find(cx, &review.id.bytes), Some(Activity::Received(it)) if it.origin.is_some());
+        if has_origin || review.deposit.is_some() {
+            return Err(Refusal::Invalid(
+                "it goes back the way it came, and takes no minimum or slippage".into(),
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A review grows while its payment arrives, and a decision holds only for the amount that was `seen`.

@@ -65,12 +65,13 @@ impl Overseer for &Node {
 }
 
 impl Node {
-    /// Whether its latest actions include that request.
+    /// Whether its latest actions include that request, carried out or left unconfirmed.
     pub async fn has_deleted(&self, path: &str) -> anyhow::Result<bool> {
         let HistoryPage { entries, .. } =
             self.get(&format!("/v1/actions?limit={MAX_PAGE}&reference={path}")).await?;
         let request = format!("DELETE {path}");
-        Ok(entries.iter().any(|it| matches!(it, Activity::Action(action) if action.request == request)))
+        let may_be_done = |it: &Action| it.request == request && !matches!(it.error, Some(400..500));
+        Ok(entries.iter().any(|it| matches!(it, Activity::Action(action) if may_be_done(action))))
     }
 }
 

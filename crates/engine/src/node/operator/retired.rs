@@ -21,9 +21,10 @@ impl Node {
         if !self.settings.hubs.contains_key(&hub) {
             return self.funding.check_retired(cx, hub, payouts, paid);
         }
-        self.funding.check_lost(hub, payouts, paid)?;
+        let asked_at = self.payments.aftermath.asked_at;
+        self.funding.check_lost(hub, payouts, paid, asked_at)?;
         check_unused(&self.settings, hub)?;
-        self.with_funding(cx, |funding, cx, parts| funding.retire(cx, parts, hub, payouts, paid));
+        self.with_funding(cx, |funding, cx, parts| funding.retire(cx, parts, hub, payouts, paid, asked_at));
 
         let mut changes = Vec::new();
         for (name, peer) in &self.settings.peers {

@@ -12,9 +12,10 @@ use tallow_wire::PublicKey;
 
 use super::changes::{SETTERS, differences};
 use crate::address::Address;
-use crate::business::{self, BudgetTerms, FeeSchedule, Id, Remit, Review, ReviewState, WayBack};
+use crate::business::{self, BudgetTerms, FeeSchedule, Id, LostPayouts, Remit, Review, ReviewState, WayBack};
 use crate::history::{Activity, Payout, Receipt, own_account};
 use crate::node::Node;
+use crate::node::screening::check_minimum;
 use crate::payee::Payee;
 use crate::prices::{Adjustment, NewHedge};
 use crate::request::{Doubt, Minimum, Order, Refusal, Reply, Request, check_key};
@@ -323,7 +324,10 @@ impl Node {
             Request::RetireHub { hub, payouts, ref paid } => {
                 let rest = payouts.map(|fate| format!("its other pending payouts end as: {fate:?}"));
                 let details = paid.iter().map(|payout| format!("it has paid {payout:?}")).chain(rest);
-                let details = details.chain(self.funding.describe_undecided(hub));
+                let ended = self.funding.describe_undecided(hub, self.payments.aftermath.asked_at);
+                let later = (payouts == Some(LostPayouts::Paid))
+                    .then(|| "a payout that is ordered later, and never sent, is returned".into());
+                let details = details.chain(ended).chain(later);
                 Need::two(
                     Treasury,
                     Meaning::with(format!("Give up the hub {hub}, and all that it keeps"), details),
@@ -394,6 +398,7 @@ impl Node {
         way: &WayBack,
     ) -> Result<Need, Refusal> {
         let review = Review::find(cx, account, id)?;
+        check_minimum(cx, &review, way)?;
         let (mut amount, mut way, mut payer) = (review.amount, *way, review.return_address.clone());
         let is_as_before = way.minimum.is_none() && way.to.is_none_or(|to| Some(&to) == payer.as_deref());
         match review.state {
