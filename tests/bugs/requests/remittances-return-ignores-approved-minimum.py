@@ -20,7 +20,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         path, body = f"reviews/{id}/return?minimum=500", None
     status, asked = tom.api("POST", f"/v1/accounts/bureau/{path}", body)
     if "approval" not in asked["error"]:
-        return status == 422, f"it was refused: {status} {asked}"
+        return status == 400 and "takes no minimum" in asked["error"]["message"], f"it was refused: {status} {asked}"
     done = ann.run("approve", asked["error"]["approval"]["id"])
     within(3, lambda: a.balance("amina") > 0)
     back = a.balance("amina")
