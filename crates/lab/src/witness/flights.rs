@@ -62,6 +62,8 @@ pub enum Delay {
     Asked,
     /// The most that the node may yet offer the next hop.
     Granted(Duration),
+    /// What it has given the next hop. It may say that again, which adds nothing.
+    Given(Duration),
 }
 
 /// The bundle that a flight forwards.
@@ -387,6 +389,9 @@ impl Flights {
     /// The node's own `Extended`. It must have that time to give, and must then count a Fulfill that comes within it.
     pub fn promise(&mut self, key: Key, extra: Duration, record: &mut Record) {
         let Some(mut flight) = record.flight(&key) else { return };
+        if flight.delay == Delay::Given(extra) {
+            return;
+        }
         if !matches!(flight.delay, Delay::Granted(most) if extra <= most) {
             tracing::debug!(?key, ?extra, ?flight, "a flight got time that its source had not given");
             return record.tally_mut(flight.lane).over_extended += 1;
@@ -394,7 +399,7 @@ impl Flights {
         if flight.source.is_none_or(|it| it.is_known()) && flight.stage == Stage::Flying {
             flight.expiry.earliest = flight.expiry.earliest + extra;
         }
-        record.set_flight(key, Some(Flight { delay: Delay::Granted(Duration::ZERO), ..flight }));
+        record.set_flight(key, Some(Flight { delay: Delay::Given(extra), ..flight }));
         self.list(key, flight.expiry);
     }
 
