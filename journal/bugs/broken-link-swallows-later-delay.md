@@ -2,7 +2,7 @@
 
 - **Found by:** Independent testing of recent fixes.
 - **Showed as:** A link was reset, and then the receiver took 5 s to commit. The relay lost the whole payment.
-- **Cause:** `Delayed` and `Extended` were each sent once, link or no link. A break grants the time, so its `Extended` was always lost. A `Delayed` that came while the source was away was dropped too, and a source that had restarted ignored one.
-- **Fix:** A flight records what it granted, and says so whenever it is asked. One that still wants time asks again when its source names it in `Open`. A later deadline in an `Open` or a mark counts as an offer, which serves for a source that has restarted. A deadline still moves once, only after a `Delayed` or a break ahead, and never beyond the source's.
-- **Test:** `tests/bugs/flights/broken-link-swallows-later-delay.py`, also with `--away`, and `a_restart_further_back_does_not_swallow_a_delay`.
-- **Cost:** None. As before, a relay whose source is still away at the first deadline stops waiting then, since it may not outwait that source.
+- **Cause:** `Delayed` and `Extended` were each sent once, link or no link. A break grants the time, so its `Extended` was always lost. A `Delayed` that came while the source was away was dropped too.
+- **Fix:** A flight records what it granted, and says so whenever it is asked. One that still wants time asks again when its source names it in `Open`. A deadline still moves once, only after a `Delayed` or a break ahead, and never beyond the source's.
+- **Test:** `tests/bugs/flights/broken-link-swallows-later-delay.py`, also with `--away`.
+- **Cost:** None. As before, a relay whose source is still away at the first deadline stops waiting then, since it may not outwait that source. A source that has [restarted](restart-swallows-later-delay.md) still gives no time.

@@ -31,8 +31,6 @@ pub(super) enum Delay {
     None,
     /// The next hop's Fulfill may be delayed, and the source is told so on each connection.
     Asked,
-    /// The source waits this much longer, of which the next hop has had no need so far.
-    Offered(Duration),
     /// The deadline has moved by this much. The next hop is told so whenever it asks.
     Granted(Duration),
 }
@@ -90,7 +88,6 @@ impl Switch {
                     }
                 }
                 (Delay::None, _) => flight.extend(id, EXTRA_TIME, parts.links, &mut granted),
-                (Delay::Offered(extra), _) => flight.extend(id, extra, parts.links, &mut granted),
                 (Delay::Granted(extra), _) => flight.grant(id, extra, parts.links, &mut granted),
                 (Delay::Asked, _) => {}
             }
@@ -119,30 +116,6 @@ impl Switch {
             let asked = Words::from([(parts.links[link].node, ids)]);
             tell(cx, parts.links, asked, Frame::Delayed);
         }
-    }
-
-    /// The source of a marked flight lets it wait `until` then. One that has restarted has no other way to give the extra
-    /// time, since it no longer knows the deadline that it first set.
-    pub(super) fn hear_later_deadline(
-        &mut self,
-        cx: &mut Context<'_>,
-        parts: &mut Parts<'_>,
-        id: BundleId,
-        until: Time,
-    ) {
-        // Within a margin it is the same deadline, by a new reading of the clocks.
-        let is_later = |it: &Flight| {
-            until > it.deadline + MARGIN && it.is_waiting(cx.now.time) && it.has_patient_source(parts.links)
-        };
-        let Some(mut flight) = self.flights.remove_if(id, is_later) else { return };
-        let (extra, mut granted) = (until.since(flight.deadline), Words::new());
-        match flight.delay {
-            Delay::None | Delay::Offered(_) => flight.delay = Delay::Offered(extra),
-            Delay::Asked => flight.extend(id, extra, parts.links, &mut granted),
-            Delay::Granted(_) => {}
-        }
-        self.flights.insert(id, flight);
-        tell(cx, parts.links, granted, Frame::Extended);
     }
 
     pub(crate) fn on_extended(

@@ -49,7 +49,7 @@ impl Switch {
         }
     }
 
-    /// The source of a flight says how long it waits. That sets its deadline once, and again after a start.
+    /// The source of a flight says how long it waits. That counts only once, and again after a start.
     pub(super) fn hear_source(
         &mut self,
         cx: &mut Context<'_>,
@@ -64,9 +64,7 @@ impl Switch {
             Wait::Overdue => now,
             Wait::Unmarked => return,
         };
-        let Some(mut flight) = self.flights.remove_if(id, Flight::is_unmarked) else {
-            return self.hear_later_deadline(cx, parts, id, until);
-        };
+        let Some(mut flight) = self.flights.remove_if(id, Flight::is_unmarked) else { return };
         flight.deadline = if flight.is_of_last_run() || wait == Wait::Overdue {
             until.min(now + flight.extended_life())
         } else {

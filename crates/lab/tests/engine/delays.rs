@@ -76,21 +76,3 @@ fn a_relay_that_is_back_within_the_extra_time_loses_nothing() {
 fn a_relay_that_has_restarted_gives_its_next_hop_the_extra_time_too() {
     assert_eq!(losers_by_restart(1, 6), [0; 0]);
 }
-
-#[test]
-fn a_restart_further_back_does_not_swallow_a_delay() {
-    for order_of_return in [[1, 3], [3, 1]] {
-        let losers = losers_after(Rig::line(4), |rig| {
-            pause(rig, 3);
-            rig.run(SECOND / 10);
-            rig.kill(Process::Node(1), Disk::Kept);
-            rig.run(SECOND / 10);
-            for node in order_of_return {
-                rig.heal(Process::Node(node));
-                rig.run(SECOND * 3 / 2);
-            }
-            rig.run(SECOND * 4);
-        });
-        assert_eq!(losers, [0; 0], "{order_of_return:?}");
-    }
-}
