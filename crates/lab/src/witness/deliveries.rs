@@ -34,6 +34,8 @@ struct Packet {
     is_forgotten: bool,
     /// It has then asked for that answer, so the node may say that the packet never arrived.
     is_asked_again: bool,
+    /// How often its sender has paid for it again, after having the node forget a Fulfill.
+    repaid: usize,
 }
 
 impl Deliveries {
@@ -93,6 +95,7 @@ impl Deliveries {
                 is_fulfilled: false,
                 is_forgotten: false,
                 is_asked_again: false,
+                repaid: 0,
             };
             let packet = self.packets.entry(key).or_insert(new);
             if !packet.is_fulfilled {
@@ -102,7 +105,16 @@ impl Deliveries {
     }
 
     pub(super) fn fulfil(&mut self, key: Key) {
-        self.packets.entry(key).and_modify(|packet| packet.is_fulfilled = true);
+        if let Some(packet) = self.packets.get_mut(&key) {
+            packet.repaid += usize::from(packet.is_fulfilled && std::mem::take(&mut packet.is_forgotten));
+            packet.is_fulfilled = true;
+        }
+    }
+
+    /// The packets that the node has fulfilled anew, since their sender had it forget the first time.
+    pub fn repaid(&self, destination: &str, method: Method) -> Vec<Total> {
+        let own = self.packets.values().filter(|it| it.destination == destination && it.method == method);
+        own.flat_map(|it| std::iter::repeat_n(it.amount.total(), it.repaid)).collect()
     }
 
     pub(super) fn forget(&mut self, key: Key) {

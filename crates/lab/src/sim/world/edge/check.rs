@@ -150,10 +150,12 @@ impl Edge<'_> {
         let own = given.iter().filter(|it| it.prepare.destination == bought.details.destination);
         let copies =
             own.filter(|it| !seen.insert(it.prepare.condition) && it.is_taken && self.was_kept(&it.prepare));
-        copies
-            .take(replayable(self.stage, payment) as usize)
-            .map(|it| Amount(it.prepare.amount).total())
-            .sum()
+        let at_shop = bought.shop.into_iter().flat_map(|(node, _)| {
+            let (destination, method) = (&bought.details.destination, self.stage.plan().home(node).name);
+            self.stage.mesh().node(node).layer.deliveries.borrow().repaid(destination, method)
+        });
+        let amounts = copies.map(|it| Amount(it.prepare.amount).total()).chain(at_shop);
+        amounts.take(replayable(self.stage, payment) as usize).sum()
     }
 
     /// What its receiver took of the packets that a hostile hop has had, beyond the one Fulfill that its sender counted.
