@@ -292,6 +292,7 @@ impl Source for &Run<'_> {
         match &news {
             News::Stored(Ok(Some(at))) => {
                 reported.set(Some((at.wall, 0)));
+                stage.note_point(*process, at.wall);
                 stage.end_store_trouble(*process);
             }
             News::Lost(name) if !self.vault.was_lost.get() => {

@@ -129,10 +129,10 @@ async fn pay(
 
 /// It failed for want of its store with nothing sent, and that store did fail.
 fn waited_for_its_store(stage: &Stage, node: usize, payment: &Payment, since: Duration) -> bool {
-    let primary = stage.mesh().primary(crate::plan::Process::Node(node));
-    let backup = stage.mesh().journal_status(primary).and_then(|it| it.backup);
+    // While its store is down, a payment looks once a second.
+    let last_look = payment.at + SECOND * (payment.order.timeout_s - 1);
     (payment.state, payment.attempts, payment.sent) == (PaymentState::Failed, 0, Total::ZERO)
         && payment.failure.as_ref().is_some_and(|it| it.awaits_store())
         && stage.had_store_trouble(node, since)
-        && backup.is_some_and(|it| it.stored_at < Some(payment.at))
+        && stage.first_stored(node, payment.at).is_none_or(|stored| stored >= last_look)
 }

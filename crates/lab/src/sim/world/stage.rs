@@ -321,6 +321,17 @@ impl Stage {
             .and_modify(|it| *it = now.min(*it));
     }
 
+    pub fn note_point(&self, process: Process, begun: WallTime) {
+        let stored = self.mesh().wall(process);
+        self.shared.state.borrow_mut().points.push((process, begun, stored));
+    }
+
+    /// When the node's store first had what happened `at` that time.
+    pub fn first_stored(&self, node: usize, at: WallTime) -> Option<WallTime> {
+        let state = self.shared.state.borrow();
+        state.points.iter().find(|(of, begun, _)| *of == Process::Node(node) && *begun >= at).map(|it| it.2)
+    }
+
     pub fn had_store_trouble(&self, node: usize, since: Duration) -> bool {
         self.shared
             .state

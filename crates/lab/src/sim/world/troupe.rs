@@ -10,7 +10,7 @@ use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
 use tallow_engine::{Output, Request, Ticket};
 use tallow_money::{Method, Total};
-use tallow_wire::{PublicKey, Time};
+use tallow_wire::{PublicKey, Time, WallTime};
 
 use super::stage::{Answer, Stage};
 use super::{Counts, Script, World};
@@ -73,6 +73,8 @@ pub(super) struct State {
     pub touched: BTreeMap<Process, Duration>,
     /// Until when a process's store last failed or was slow. `Duration::MAX` while no point has been stored since.
     pub store_troubled_until: BTreeMap<Process, Duration>,
+    /// Each stored point, with when it was begun and when it was stored, by its process's clock.
+    pub points: Vec<(Process, WallTime, WallTime)>,
     pub has_stalled: bool,
     pub findings: Findings,
 }
