@@ -210,7 +210,7 @@ pub fn surplus(plan: &Plan, node: usize, balance: Total, keep: Total) -> Option<
     Some(amount.round_to(plan.home(node).decimals, Round::Down)).filter(|&amount| amount > Total::ZERO)
 }
 
-fn order(purpose: &str, what: impl serde::Serialize, movement: Movement) -> Order {
+pub(crate) fn order(purpose: &str, what: impl serde::Serialize, movement: Movement) -> Order {
     let key = *sha256(&encode(&(purpose, what))).first_chunk().expect("a hash is longer than a key");
     Order::Move { key, movement }
 }

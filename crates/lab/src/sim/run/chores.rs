@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tallow_engine::{Change, Mode, Output, Reply, Request};
-use tallow_money::{Method, Total};
-use tallow_wire::{Time, earliest};
+use tallow_engine::{Change, Engine, Mode, Output, Reply, Request};
+use tallow_ledger::Movement;
+use tallow_money::{Method, Round, Total};
+use tallow_wire::{Now, Time, earliest};
 
 use super::{OWN, Run};
 use crate::plan::{Churn, Condition, Process, Target, WARM_UP};
@@ -14,7 +15,7 @@ use crate::scenario::{Disk, Fault};
 use crate::sim::Notice;
 use crate::sim::shadow::BROKEN;
 use crate::sim::world::{Act, CHECK_SWALLOWED, Troupe};
-use crate::treasury::READING_PERIOD;
+use crate::treasury::{READING_PERIOD, order};
 
 /// The age of an old disk.
 const OLD_DISK: Duration = Duration::from_secs(10);
@@ -250,6 +251,25 @@ impl Run<'_> {
             self.market.reading(self.plan, node, self.clock(), self.mesh.wall(Process::Node(node)))
         {
             self.mesh.request(node, OWN, Request::Feed(reading));
+        }
+    }
+
+    /// What a script's customer sells to its own node stays in the same hub account, so the treasury sees no surplus.
+    /// A maker that this has brought to its limit takes that much out, as its status advises.
+    pub(super) fn withdraw_scripts_takings(&mut self) {
+        for (&node, &(paid, got)) in &self.clients.evidence.others {
+            let (home, process) = (self.plan.home(node), Process::Node(node));
+            let now = Now { time: self.mesh.now(), wall: self.mesh.wall(process) };
+            let view = self.mesh.is_ready(process).then(|| self.mesh.node(node).node().prices().view(now));
+            let mut positions = view.and_then(|it| it.risk).into_iter().flat_map(|it| it.positions);
+            let (account, asset) = (self.plan.nodes[node].key, home.name.asset());
+            let full = positions.find(|it| it.asset == asset && it.long.0 >= it.limit.0 / 1_000 * 999);
+            let most = full.map_or(Total::ZERO, |it| it.long.min(paid.saturating_sub(got)));
+            let most = most.round_to(home.decimals, Round::Down);
+            if most > Total::ZERO {
+                let sweep = Movement::Sweep { account, asset, most, leave: Total::ZERO };
+                self.mesh.order(self.plan.hubs[home.hub].key, [order("takings", node, sweep)]);
+            }
         }
     }
 

@@ -196,6 +196,7 @@ impl<'a> Run<'a> {
         if dead_lanes || never_funds || self.plan.scenario.network.funding < 1.0 {
             return;
         }
+        self.withdraw_scripts_takings();
         self.wait(LONGEST_PHASE, |run| {
             let at = run.clock();
             run.clients.probe(&mut run.mesh, at);
