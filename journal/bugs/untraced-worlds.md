@@ -8,13 +8,23 @@
 | 621297 | An account has 0.28 USD unanswered, and no lane explains it | Its lane was closed and opened again, and has a loss of 57.94. Why the witness counted no judged flight there was not traced |
 | 620280 | A node does not say that a paused peer hangs | It still heard that peer's price frames 4 s into the pause. Why they came so late was not traced |
 
-Three more failed shortly before 2205c901.
+Two more failed shortly before 2205c901.
 
 | Seed | Shows | As far as is known |
 |---|---|---|
-| 134 | The same as 620424 | The store seems to have come back 0.8 s before the timeout. A payment that waits for it looks once a second |
 | 810034 | In a calm world a return fails for want of its store | `trading` makes no allowance for a store that the world has made fail. Whether it had was not checked |
 | 840827 | A node waits for a hub that should end its doubt | The hub was put back twice, and the node restarted after the second time. Not traced |
+
+## Traced since
+
+These failed at 6972a4b7, each for another cause.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 555259 | [A full route made crumbs of a payment](full-route-makes-crumbs-of-a-detour.md) | Fixed in the node |
+| 552584 | A replaying hop had the receiver's node forget a fulfilled packet, and then paid for it again with its own money | The world allowed that only for outside receivers. It now also allows the amounts that a node's wire shows fulfilled again after a `Forget` |
+| 555069 | Scripts' customers had sold their own node 3,000 USD, which was its position limit. Its status advised a withdrawal, and nobody made one | Its operator withdraws at most what those customers paid, before the probes |
+| 134 | The world's store took its first point since the order in the payment's last second, and a payment looks once a second | `bills` goes by the world's own record of points, and allows that second. A point before a restart still excuses nothing |
 
 ## Earlier ones
 

@@ -183,9 +183,11 @@ impl Payments {
             sending.setbacks = setbacks;
         } else if sending.progress.payment.sent > attempt.offset {
             (sending.setbacks, sending.fetches) = (0, 0);
-            // Or one refusal would keep the rest of a long payment off its cheapest route.
-            sending.avoid.clear();
             sending.widen();
+            // Or one refusal would keep the rest of a long payment off its cheapest route.
+            if !plan.as_ref().is_some_and(|plan| sending.is_regrowing_on(&plan.path)) {
+                sending.avoid.clear();
+            }
         }
         if moved {
             self.note_delivery(sending);

@@ -389,6 +389,13 @@ impl Sending {
         self.window = Amount(self.window.0.saturating_mul(1 << PROMPT_RETRIES));
     }
 
+    /// Whether other routes have narrowed its bundles, and they have yet to grow back on this one. Going back now would
+    /// narrow them again, faster than they grow.
+    pub fn is_regrowing_on(&self, path: &Path) -> bool {
+        let largest_refused = Amount(self.narrowest.0.saturating_mul(MAX_NARROWING)).total();
+        !self.avoid.contains(path) && self.window.total() < largest_refused.min(self.progress.remaining())
+    }
+
     /// An avoided route may be the only one that is good enough, and a narrow bundle may lose too much to
     /// rounding. The hop that shrank its packets may have lied. Returns whether there was any of that to forget.
     pub fn start_afresh(&mut self) -> bool {
