@@ -53,7 +53,7 @@ On the worse, three light lanes got over four times their shares, two of them in
 [exact-shares-advances.patch](exact-shares-advances.patch), on 2a66b836, has all of the above and one more rule. A lane that has lacked a large packet for 1.8 s is advanced the rest of it, oldest first, and repays that from its share.
 Its lead may not pass a quarter of the new money that it has had. The index compares ratios, so a lead of one packet for every lane would be several times a light lane's share.
 
-The patch is a trial. Letters in the variable `K` switch its forms, and no test suite was run on it. **No form in the table kept both the index and the waits.**
+The patch is a trial. Letters in the variable `K` switch its forms, and no test suite was run on it. **Its last form, `K=LG`, brings both waits back to 2.6 s,** on the two runs that it was tuned on. Its one fresh seed missed the index.
 
 Each cell is one simulated run: the index, and the longest wait. Only seeds 701 to 704 were fresh.
 
@@ -63,13 +63,16 @@ Each cell is one simulated run: the index, and the longest wait. Only seeds 701 
 | Lanes that ask also lend for them (`L`) | | | 601: 0.962. 603: **0.920** |
 | And the quarter counts a share of all income, repayments too (`LG`) | 0.982, 2.6 s | 0.973, **9.8 s** | 601: **0.941**. 603: **0.903** |
 | Advances, and a lender has one packet back whatever its weight | | 0.990, **8.1 s** | 701 to 704: 0.976, 0.965, 0.986, 0.977 |
+| All of those, and an advance is only the narrowest lane's packet | 0.979, 2.6 s | 0.982, 2.6 s | 701: **0.944** |
 
 With eight short, the longest wait stayed at 27 to 29 s in every form.
 
 A trace of seed 918, in the third form, showed two causes. Both are in one account, which owed 5,500 USD in payouts at once.
 
-1. **Idle lenders are repaid by weight.** Of the 27 lanes that waited over 3 s, 25 sent nothing in the whole shortage. The payouts took nearly all their credit, and each weighs a thousandth of the account. Their shares are exact, so no order of fair queueing would help. In the last form five lanes waited over 3 s, and none was overdue by more than 2.3 s.
-2. **A wide lane's large packet is many of its usual ones.** The node took about 300 USD for one lane's large packet, where the lab measures with 20. The lane got 300 at once, spent it, and had nothing for 6 s while it repaid. The patch's last edit advances only the narrowest lane's packet. The table does not include it.
+1. **Idle lenders are repaid by weight.** Of the 27 lanes that waited over 3 s, 25 sent nothing in the whole shortage. The payouts took nearly all their credit, and each weighs a thousandth of the account. Their shares are exact, so no order of fair queueing would help. In the fourth form five lanes waited over 3 s, and none was overdue by more than 2.3 s.
+2. **A wide lane's large packet is many of its usual ones.** The node took about 300 USD for one lane's large packet, where the lab measures with 20. The lane got 300 at once, spent it, and had nothing for 6 s while it repaid.
+
+`L` and `G` each cost index. The patch with neither, which is the fourth form with the narrow advance, has not been run and is the next to try.
 
 ## Wrong guesses
 
