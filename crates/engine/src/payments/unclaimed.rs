@@ -1,7 +1,7 @@
 //! Finds the sent remittances that an erasure must wait for. A status that came after it would have no name to verify with.
 
 use tallow_journal::Context;
-use tallow_wire::WallTime;
+use tallow_wire::{NodeId, WallTime};
 
 use super::Payments;
 use super::host::Host;
@@ -10,6 +10,17 @@ use crate::history::{Activity, Payment, PaymentOutcome};
 use crate::request::{Refusal, Reply};
 
 const ASKED_AT_ONCE: usize = 16;
+
+impl Payment {
+    /// What is open at its `own` node is a review, which stops an erasure by itself.
+    pub fn may_be_unclaimed(&self, own: NodeId, before: WallTime) -> bool {
+        self.at < before
+            && self.order.to.address().is_none_or(|to| to.node != own)
+            && self.awaits_status()
+            && self.outcome() == PaymentOutcome::Arrived
+            && self.order.payee.iter().all(|it| !it.is_erased())
+    }
+}
 
 impl Payments {
     /// Stays at its place while it waits for the store, or for a receiver's first word.
@@ -23,15 +34,8 @@ impl Payments {
         if !cx.journal.fetch_values(place) {
             return Ok(Reply::Place(Some(place)));
         }
-        // What is open at this very node is a review, which stops an erasure by itself.
         let own = host.parts.id;
-        let is_open = |it: &Payment| {
-            it.at < before
-                && it.order.to.address().is_none_or(|to| to.node != own)
-                && it.awaits_status()
-                && it.outcome() == PaymentOutcome::Arrived
-                && it.order.payee.iter().all(|it| !it.is_erased())
-        };
+        let is_open = |it: &Payment| it.may_be_unclaimed(own, before);
         let (values, mut next) = cx.journal.values_after(place).unzip();
         for value in values.unwrap_or_default() {
             let key = match Activity::open(&value, cx.journal.day_keys()) {

@@ -361,19 +361,22 @@ impl Backup {
         read.map(drop).map_err(unusable)
     }
 
-    /// The backup's own history may be missing from the folder, since it can be fetched.
+    /// Whether `archive` has all of its history already. The seals prove each group, and the anchor that they are its own.
+    pub fn has_history_in(&self, archive: &mut impl ArchiveFile) -> bool {
+        let (sealer, end, mut reached) =
+            (Sealer::new(&self.key, self.log.epoch), self.point.history, Anchor::default());
+        while reached.offset < end.offset {
+            let start = reached.offset;
+            let read = |length| archive.read(start..start + length);
+            let Ok(Some(groups)) = sound_groups(read, &sealer, start..end.offset, COPIED_PIECE_BYTES) else {
+                return false;
+            };
+            reached = Anchor::after(&groups, start + groups.len() as u64);
+        }
+        reached == end
+    }
+
     pub fn compare(&self, disk: &mut dyn Disk, sizes: Sizes) -> Result<Folder, BackupError> {
-        self.compare_from(disk, sizes, self.history_bytes())
-    }
-
-    /// Whether the folder needs nothing from the store.
-    pub fn is_within(&self, disk: &mut dyn Disk, sizes: Sizes) -> Result<bool, BackupError> {
-        let is_whole = |retention: Retention| retention.floor().offset == 0;
-        Ok(Retention::on_disk(&self.key, disk, sizes).is_some_and(is_whole)
-            && self.compare_from(disk, sizes, 0)? == Folder::HasAll)
-    }
-
-    fn compare_from(&self, disk: &mut dyn Disk, sizes: Sizes, from: u64) -> Result<Folder, BackupError> {
         let failed = |failure| BackupError::Folder(io::Error::other(failure));
         let store = Store::open(disk, sizes).map_err(failed)?;
         let own = store.replica(self.key.public()).and_then(Replica::log);
@@ -389,7 +392,7 @@ impl Backup {
             return Ok(Folder::HasParted);
         }
         let (sealer, file) = (Sealer::new(&self.key, own.epoch), FileId::Archive(self.key.public()));
-        let mut rest = from.max(read.roster.retention.floor().offset)..read.archive.settled;
+        let mut rest = self.history_bytes().max(read.roster.retention.floor().offset)..read.archive.settled;
         while !rest.is_empty() {
             let read = |length| disk.read(file, rest.start, length as usize);
             match sound_groups(read, &sealer, rest.clone(), COPIED_PIECE_BYTES) {

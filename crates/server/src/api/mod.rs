@@ -47,6 +47,7 @@ mod statements;
 #[cfg(test)]
 mod tests;
 mod treasury;
+mod unclaimed;
 mod undecided;
 mod underwriting;
 mod unpaid;

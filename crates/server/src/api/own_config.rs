@@ -134,16 +134,7 @@ impl Api {
                 }
                 Order::ResetTokens(tokens) => answer(caller, self.reset_tokens(tokens).await),
                 Order::ResetPolicy => answer(caller, self.ask(Request::ResetPolicy).await.map(drop)),
-                Order::CheckDecided(before, place) => {
-                    let next = |reply| {
-                        if let tallow_engine::Reply::Place(next) = reply {
-                            next
-                        } else {
-                            unreachable!("it answers a place")
-                        }
-                    };
-                    answer(caller, self.ask(Request::CheckDecided { before, place }).await.map(next))
-                }
+                Order::CheckDecided(before, place) => answer(caller, self.check_decided(before, place).await),
                 Order::Undecided(after) => answer(caller, self.undecided(after).await),
                 Order::Decide { lines, was_paid } => answer(caller, self.decide(lines, was_paid).await),
                 _ => caller.answer::<()>(Err("that is no order for a node".into())),

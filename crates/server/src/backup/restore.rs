@@ -112,10 +112,20 @@ impl Restore {
         check: impl Fn(&Backup) -> anyhow::Result<()>,
     ) -> anyhow::Result<Restored> {
         let mut backup = reader.read_log().await?;
-        if !self.has_all_of(&backup)? {
+        let own = File::open(self.path.join(&self.archive)).ok().map(Staged);
+        if let Some(mut own) = own
+            && backup.has_history_in(&mut own)
+        {
+            // The store may have lost some of it.
+            if !self.has_all_of(&backup)? {
+                let mut staged = Staged::open(&self.path.join(STAGING).join(&self.archive))?;
+                io::copy(&mut io::Read::take(own.0, backup.history_bytes()), &mut staged.0)?;
+                staged.0.set_len(backup.history_bytes()).and_then(|()| staged.0.sync_all())?;
+            }
+        } else if !self.has_all_of(&backup)? {
             // Damage to the history may lead to an earlier point.
             backup = self.stage(reader, extent).await?;
-        } else if !backup.is_within(&mut self.disk(), Sizes::REAL)? {
+        } else {
             // Only what its archive lacks is fetched.
             let mut own = Staged::open(&self.path.join(&self.archive))?;
             backup = reader.read(&mut own, extent).await?;
