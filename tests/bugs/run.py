@@ -180,7 +180,7 @@ def main() -> int:
         return outcome
 
     chosen = cases(set(arguments.names))
-    chosen += dict.fromkeys(Case(case.script, ("--control",)) for case in chosen if is_open(case))
+    chosen += dict.fromkeys(Case(case.script, (*case.options, "--control")) for case in chosen if is_open(case))
     chosen.sort(key=lambda case: times.get(str(case), (0, 0)), reverse=True)
     chosen = [case for case in chosen if arguments.size in (None, case.size)]
     part, parts = map(int, arguments.part.split("-"))

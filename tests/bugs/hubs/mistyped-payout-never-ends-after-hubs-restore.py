@@ -1,6 +1,6 @@
 """A payout to a key with no account, ordered as its hub is lost, stays pending for good after the hub's restore.
 
-Only the operator can know that the key is nobody's, so it returns the payout's review.
+Only the operator can know that the key is nobody's, so it returns the payout's review. With --strict nobody does.
 With --control the hub is only restarted, and the payout comes back. With --old-hub it runs 7ee4699c.
 """
 
@@ -33,7 +33,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     hub.must("restore", "--finish")
 
     def has_it_back() -> bool:
-        if not control:
+        if not control and "--strict" not in sys.argv:
             decide(a, "slip", "return")
         return a.balance() == 1000
 
