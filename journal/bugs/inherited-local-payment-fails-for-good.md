@@ -6,3 +6,4 @@
 - **Fix:** As a payout does, it stays pending, goes on if it is repeated, and fails at the finish otherwise. This was first dropped for fear of paying one that had been cancelled. But that was answered `failed`, and the guide has nobody repeat it.
 - **Test:** `tests/bugs/restores/inherited-local-payment-fails-for-good.py`. Also `unrepeated-local-payment-is-not-sent.py`.
 - **Cost:** Its amount stays reserved until the finish. An atomic payment of which pieces had arrived still ends at once.
+- **Undone, so it is open:** The fear was right: [a cancelled swap was paid](cancelled-local-swap-is-paid-after-restore.md).

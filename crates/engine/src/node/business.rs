@@ -273,6 +273,9 @@ impl Node {
             amount,
             Cause::Reversal(&reversal),
         )?;
+        if let Some((id, _)) = crate::Receipt::lost_of(account, &key).find(cx) {
+            crate::Receipt::stand_in(account, id).write(cx, &None);
+        }
         Ok(reversal)
     }
 }

@@ -82,9 +82,10 @@ impl Node {
     ) -> Result<Reply, Refusal> {
         let (stand_in, said) =
             (Receipt::stand_in(account, id), ((method, amount), return_address.map(Box::new)));
-        let first = stand_in.find(cx);
+        let (first, named, ids) =
+            (stand_in.find(cx).flatten(), Receipt::lost_of(account, &key), (id, invoice));
         if cx.journal.find(&entry_key("credit", account, &key)).is_some() {
-            let is_same = first == Some(said);
+            let is_same = first.is_none_or(|first| first == said) && named.find(cx) == Some(ids);
             return if is_same {
                 self.credit(cx, account, key, method, amount)
             } else {
@@ -103,7 +104,8 @@ impl Node {
             return Err(Refusal::Invalid(format!("the invoice is in {}", other.address.method)));
         }
         let credit = self.credit(cx, account, key, method, amount)?;
-        stand_in.write(cx, &said);
+        stand_in.write(cx, &Some(said));
+        named.write(cx, &ids);
         if let Some(mut invoice) =
             invoice.filter(|it| matches!(it.state, InvoiceState::Open | InvoiceState::Expired))
         {

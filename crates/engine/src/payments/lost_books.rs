@@ -75,14 +75,6 @@ impl Payments {
         }
         sending.progress.allow_for_lost_books(host);
         sending.only_ask(cx, INHERITED);
-        // This node's own receiver knows no more than these books. Pieces that it has are left to the operator.
-        let progress = &sending.progress;
-        if progress.exit().0 == host.parts.id
-            && progress.payment.order.account.as_str() != OWN_ACCOUNT
-            && !(progress.is_gathered() && sending.is_part_paid())
-        {
-            sending.progress.repeat = Repeat::Awaited;
-        }
         sending.record(cx);
     }
 
@@ -172,21 +164,6 @@ impl Sending {
         if progress.payment.attempts == 0 && progress.repeats_end.is_some_and(|at| at <= cx.now.wall) {
             (progress.reached, progress.repeat) = (Total::ZERO, Repeat::No);
         }
-    }
-
-    /// Only its owner knows whether the lost books completed it, and says so by repeating it before the finish.
-    pub(super) fn awaits_repeat(&self, aftermath: &Aftermath) -> bool {
-        let progress = &self.progress;
-        progress.repeat == Repeat::Awaited
-            && aftermath.is_restoring()
-            && !(progress.payment.cancelled || progress.is_abandoned())
-    }
-
-    pub(super) fn resume_at_repeat(&mut self, cx: &mut Context<'_>) {
-        (self.progress.repeat, self.progress.is_stopped) = (Repeat::Resumed, false);
-        (self.taken_at, self.taken_on) = (cx.now.time, cx.now.wall);
-        self.restart_clock(cx);
-        self.record(cx);
     }
 
     /// Once it has waited for somebody's word.

@@ -50,10 +50,6 @@ impl Payments {
             let waits = sending.waiters.len() < MAX_WAITERS && !sending.progress.is_abandoned();
             let until = if waits { until } else { cx.now.time };
             sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
-            if sending.awaits_repeat(&self.aftermath) {
-                sending.resume_at_repeat(cx);
-                self.wake(cx.now.time, key);
-            }
             return Ok(());
         }
         let first = Activity::find(cx, &key);

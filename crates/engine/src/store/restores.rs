@@ -22,10 +22,6 @@ pub(crate) enum Repeat {
     Completed,
     /// The operator has said what it cost them, with its fee.
     Stated,
-    /// They had it under way to this node, and it waits for its owner to repeat it.
-    Awaited,
-    /// Its owner has done that.
-    Resumed,
 }
 
 /// What the node's batch numbers say to one hub about its backup.

@@ -72,9 +72,14 @@ impl Receipt {
         }
     }
 
-    /// What a refund needs of one that a restore has lost.
-    pub(crate) fn stand_in(account: Name, id: Id) -> super::Memo<Refundable> {
+    /// What a refund needs of one that a restore has lost. It is none again once its credit is reversed.
+    pub(crate) fn stand_in(account: Name, id: Id) -> super::Memo<Option<Refundable>> {
         super::Memo::new(entry_key("lost receipt", account, &id.to_string()))
+    }
+
+    /// The lost receipt that a credit stands in for, and the invoice that it paid.
+    pub(crate) fn lost_of(account: Name, key: &str) -> super::Memo<(Id, Option<Id>)> {
+        super::Memo::new(entry_key("lost receipt of", account, key))
     }
 
     pub(crate) fn refundable(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Refundable, Refusal> {
@@ -83,7 +88,7 @@ impl Receipt {
                 Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()))
             }
             Ok(it) => Ok(((it.method, it.delivered), it.return_address)),
-            Err(unknown) => Self::stand_in(account, id).find(cx).ok_or(unknown),
+            Err(unknown) => Self::stand_in(account, id).find(cx).flatten().ok_or(unknown),
         }
     }
 

@@ -9,7 +9,7 @@ layout!(
         finished_at: Option<WallTime>,
     }
 );
-layout!(enum Repeat { 0 => No, 1 => Maybe, 2 => Completed, 11 => Stated, 23 => Awaited, 24 => Resumed });
+layout!(enum Repeat { 0 => No, 1 => Maybe, 2 => Completed, 11 => Stated });
 layout!(enum Leap { 0 => Never, 1 => Untold, 2 => Told });
 layout!(
     struct BackupNews {

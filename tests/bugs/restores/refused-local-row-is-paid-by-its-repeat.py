@@ -1,0 +1,43 @@
+"""A row to the same node is mistyped as 1000, is refused for lack of funds, and is paid as 100. The firm then pays in at the hub.
+
+A restore loses all that, and each run is repeated in order, "a failed one too". The control leaves out the deposit.
+With --elsewhere the corrected row goes to another node.
+"""
+
+import sys
+
+from firm import open_account
+from frame import run
+from operators import Network, carries, need
+from restores import back_up_once, restore_site
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    a, b = net.line(2)
+    open_account(a, "firm", "500")
+    (here, _), (there, _) = open_account(a, "bruno"), open_account(b, "bruno")
+    right = there if "--elsewhere" in sys.argv else here
+
+    def pay(to: str, amount: int, *more: str) -> int:
+        file = f"key,to,amount\nbruno,{to},{amount} USD\n".encode()
+        return a.pay_file(file, "--key", "may", "--account", "firm", *more).code
+
+    def arrived():
+        return a.balance("bruno") + b.balance("bruno")
+
+    back_up_once(a)
+    exits = [pay(here, 1000), pay(right, 100)]
+    need("the corrected row", lambda: arrived() == 100, 0)
+    if not control:
+        net.main_hub.must("ledger", "deposit", a.invite, "2000", "USD", "--customer", "firm")
+        need("the deposit", lambda: a.balance("firm") == 2400)
+    restore_site(a)
+    a.must("token", "reset")
+    need("the books", lambda: carries(a, b) and a.get("/v1/books")[0]["reconciled"], 60)
+    exits += [pay(here, 1000), pay(right, 100)]
+    a.must("restore", "--finish")
+    exits.append(pay(right, 100, "--retry-failed"))
+    return arrived() == 100, f"expected the payee to have 100; saw {arrived()}, after the exits {exits}"
+
+
+run(case)
