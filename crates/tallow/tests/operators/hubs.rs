@@ -189,7 +189,9 @@ fn a_node_of_the_release_before_takes_a_failed_withdrawal_for_its_capital() {
     );
     world.start("olga", &format!("{old} node"));
     let await_equity = |sum| {
-        await_output(&world, "olga", &format!("{old} books --json"), &format!(r#""equity": "{sum}.00""#))
+        await_output(&world, "olga", &format!("{old} books --json"), &format!(r#""equity": "{sum}.00""#));
+        // Until then it says `busy` to a withdrawal.
+        await_output(&world, "olga", &format!("{old} books --json"), r#""reconciled": true"#)
     };
     world.run("hub", "tallow ledger deposit $OLGA_INVITE 90 KES");
     await_equity(90);
