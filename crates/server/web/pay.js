@@ -239,7 +239,7 @@ async function listAccounts() {
 }
 
 /** @param {Api.Account} account */
-function summary({ name, address, balances, frozen, closed, pays_out: paysOut }) {
+function summary({ name, address, balances, frozen, closed }) {
   const none = {
     method: methodOf(address),
     balance: "0.00",
