@@ -166,3 +166,13 @@ From reading the diffs. Commits that only add scripts, or touch no check, are le
 | Have the world repeat lost outside payments after the finish too (a remark) | Mended | The list is compared with the count |
 | Have a restored hub's operator take back each surplus (a remark) | **Not mended** | It still deposits the whole sum first |
 | Let the last pieces land before the outage (a remark) | **Not mended** | It still sleeps for 4 s |
+
+## The last changes
+
+A fourth reader found the four patches stricter, and these weaker.
+
+| Commit | Why |
+|---|---|
+| Undo the resumption of inherited local payments | The reopened bug's script is excused whole, as it was before the fix. Its control must hold |
+| Give four checks the strict forms | A script that is open only in one form now has that form's control, and not the plain one |
+| Give the script of 42,000 expiries cores of its own | Quiet cores make a late Fulfill less likely. It was taken back. The script is now scheduled with those that compute, on the same shared cores |

@@ -42,7 +42,6 @@ ALONE = {
     "scale/idle-peers-of-200-starve-core": "large",
     "peers/crashes-halve-a-lanes-room": "timed",
     "peers/false-marks-and-notices": "timed",
-    "peers/mass-expiry-makes-fulfill-late": "large",
 }
 # Each keeps a core busy for minutes, and times nothing real.
 SIMULATED = {
