@@ -13,6 +13,8 @@ use crate::resolver::Resolver;
 
 /// A connection that ends sooner than this does not end the outage, so one that is turned away backs off too.
 const STEADY: Duration = Duration::from_secs(2);
+/// A payment is given up once its hub has had this long to be dialled, so no outage may lengthen it.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const KEPT_FAULTS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -127,8 +129,26 @@ impl Dialler {
             target.faults.insert(0, text);
             target.faults.truncate(KEPT_FAULTS);
         }
-        let at = now + redial_pause(now.since(target.gone_since)).mul_f64(0.5 + fastrand::f64() / 2.0);
+        let pause = redial_pause(now.since(target.gone_since)).min(LONGEST_PAUSE);
+        let at = now + pause.mul_f64(0.5 + fastrand::f64() / 2.0);
         target.state = State::Waiting(at);
         self.schedule.insert((at, key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_endpoint_that_has_been_gone_for_a_day_is_still_dialled_each_second() {
+        let (mut dialler, key) = (Dialler::new(Waker::noop().clone()), PublicKey([1; 32]));
+        dialler.keep(Time(0), &Endpoint { key, address: "127.0.0.1:1".into() }, false);
+        assert!(dialler.next_due(Time(0)).is_some());
+
+        let later = Time(0) + Duration::from_secs(86_400);
+        dialler.lost(later, key, &Fault::Dismissed);
+        assert!(dialler.next_due(later + Duration::from_millis(400)).is_none());
+        assert!(dialler.next_due(later + Duration::from_secs(1)).is_some());
     }
 }
