@@ -51,6 +51,7 @@ SIMULATED = {
     "scale/nearly-full-machine-refuses-payments",
     "scale/shared-capital-looks-unfair",
     "scale/short-of-cores-recovers-late",
+    "scale/slow-disks-make-payments-wait",
     "scale/thin-capital-stays-busy",
 }
 SIDE_BY_SIDE = ["usual", "simulated"]
