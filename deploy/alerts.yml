@@ -13,6 +13,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.peer }} has taken over half its bound in {{ $labels.method }}: freeze it"
+      - alert: TallowPeerOwesAnswers
+        expr: tallow_lane_overdue > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.peer }} has left {{ $value }} {{ $labels.method }} unanswered: if it is gone, close its lane"
       - alert: TallowHoldLow
         expr: tallow_lane_sendable < 0.25 * tallow_lane_hold_limit and rate(tallow_lane_owed_total[30m]) > 0
         for: 5m

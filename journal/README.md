@@ -114,3 +114,5 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Timings of single parts](part-timings.md) | Routes, prices, metrics, the simulator and plans, each measured alone when it was built |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
 | [The first release's figures](first-release.md) | Every figure and miss of commit 6e2f396 |
+| [Admitted faults](admitted-faults.md) | What became of each fault that this journal admitted at 7ee4699c |
+| [Contradictions](contradictions.md) | Where two documents disagreed, and which was mended |

@@ -147,6 +147,10 @@ impl Failure {
                  for larger or better funded lanes."
             }
             "T99" if says("minimum") => "State a minimum, and pay under a new key.",
+            "T99" if says("no live price") => {
+                "Pay under a new key when a maker quotes these assets again. If one does, ask the node's operator \
+                 to check its clock, which must be within half a second of the maker's."
+            }
             "T99" => "Pay under a new key when a maker quotes these assets again.",
             "T01" | "R00" => "Pay under a new key once the receiver is reachable, or with a longer timeout.",
             code if code.starts_with(['T', 'R']) => "Pay again later, under a new key.",
