@@ -60,7 +60,7 @@ pub(crate) struct OwnLine {
     pub method: Method,
     pub change: i128,
     pub at: WallTime,
-    /// The key of the node's transfer that it is, or that it brings back.
+    /// The key of the node's payout that it is, or that it brings back.
     pub payout: Option<EntryKey>,
 }
 

@@ -1,4 +1,4 @@
-//! What each of the operator's withdrawals did to the maker's position, for as long as its payee could send it back.
+//! What each of the operator's withdrawals did to the maker's position, for as long as it could come back.
 
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Method;

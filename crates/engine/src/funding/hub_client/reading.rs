@@ -198,7 +198,7 @@ impl HubClient {
         if own_money != 0 {
             let payout = match line.trace {
                 Some(Trace::Returns(key)) if change > 0 => Some(key),
-                _ => sent.filter(|_| to.is_some()),
+                _ => sent,
             };
             self.own_money.push(OwnLine { method, change: own_money, at: line.at, payout });
         }
