@@ -597,8 +597,18 @@ impl Surveyor<'_, '_> {
                 });
             }
             let via = &Vec::from_iter(path.steps[..last.index].iter().map(|step| step.node));
-            let quoted =
-                Quoted { maker, via, from, to, taken, given, conversions, needs_backing, may_be_dear };
+            let quoted = Quoted {
+                maker,
+                via,
+                from,
+                to,
+                taken,
+                given,
+                conversions,
+                needs_backing,
+                may_be_dear,
+                is_screened,
+            };
             // Or a chain of makers that one party runs could take the whole band at each of them.
             let band = Ppm(quote_band_ppm.0 / all.len() as u32 * conversions);
             // A method's price in itself needs no second opinion, and nor does par.
@@ -778,8 +788,7 @@ fn stops<'a>(
 }
 
 fn may_be_gift(maker: NodeId) -> Rejection {
-    let message =
-        "a screened account swaps only at a price that others confirm: have the operator trust a maker";
+    let message = "a screened account swaps only at a price that others confirm: have the operator trust a maker, or check its own feed";
     Rejection::new(Code::T99_APPLICATION_ERROR, message).on_behalf_of(maker)
 }
 

@@ -307,6 +307,7 @@ impl Prices {
             conversions: 1,
             needs_backing: false,
             may_be_dear: false,
+            is_screened: false,
         };
         self.exchange.panel.may_be_beaten(&quoted, band)
     }

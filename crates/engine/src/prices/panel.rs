@@ -56,6 +56,8 @@ pub struct Quoted<'a> {
     pub needs_backing: bool,
     /// Only a price that is too good is doubted.
     pub may_be_dear: bool,
+    /// It is a screened account's swap, so even a trusted maker may not beat the node's own price by over the band.
+    pub is_screened: bool,
 }
 
 struct Opinion {
@@ -230,8 +232,11 @@ impl Worth {
     }
 
     fn confirms(self, quoted: &Quoted<'_>, band: Ppm) -> bool {
-        !self.is_undercut_by(quoted, band)
-            && u128::from(quoted.given.0) <= self.fair + self.share(band.0.into())
+        !self.is_undercut_by(quoted, band) && !self.is_outbid_by(quoted, band)
+    }
+
+    fn is_outbid_by(self, quoted: &Quoted<'_>, band: Ppm) -> bool {
+        u128::from(quoted.given.0) > self.fair + self.share(band.0.into())
     }
 
     /// The cost is allowed once, since a liar chooses how many conversions it makes.
@@ -292,6 +297,9 @@ impl Panel {
         trusted: &BTreeSet<NodeId>,
     ) -> Result<(), QuoteError> {
         let own = self.own.as_ref().filter(|own| own.is_live(now)).and_then(|own| own.worth(quoted));
+        if quoted.is_screened && own.is_some_and(|worth| worth.is_outbid_by(quoted, band)) {
+            return Err(Refusal::OffMarket.into());
+        }
         let own = own.map(|worth| worth.confirms(quoted, band));
         if own == Some(true) {
             return Ok(());

@@ -45,6 +45,7 @@ fn offer(usd_given: u32) -> Quoted<'static> {
         conversions: 1,
         needs_backing: true,
         may_be_dear: false,
+        is_screened: false,
     }
 }
 
