@@ -56,8 +56,8 @@ pub enum Frame<'a> {
     Notice(BundleId, #[serde(borrow)] Vec<Proof<'a>>),
     /// These bundles were taken, and their Fulfills wait for a slow commit.
     Delayed(Vec<BundleId>),
-    /// The answer to `Delayed`: every hop back to the sender waits so many milliseconds longer.
-    Extended(Vec<(BundleId, u16)>),
+    /// The answer to `Delayed`.
+    Extended(Vec<Grant>),
 }
 
 /// What a node can do on a link, as bits.
@@ -109,6 +109,15 @@ pub struct Mark {
     pub deadline: Time,
     /// `None` if a restart or a broken link has lost it. The bundle then goes no further than it has.
     pub tail: Option<Tail>,
+}
+
+/// Says that every hop back to the sender waits longer for the bundle than it first said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub id: BundleId,
+    pub extra_ms: u16,
+    /// With that time added. It is for a node that has restarted, and so lost the deadline to add it to.
+    pub deadline: Time,
 }
 
 /// The end of a bundle's last data, and so of its Prepare. An early bundle has zeros there, so no relay can

@@ -11,9 +11,10 @@ use tallow_journal::{Context, Position};
 use tallow_wire::{NodeId, Time};
 
 use super::flights::State;
-use super::{Downstream, Flight, MARGIN, Parts, Switch};
+use super::forward::ahead_of;
+use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
 use crate::address::{Address, PAYMENT_MARK};
-use crate::frame::{BundleId, Features, Frame};
+use crate::frame::{BundleId, Features, Frame, Grant};
 use crate::link::{LinkId, Links};
 use crate::upstream::Upstream;
 
@@ -87,10 +88,10 @@ impl Switch {
                         asked.entry(parts.links[link].node).or_default().push(id);
                     }
                 }
-                (Delay::None, _) => flight.extend(id, EXTRA_TIME, parts.links, &mut granted),
-                (Delay::Granted(extra), _) => flight.grant(id, extra, parts.links, &mut granted),
-                (Delay::Asked, _) => {}
+                (Delay::None, _) => flight.extend(EXTRA_TIME, now + LONGEST_EXPIRY),
+                (Delay::Asked | Delay::Granted(_), _) => {}
             }
+            flight.grant(id, parts.links, &mut granted);
             self.flights.insert(id, flight);
         }
         tell(cx, parts.links, asked, Frame::Delayed);
@@ -102,7 +103,7 @@ impl Switch {
         self.on_delayed(cx, parts, link, self.flights.ids(|flight| flight.awaits(link)));
     }
 
-    /// The peer has named these bundles. A `Delayed` about one, or the answer, may have found no link to go on.
+    /// The peer has named or marked these bundles. A `Delayed` about one, or the answer, may have found no link to go on.
     pub(super) fn repeat_delays(
         &self,
         cx: &mut Context<'_>,
@@ -123,13 +124,14 @@ impl Switch {
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         link: LinkId,
-        grants: Vec<(BundleId, u16)>,
+        grants: Vec<Grant>,
     ) {
         let (now, mut granted) = (cx.now.time, Words::new());
-        for (source, extra_ms) in grants {
+        for Grant { id: source, extra_ms, deadline } in grants {
             let Some(&id) = self.sources.get(&(link, source)) else { continue };
             if let Some(mut flight) = self.flights.remove_if(id, |it| it.wants_time(now)) {
-                flight.extend(id, Duration::from_millis(extra_ms.into()), parts.links, &mut granted);
+                flight.extend(Duration::from_millis(extra_ms.into()), ahead_of(cx, deadline));
+                flight.grant(id, parts.links, &mut granted);
                 self.flights.insert(id, flight);
             }
         }
@@ -151,27 +153,30 @@ impl Flight {
         (self.life + EXTRA_TIME).min(self.passage.longest_life())
     }
 
-    /// Takes what it may of the time that its source offers, and offers that to the next hop.
-    fn extend(
-        &mut self,
-        id: BundleId,
-        offered: Duration,
-        links: &Links,
-        granted: &mut Words<(BundleId, u16)>,
-    ) {
-        let left = self.passage.longest_life().saturating_sub(self.deadline.since(self.since));
-        let extra = offered.min(EXTRA_TIME).min(left);
-        (self.deadline, self.delay) = (self.deadline + extra, Delay::Granted(extra));
-        self.grant(id, extra, links, granted);
+    /// Takes what it may of the time that its source offers. A flight of the last run cannot tell whether its deadline
+    /// has that time in it already, so it goes by `until`, the latest that its source allows.
+    fn extend(&mut self, offered: Duration, until: Time) {
+        let offered = offered.min(EXTRA_TIME);
+        let had = if self.is_of_last_run() { self.life } else { self.deadline.since(self.since) };
+        let extra = offered.min(self.passage.longest_life().saturating_sub(had));
+        let later = self.since + had + extra;
+        self.deadline = if self.is_of_last_run() { later.min(until).max(self.deadline) } else { later };
+        self.delay = Delay::Granted(extra);
     }
 
-    fn grant(&self, id: BundleId, extra: Duration, links: &Links, granted: &mut Words<(BundleId, u16)>) {
-        if let Downstream::Peer { link, .. } = self.downstream {
-            granted.entry(links[link].node).or_default().push((id, extra.as_millis() as u16));
+    /// Offers the next hop the time that it has taken, if any.
+    fn grant(&self, id: BundleId, links: &Links, granted: &mut Words<Grant>) {
+        if let (Delay::Granted(extra), Downstream::Peer { link, .. }) = (self.delay, self.downstream)
+            && links[link].has(Features::DELAYS)
+            && let Some(deadline) = links[link].on_peer_clock(self.deadline)
+        {
+            let extra_ms = extra.as_millis() as u16;
+            granted.entry(links[link].node).or_default().push(Grant { id, extra_ms, deadline });
         }
     }
 
-    /// Only a payment between Tallow nodes has an expiry that can move.
+    /// Only a payment between Tallow nodes has an expiry that can move. No destination is stored, but after a start
+    /// the node already allows for the longest expiry.
     fn has_patient_source(&self, links: &Links) -> bool {
         let can_wait = match self.passage.upstream {
             // One that is away is asked when it is back.
@@ -179,11 +184,8 @@ impl Flight {
             Upstream::Payment { .. } => true,
             Upstream::Client { .. } => false,
         };
-        can_wait
-            && self.has_money()
-            && !self.is_of_last_run()
-            && Address::split(self.bundle().destination)
-                .is_some_and(|(_, rest)| rest.starts_with(PAYMENT_MARK))
+        let is_payment = |to| Address::split(to).is_some_and(|(_, rest)| rest.starts_with(PAYMENT_MARK));
+        can_wait && self.has_money() && (self.is_of_last_run() || is_payment(self.bundle().destination))
     }
 }
 

@@ -147,8 +147,7 @@ impl Switch {
         mut bundle: Bundle<'_>,
     ) -> Result<(), Rejection> {
         let (now, id) = (cx.now.time, bundle.id);
-        // The Fulfill must commit before it goes on, and a far mirror makes that slower.
-        let deadline = (bundle.deadline - MARGIN - cx.journal.round_trip()).min(now + passage.longest_life());
+        let deadline = ahead_of(cx, bundle.deadline).min(now + passage.longest_life());
         if deadline <= now + MARGIN {
             return Err(Rejection::new(Code::R02_INSUFFICIENT_TIMEOUT, "too little time is left to forward"));
         }
@@ -411,6 +410,11 @@ impl Switch {
         }
         Ok(())
     }
+}
+
+/// The latest deadline that a source's allows. The Fulfill must commit before it goes on, and a far mirror makes that slower.
+pub(super) fn ahead_of(cx: &Context<'_>, deadline: Time) -> Time {
+    deadline - MARGIN - cx.journal.round_trip()
 }
 
 fn check_amount(passage: &Passage, least: Amount) -> Result<(), Rejection> {

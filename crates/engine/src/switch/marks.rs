@@ -13,7 +13,8 @@ use tallow_wire::Time;
 
 use super::asking::cut_off;
 use super::flights::{State, proofs_in};
-use super::{Downstream, Flight, MARGIN, Parts, Switch};
+use super::forward::ahead_of;
+use super::{Downstream, Flight, Parts, Switch};
 use crate::frame::{BundleId, Mark, Rejection, Tail, Wait};
 use crate::link::{LinkId, not_keeping_up};
 
@@ -42,10 +43,14 @@ impl Switch {
         link: LinkId,
         marks: Vec<Mark>,
     ) {
-        for Mark { id, deadline, tail } in marks {
+        for &Mark { id, deadline, tail } in &marks {
             if let Some(id) = self.forwards_as(link, id) {
                 self.hear_source(cx, parts, id, Wait::Until(deadline), tail);
             }
+        }
+        // Only a flight of the last run can want time before it is marked.
+        if self.is_resuming(cx.now.time) {
+            self.repeat_delays(cx, parts, link, marks.iter().map(|mark| mark.id));
         }
     }
 
@@ -60,7 +65,7 @@ impl Switch {
     ) {
         let now = cx.now.time;
         let until = match wait {
-            Wait::Until(until) => until - MARGIN - cx.journal.round_trip(),
+            Wait::Until(until) => ahead_of(cx, until),
             Wait::Overdue => now,
             Wait::Unmarked => return,
         };

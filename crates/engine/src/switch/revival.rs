@@ -6,6 +6,7 @@ use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_wire::{Conn, NodeId};
 
 use super::conditions::Fingerprint;
+use super::delays::Delay;
 use super::flights::State;
 use super::overdue::PATIENCE;
 use super::previous::{Question, shorten};
@@ -139,11 +140,11 @@ impl Switch {
         for (id, Replayed { departure, is_overdue, overtaken }) in std::mem::take(&mut self.replayed) {
             let Departure { source, lane, taken, given, fill, parts: count, weight, is_packet, .. } =
                 departure;
-            // No clock says how long the node was down.
-            let (state, wait) = match source {
-                Source::Peer { .. } => (State::Unmarked, LONGEST_EXPIRY),
-                _ if is_packet => (State::Asking, LONGEST_EXPIRY),
-                _ => (State::Flying, PATIENCE),
+            // No clock says how long the node was down. A relay has lost its link ahead, and any `Delayed` that came by it.
+            let (state, wait, delay) = match source {
+                Source::Peer { .. } => (State::Unmarked, LONGEST_EXPIRY, Delay::Asked),
+                _ if is_packet => (State::Asking, LONGEST_EXPIRY, Delay::None),
+                _ => (State::Flying, PATIENCE, Delay::None),
             };
             fill.into_iter().for_each(|fill| parts.prices.reserve(fill));
             let passage =
@@ -151,6 +152,7 @@ impl Switch {
             let downstream = Downstream::Peer { link: parts.links.find_or_add(parts.books[lane].peer), lane };
             let flight = Flight {
                 state,
+                delay,
                 life: Duration::from_millis(departure.life_ms.into()),
                 is_packet,
                 overtaken,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tallow_engine::frame::{Bundle, BundleId, Proof, Timing, Wait};
+use tallow_engine::frame::{Bundle, BundleId, Grant, Proof, Timing, Wait};
 use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, PAYMENT_MARK, Ticket};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Now, Time};
@@ -241,14 +241,14 @@ impl Bundles {
         self.flights.delay(key, &mut self.record);
     }
 
-    pub fn hear_extended(&mut self, peer: usize, grants: &[(BundleId, u16)]) {
+    pub fn hear_extended(&mut self, peer: usize, grants: &[Grant]) {
         // The first for each id counts.
-        let offers = FxHashMap::from_iter(grants.iter().rev().map(|&(id, ms)| (Key { peer, id }, ms)));
-        let most = offers.values().max();
+        let offers = FxHashMap::from_iter(grants.iter().rev().map(|it| (Key { peer, id: it.id }, *it)));
+        let most = offers.values().max_by_key(|it| it.extra_ms);
         let offer = |source: Source| if source.is_known() { offers.get(&source.key) } else { most };
         let offered = self.record.flights().filter_map(|(key, it)| Some((key, *offer(it.source?)?)));
-        for (key, ms) in Vec::from_iter(offered) {
-            self.flights.extend(key, Duration::from_millis(ms.into()), &mut self.record);
+        for (key, Grant { extra_ms, deadline, .. }) in Vec::from_iter(offered) {
+            self.flights.extend(key, Duration::from_millis(extra_ms.into()), deadline, &mut self.record);
         }
     }
 
@@ -609,7 +609,8 @@ mod tests {
             if is_asked {
                 relay.0.hear_delayed(key(1, 2));
             }
-            relay.0.hear_extended(0, &[(BundleId(1), given_ms)][..(given_ms > 0).into()]);
+            let grant = Grant { id: BundleId(1), extra_ms: given_ms, deadline: at(12).time };
+            relay.0.hear_extended(0, &[grant][..(given_ms > 0).into()]);
             relay.0.extend(key(1, 2), 5000);
             relay.0.end_round(at(9));
             relay.0.hear_fulfill(at(9), key(1, 2), &PROOFS, false);
@@ -617,6 +618,25 @@ mod tests {
             let tally = relay.tally(1);
             assert_eq!([tally.heard, tally.acknowledged], [Total(heard); 2]);
             assert_eq!(tally.over_extended, u32::from(heard == 0));
+        }
+    }
+
+    #[test]
+    fn a_restarted_relay_gives_only_its_sources_time_and_must_then_wait_for_it() {
+        for (given_ms, acknowledged) in [(5000, 100), (1000, 0), (0, 0)] {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.forward(1, 1, 100, 100);
+            relay.crash(2);
+            relay.0.hear_open(at(2).time, 0, &[(BundleId(1), Wait::Until(at(7).time))]);
+            let grant = Grant { id: BundleId(1), extra_ms: given_ms, deadline: at(12).time };
+            relay.0.hear_extended(0, &[grant][..(given_ms > 0).into()]);
+            relay.0.extend(key(1, !1), 5000);
+            relay.0.end_round(at(9));
+            relay.0.hear_fulfill(at(9), key(1, !1), &PROOFS, false);
+            relay.0.forget(key(1, !1));
+            let tally = relay.tally(1);
+            assert_eq!(tally.acknowledged, Total(acknowledged));
+            assert_eq!(tally.over_extended, u32::from(acknowledged == 0));
         }
     }
 

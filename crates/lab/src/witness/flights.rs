@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use tallow_engine::frame::{Proof, Wait};
 use tallow_engine::{EXTRA_TIME, LONGEST_EXPIRY, MARGIN};
@@ -107,6 +107,9 @@ pub struct Flights {
     asked: FxHashSet<Key>,
     /// Those from before the node's start whose sources have not said since that they still wait.
     revived: FxHashSet<Key>,
+    /// All from before the start, each with the time up to which its source's `Extended` surely lets it wait.
+    of_last_run: FxHashMap<Key, Time>,
+    started: Time,
     /// Those whose notices came after a second copy had left, until their answers.
     overtaken: FxHashSet<Key>,
     /// The node has fired every timer up to here.
@@ -230,6 +233,11 @@ impl Books<'_> {
     }
 }
 
+/// How long a relay waits at least, if its source does until `deadline`.
+fn surely_ahead_of(deadline: Time) -> Time {
+    deadline - MARGIN - FARTHEST_MIRROR
+}
+
 fn add(sum: &mut Total, value: Amount) {
     *sum += value;
 }
@@ -241,7 +249,7 @@ fn take(sum: &mut Total, value: Amount) {
 impl Flights {
     /// A start voids every deadline. What was in flight keeps its room until its source has had its say.
     pub fn revive(now: Now, books: &mut Books<'_>) -> Self {
-        let mut flights = Self { last_round: now, ..Self::default() };
+        let mut flights = Self { last_round: now, started: now.time, ..Self::default() };
         books.lanes.iter_mut().for_each(Lane::empty);
         for (key, mut flight) in Vec::from_iter(books.record.flights()) {
             flight.expiry = match flight.source {
@@ -257,7 +265,10 @@ impl Flights {
             if let Stage::Fulfilled { surely_counts } = &mut flight.stage {
                 *surely_counts = false;
             }
-            flight.longest = None;
+            // The start has broken a relay's link ahead. Whatever time it had, its source must give again.
+            flight.delay = if flight.source.is_some() { Delay::Asked } else { Delay::None };
+            flight.longest = Some(flight.expiry.latest);
+            flights.of_last_run.insert(key, now.time);
             flights.revived.extend(flight.source.map(|_| key));
             books.record.set_flight(key, Some(flight));
             books.weigh(&flight, add);
@@ -273,6 +284,7 @@ impl Flights {
         if books.record.flight(&key).is_some() {
             books.record.tally_mut(flight.lane).sent_twice += 1;
         }
+        self.of_last_run.remove(&key);
         self.expire(now + GRACE, books);
         let flight = books.set_cut_off(flight, books.lanes[flight.lane].is_closed);
         books.put(key, Some(flight));
@@ -366,22 +378,23 @@ impl Flights {
     }
 
     /// The next hop says that its Fulfill is delayed. A sender may then wait longer, but a relay must ask its source.
-    pub fn delay(&self, key: Key, record: &mut Record) {
+    pub fn delay(&mut self, key: Key, record: &mut Record) {
         let Some(flight) = record.flight(&key).filter(|it| it.delay == Delay::None) else { return };
         record.set_flight(key, Some(Flight { delay: Delay::Asked, ..flight }));
         if flight.source.is_none() {
-            self.extend(key, EXTRA_TIME, record);
+            self.extend(key, EXTRA_TIME, NEVER, record);
         }
     }
 
     /// The flight's source offers more time. The node may take it once, and only if the next hop has asked.
-    pub fn extend(&self, key: Key, offered: Duration, record: &mut Record) {
+    pub fn extend(&mut self, key: Key, offered: Duration, deadline: Time, record: &mut Record) {
         let Some(mut flight) = record.flight(&key).filter(|it| it.delay == Delay::Asked) else { return };
         let (latest, extra) = (flight.expiry.latest, offered.min(EXTRA_TIME));
         if self.last_round.time <= latest + GRACE
             && let Some(longest) = flight.longest.take()
         {
             flight.expiry.latest = latest.max(longest.min(latest + extra));
+            self.of_last_run.entry(key).and_modify(|until| *until = surely_ahead_of(deadline));
             record.set_flight(key, Some(Flight { delay: Delay::Granted(extra), ..flight }));
         }
     }
@@ -397,7 +410,11 @@ impl Flights {
             return record.tally_mut(flight.lane).over_extended += 1;
         }
         if flight.source.is_none_or(|it| it.is_known()) && flight.stage == Stage::Flying {
-            flight.expiry.earliest = flight.expiry.earliest + extra;
+            let earliest = flight.expiry.earliest;
+            flight.expiry.earliest = match self.of_last_run.get(&key) {
+                Some(&until) => earliest.max(until.min(self.started + flight.life + extra)),
+                None => earliest + extra,
+            };
         }
         record.set_flight(key, Some(Flight { delay: Delay::Given(extra), ..flight }));
         self.list(key, flight.expiry);
@@ -538,7 +555,7 @@ impl Flights {
         let until = match wait {
             Wait::Overdue => now,
             Wait::Unmarked => return,
-            Wait::Until(deadline) => deadline - MARGIN - FARTHEST_MIRROR,
+            Wait::Until(deadline) => surely_ahead_of(deadline),
         };
         let longest = if self.revived.contains(&key) { now + flight.life } else { NEVER };
         if flight.has_certain_source() {

@@ -21,8 +21,10 @@ fn losers_after(mut layout: Layout, during_commit: impl FnOnce(&mut Rig)) -> Vec
     let mut rig = layout.start(1);
     OWN_MIRRORS.iter().for_each(|mirror| pause_process(&mut rig, *mirror));
     let order = rig.order(3, units(5));
-    let ticket = rig.begin(0, order);
+    rig.begin(0, order.clone());
     during_commit(&mut rig);
+    // The sender may have restarted.
+    let ticket = rig.begin(0, order);
     OWN_MIRRORS.iter().for_each(|mirror| rig.heal(*mirror));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
     rig.run(SECOND * 5);
@@ -75,4 +77,25 @@ fn a_relay_that_is_back_within_the_extra_time_loses_nothing() {
 #[test]
 fn a_relay_that_has_restarted_gives_its_next_hop_the_extra_time_too() {
     assert_eq!(losers_by_restart(1, 6), [0; 0]);
+}
+
+/// They crash before or after the receiver has said that it is slow, and come back one by one.
+#[test]
+fn a_slow_commit_costs_nobody_whichever_nodes_before_it_restart() {
+    let orders: [&[usize]; 11] =
+        [&[0], &[1], &[2], &[0, 1], &[1, 0], &[1, 2], &[2, 1], &[0, 2], &[2, 0], &[0, 1, 2], &[2, 1, 0]];
+    let loses = |&(nodes, tenths): &(&[usize], u32)| {
+        let losers = losers_after(Rig::line(4), |rig| {
+            rig.run(SECOND / 10 * tenths);
+            nodes.iter().for_each(|node| rig.kill(Process::Node(*node), Disk::Kept));
+            for node in nodes {
+                rig.run(SECOND / 2);
+                rig.heal(Process::Node(*node));
+            }
+            rig.run(SECOND * 7 - SECOND / 2 * nodes.len() as u32);
+        });
+        !losers.is_empty()
+    };
+    let cases = orders.into_iter().flat_map(|nodes| [(nodes, 1), (nodes, 5)]);
+    assert_eq!(Vec::from_iter(cases.filter(loses)), []);
 }
