@@ -5,4 +5,4 @@
 - **Cause:** `Delayed` and `Extended` were each sent once, link or no link. A break grants the time, so its `Extended` was always lost. A `Delayed` that came while the source was away was dropped too.
 - **Fix:** A flight records what it granted, and says so whenever it is asked. One that still wants time asks again when its source names it in `Open`. A deadline still moves once, only after a `Delayed` or a break ahead, and never beyond the source's.
 - **Test:** `tests/bugs/flights/broken-link-swallows-later-delay.py`, also with `--away`.
-- **Cost:** None. As before, a relay whose source is still away at the first deadline stops waiting then, since it may not outwait that source.
+- **Cost:** None.

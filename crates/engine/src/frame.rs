@@ -58,6 +58,8 @@ pub enum Frame<'a> {
     Delayed(Vec<BundleId>),
     /// The answer to `Delayed`.
     Extended(Vec<Grant>),
+    /// A hop on the way back is away, so the `Extended` for these may come after their deadlines.
+    Stranded(Vec<BundleId>),
 }
 
 /// What a node can do on a link, as bits.
@@ -72,7 +74,7 @@ impl Features {
     /// It knows [`Handover::OneSeal`].
     pub const ONE_SEAL: Self = Self(1 << 2);
     pub const NOTICES: Self = Self(1 << 3);
-    /// It knows [`Frame::Delayed`] and [`Frame::Extended`].
+    /// It knows [`Frame::Delayed`] and its answers.
     pub const DELAYS: Self = Self(1 << 4);
     /// All that this release has.
     pub const OWN: Self =
@@ -226,7 +228,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 19;
+    const KINDS: u32 = 20;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

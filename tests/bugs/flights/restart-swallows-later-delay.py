@@ -1,10 +1,11 @@
 """On a-b-c-d, b restarts while the flight is at d. Then d's commit takes long, and d says so in time.
 
 a and b wait the extra time, but b ignores a Delayed about a flight of its last run. So c gives up at the first
-deadline, and pays d unpaid. With --control b does not restart.
+deadline, and pays d unpaid. With --control b does not restart. With --away it is down at c's first deadline.
 """
 
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -12,6 +13,8 @@ from itertools import pairwise
 from frame import run
 from neighbour import lane
 from operators import Network, await_departure, link, need
+
+AWAY = "--away" in sys.argv
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -28,9 +31,13 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         await_departure(nodes)
         if not control:
             b.stop()
+        if not control and not AWAY:
             b.launch()
         time.sleep(max(0, began + 2 - time.monotonic()))
         d.process.send_signal(signal.SIGCONT)
+        if not control and AWAY:
+            time.sleep(max(0, began + 5.5 - time.monotonic()))
+            b.launch()
         time.sleep(max(0, began + 7 - time.monotonic()))
         for process in d.mirrors:
             process.send_signal(signal.SIGCONT)

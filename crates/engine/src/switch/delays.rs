@@ -32,6 +32,10 @@ pub(super) enum Delay {
     None,
     /// The next hop's Fulfill may be delayed, and the source is told so on each connection.
     Asked,
+    /// The same, but a hop on the way back is away.
+    Stranded,
+    /// The same, past its deadline. It is unmarked until the answer comes.
+    Lingering,
     /// The deadline has moved by this much. The next hop is told so whenever it asks.
     Granted(Duration),
 }
@@ -74,33 +78,53 @@ impl Switch {
         cx: &mut Context<'_>,
         parts: &mut Parts<'_>,
         link: LinkId,
-        ids: Vec<BundleId>,
+        mut ids: Vec<BundleId>,
     ) {
-        let (now, mut asked, mut granted) = (cx.now.time, Words::new(), Words::new());
+        let (now, mut asked) = (cx.now.time, Words::new());
         let is_open =
             |it: &Flight| it.is_bound_for(link) && it.is_waiting(now) && it.has_patient_source(parts.links);
-        for id in ids {
-            let Some(mut flight) = self.flights.remove_if(id, is_open) else { continue };
-            match (flight.delay, flight.passage.upstream) {
-                (Delay::None, Upstream::Peer { link, id, .. }) => {
+        ids.retain(|id| self.flights.get(*id).is_some_and(is_open));
+        for &id in &ids {
+            let Some(mut flight) = self.flights.remove_if(id, |it| it.delay == Delay::None) else { continue };
+            match flight.passage.upstream {
+                _ if flight.is_source_away(parts.links) => flight.delay = Delay::Stranded,
+                Upstream::Peer { link, id, .. } => {
                     flight.delay = Delay::Asked;
-                    if parts.links[link].has(Features::DELAYS) {
-                        asked.entry(parts.links[link].node).or_default().push(id);
-                    }
+                    asked.entry(parts.links[link].node).or_default().push(id);
                 }
-                (Delay::None, _) => flight.extend(EXTRA_TIME, now + LONGEST_EXPIRY),
-                (Delay::Asked | Delay::Granted(_), _) => {}
+                _ => flight.extend(now, EXTRA_TIME, now + LONGEST_EXPIRY),
             }
-            flight.grant(id, parts.links, &mut granted);
             self.flights.insert(id, flight);
         }
         tell(cx, parts.links, asked, Frame::Delayed);
-        tell(cx, parts.links, granted, Frame::Extended);
+        self.answer_delays(cx, parts.links, ids);
+    }
+
+    /// Offers the next hops the time that these flights have taken, or says that it may yet come.
+    pub(super) fn answer_delays(&self, cx: &mut Context<'_>, links: &mut Links, ids: Vec<BundleId>) {
+        let (mut granted, mut stranded) = (Words::new(), Words::new());
+        for (id, flight) in ids.into_iter().filter_map(|id| Some((id, self.flights.get(id)?))) {
+            let Downstream::Peer { link, .. } = flight.downstream else { continue };
+            let link = &links[link];
+            let is_told = link.has(Features::DELAYS) && flight.is_waiting(cx.now.time);
+            let Some(deadline) = link.on_peer_clock(flight.deadline).filter(|_| is_told) else { continue };
+            match flight.delay {
+                Delay::Granted(extra) => {
+                    let extra_ms = extra.as_millis() as u16;
+                    granted.entry(link.node).or_default().push(Grant { id, extra_ms, deadline });
+                }
+                Delay::Stranded | Delay::Lingering => stranded.entry(link.node).or_default().push(id),
+                Delay::None | Delay::Asked => {}
+            }
+        }
+        tell(cx, links, granted, Frame::Extended);
+        tell(cx, links, stranded, Frame::Stranded);
     }
 
     /// A peer whose link has broken cannot say which bundles it has taken, so any of their Fulfills may be delayed.
     pub(crate) fn await_return(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
         self.on_delayed(cx, parts, link, self.flights.ids(|flight| flight.awaits(link)));
+        self.strand_all_from(cx, parts, link);
     }
 
     /// The peer has named or marked these bundles. A `Delayed` about one, or the answer, may have found no link to go on.
@@ -126,26 +150,38 @@ impl Switch {
         link: LinkId,
         grants: Vec<Grant>,
     ) {
-        let (now, mut granted) = (cx.now.time, Words::new());
+        let (now, mut granted) = (cx.now.time, Vec::new());
         for Grant { id: source, extra_ms, deadline } in grants {
-            let Some(&id) = self.sources.get(&(link, source)) else { continue };
-            if let Some(mut flight) = self.flights.remove_if(id, |it| it.wants_time(now)) {
-                flight.extend(Duration::from_millis(extra_ms.into()), ahead_of(cx, deadline));
-                flight.grant(id, parts.links, &mut granted);
+            let Some(id) = self.forwards_as(link, source) else { continue };
+            let Some(mut flight) = self.flights.remove_if(id, |it| it.wants_time(now)) else { continue };
+            flight.extend(now, Duration::from_millis(extra_ms.into()), ahead_of(cx, deadline));
+            if flight.is_unmarked() {
+                self.wait_on(cx, parts, id, flight, None);
+            } else {
                 self.flights.insert(id, flight);
             }
+            granted.push(id);
         }
-        tell(cx, parts.links, granted, Frame::Extended);
+        self.answer_delays(cx, parts.links, granted);
     }
 }
 
 impl Flight {
     fn is_waiting(&self, now: Time) -> bool {
-        matches!(self.state, State::Flying) && now <= self.deadline
+        match self.state {
+            State::Flying => now <= self.deadline,
+            _ => self.is_unmarked() && self.delay != Delay::None,
+        }
     }
 
+    /// After a start, its source must first say that it still waits.
     fn wants_time(&self, now: Time) -> bool {
-        self.is_waiting(now) && self.delay == Delay::Asked
+        match self.delay {
+            Delay::Asked => self.is_waiting(now),
+            Delay::Stranded => matches!(self.state, State::Flying),
+            Delay::Lingering => self.is_unmarked(),
+            Delay::None | Delay::Granted(_) => false,
+        }
     }
 
     /// The most that its source could have had it wait, in one run.
@@ -155,24 +191,13 @@ impl Flight {
 
     /// Takes what it may of the time that its source offers. A flight of the last run cannot tell whether its deadline
     /// has that time in it already, so it goes by `until`, the latest that its source allows.
-    fn extend(&mut self, offered: Duration, until: Time) {
-        let offered = offered.min(EXTRA_TIME);
-        let had = if self.is_of_last_run() { self.life } else { self.deadline.since(self.since) };
-        let extra = offered.min(self.passage.longest_life().saturating_sub(had));
-        let later = self.since + had + extra;
-        self.deadline = if self.is_of_last_run() { later.min(until).max(self.deadline) } else { later };
+    fn extend(&mut self, now: Time, offered: Duration, until: Time) {
+        let lingers = self.delay == Delay::Lingering;
+        let had = if lingers || self.is_of_last_run() { self.life } else { self.deadline.since(self.since) };
+        let extra = offered.min(EXTRA_TIME).min(self.passage.longest_life().saturating_sub(had));
+        let (later, least) = (self.since + had + extra, if lingers { now } else { self.deadline });
+        self.deadline = if self.is_of_last_run() { later.min(until).max(least) } else { later };
         self.delay = Delay::Granted(extra);
-    }
-
-    /// Offers the next hop the time that it has taken, if any.
-    fn grant(&self, id: BundleId, links: &Links, granted: &mut Words<Grant>) {
-        if let (Delay::Granted(extra), Downstream::Peer { link, .. }) = (self.delay, self.downstream)
-            && links[link].has(Features::DELAYS)
-            && let Some(deadline) = links[link].on_peer_clock(self.deadline)
-        {
-            let extra_ms = extra.as_millis() as u16;
-            granted.entry(links[link].node).or_default().push(Grant { id, extra_ms, deadline });
-        }
     }
 
     /// Only a payment between Tallow nodes has an expiry that can move. No destination is stored, but after a start

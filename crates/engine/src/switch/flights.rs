@@ -29,7 +29,7 @@ pub(super) enum State {
     Held(Option<Conn>),
     /// It has left, and its source waits until its deadline.
     Flying,
-    /// It has left, and the peer that sent it has yet to mark it, or to say since a start that it still waits.
+    /// It has left, and the peer that sent it has yet to mark it, or to say after either's absence that it still waits.
     Unmarked,
     /// The same, and this Fulfill has come meanwhile.
     Proved(Vec<u8>),

@@ -12,6 +12,7 @@ use tallow_journal::Context;
 use tallow_wire::Time;
 
 use super::asking::cut_off;
+use super::delays::Delay;
 use super::flights::{State, proofs_in};
 use super::forward::ahead_of;
 use super::{Downstream, Flight, Parts, Switch};
@@ -48,7 +49,7 @@ impl Switch {
                 self.hear_source(cx, parts, id, Wait::Until(deadline), tail);
             }
         }
-        // Only a flight of the last run can want time before it is marked.
+        // Of those that want time, only a flight of the last run has not asked before its mark.
         if self.is_resuming(cx.now.time) {
             self.repeat_delays(cx, parts, link, marks.iter().map(|mark| mark.id));
         }
@@ -69,13 +70,30 @@ impl Switch {
             Wait::Overdue => now,
             Wait::Unmarked => return,
         };
-        let Some(mut flight) = self.flights.remove_if(id, Flight::is_unmarked) else { return };
+        let listens =
+            |it: &Flight| it.is_unmarked() && (it.delay != Delay::Lingering || wait == Wait::Overdue);
+        let Some(mut flight) = self.flights.remove_if(id, listens) else { return };
+        if flight.delay == Delay::Stranded {
+            flight.delay = Delay::Asked;
+        }
         flight.deadline = if flight.is_of_last_run() || wait == Wait::Overdue {
             until.min(now + flight.extended_life())
         } else {
             flight.since + flight.life
         };
-        if flight.deadline <= now {
+        self.wait_on(cx, parts, id, flight, tail);
+    }
+
+    /// For an unmarked flight that has been removed, and whose deadline is now what its source allows.
+    pub(super) fn wait_on(
+        &mut self,
+        cx: &mut Context<'_>,
+        parts: &mut Parts<'_>,
+        id: BundleId,
+        mut flight: Flight,
+        tail: Option<Tail>,
+    ) {
+        if flight.deadline <= cx.now.time {
             return self.end_wait(cx, parts, id, flight);
         }
         match std::mem::replace(&mut flight.state, State::Flying) {

@@ -35,6 +35,7 @@ mod refusals;
 mod revival;
 mod shares;
 mod staking;
+mod stranded;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

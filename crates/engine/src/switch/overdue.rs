@@ -35,8 +35,11 @@ enum Ending<'a> {
 }
 
 impl Flight {
-    /// A customer does not lose by this node's own absence. Returns whether its flight has got more time.
+    /// A customer does not lose by this node's own absence, nor a relay by its source's. Returns whether the flight has got more time.
     pub(super) fn prolong(&mut self, now: Time, looks: &Looks, books: &Books) -> bool {
+        if self.linger(now) {
+            return true;
+        }
         let is_customers = !matches!(self.passage.upstream, Upstream::Peer { .. });
         let Some(lane) = self.next_lane().filter(|_| is_customers && self.has_money()) else { return false };
         // A node that runs looks at a flight shortly before it is due, and ends it on time. So no next hop can bring

@@ -78,6 +78,18 @@ impl Bundles {
     pub fn disconnect(&mut self, peer: usize) {
         let keys = Vec::from_iter(self.record.flights().map(|(key, _)| key).filter(|key| key.peer == peer));
         keys.into_iter().for_each(|key| self.hear_delayed(key));
+        self.strand(|source| source.peer == peer);
+    }
+
+    pub fn hear_stranded(&mut self, sources: FxHashSet<Key>) {
+        self.strand(|source| sources.contains(&source));
+    }
+
+    fn strand(&mut self, is_away: impl Fn(Key) -> bool) {
+        let is_hit = |it: &Flight| it.source.is_some_and(|it| !it.is_known() || is_away(it.key));
+        for (key, flight) in Vec::from_iter(self.record.flights().filter(|(_, it)| is_hit(it))) {
+            self.record.set_flight(key, Some(Flight { is_stranded: true, ..flight }));
+        }
     }
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
@@ -160,6 +172,8 @@ impl Bundles {
             is_noticed: false,
             longest: bundle.destination.contains(PAYMENT_MARK).then_some(longest),
             delay: Delay::None,
+            is_stranded: false,
+            is_proved: false,
             is_cut_off: false,
             was_called_overdue: false,
         };
@@ -223,8 +237,12 @@ impl Bundles {
 
     pub fn hear_fulfill(&mut self, now: Now, key: Key, proofs: &[Proof<'_>], is_notice: bool) {
         let (flights, books) = &mut self.split();
-        if let Some(Flight { lane, value, source: Some(source), .. }) =
-            flights.fulfil(now.time, key, proofs, is_notice, books)
+        let heard = flights.fulfil(now.time, key, proofs, is_notice, books);
+        self.count_swap(now, heard);
+    }
+
+    fn count_swap(&mut self, now: Now, heard: Option<Flight>) {
+        if let Some(Flight { lane, value, source: Some(source), .. }) = heard
             && self.lanes[source.lane].method != self.lanes[lane].method
         {
             self.record.swap(now.wall, source.lane, source.value.0.into());
@@ -241,14 +259,16 @@ impl Bundles {
         self.flights.delay(key, &mut self.record);
     }
 
-    pub fn hear_extended(&mut self, peer: usize, grants: &[Grant]) {
+    pub fn hear_extended(&mut self, now: Now, peer: usize, grants: &[Grant]) {
         // The first for each id counts.
         let offers = FxHashMap::from_iter(grants.iter().rev().map(|it| (Key { peer, id: it.id }, *it)));
         let most = offers.values().max_by_key(|it| it.extra_ms);
         let offer = |source: Source| if source.is_known() { offers.get(&source.key) } else { most };
         let offered = self.record.flights().filter_map(|(key, it)| Some((key, *offer(it.source?)?)));
         for (key, Grant { extra_ms, deadline, .. }) in Vec::from_iter(offered) {
-            self.flights.extend(key, Duration::from_millis(extra_ms.into()), deadline, &mut self.record);
+            let heard =
+                self.flights.extend(key, Duration::from_millis(extra_ms.into()), deadline, &mut self.record);
+            self.count_swap(now, heard);
         }
     }
 
@@ -610,7 +630,7 @@ mod tests {
                 relay.0.hear_delayed(key(1, 2));
             }
             let grant = Grant { id: BundleId(1), extra_ms: given_ms, deadline: at(12).time };
-            relay.0.hear_extended(0, &[grant][..(given_ms > 0).into()]);
+            relay.0.hear_extended(at(2), 0, &[grant][..(given_ms > 0).into()]);
             relay.0.extend(key(1, 2), 5000);
             relay.0.end_round(at(9));
             relay.0.hear_fulfill(at(9), key(1, 2), &PROOFS, false);
@@ -629,7 +649,7 @@ mod tests {
             relay.crash(2);
             relay.0.hear_open(at(2).time, 0, &[(BundleId(1), Wait::Until(at(7).time))]);
             let grant = Grant { id: BundleId(1), extra_ms: given_ms, deadline: at(12).time };
-            relay.0.hear_extended(0, &[grant][..(given_ms > 0).into()]);
+            relay.0.hear_extended(at(2), 0, &[grant][..(given_ms > 0).into()]);
             relay.0.extend(key(1, !1), 5000);
             relay.0.end_round(at(9));
             relay.0.hear_fulfill(at(9), key(1, !1), &PROOFS, false);
@@ -637,6 +657,26 @@ mod tests {
             let tally = relay.tally(1);
             assert_eq!(tally.acknowledged, Total(acknowledged));
             assert_eq!(tally.over_extended, u32::from(acknowledged == 0));
+        }
+    }
+
+    #[test]
+    fn time_that_is_given_late_counts_only_if_the_source_was_away() {
+        for (was_away, extra_ms, heard) in [(true, 5000, 100), (true, 1000, 0), (false, 5000, 0)] {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.receive(1, 1, 100);
+            let (until, bundle) =
+                (at(6).time, Bundle { destination: PAYMENT_MARK, ..relay.bundle(100, vec![]) });
+            relay.0.send(at(1).time, key(1, 2), 1, &bundle, Expiry { earliest: until, latest: until });
+            relay.0.hear_delayed(key(1, 2));
+            if was_away {
+                relay.0.disconnect(0);
+            }
+            relay.0.end_round(at(9));
+            relay.0.hear_fulfill(at(9), key(1, 2), &PROOFS, false);
+            assert_eq!(relay.tally(1).heard, Total::ZERO);
+            relay.0.hear_extended(at(9), 0, &[Grant { id: BundleId(1), extra_ms, deadline: at(12).time }]);
+            assert_eq!(relay.tally(1).heard, Total(heard));
         }
     }
 

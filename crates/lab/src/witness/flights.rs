@@ -47,6 +47,10 @@ pub struct Flight {
     /// How far its expiry may be put off, if it still may.
     pub longest: Option<Time>,
     pub delay: Delay,
+    /// A hop behind it has been away, so its source may give it time after its expiry.
+    pub is_stranded: bool,
+    /// The right preimages have come, in time or not.
+    pub is_proved: bool,
     /// It is in its lane's `cut_off`, so the node may give it up.
     pub is_cut_off: bool,
     /// The node has said so in an `Open`, which waits for the disk. So no start gives it more time.
@@ -363,7 +367,10 @@ impl Flights {
             stage => stage == Stage::Fulfilled { surely_counts: true },
         };
         let is_heard = flight.is_heard || is_timely;
-        books.put(key, Some(Flight { stage: Stage::Fulfilled { surely_counts }, is_heard, ..flight }));
+        books.put(
+            key,
+            Some(Flight { stage: Stage::Fulfilled { surely_counts }, is_heard, is_proved: true, ..flight }),
+        );
         (is_heard && !flight.is_heard).then(|| {
             books.record.tally_mut(flight.lane).heard += flight.value;
             flight
@@ -387,16 +394,28 @@ impl Flights {
     }
 
     /// The flight's source offers more time. The node may take it once, and only if the next hop has asked.
-    pub fn extend(&mut self, key: Key, offered: Duration, deadline: Time, record: &mut Record) {
-        let Some(mut flight) = record.flight(&key).filter(|it| it.delay == Delay::Asked) else { return };
+    /// Gives the flight if that makes its Fulfill timely.
+    pub fn extend(
+        &mut self,
+        key: Key,
+        offered: Duration,
+        deadline: Time,
+        record: &mut Record,
+    ) -> Option<Flight> {
+        let mut flight = record.flight(&key).filter(|it| it.delay == Delay::Asked)?;
         let (latest, extra) = (flight.expiry.latest, offered.min(EXTRA_TIME));
-        if self.last_round.time <= latest + GRACE
-            && let Some(longest) = flight.longest.take()
-        {
-            flight.expiry.latest = latest.max(longest.min(latest + extra));
-            self.of_last_run.entry(key).and_modify(|until| *until = surely_ahead_of(deadline));
-            record.set_flight(key, Some(Flight { delay: Delay::Granted(extra), ..flight }));
+        flight.expiry.latest = latest.max(flight.longest.take()?.min(latest + extra));
+        if self.last_round.time > if flight.is_stranded { flight.expiry.latest } else { latest } + GRACE {
+            return None;
         }
+        self.of_last_run.entry(key).and_modify(|until| *until = surely_ahead_of(deadline));
+        let is_news = flight.is_proved && !flight.is_heard && matches!(flight.stage, Stage::Fulfilled { .. });
+        let is_heard = flight.is_heard || is_news;
+        record.set_flight(key, Some(Flight { delay: Delay::Granted(extra), is_heard, ..flight }));
+        is_news.then(|| {
+            record.tally_mut(flight.lane).heard += flight.value;
+            flight
+        })
     }
 
     /// The node's own `Extended`. It must have that time to give, and must then count a Fulfill that comes within it.
@@ -517,6 +536,8 @@ impl Flights {
                 is_noticed: false,
                 longest: None,
                 delay: Delay::None,
+                is_stranded: false,
+                is_proved: false,
                 is_cut_off: false,
                 was_called_overdue: false,
             };

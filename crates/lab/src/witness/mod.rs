@@ -291,7 +291,8 @@ impl Witness {
                 bundles.hear_fulfill(now, key(id), &proofs, true);
             }
             Frame::Delayed(ids) => ids.into_iter().for_each(|id| bundles.hear_delayed(key(id))),
-            Frame::Extended(grants) => bundles.hear_extended(peer, &grants),
+            Frame::Stranded(ids) => bundles.hear_stranded(ids.into_iter().map(key).collect()),
+            Frame::Extended(grants) => bundles.hear_extended(now, peer, &grants),
             Frame::Reject(id, _) => bundles.hear_reject(key(id)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
             Frame::Prices(_) => bundles.prices.is_suspect |= !*honest,

@@ -99,3 +99,31 @@ fn a_slow_commit_costs_nobody_whichever_nodes_before_it_restart() {
     let cases = orders.into_iter().flat_map(|nodes| [(nodes, 1), (nodes, 5)]);
     assert_eq!(Vec::from_iter(cases.filter(loses)), []);
 }
+
+/// The receiver's commit takes 6.5 s, and the node is away for so many seconds from its start.
+fn losers_by_absence(node: usize, away: u32) -> Vec<usize> {
+    losers_after(Rig::line(4), |rig| {
+        rig.run(SECOND / 10);
+        rig.kill(Process::Node(node), Disk::Kept);
+        for half in 1..=(2 * away).max(13) {
+            rig.run(SECOND / 2);
+            if half == 2 * away {
+                rig.heal(Process::Node(node));
+            } else if half == 13 {
+                OWN_MIRRORS.iter().for_each(|mirror| rig.heal(*mirror));
+            }
+        }
+    })
+}
+
+#[test]
+fn a_slow_commit_costs_nobody_though_a_node_before_it_is_away_at_the_first_deadline() {
+    for (node, away) in [(0, 6), (0, 7), (1, 6), (1, 7)] {
+        assert_eq!(losers_by_absence(node, away), [0; 0], "node {node} for {away} s");
+    }
+}
+
+#[test]
+fn a_relay_passes_no_loss_to_a_source_that_is_away_beyond_the_extra_time() {
+    assert_eq!([0, 1].map(|node| losers_by_absence(node, 12)), [[2], [2]]);
+}
