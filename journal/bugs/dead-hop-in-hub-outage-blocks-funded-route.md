@@ -9,4 +9,5 @@
 - **Other ways, tried on paper:** The source could promise to release part of its hold, but only the hub enforces a release, so a dishonest source would capture it after all.
   The relay could set what it earns from the source against that hold, but it has paid as much on, and the bound counts those earnings already.
   A larger default `cap_in` raises the bound, and a dead hop with a larger flight fills it again.
+  The payment is `whole`, so its sender may not split it to fit the 80.
 - **Test:** `flights/dead-hop-in-hub-outage-blocks-funded-route`, which is expected to fail.
