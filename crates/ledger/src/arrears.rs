@@ -79,7 +79,7 @@ impl Hub {
             }
             let paid = match means {
                 Means::Transfer(key, movement) => {
-                    self.as_repeat(cx, |hub, cx| hub.make(cx, payer, key, movement))
+                    self.as_repeat(cx, |hub, cx| hub.make(cx, (payer, key, movement)))
                 }
                 Means::Hold => {
                     let old @ Hold { funded, captured, .. } = self.ledger.hold(&id);

@@ -31,16 +31,14 @@ impl Hub {
         }
         self.move_once(
             cx,
-            operator,
             Turn::Any,
-            deposit_key,
-            Movement::Deposit { account: operator, asset, amount },
+            (operator, deposit_key, Movement::Deposit { account: operator, asset, amount }),
         )?;
         if !is_open {
             let opening = Posting { from: None, to: Some(node), asset, amount: Total::ZERO };
             self.post(cx, Line::new(cx.now.wall, transfer_key, opening))?;
         }
-        self.move_once(cx, operator, Turn::Any, transfer_key, transfer)?;
+        self.move_once(cx, Turn::Any, (operator, transfer_key, transfer))?;
         let line = self.ledger.account(node).expect("it was just paid").lines;
         rows::keep_deposit(cx, node, transfer_key, &Tracked { line, returned: false });
         Ok(self.fate(cx, node, transfer_key))

@@ -26,6 +26,9 @@ pub(crate) enum Turn {
     Again,
 }
 
+/// A movement, with whose it is and under which of its keys.
+pub(crate) type Keyed = (PublicKey, MovementKey, Movement);
+
 impl Hub {
     pub(crate) fn batch(
         &mut self,
@@ -53,10 +56,10 @@ impl Hub {
             Order::Release { payer, asset, total } => {
                 (payer, caller, asset, Hold { released: total, ..none })
             }
-            Order::Move { key, movement } => return self.move_once(cx, caller, Turn::Any, key, movement),
-            Order::MoveAgain { key, movement } => return self.move_again(cx, caller, key, movement),
+            Order::Move { key, movement } => return self.move_once(cx, Turn::Any, (caller, key, movement)),
+            Order::MoveAgain { key, movement } => return self.move_again(cx, (caller, key, movement)),
             Order::MoveAfter { earlier, key, movement } => {
-                return self.move_once(cx, caller, Turn::After(earlier), key, movement);
+                return self.move_once(cx, Turn::After(earlier), (caller, key, movement));
             }
         };
         self.raise_hold(cx, HoldId { payer, payee, asset }, to)
@@ -64,14 +67,8 @@ impl Hub {
 
     /// Its payer may take a lasting refusal to mean that it was never made, so there is none while the operator may yet
     /// bring back what it needs.
-    fn move_again(
-        &mut self,
-        cx: &mut Context<'_>,
-        caller: PublicKey,
-        key: MovementKey,
-        movement: Movement,
-    ) -> Outcome {
-        let outcome = self.as_repeat(cx, |hub, cx| hub.move_once(cx, caller, Turn::Again, key, movement));
+    fn move_again(&mut self, cx: &mut Context<'_>, (caller, key, movement): Keyed) -> Outcome {
+        let outcome = self.as_repeat(cx, |hub, cx| hub.move_once(cx, Turn::Again, (caller, key, movement)));
         let is_lasting = outcome.is_err_and(|it| !it.is_temporary() && it != Refusal::KeyReused);
         if !is_lasting || caller == self.settings.operator {
             return outcome;
@@ -110,10 +107,8 @@ impl Hub {
     pub(crate) fn move_once(
         &mut self,
         cx: &mut Context<'_>,
-        caller: PublicKey,
         turn: Turn,
-        key: MovementKey,
-        movement: Movement,
+        (caller, key, movement): Keyed,
     ) -> Outcome {
         if let Some(done) = self.done(cx.journal, caller, key) {
             return if done.is_of(movement) { Ok(done.moved) } else { Err(Refusal::KeyReused) };
@@ -136,17 +131,11 @@ impl Hub {
         if !self.has_room_for(cx, caller, to.filter(|_| from.is_none_or(is_payable))) {
             return Err(Refusal::Busy);
         }
-        self.make(cx, caller, key, movement)
+        self.make(cx, (caller, key, movement))
     }
 
     /// For a movement whose key is new, and whose turn has come.
-    pub(crate) fn make(
-        &mut self,
-        cx: &mut Context<'_>,
-        caller: PublicKey,
-        key: MovementKey,
-        movement: Movement,
-    ) -> Outcome {
+    pub(crate) fn make(&mut self, cx: &mut Context<'_>, (caller, key, movement): Keyed) -> Outcome {
         let posting = self.posting(caller, movement)?;
         let line = Line::new(cx.now.wall, key, posting);
         match movement {
