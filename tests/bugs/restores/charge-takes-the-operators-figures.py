@@ -37,6 +37,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     ids = {it["payment"]["order"]["key"]: it["id"] for it in a.must("restore", "--undecided", "--json").json()}
     wrong = [charge(f"{ids['part']} {it}") for it in ("sent=101", "sent=0", "sent=x", "cost=3", "delivered=20")]
     charge(f"{ids['part']} sent=20.25 delivered=20")
+    charge(f"{ids['bill']} sent=11 delivered=11")
     charge(a.must("restore", "--undecided").out)
     a.api("POST", f"{PAYMENTS}/pending/abandon?doubt=charge")
     charged, got, ends = before - a.balance(), sum(wallet.got.values()), [state("part"), state("bill")]

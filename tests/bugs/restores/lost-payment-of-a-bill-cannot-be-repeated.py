@@ -16,7 +16,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     with lost_window(a):
         a.must(*pay)
     repeat = a.run(*pay)
-    listed = finish_and_charge(a)
+    listed = finish_and_charge(a, "sent=40")
     charged = before - a.balance()
     return repeat.code not in (1, 3) and charged == 40, (
         f"expected the repeat to wait and be charged 40; it exited with {repeat.code} ({repeat.last_line}), "

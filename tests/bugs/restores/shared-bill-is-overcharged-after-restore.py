@@ -1,6 +1,7 @@
-"""Somebody else pays 10 of a bill of 40, and a lost payment the rest. Its repeat is charged without `sent=`.
+"""Somebody else pays 10 of a bill of 40, and a lost payment the rest. Its repeat is charged without `sent=`, and
+then with it.
 
-In the control the lost payment pays it all.
+In the control the lost payment pays it all, which looks the same to the node.
 """
 
 from decimal import Decimal
@@ -20,7 +21,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         a.must(*pay)
         cost = before - a.balance()
     repeat = a.run(*pay)
-    listed = finish_and_charge(a)
+    a.must("restore", "--finish")
+    (net.folder / "list").write_text(a.must("restore", "--undecided").out)
+    a.run("restore", "--charge", net.folder / "list")
+    listed = finish_and_charge(a, f"sent={cost}")
     charged = before - a.balance()
     return repeat.code not in (1, 3) and charged == cost, (
         f"expected the repeat to wait and be charged {cost}; it exited with {repeat.code} ({repeat.last_line}), "

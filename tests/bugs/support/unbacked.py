@@ -24,9 +24,9 @@ def lost_window(node: Node) -> Iterator[None]:
     allow_loopback_pointers(node)
 
 
-def finish_and_charge(node: Node) -> int:
+def finish_and_charge(node: Node, figures: str = "") -> int:
     """The guide's last steps, when all that is listed had been paid. Gives how many were charged."""
     node.must("restore", "--finish")
     file = node.net.folder / "paid"
-    file.write_text("\n".join(it["id"] for it in node.must("restore", "--undecided", "--json").json()))
+    file.write_text("\n".join(f"{it['id']} {figures}" for it in node.must("restore", "--undecided", "--json").json()))
     return int(node.must("restore", "--charge", file, "--json").json()["decided"])
