@@ -10,16 +10,22 @@ Payments outside Tallow, and money that the node sends back, now wait for as lon
 
 Revocations, freezes and changes of limits act at once, and only their answer waits. So does that of a `take`. While the store is down, the sender's record of the signed `taken` stands in, so remittances are still paid out.
 
-Outside payments that are asked for during a restore still wait for `restore --send`. After `backup off`, without a backup, or with one by 7ee4699c, nothing else guards them, so they then wait for another day.
+Outside payments that are asked for during a restore still wait for `restore --send`.
 
-## Who remembers `backup off`
+## The hubs count the exits
 
-| Option | Why not, or why |
+An exit is a payment whose repeat nobody would recognize: one that leaves Tallow, or a later try to another node. **A hub has counted each exit before it leaves. Until restored books have found as many, nothing goes by itself that could repeat one.** The time of a repeat plays no part, and neither does the reason for the loss.
+
+| Who remembers | Why not, or why |
 |---|---|
-| The store | It is usually down then |
-| The operator, at `--finish` | The safe default would hold outside payments for a day after every restore |
-| A new record at the hub | A hub on 7ee4699c would keep none |
-| **The batch number that each hub already keeps** | It leaps to the next multiple of 2^40, and nothing leaves Tallow until a hub has confirmed that. Restored books see the leap. It also leaps at a change of store |
+| The store alone | It is down at `backup off`, and an old copy of it looks like the store itself |
+| The hubs, but only `backup off` and each change of store | It was built, and is removed. It missed an old copy, and since nothing showed when the repeats were over, a day's timer ended the doubt |
+| A list of keys at the hub | It would hold up only the lost keys, and need no word from the operator. But a hub on 7ee4699c would keep none, so the count would be needed as well. Not tried |
+| **A count in the batch number that each hub already keeps** | It works with every release, and needs no new message |
+
+The count may be too high, never too low: an exit that failed is counted, and so is one that was under way at a restart, twice. Then, or where there is no count, only `restore --all-repeated` ends the doubt.
+
+It costs each exit a round trip to a hub, and outside payments wait while every hub is down. A retry then makes do with the store, since members pay each other during an outage. A node that never had a backup counts nothing.
 
 ## Tries
 
@@ -32,7 +38,7 @@ A refund, a return and a payroll's row give each try a new key, and a restore lo
 | Let the repeat take over the later try's id | Statuses and returns name the lost key, and a client that repeats both keys would pay twice |
 | **The receiver keeps the number of the latest try that brought money** | No round trip, and one row. A repeat follows it without guessing whether a retry was ordered |
 
-That number is not enough: a try may have gone to another node, and 7ee4699c neither sends nor keeps it. So **during a restore a try only asks**. The runs are repeated, each books what it finds, and only then does `restore --finish` let money go.
+That number is not enough: a try may have gone to another node, and 7ee4699c neither sends nor keeps it. So **during a restore a try only asks**. The runs are repeated, each books what it finds, and money goes again only after `restore --finish`, and once no exit is missing.
 
 | Option | Why not |
 |---|---|
@@ -40,15 +46,15 @@ That number is not enough: a try may have gone to another node, and 7ee4699c nei
 | A later try first tells the earlier receivers | The usual reason for another address is that the first is dead |
 | List them with the undecided payments | The operator would have to find out by hand what a receiver can be asked |
 
-The node cannot tell a row's first try by its key, so `pay --file` says so in a header.
+The node cannot tell a row's first try by its key, so `pay --file` says so in a header. The command of 7ee4699c does not, so while an exit may be missing every batch only asks.
 
-A try to the node itself has nobody to ask, since its receipt was lost with it. In one method it is simply made again: repeated in its turn, it ends as before, and keeps its id. Across methods a price could end it otherwise, so it fails. Its retry has another id, so the operator must release it before it is paid out.
+A try to the node itself has nobody to ask, since its receipt was lost with it. A refund in one method is simply made again. A row is refused, which leaves its key free for the last file: money that has come since could pay one that was refused at first. Across methods a price could end either otherwise, so it fails. The operator must release such a row before it is paid out.
 
 ## Limits
 
-- A run that is first repeated after `restore --finish`, or with the command of 7ee4699c, has only the receiver's number to guard it.
+- After `restore --all-repeated`, a lost key counts as new. So it may after `--charge` of a payment that had not been paid, which takes the place of one that had.
 - If 7ee4699c sent or received a lost payment, a repeat for more completes, and costs what was taken. A quoted or exact one completes whatever its amount.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
-- A backup does not show that `backup off` followed it. A return that left after that is known only to its sender. An outside payment is paid again if it is first repeated over a day after the finish.
+- A backup does not show that `backup off` followed it. A return that left after that is known only to its sender.
 - A lost receipt is known only to its payer and to whoever had the event. The credit for it can name it, which pays its invoice and lets it be refunded.
-- An old copy of a store looks like the store itself.
+- An old copy of a store hides a retry that was made while every hub was down, if none came back before the loss.

@@ -7,3 +7,4 @@
 - **Test:** `tests/bugs/restores/inherited-local-payment-fails-for-good.py`. Also `unrepeated-local-payment-is-not-sent.py`.
 - **Cost:** Its amount stays reserved until the finish. An atomic payment of which pieces had arrived still ends at once.
 - **Undone, so it is open:** The fear was right: [a cancelled swap was paid](cancelled-local-swap-is-paid-after-restore.md).
+- **Why it stays open:** In one history the client repeats the order and it completes. In the other it repeats the order and then cancels. At the repeat the restored node has the same books and the same request, and the two scripts need opposite answers. `failed` is the one that moves no money. It could instead wait for the operator, as an outside payment does. That was not built.

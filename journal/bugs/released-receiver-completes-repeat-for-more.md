@@ -6,3 +6,4 @@
 - **Fix:** None, and none has been tried.
 - **Test:** `tests/bugs/restores/released-receiver-completes-repeat-for-more.py`, which is expected to fail.
 - **Cost:** None.
+- **Why it stays open:** An order for 80, and one for 120 under a fee of 40 that was set in the lost window, leave the same backup and the same tally. A repeat for 120 must fail in the first history and complete in the second. Neither answer moves money, but `failed` would invite a second payment.

@@ -17,7 +17,7 @@ pub(crate) const CANCELLED: &str = "the payment was cancelled";
 pub(crate) const AWAITS_STORE: &str =
     "the node's backup must have the payment before it leaves, and its store is down";
 pub(crate) const AWAITS_HUB: &str =
-    "a hub must hear that the node's backup is off before the payment leaves, and none answers";
+    "a hub must count the payment before it leaves, in case of a restore, and none answers";
 pub(crate) const INHERITED: &str = "the node has been restored, which stops the payments that were under way";
 pub(crate) const SUPERSEDED: &str = "a later try of this payment has arrived, and a restore has lost it";
 pub(crate) const PAID_ELSEWHERE: &str =

@@ -65,4 +65,6 @@ pub enum Purpose {
     Row,
     /// It sends nothing, and only books what had arrived under its key.
     Lost,
+    /// It came in a batch, which may be a file's.
+    Batch,
 }

@@ -266,6 +266,8 @@ pub enum Request {
         id: business::Id,
         ruling: Ruling,
     },
+    /// No outside payment or retry that a restore has lost is still to be repeated. Answers [`Reply::Done`].
+    AllRepeated,
 
     Change(Change),
     /// Opens an account even if a closed one has the name, which [`Request::Change`] refuses.

@@ -29,6 +29,9 @@ pub struct Status {
     /// Those of them that may repeat what a restore has lost, and wait for the operator.
     #[serde(default)]
     pub undecided_payments: usize,
+    /// Set while outside payments or retries that a finished restore has lost may yet be repeated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_exits: Option<String>,
     pub pending_payouts: usize,
     /// Packets that an ILP client may have taken without being paid.
     #[serde(default)]

@@ -147,12 +147,7 @@ pub trait Journal {
 
     /// Whether or not this instance's config names it. Only `backup off` ends that.
     fn has_backup(&self) -> bool {
-        self.backup_store().is_some()
-    }
-
-    /// If it has one: a number that tells its store from any other.
-    fn backup_store(&self) -> Option<u32> {
-        None
+        false
     }
 
     /// An act that nobody else would recognize as a repeat after a restore waits until this says yes, however long that

@@ -55,8 +55,6 @@ pub struct JournalSettings {
     pub has_older_point: bool,
     /// Whether the driver runs a [`Keeper`](crate::backup::Keeper) from the start.
     pub has_backup: bool,
-    /// See [`Journal::backup_store`](crate::Journal::backup_store).
-    pub store: u32,
     /// Whether a new journal is begun if no copy has one. Otherwise the copies count as lost.
     pub may_begin: bool,
     /// The number of the epoch that this process had before it started again by itself. No operator has chosen that
@@ -102,7 +100,6 @@ impl JournalSettings {
             lost_from: None,
             has_older_point: false,
             has_backup: false,
-            store: 0,
             may_begin: true,
             resumes: None,
             standby: None,

@@ -76,6 +76,10 @@ pub enum Order {
     Erase(tallow_wire::WallTime),
     /// For how many days history stays on the disks. With none, for good.
     Retain(Option<u32>),
+    /// Answers that problem of the node's status, if it has it.
+    LostExits,
+    /// See [`tallow_engine::Request::AllRepeated`].
+    AllRepeated,
 }
 
 impl Order {
@@ -92,7 +96,9 @@ impl Order {
             Self::FinishRestore => Some("restore --finish"),
             Self::Decide { was_paid: true, .. } => Some("restore --charge"),
             Self::Decide { was_paid: false, .. } => Some("restore --send"),
+            Self::AllRepeated => Some("restore --all-repeated"),
             Self::Journal
+            | Self::LostExits
             | Self::Reliance
             | Self::CheckDecided(..)
             | Self::Mirrors(None)

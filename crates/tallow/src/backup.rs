@@ -76,7 +76,7 @@ enum Action {
 }
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("step").args(["without_backup", "whole_history", "finish", "undecided", "charge", "send"]))]
+#[command(group = ArgGroup::new("step").args(["without_backup", "whole_history", "finish", "undecided", "charge", "send", "all_repeated"]))]
 pub struct Restore {
     /// Go on from the furthest copy that is left in the data folder or at a mirror
     #[arg(long)]
@@ -85,7 +85,7 @@ pub struct Restore {
     #[arg(long)]
     whole_history: bool,
     /// Take the latest whole point that the store shows, even if it has a later one. What lies between is lost
-    #[arg(long, conflicts_with_all = ["without_backup", "finish", "undecided", "charge", "send"])]
+    #[arg(long, conflicts_with_all = ["without_backup", "finish", "undecided", "charge", "send", "all_repeated"])]
     accept_older: bool,
     /// Say to the running process that the lost requests have been dealt with
     #[arg(long)]
@@ -99,6 +99,9 @@ pub struct Restore {
     /// Send these, since they were not paid
     #[arg(long, value_name = "FILE")]
     send: Option<PathBuf>,
+    /// Say that no lost outside payment or retry is still to be repeated, if the node cannot tell. New keys then count as new
+    #[arg(long)]
+    all_repeated: bool,
     #[command(flatten)]
     file: ConfigFile,
     #[command(flatten)]
@@ -356,6 +359,9 @@ impl Restore {
         let process = process_in(path)?;
         if self.finish {
             return finish(&process, &self.format).map(|()| undecided::remind(&process));
+        }
+        if self.all_repeated {
+            return undecided::take_all_as_repeated(&process, &self.format);
         }
         if self.undecided {
             return undecided::list(&process, &self.format);

@@ -59,6 +59,13 @@ pub fn list(process: &ProcessConfig, format: &Format) -> anyhow::Result<()> {
 pub fn remind(process: &ProcessConfig) {
     let count = read(process).map_or(0, |payments| payments.len());
     tallow_server::api::undecided_problem(count).into_iter().for_each(remark);
+    let lost: Option<String> = send(process, &Order::LostExits).unwrap_or_default();
+    lost.into_iter().for_each(remark);
+}
+
+pub fn take_all_as_repeated(process: &ProcessConfig, format: &Format) -> anyhow::Result<()> {
+    let () = send(process, &Order::AllRepeated)?;
+    format.show(&json!({"all_repeated": true}), |_| "New keys count as new from now on.")
 }
 
 pub fn decide(process: &ProcessConfig, file: &Path, was_paid: bool, format: &Format) -> anyhow::Result<()> {

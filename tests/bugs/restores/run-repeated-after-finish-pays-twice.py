@@ -1,11 +1,14 @@
 """A row fails, and its second try pays another node. A restore loses both runs, which are first repeated after its finish.
 
-The control repeats them before, as the guide says.
+With --late that is two days after, and with --released by the command of 7ee4699c. The control repeats them before.
 """
+
+import sys
 
 from firm import open_account
 from frame import run
-from operators import Network, carries, need
+from operators import Clock, Network, carries, need
+from releases import on_released
 from restores import back_up_once, restore_site
 
 
@@ -24,10 +27,17 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     b.start()
     restore_site(a)
     a.must("token", "reset")
-    need("both routes", lambda: carries(a, b) and carries(a, c) and a.quote(old, "1") and a.quote(new, "1"), 60)
     if not control:
         a.must("restore", "--finish")
-    both_runs()
+    if "--late" in sys.argv:
+        Clock(a).set_ahead(2 * 86_400)
+        a.restart()
+        need("both links", lambda: carries(a, b) and carries(a, c), 60)
+    else:
+        need("both routes", lambda: carries(a, b) and carries(a, c) and a.quote(old, "1") and a.quote(new, "1"), 60)
+    is_released = "--released" in sys.argv and not control
+    with on_released(net, not is_released):
+        both_runs()
     got = b.balance("bruno") + c.balance("bruno")
     return got == 100, f"expected a row of 100 to be paid once; {got} arrived"
 

@@ -1,7 +1,7 @@
 //! All of a node's business at one hub: what to ask next, and what the answers mean.
 
 mod arrears;
-mod backup_off;
+mod exits;
 mod old_failures;
 mod reading;
 
@@ -16,6 +16,7 @@ use tallow_ledger::{
 use tallow_money::{Method, Name, SCALE, Total};
 use tallow_wire::{Conn, PublicKey, Time, earliest};
 
+pub use self::exits::ExitsAtHubs;
 use super::connection::{Channel, HubConnection, NUDGE_ID};
 use super::crumbs::Crumbs;
 use super::deposits::Deposits;
@@ -85,8 +86,10 @@ pub struct HubClient {
     /// It is of a release that knows [`Order::MoveAgain`].
     takes_repeats: bool,
     told_went_back: bool,
-    /// See [`Funding::take_news_of_backup_off`](super::Funding::take_news_of_backup_off).
-    shows_backup_off: bool,
+    exits_to_tell: u32,
+    /// The count in the last batch that it has answered.
+    exits_kept: u32,
+    lost_exits: exits::LostExits,
     pub deposits: Deposits,
     pub trail: Trail,
     crumbs: Crumbs,
@@ -129,7 +132,9 @@ impl HubClient {
             has_new_mark: false,
             takes_repeats: false,
             told_went_back: false,
-            shows_backup_off: false,
+            exits_to_tell: 0,
+            exits_kept: 0,
+            lost_exits: Default::default(),
             deposits: Deposits::default(),
             trail: Trail::new(hub),
             crumbs: Crumbs::default(),
@@ -385,7 +390,7 @@ impl HubClient {
                 if !orders.is_empty() {
                     self.progress.confirmed = sequence;
                 }
-                self.note_batch_kept(cx, sequence);
+                self.note_batch_kept(sequence);
                 // A lost order on a hold shows in the hold's counters.
                 if orders.iter().any(|order| order.movement().is_some()) {
                     Record::Progress(self.hub, self.progress).append(cx, Urgency::Soon);
@@ -443,7 +448,7 @@ impl HubClient {
         let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
         let was_lost_whole = own_sequence == 0 && sequence > 0 && super::accepted_loss().find(cx).is_some();
         let HubProgress { may_be_behind, is_awaited, .. } = self.progress;
-        self.compare_eras(sequence);
+        self.note_loss_of_both();
         if sequence > own_sequence && (cx.journal.has_accepted_loss() || may_be_behind || was_lost_whole) {
             tracing::error!(
                 %hub,
@@ -451,6 +456,7 @@ impl HubClient {
                  count: a payout that was lost shows as the node's own money, and a lost payment as a lane's loss",
                 own_sequence + 1
             );
+            self.note_lost_batches(sequence);
             self.progress.sequence = sequence;
             self.accept_own_loss(cx);
         } else if sequence > own_sequence {
@@ -619,7 +625,6 @@ impl HubClient {
     }
 
     pub fn end_round(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
-        self.follow_backup(cx);
         if self.is_current() && !cx.journal.is_restoring() {
             self.accounts.values_mut().for_each(|account| account.outbox.return_inherited(cx, parts));
         }
@@ -713,7 +718,7 @@ impl HubClient {
             self.next_mark = cx.now.time + MARK_PACE;
             self.progress.is_guest = self.planned.is_empty() && !self.progress.has_dealt();
             let orders = self.planned.drain(..self.planned.len().min(LARGEST_BATCH)).collect();
-            self.progress.sequence += 1;
+            self.progress.number_next_batch(self.exits_to_tell);
             Record::Progress(self.hub, self.progress).append(cx, Urgency::Now);
             connection.ask_when_durable(
                 cx,

@@ -42,6 +42,7 @@ use tallow_wire::{Conn, Endpoint, NetEvent, PublicKey, Time, WallTime, earliest}
 
 pub(crate) use self::counts::Counts;
 use self::hub_account::HubAccount;
+pub(crate) use self::hub_client::ExitsAtHubs;
 use self::hub_client::{HubClient, Identity};
 use crate::accounts::{Accounts, Cause};
 use crate::books::{Books, Counters, Lane, LaneId};

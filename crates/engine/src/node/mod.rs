@@ -418,6 +418,7 @@ impl Node {
                 self.with_payments(|payments, host| payments.check_decided(cx, host, before, place)).map(Some)
             }
             Request::Undecided { after } => Ok(Some(self.payments.list_undecided(after))),
+            Request::AllRepeated => self.payments.aftermath.take_all_as_repeated(cx).map(done),
             Request::Decide { id, ruling } => {
                 self.with_payments(|payments, host| payments.decide(cx, host, id, ruling)).map(Some)
             }
@@ -586,7 +587,7 @@ impl Machine for Node {
 
     fn end_round(&mut self, cx: &mut Context<'_>) {
         self.current_period(cx);
-        self.hear_hubs_on_backup(cx);
+        self.share_exits_with_hubs(cx);
         self.finish_restore(cx);
         self.resume_waiting(cx);
         self.release(cx);

@@ -44,7 +44,7 @@ impl Node {
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
             Record::Untold(id, until, may_be_old) => self.payments.untold.replay(id, until, may_be_old),
-            Record::Restore(_) | Record::HeardSinceRestore(_) | Record::Takers(..) => {
+            Record::Restore(_) | Record::HeardSinceRestore(_) | Record::Takers(..) | Record::Exits(_) => {
                 self.payments.aftermath.replay(record)
             }
             Record::Periods(periods) => self.periods = Some(periods),

@@ -10,7 +10,6 @@ use tallow_wire::WallTime;
 use super::Node;
 use crate::business::{Invoice, InvoiceState, RemittanceState, Review};
 use crate::history::Receipt;
-use crate::payments::HubsWord;
 use crate::payments::PreparedOrder;
 use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
 use crate::store::entry_key;
@@ -18,9 +17,8 @@ use crate::store::entry_key;
 impl Node {
     /// Before payments resume. Returns whether all that the books have open came with a restore.
     pub(super) fn begin_restore(&mut self, cx: &mut Context<'_>) -> bool {
-        self.hear_hubs_on_backup(cx);
         let payments = &mut self.payments;
-        let is_first_start = payments.aftermath.begin(cx, self.funding.would_tell_of_backup_off());
+        let is_first_start = payments.aftermath.begin(cx, self.funding.would_tell_of_exits());
         for review in self.accounts.reviews.all_held().filter(|_| is_first_start) {
             if review.payee.is_some() {
                 payments.untold.doubt(cx, review.id);
@@ -36,11 +34,10 @@ impl Node {
         is_first_start
     }
 
-    pub(super) fn hear_hubs_on_backup(&mut self, cx: &mut Context<'_>) {
-        let was_off = self.funding.take_news_of_backup_off();
-        let of_lost_books = (was_off || self.funding.has_heard_of_lost_books()).then_some(was_off);
-        let remembers = self.funding.is_backup_off_remembered(cx.journal.backup_store());
-        self.payments.aftermath.hear_hubs(cx, HubsWord { remembers, of_lost_books });
+    pub(super) fn share_exits_with_hubs(&mut self, cx: &mut Context<'_>) {
+        let exits = &mut self.payments.aftermath.exits;
+        let hubs = self.funding.tell_of_exits(cx.now.time, exits.to_tell);
+        exits.hear_hubs(cx, hubs);
     }
 
     /// A maker's lost swaps show only as money that its lanes have gained and lost without a packet. What was merely

@@ -62,10 +62,6 @@ impl Node {
         self.payments.has_backlog()
     }
 
-    pub fn restore_finished_at(&self) -> Option<tallow_wire::WallTime> {
-        self.payments.aftermath.finished_at()
-    }
-
     /// The hubs of which one must answer before customers are served, since the books may have gone back.
     pub fn awaited_hubs(&self) -> Vec<Name> {
         self.funding.awaited_hubs()
@@ -94,6 +90,7 @@ impl Node {
             known_nodes: self.routes.known_nodes(),
             pending_payments: self.payments.pending(),
             undecided_payments: self.payments.count_undecided(),
+            lost_exits: self.payments.aftermath.problem(),
             pending_payouts: self.funding.pending_payouts(),
             unpaid_packets: self.switch.handed.unpaid.count,
             bundles_in_flight: self.switch.in_flight(),

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallow_journal::{BackedUp, Context, EntryKey, Urgency};
+use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_wire::{PublicKey, WallTime};
 
+use super::Exits;
+use crate::refusal::Refusal;
 use crate::store::{Record, Restore};
 
-/// For this long after a restore is finished, a new key may still be one that it has lost.
+/// For this long after a restore is finished, any new key is answered as one that it may have lost. What could be paid
+/// twice goes by [`Exits`] instead.
 const REPEATS_COME_FOR: Duration = Duration::from_secs(86_400);
 
 #[derive(Debug, Default)]
@@ -18,19 +21,9 @@ pub(crate) struct Aftermath {
     heard: BTreeSet<PublicKey>,
     /// Until the finish: what the books had waiting to be paid out, and up to two keys that have asked to take each.
     takers: BTreeMap<EntryKey, Vec<String>>,
-    /// As of the last round.
-    hubs: Option<HubsWord>,
+    pub exits: Exits,
     /// While a request that has waited for approval is carried out: when it was made.
     pub asked_at: Option<WallTime>,
-}
-
-/// What the hubs know of `backup off`, or of a change of store.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct HubsWord {
-    /// Whether one remembers that of these books.
-    pub remembers: BackedUp,
-    /// Whether the lost books had one. `None` while a hub has yet to say.
-    pub of_lost_books: Option<bool>,
 }
 
 impl Aftermath {
@@ -46,12 +39,14 @@ impl Aftermath {
             }
             Record::HeardSinceRestore(peer) => _ = self.heard.insert(peer),
             Record::Takers(id, keys) => _ = self.takers.insert(id, keys),
+            Record::Exits(count) => self.exits.replay(count),
             other => unreachable!("{other:?} is not about a restore"),
         }
     }
 
     pub fn checkpoint(&self) -> impl Iterator<Item = Record<'static>> {
         (self.restore.map(Record::Restore).into_iter())
+            .chain(self.exits.checkpoint())
             .chain(self.heard.iter().map(|peer| Record::HeardSinceRestore(*peer)))
             .chain(self.takers.iter().map(|(id, keys)| Record::Takers(*id, keys.clone())))
     }
@@ -62,17 +57,12 @@ impl Aftermath {
     }
 
     /// Returns whether this start is the first of a restore.
-    pub fn begin(&mut self, cx: &mut Context<'_>, would_tell_of_backup_off: bool) -> bool {
+    pub fn begin(&mut self, cx: &mut Context<'_>, would_tell_of_exits: bool) -> bool {
         let (epoch, is_from_backup) = (cx.journal.restored_in(), cx.journal.is_restoring_from_backup());
         let is_new = cx.journal.is_restoring() && self.restore.is_none_or(|it| it.epoch != epoch);
         if is_new {
-            let lacked_exits =
-                self.expects_repeats(cx.now.wall) && self.restore.is_some_and(|it| it.may_lack_exits);
-            let may_lack_exits = lacked_exits || !is_from_backup || !would_tell_of_backup_off;
-            self.write(
-                cx,
-                Record::Restore(Restore { epoch, is_from_backup, may_lack_exits, finished_at: None }),
-            );
+            self.exits.begin_search(cx, is_from_backup && would_tell_of_exits);
+            self.write(cx, Record::Restore(Restore { epoch, is_from_backup, finished_at: None }));
         }
         is_new
     }
@@ -89,27 +79,29 @@ impl Aftermath {
         self.restore.is_some_and(|it| it.finished_at.is_none())
     }
 
-    pub fn finished_at(&self) -> Option<WallTime> {
-        self.restore?.finished_at
-    }
-
-    pub fn hear_hubs(&mut self, cx: &mut Context<'_>, word: HubsWord) {
-        self.hubs = Some(word);
-        if let Some(restore) =
-            self.restore.filter(|it| !it.may_lack_exits && word.of_lost_books == Some(true))
-        {
-            self.write(cx, Record::Restore(Restore { may_lack_exits: true, ..restore }));
+    /// The operator's word that every lost exit which had moved money has been repeated.
+    pub fn take_all_as_repeated(&mut self, cx: &mut Context<'_>) -> Result<(), Refusal> {
+        if cx.journal.is_restoring() {
+            return Err(Refusal::Invalid("run `tallow restore --finish` first".into()));
         }
+        self.exits.end_search(cx);
+        Ok(())
     }
 
-    pub fn is_backup_off_remembered(&self) -> BackedUp {
-        self.hubs.map_or(BackedUp::Soon, |it| it.remembers)
+    pub fn problem(&self) -> Option<String> {
+        self.exits.problem().filter(|_| !self.is_restoring())
+    }
+
+    /// As of the request that is being served.
+    pub fn may_lack_exits(&self) -> bool {
+        self.exits.may_be_missing(self.asked_at)
     }
 
     /// Whether the request that is served now may be one that the restore has lost.
     pub fn expects_repeats(&self, now: WallTime) -> bool {
         let asked_at = self.time_of_asking(now);
-        self.restore.is_some_and(|it| it.finished_at.is_none_or(|at| asked_at < at + REPEATS_COME_FOR))
+        self.may_lack_exits()
+            || self.restore.is_some_and(|it| it.finished_at.is_none_or(|at| asked_at < at + REPEATS_COME_FOR))
     }
 
     /// Of the request that is being served, which may have waited for approval since.
@@ -128,11 +120,9 @@ impl Aftermath {
         finished_at.map(|at| at + REPEATS_COME_FOR)
     }
 
-    /// The same for a new key that leaves Tallow. After the finish it is new for sure, if all such waited for the backup.
-    pub fn expects_outside_repeats(&self, now: WallTime) -> bool {
-        let has_all_exits = self.restore.is_some_and(|it| !it.may_lack_exits)
-            && self.hubs.is_some_and(|it| it.of_lost_books == Some(false));
-        self.expects_repeats(now) && !(has_all_exits && self.repeats_end().is_some())
+    /// Whether a new key that leaves Tallow, or a new try, may pay again what the lost books had paid.
+    pub fn may_pay_twice(&self) -> bool {
+        self.was_asked_before_finish() || self.may_lack_exits()
     }
 
     /// Whether the peer may know of bundles that only the lost books had.

@@ -6,18 +6,18 @@ use tallow_ilp::Code;
 use tallow_journal::backup::POLL;
 use tallow_journal::{BackedUp, Context};
 use tallow_money::{Round, Total};
+use tallow_wire::NodeId;
 
-use super::aftermath::Aftermath;
 use super::corridor::MAX_PAUSE;
 use super::envelope::{Earlier, Tally};
 use super::host::Host;
 use super::sending::Sending;
-use super::{Payments, Progress};
+use super::{Exits, Payments, Progress};
 use crate::business::QuoteId;
 use crate::failure::{AWAITS_HUB, AWAITS_STORE, Failure, INHERITED};
 use crate::frame::Rejection;
 use crate::history::OWN_ACCOUNT;
-use crate::order::{Minimum, Mode, Order};
+use crate::order::{Minimum, Mode, Order, Purpose};
 use crate::request::Refusal;
 use crate::store::{Gathering, Repeat};
 
@@ -54,12 +54,17 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         sending: &mut Sending,
+        purpose: Purpose,
     ) {
-        if sending.progress.outside.is_some() && self.aftermath.expects_outside_repeats(cx.now.wall) {
+        if sending.progress.outside.is_some() && self.aftermath.may_pay_twice() {
             self.await_decision(cx, sending);
         } else if sending.progress.outside.is_none() && self.aftermath.expects_repeats(cx.now.wall) {
             sending.progress.allow_for_lost_books(host);
             sending.progress.repeats_end = self.aftermath.repeats_end();
+            // Also if it goes to this node, which then holds it for review.
+            if purpose == Purpose::Row {
+                sending.progress.repeat = Repeat::Maybe;
+            }
         }
     }
 
@@ -123,24 +128,38 @@ impl Progress {
 }
 
 impl Sending {
-    /// When to look again, if it may send nothing yet. An outside receiver would not know a repeat, and what the node
-    /// sends back could be paid out by books that have lost that decision.
-    pub(super) fn awaits_backup(&mut self, cx: &mut Context<'_>, aftermath: &Aftermath) -> Option<Duration> {
+    /// When to look again, if it may send nothing yet. Nobody would know the repeat of an exit, and what the node sends
+    /// back could be paid out by books that have lost that decision.
+    pub(super) fn awaits_backup(
+        &mut self,
+        cx: &mut Context<'_>,
+        exits: &mut Exits,
+        home: NodeId,
+    ) -> Option<Duration> {
         let is_return = self.progress.payment.order.account.as_str() == OWN_ACCOUNT;
-        if !(is_return || self.progress.outside.is_some()) || self.is_closing(cx.now.time) {
+        let (is_outside, is_exit) = (self.progress.outside.is_some(), self.progress.is_exit(home));
+        if !(is_return || is_exit) || self.is_closing(cx.now.time) {
             return None;
         }
-        let at_store = if cx.journal.has_backup() {
-            let position = self
-                .ordered_at
-                .unwrap_or_else(|| if is_return { cx.journal.flush() } else { self.record(cx) });
-            cx.journal.backed_up(*self.ordered_at.insert(position))
-        } else {
-            BackedUp::Yes
-        };
-        let (state, cause) = match at_store {
-            BackedUp::Yes if !is_return => (aftermath.is_backup_off_remembered(), AWAITS_HUB),
-            state => (state, AWAITS_STORE),
+        if is_exit
+            && self.exit_number.is_none()
+            && let Some(number) = exits.next_number(cx)
+        {
+            // Books that have its number must have its key.
+            (self.exit_number, self.ordered_at) = (Some(number), Some(self.record(cx)));
+        }
+        let at_store = cx.journal.has_backup().then(|| {
+            let position = *self.ordered_at.get_or_insert_with(|| cx.journal.flush());
+            cx.journal.backed_up(position)
+        });
+        let (state, cause) = match (at_store, self.exit_number) {
+            (Some(state), _) if state != BackedUp::Yes && (is_return || is_outside) => (state, AWAITS_STORE),
+            (_, None) => (BackedUp::Yes, AWAITS_STORE),
+            (_, Some(number)) => match (exits.tell_hubs(number), at_store) {
+                // Members pay each other while their hub is down.
+                (BackedUp::StoreIsDown, Some(state)) if !is_outside => (state, AWAITS_STORE),
+                (state, _) => (state, AWAITS_HUB),
+            },
         };
         let failure = &mut self.progress.payment.failure;
         match state {

@@ -39,7 +39,9 @@ impl Payments {
         let state = progress.take_as(paid).map_err(refusal)?;
 
         let mut sending = self.sending.remove(&entry).expect("just found");
-        self.undecided.remove(&sending.cursor());
+        if self.undecided.remove(&sending.cursor()) {
+            self.aftermath.exits.note_found(cx);
+        }
         sending.progress = progress;
         self.charge_doubt(cx, host, &mut sending);
         self.end(cx, host, entry, sending, state);
@@ -62,11 +64,9 @@ impl Progress {
         (self.reached, self.payment.failure) = (self.principal(), None);
         let Some(outside) = &mut self.outside else { return };
         outside.stage = Stage::Forgotten;
-        // What an open bill still lacks says nothing of what they paid.
-        if outside.details.is_payable() {
-            let bill = outside.details.bill.filter(|_| !self.payment.is_for_due);
-            outside.details.bill = bill.map(|bill| Bill { due: None, ..bill });
-        }
+        // Neither what a bill lacks nor what it has had says what they paid, since others may pay it too.
+        let bill = outside.details.bill.filter(|_| !self.payment.is_for_due);
+        outside.details.bill = bill.map(|bill| Bill { due: None, ..bill });
     }
 
     /// What left the node if the lost books completed it, as far as that follows from the order. The routes' fees on an

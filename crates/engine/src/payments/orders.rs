@@ -53,7 +53,7 @@ impl Payments {
             return Ok(());
         }
         let first = Activity::find(cx, &key);
-        let only_asks = self.why_only_ask(&order, purpose, first.is_some());
+        let is_key_used = first.is_some();
         if let Some(Activity::Sent(payment)) = first
             && !self.gives_way(cx, &payment, &order)
         {
@@ -62,13 +62,14 @@ impl Payments {
             return Ok(());
         }
 
+        let only_asks = self.why_only_ask(&order, purpose, is_key_used)?;
         self.check_new(cx, host, &order)?;
         // The node's own question about a rejected order has no caller to try again.
         let is_own_question = ticket == Ticket::APPROVED && purpose == Purpose::Lost;
         if order.account.as_str() != OWN_ACCOUNT && !is_own_question {
             self.check_window(cx.now.time, order.account)?;
         }
-        let outside = self.outside_of(cx, host, &order, details)?;
+        let outside = self.outside_of(host, &order, details)?;
         if outside.is_some() {
             self.check_room_to_wait(cx, &order)?;
         }
@@ -90,7 +91,7 @@ impl Payments {
         }
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
-        self.allow_for_repeat(cx, host, &mut sending);
+        self.allow_for_repeat(cx, host, &mut sending, purpose);
         if let Some(cause) = only_asks {
             sending.only_ask(cx, cause);
         } else if self.may_only_ask(cx, &sending.progress.payment.order) {
@@ -410,6 +411,9 @@ impl Payments {
         let is_to_home = sending.progress.outside.is_none() && sending.progress.exit().0 == host.parts.id;
         let was_doubted = sending.progress.outside.as_ref().is_some_and(|it| it.has_reported_doubt);
         self.let_go(cx, host, key, &mut sending);
+        if sending.progress.is_found_exit(host.parts.id) {
+            self.aftermath.exits.note_found(cx);
+        }
         if let Some(recall) = &sending.progress.recall {
             let spent = sending.progress.payment.sent + host.switch.claims.of(&key).total();
             self.end_try_of_return(cx, host, recall.id, (state, spent));

@@ -229,8 +229,8 @@ impl Payments {
                 _ => {
                     self.remittances.gatherings.remove(cx, host.parts.accounts, key);
                     host.book_receipt(cx, (key, receipt), credit, is_withheld);
-                    if let Some(it) = in_series.filter(|_| is_withheld && verdict == Verdict::Taken) {
-                        self.hold_own_retry(cx, host, (to.account, Id { bytes: key }), it);
+                    if let Some((_, from)) = in_series.filter(|_| is_withheld && verdict == Verdict::Taken) {
+                        self.hold_own_retry(cx, host, (to.account, Id { bytes: key }), from);
                     }
                 }
             }

@@ -41,6 +41,8 @@ pub(super) struct Sending {
     recorded: bool,
     /// What the backup must have before it sends anything.
     pub ordered_at: Option<Position>,
+    /// What a hub must have by then. After a restart it gets another, which only counts it twice.
+    pub exit_number: Option<u32>,
     pub phase: Phase,
     /// Set when it is taken on.
     pub key: EntryKey,
@@ -180,6 +182,7 @@ impl Sending {
             progress,
             recorded: false,
             ordered_at: None,
+            exit_number: None,
             phase: Phase::Ready,
             key: EntryKey::default(),
             held: Total::ZERO,

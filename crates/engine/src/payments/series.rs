@@ -1,12 +1,12 @@
 //! The tries of one refund, return or row of a file. Each has a key of its own, and a restore can lose their count.
 //!
-//! So during a restore a try only asks what had arrived under its key. For a repeat that comes later, or skips a try,
-//! the receiver remembers the latest try that brought money, and closes the earlier ones.
+//! So during a restore, and while one may be [missing](super::Exits), a try only asks what had arrived under its key.
+//! For a repeat that skips a try, the receiver remembers the latest try that brought money, and closes the earlier ones.
 
 use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
-use tallow_wire::{ExchangeKey, sha256};
+use tallow_wire::{ExchangeKey, NodeId, sha256};
 
 use super::envelope::{Earlier, Tally, Try};
 use super::host::Host;
@@ -24,6 +24,8 @@ pub const MOST_SUPERSEDED: usize = 64;
 /// It asks about these without such a word, since release 7ee4699c neither sends nor keeps a try's number.
 const LOOK_AHEAD: usize = 3;
 const DIGEST_BYTES: usize = 12;
+const ROW_STAYS_HERE: &str =
+    "a row to this node is not paid until its restore is settled: run the last version of the file then";
 
 impl Try {
     /// Where the receiver keeps the number.
@@ -61,31 +63,42 @@ impl Payments {
         order: &Order,
         purpose: Purpose,
         is_key_used: bool,
-    ) -> Option<&'static str> {
-        // Its receipt was lost with it. No route or price has a say, so in its turn it ends as it did before.
-        let is_transfer =
-            || order.to.address().is_some_and(|to| (to.node, to.method) == (self.secrets.home, order.from));
-        let is_barred = self.aftermath.was_asked_before_finish()
-            && (purpose == Purpose::Row || order.is_way_back())
-            && !is_transfer();
-        if is_key_used {
-            Some(UNFOUND_AGAIN)
-        } else {
-            (is_barred || purpose == Purpose::Lost).then_some(UNFOUND)
+    ) -> Result<Option<&'static str>, Refusal> {
+        if is_key_used || purpose == Purpose::Lost {
+            return Ok(Some(if is_key_used { UNFOUND_AGAIN } else { UNFOUND }));
         }
+        if !self.aftermath.may_pay_twice() {
+            return Ok(None);
+        }
+        let (is_row, home) = (purpose == Purpose::Row, self.secrets.home);
+        let is_barred = match order.to.address() {
+            // Its receipt was lost with it, so asking would only use up its key. A row may have been refused for lack
+            // of money that has come since, and then corrected. A refund has only one amount.
+            Some(to) if (to.node, to.method) == (home, order.from) => {
+                return if is_row { Err(Refusal::Invalid(ROW_STAYS_HERE.into())) } else { Ok(None) };
+            }
+            Some(_) if is_row || order.is_way_back() => true,
+            // The command of release 7ee4699c does not say that its batch is a file's.
+            Some(to) => {
+                (purpose == Purpose::Batch || order.place_in_series(false).1 > 1)
+                    && to.node != home
+                    && self.aftermath.may_lack_exits()
+            }
+            None => is_row && self.aftermath.was_asked_before_finish(),
+        };
+        Ok(is_barred.then_some(UNFOUND))
     }
 
-    /// For a try that has arrived. An earlier one from this node may have been paid out under another id, by books that
+    /// For a try that has arrived. One from this node may have been paid out, perhaps under another id, by books that
     /// were lost together with its receipt. So the operator decides on it.
     pub(super) fn hold_own_retry(
         &self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         (account, id): (Name, Id),
-        (it, from): (Try, ExchangeKey),
+        from: ExchangeKey,
     ) {
-        if it.number > 1
-            && self.aftermath.expects_repeats(cx.now.wall)
+        if self.aftermath.expects_repeats(cx.now.wall)
             && from == self.secrets.preparer.own_key()
             && let Ok(mut review) = Review::find(cx, account, id)
             && let Some(payout) = review.payout.as_mut().filter(|it| !it.screened)
@@ -119,16 +132,32 @@ impl Payments {
     }
 }
 
-impl Progress {
+impl Order {
     /// Any payment may be a row's first try.
-    fn place_in_series(&self) -> (&str, u32) {
-        let order = &self.payment.order;
-        let parts = if self.recall.is_some() || order.is_way_back() {
-            order.key.rsplit_once(':')
+    fn place_in_series(&self, is_recall: bool) -> (&str, u32) {
+        let parts = if is_recall || self.is_way_back() {
+            self.key.rsplit_once(':')
         } else {
-            order.key.strip_suffix(')').and_then(|key| key.rsplit_once(" (try "))
+            self.key.strip_suffix(')').and_then(|key| key.rsplit_once(" (try "))
         };
-        parts.and_then(|(stem, number)| Some((stem, number.parse().ok()?))).unwrap_or((&order.key, 1))
+        parts.and_then(|(stem, number)| Some((stem, number.parse().ok()?))).unwrap_or((&self.key, 1))
+    }
+}
+
+impl Progress {
+    fn place_in_series(&self) -> (&str, u32) {
+        self.payment.order.place_in_series(self.recall.is_some())
+    }
+
+    /// See [`Exits`](super::Exits). A remittance's sender knows how much of it has come back.
+    pub(super) fn is_exit(&self, home: NodeId) -> bool {
+        self.outside.is_some()
+            || self.recall.is_none() && self.place_in_series().1 > 1 && self.exit().0 != home
+    }
+
+    /// For one that ends: whether it only asked, and the lost books had sent it.
+    pub(super) fn is_found_exit(&self, home: NodeId) -> bool {
+        self.payment.is_asking() && self.outside.is_none() && self.told > Total::ZERO && self.is_exit(home)
     }
 
     /// A receiver that has closed an order for another amount under this key has none of this one.

@@ -45,7 +45,7 @@ pub(crate) use self::record::{
 };
 pub use self::record::{Counters, LaneId};
 pub(crate) use self::remittances::{Cover, Gathering, Recourse, Return};
-pub(crate) use self::restores::{BackupNews, Leap, Repeat, Restore};
+pub(crate) use self::restores::{ExitCount, Repeat, Restore, Search};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
 pub(crate) use self::stakes::{ClientPacket, Listed, PairCounters, Stake, StakeRecord};

@@ -82,6 +82,7 @@ pub(crate) enum Record<'a> {
     /// As it begins, and again once it is finished.
     Restore(Restore),
     HeardSinceRestore(PublicKey),
+    Exits(super::ExitCount),
     /// The keys that have asked, during a restore, to take a review that came with it.
     Takers(EntryKey, Vec<String>),
     Payment(Cow<'a, Progress>),
@@ -285,7 +286,6 @@ pub(crate) struct Stripe {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "a record lives only while it is written or replayed")]
 pub(crate) enum FundingRecord {
     Progress(Name, HubProgress),
     Payout(Payout),
@@ -361,7 +361,8 @@ pub(crate) struct HubProgress {
     pub decisions: Option<tallow_ledger::Decisions>,
     /// An earlier release wrote it, which kept no [`PayoutStage`].
     pub lacks_stages: bool,
-    pub backup: super::BackupNews,
+    /// Its batch numbers carry the count of exits, as those of release 7ee4699c do not.
+    pub counts_exits: bool,
     /// The first lines, which an earlier release read, and which have yet to be searched for failed withdrawals.
     pub unsearched_lines: u64,
 }

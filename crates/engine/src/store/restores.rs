@@ -8,8 +8,6 @@ pub(crate) struct Restore {
     pub epoch: u64,
     /// The books have all that waited for a backup.
     pub is_from_backup: bool,
-    /// Payments that the books know nothing of may have left Tallow.
-    pub may_lack_exits: bool,
     pub finished_at: Option<WallTime>,
 }
 
@@ -24,19 +22,22 @@ pub(crate) enum Repeat {
     Stated,
 }
 
-/// What the node's batch numbers say to one hub about its backup.
+/// See [`Exits`](crate::payments::Exits).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct BackupNews {
-    /// The [store](tallow_journal::Journal::backup_store) that the node has had since they last leapt.
-    pub store: Option<u32>,
-    pub leap: Leap,
+pub(crate) struct ExitCount {
+    /// The latest number. `None` until the node has had a backup.
+    pub last: Option<u32>,
+    pub search: Option<Search>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Leap {
-    #[default]
-    Never,
-    /// The hub has yet to confirm a number since the last.
-    Untold,
-    Told,
+/// For the exits that the last restore has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Search {
+    /// The restored books' count, and one for each that has been booked since.
+    pub found: u32,
+    /// The lost books' count, as far as the hubs have shown it.
+    pub shown: u32,
+    /// Whether the hubs have all of that count.
+    pub is_counted: bool,
+    pub ended_at: Option<WallTime>,
 }

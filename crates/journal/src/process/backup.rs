@@ -204,11 +204,6 @@ impl<M: Machine> Process<M> {
         self.writer.offsite = Offsite::of(has_keeper, is_backed_up);
     }
 
-    /// That keeper's [store](Journal::backup_store).
-    pub fn set_store(&mut self, store: u32) {
-        self.writer.store = store;
-    }
-
     /// Whether somebody waits for a point that the keeper has yet to begin.
     pub fn wants_point(&self) -> bool {
         self.writer.offsite.as_ref().is_some_and(|offsite| offsite.wants_point(self.writer.committed()))

@@ -89,7 +89,7 @@ impl<M: Machine> Process<M> {
     pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History>) -> Self {
         let mut writer = Writer::new(history);
         writer.has_accepted_loss = settings.accept_loss;
-        (writer.has_older_point, writer.store) = (settings.has_older_point, settings.store);
+        writer.has_older_point = settings.has_older_point;
         let (lobby, lack_log) = Default::default();
         Self {
             settings,

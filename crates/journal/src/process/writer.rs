@@ -38,7 +38,6 @@ pub struct Writer {
     pub restored_in: u64,
     /// None without a backup.
     pub offsite: Option<Offsite>,
-    pub store: u32,
     pub is_witnessed: bool,
     pub has_mirrors: bool,
     pub is_on_one_machine: bool,
@@ -97,7 +96,6 @@ impl Writer {
             restore: None,
             restored_in: 0,
             offsite: None,
-            store: 0,
             is_witnessed: false,
             has_mirrors: false,
             is_on_one_machine: false,
@@ -326,8 +324,8 @@ impl Journal for Writer {
         self.restore.is_some_and(|window| window.from.is_some()) && !self.has_older_point
     }
 
-    fn backup_store(&self) -> Option<u32> {
-        self.offsite.as_ref().map(|_| self.store)
+    fn has_backup(&self) -> bool {
+        self.offsite.is_some()
     }
 
     fn backed_up(&mut self, position: Position) -> BackedUp {

@@ -274,10 +274,6 @@ impl Journal for Tee<'_> {
         self.journal.has_backup()
     }
 
-    fn backup_store(&self) -> Option<u32> {
-        self.journal.backup_store()
-    }
-
     fn backed_up(&mut self, position: Position) -> BackedUp {
         self.journal.backed_up(position)
     }

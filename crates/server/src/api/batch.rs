@@ -305,7 +305,7 @@ async fn batch(
     body: Body,
 ) -> Result<Response, ApiError> {
     let wait = wait.duration()?;
-    let purpose = if headers.contains_key(ROWS) { Purpose::Row } else { Purpose::Plain };
+    let purpose = if headers.contains_key(ROWS) { Purpose::Row } else { Purpose::Batch };
     let served = batch.serve(body, move |batch, line| {
         let prepare = |it| batch.prepare(it).with_purpose(purpose);
         parse_json::<NewPayment>(line)?.into_request(&batch.api, &batch.sender, wait, prepare)

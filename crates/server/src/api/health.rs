@@ -218,6 +218,7 @@ impl Api {
             .chain(losses)
             .chain(self.draining())
             .chain(super::undecided_problem(status.undecided_payments))
+            .chain(status.lost_exits.clone())
             .chain(hung)
             .chain(feed)
             .chain(status.maker_stops.clone())

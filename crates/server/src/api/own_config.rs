@@ -125,6 +125,8 @@ impl Api {
                 | Order::ResetPolicy
                 | Order::CheckDecided(..)
                 | Order::Undecided(_)
+                | Order::LostExits
+                | Order::AllRepeated
                 | Order::Decide { .. }
                     if self.node.ready().is_err() =>
                 {
@@ -136,6 +138,8 @@ impl Api {
                 Order::ResetPolicy => answer(caller, self.ask(Request::ResetPolicy).await.map(drop)),
                 Order::CheckDecided(before, place) => answer(caller, self.check_decided(before, place).await),
                 Order::Undecided(after) => answer(caller, self.undecided(after).await),
+                Order::LostExits => answer(caller, self.lost_exits().await),
+                Order::AllRepeated => answer(caller, self.ask(Request::AllRepeated).await.map(drop)),
                 Order::Decide { lines, was_paid } => answer(caller, self.decide(lines, was_paid).await),
                 _ => caller.answer::<()>(Err("that is no order for a node".into())),
             }

@@ -23,6 +23,13 @@ impl Api {
         Ok((payments, next))
     }
 
+    pub(super) async fn lost_exits(&self) -> Result<Option<String>, ApiError> {
+        let Reply::Status(status) = self.ask(Request::Status).await? else {
+            unreachable!("it is answered with the status");
+        };
+        Ok(status.lost_exits)
+    }
+
     pub(super) async fn decide(
         &self,
         lines: Vec<(Id, Paid)>,

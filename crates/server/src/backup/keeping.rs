@@ -103,7 +103,6 @@ impl Keeping {
             );
         } else if std::mem::replace(&mut self.config, config) != self.config {
             process.set_keeper(now, self.config.is_some());
-            self.config.iter().for_each(|it| process.set_store(it.store_number()));
             self.relink();
             return true;
         }

@@ -157,6 +157,8 @@ fn serve_hub(
                 | Order::Erase(_)
                 | Order::CheckDecided(..)
                 | Order::Undecided(_)
+                | Order::LostExits
+                | Order::AllRepeated
                 | Order::Decide { .. } => caller.answer::<()>(Err("that is no order for a hub".into())),
             }
         }
@@ -267,7 +269,6 @@ fn journalled<M: Machine>(
         lost_from: acceptance.and_then(|it| it.lost_from),
         has_older_point: acceptance.is_some_and(|it| it.has_older_point),
         has_backup: config.backup.is_some(),
-        store: config.backup.as_ref().map_or(0, |it| it.store_number()),
         may_begin: Permit::lets_begin(config),
         resumes: last_epoch(),
         spares: config.spares.clone(),

@@ -64,6 +64,7 @@ impl Node {
             | Request::CheckDecided { .. }
             | Request::Undecided { .. }
             | Request::Decide { .. }
+            | Request::AllRepeated
             | Request::SeekHubs(_)
             | Request::Mark(_)
             | Request::LearnRoute(..) => Need::one(Who::Nobody),

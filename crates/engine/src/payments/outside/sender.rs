@@ -36,7 +36,6 @@ const SHORT: &str = "less than the minimum reached the receiver";
 impl Payments {
     pub(in crate::payments) fn outside_of(
         &self,
-        cx: &Context<'_>,
         host: &Host<'_>,
         order: &Order,
         details: Option<StreamDetails>,
@@ -47,8 +46,7 @@ impl Payments {
         let unreachable = || Refusal::Unreachable(format!("no route covers {}", details.destination));
         let exit = host.switch.exit_for(&host.parts, order.account, &details.destination);
         // The lost books may have had a route. It is sought again if the operator sends the payment.
-        let for_now =
-            self.aftermath.expects_outside_repeats(cx.now.wall).then_some((host.parts.id, order.from));
+        let for_now = self.aftermath.may_pay_twice().then_some((host.parts.id, order.from));
         let exit = exit.or(for_now).ok_or_else(unreachable)?;
         Ok(Some(Box::new(Outside {
             details,

@@ -5,8 +5,8 @@ use crate::business::HubDeposit;
 use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
 use crate::store::{
-    BackupNews, DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutDoubt, PayoutStage,
-    Question, Spill, Step, TrailPage,
+    DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutDoubt, PayoutStage, Question,
+    Spill, Step, TrailPage,
 };
 
 layout!(enum FundingRecord {
@@ -122,8 +122,8 @@ layout!(
         decisions: Option<Decisions>,
         #[since(5, true)]
         lacks_stages: bool,
-        #[since(5, BackupNews::default())]
-        backup: BackupNews,
+        #[since(5, false)]
+        counts_exits: bool,
         #[since(5, line)]
         unsearched_lines: u64,
     }

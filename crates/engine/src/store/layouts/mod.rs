@@ -101,6 +101,7 @@ layout!(enum<'a> Record<'a> {
     206 => Restore(restore: Restore),
     207 => HeardSinceRestore(peer: PublicKey),
     208 => Takers(id: EntryKey, keys: Vec<String>),
+    209 => Exits(count: crate::store::ExitCount),
     110 => Untold(id: EntryKey, until: Option<WallTime>, may_be_old: bool),
     85 => Posting { from: Side, to: Side, method: Method, amount: Total },
     86 => Sums(sums: BTreeMap<Method, Sums>),

@@ -105,7 +105,7 @@ requests! {
 /// The number of a payment that has a [`Purpose`].
 const WITH_PURPOSE: u8 = 173;
 
-layout!(enum Purpose { 0 => Plain, 1 => Row, 2 => Lost });
+layout!(enum Purpose { 0 => Plain, 1 => Row, 2 => Lost, 3 => Batch });
 layout!(enum Doubt { 0 => Reserve, 1 => WriteOff, 2 => Charge });
 layout!(enum LostPayouts { 0 => Paid, 1 => Returned });
 layout!(

@@ -85,6 +85,12 @@ impl LostExit {
     }
 }
 
+/// Once the lost window has been repeated.
+pub async fn end_repeats(stage: &Stage, process: Process) -> Result<()> {
+    let Process::Node(node) = process else { return Ok(()) };
+    stage.must(node, Request::AllRepeated).await.map(drop)
+}
+
 /// Once no more are asked for.
 pub async fn decide_last(stage: &Stage, process: Process) -> Result<()> {
     let Process::Node(node) = process else { return Ok(()) };

@@ -4,10 +4,9 @@
 use anyhow::{Result, ensure};
 use tallow_engine::business::Request as Business;
 use tallow_engine::{
-    Account, Change, Engine, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, key_of_try,
+    Account, Change, Minimum, Mode, Order, Payment, PaymentState, Reply, Request, key_of_try,
 };
 use tallow_money::{Name, Total};
-use tallow_wire::WallTime;
 
 use super::backups::Vault;
 use super::desk::reply;
@@ -43,20 +42,8 @@ impl LostWindow {
         Some(Self { node, frozen, business, row: pay_at_second_try(stage, node).await })
     }
 
-    /// By the node's own record.
-    pub async fn finished_at(&self, stage: &Stage) -> Result<WallTime> {
-        let read = async || {
-            let mesh = stage.mesh();
-            Ok(mesh
-                .is_ready(Process::Node(self.node))
-                .then(|| mesh.node(self.node).node().restore_finished_at())
-                .flatten())
-        };
-        stage.until(&format!("node{} had recorded its finish", self.node), read).await
-    }
-
     /// Before the restore is finished, or after.
-    pub async fn repeat(&self, stage: &Stage, finished_at: Option<WallTime>) -> Result<()> {
+    pub async fn repeat(&self, stage: &Stage) -> Result<()> {
         if let Some(account) = self.frozen {
             let view = reply!(Account, stage.must(self.node, Request::Account(account)).await?);
             ensure!(view.frozen, "a restore has undone the freeze of {account}");
@@ -67,11 +54,7 @@ impl LostWindow {
         }
         let Some((key, paid)) = &self.row else { return Ok(()) };
         if let Some(first) = pay(stage, self.node, Order { key: key.clone(), ..paid.order.clone() }).await {
-            let is_too_late = finished_at.is_some_and(|at| first.at >= at + 86_400 * SECOND);
-            ensure!(
-                first.sent == Total::ZERO || is_too_late,
-                "{first:?} was sent, though {paid:?} had arrived"
-            );
+            ensure!(first.sent == Total::ZERO, "{first:?} was sent, though {paid:?} had arrived");
         }
         let request = Request::Pay { order: paid.order.clone(), wait: 4 * SECOND };
         let again =

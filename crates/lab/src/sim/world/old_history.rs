@@ -84,6 +84,7 @@ async fn refill_mirrors(stage: &Stage, vault: &Vault<'_>, node: usize) -> Result
     vault.await_new_point().await?;
     accept_loss(stage, process, Some((vault, Extent::History))).await?;
     finish(stage, process).await?;
+    super::lost_exits::end_repeats(stage, process).await?;
     let is_free = async || {
         let primary = stage.mesh().primary(process);
         let status =

@@ -172,7 +172,7 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, window: Option<LostWindow>) -
     accept_loss(stage, process, Some((vault, Extent::Needed))).await?;
     let is_in_time = stage.once_in(2);
     if let Some(window) = window.as_ref().filter(|_| is_in_time) {
-        window.repeat(stage, None).await?;
+        window.repeat(stage).await?;
     }
     if let Some(exit) = exit {
         exit.repeat_around(stage, finish(stage, process)).await?;
@@ -181,8 +181,9 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, window: Option<LostWindow>) -
     }
     lost_exits::decide_all(stage, process).await?;
     if let Some(window) = window.as_ref().filter(|_| !is_in_time) {
-        window.repeat(stage, Some(window.finished_at(stage).await?)).await?;
+        window.repeat(stage).await?;
     }
+    lost_exits::end_repeats(stage, process).await?;
     if let Some(business) = window.and_then(|it| it.business) {
         business.check(stage).await?;
     }
@@ -220,7 +221,8 @@ async fn put_back(stage: &Stage, process: Process) -> Result<()> {
     }
     accept_loss(stage, process, None).await?;
     finish(stage, process).await?;
-    lost_exits::decide_all(stage, process).await
+    lost_exits::decide_all(stage, process).await?;
+    lost_exits::end_repeats(stage, process).await
 }
 
 /// As the manual says: stop and empty the standbys, and start one instance.
