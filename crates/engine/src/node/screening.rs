@@ -22,6 +22,11 @@ impl Node {
         let mut review = Review::find(cx, account, id)?;
         let was_arriving = review.is_arriving;
         match review.state {
+            ReviewState::Held if Receipt::has_stand_in(cx, account, id) => {
+                return Err(Refusal::Invalid(
+                    "you have credited it as lost: reverse that credit first, or return this to an address of your own".into(),
+                ));
+            }
             ReviewState::Held if review.payout.is_some() => stop_arrivals(cx, &mut review)?,
             ReviewState::Held => {
                 self.check_is_latest(id)?;

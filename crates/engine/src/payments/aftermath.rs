@@ -7,6 +7,7 @@ use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_wire::{PublicKey, WallTime};
 
 use super::Exits;
+use crate::business::Invoice;
 use crate::refusal::Refusal;
 use crate::store::{Record, Restore};
 
@@ -75,6 +76,10 @@ impl Aftermath {
         Some((restore, takers))
     }
 
+    pub fn was_restored(&self) -> bool {
+        self.restore.is_some()
+    }
+
     pub fn is_restoring(&self) -> bool {
         self.restore.is_some_and(|it| it.finished_at.is_none())
     }
@@ -123,6 +128,12 @@ impl Aftermath {
     /// Whether a new key that leaves Tallow, or a new try, may pay again what the lost books had paid.
     pub fn may_pay_twice(&self) -> bool {
         self.was_asked_before_finish() || self.may_lack_exits()
+    }
+
+    /// Whether the lost books may have had money for it. One that is opened during the restore may be a repeat.
+    pub fn may_have_been_paid(&self, invoice: &Invoice) -> bool {
+        invoice.due().is_some()
+            && self.restore.is_some_and(|it| it.finished_at.is_none_or(|at| invoice.at <= at))
     }
 
     /// Whether the peer may know of bundles that only the lost books had.

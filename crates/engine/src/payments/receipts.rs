@@ -2,7 +2,7 @@
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Total};
+use tallow_money::{Amount, Name, Total};
 
 use super::host::Host;
 use crate::address::Address;
@@ -30,18 +30,27 @@ pub(super) fn check_at_hand(needs: &Needs) -> Result<(), Rejection> {
 }
 
 impl Host<'_> {
-    /// Whether the next money for this receipt is kept apart. An account's own swaps are not.
-    pub(super) fn withholds(&self, receipt: &Receipt, upstream: Upstream) -> bool {
+    /// Whether the next money for this receipt is kept apart. An account's own swaps are not. `is_doubted` says that
+    /// a restore may have lost an earlier payment of the same debt.
+    pub(super) fn withholds(&self, receipt: &Receipt, upstream: Upstream, is_doubted: bool) -> bool {
         receipt.withheld > Total::ZERO
-            || (self.parts.accounts.policies.keeps_apart(receipt.account)
+            || ((is_doubted || self.parts.accounts.policies.keeps_apart(receipt.account))
                 && !matches!(upstream, Upstream::Payment { account, .. } if account == receipt.account))
     }
 
-    pub(super) fn check_room_for_review(&self, to: &Address) -> Result<(), Rejection> {
+    /// If the account pays this out, the operator must release it first.
+    pub(super) fn screen_payout(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
+        if let Ok(mut review) = Review::find(cx, account, id)
+            && let Some(payout) = review.payout.as_mut().filter(|it| !it.screened)
+        {
+            payout.screened = true;
+            self.parts.accounts.reviews.amend(cx, &review);
+        }
+    }
+
+    pub(super) fn check_room_for_review(&self, to: &Address, needs_room: bool) -> Result<(), Rejection> {
         let cause = "the account has too many payments that wait for review";
-        let accounts = &self.parts.accounts;
-        let has_room =
-            !accounts.policies.keeps_apart(to.account) || accounts.reviews.has_room(to.account, to.method);
+        let has_room = !needs_room || self.parts.accounts.reviews.has_room(to.account, to.method);
         if has_room { Ok(()) } else { Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, cause)) }
     }
 

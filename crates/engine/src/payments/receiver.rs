@@ -108,6 +108,10 @@ impl Payments {
         }
         let in_series = opened.terms.in_series.and_then(|it| Some((it, sender_of(destination)?)));
         in_series.inspect(|(it, from)| _ = needs.row(cx, it.row(from)));
+        let may_be_credited = self.aftermath.was_restored() && opened.terms.value > Amount::ZERO;
+        if may_be_credited {
+            needs.refundable(cx, to.account, Id { bytes: key });
+        }
         check_at_hand(&needs)?;
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let declined = || Reject::new(Code::F99_APPLICATION_ERROR, "", "");
@@ -169,7 +173,11 @@ impl Payments {
         let voucher = is_apart.then(|| self.seals.voucher(Id { bytes: key }, to, receipt.delivered));
         let tally = Tally { voucher, ..tally_of(&receipt, verdict) };
         let piece = pieces.filter(|_| gathered.is_some() || !receipt.closed);
-        let needs_review = host.withholds(&receipt, passage.upstream);
+        // Its payer was restored too, and pays again what the operator has made good.
+        let is_credited = may_be_credited && Receipt::has_stand_in(cx, to.account, Id { bytes: key });
+        let is_doubted =
+            is_credited || matches!(&invoice, Some(Ok(it)) if self.aftermath.may_have_been_paid(it));
+        let needs_review = host.withholds(&receipt, passage.upstream, is_doubted);
         let is_withheld = needs_review && !self.own_swaps.contains_key(&key);
         let is_news = if verdict == Verdict::Taken {
             if let Some(swap) = self.own_swaps.get(&key).filter(|_| needs_review) {
@@ -185,7 +193,7 @@ impl Payments {
                 ),
                 None => self.check_ceiling(host, to, credit),
             };
-            if let Err(rejection) = room {
+            if let Err(rejection) = room.and_then(|()| host.check_room_for_review(to, is_doubted)) {
                 return Ok((full, Err(rejection.reject)));
             }
             if let Err(rejection) = self.afford_receipt(cx, host, passage, to) {
@@ -229,8 +237,9 @@ impl Payments {
                 _ => {
                     self.remittances.gatherings.remove(cx, host.parts.accounts, key);
                     host.book_receipt(cx, (key, receipt), credit, is_withheld);
-                    if let Some((_, from)) = in_series.filter(|_| is_withheld && verdict == Verdict::Taken) {
-                        self.hold_own_retry(cx, host, (to.account, Id { bytes: key }), from);
+                    let is_own_try = in_series.is_some_and(|(_, from)| self.may_repeat_own_try(cx, from));
+                    if is_withheld && verdict == Verdict::Taken && (is_doubted || is_own_try) {
+                        host.screen_payout(cx, to.account, Id { bytes: key });
                     }
                 }
             }
@@ -265,7 +274,7 @@ impl Payments {
         to: &Address,
         amount: impl Into<Total>,
     ) -> Result<(), Rejection> {
-        host.check_room_for_review(to)?;
+        host.check_room_for_review(to, host.parts.accounts.policies.keeps_apart(to.account))?;
         host.parts.accounts.check_ceiling(
             to.account,
             &host.parts.settings.accounts[&to.account],

@@ -16,7 +16,7 @@ use super::notes::{Asker, Note};
 use super::returns::own_review;
 use crate::accounts::Cause;
 use crate::address::Address;
-use crate::business::{Id, Review, ReviewState, SignedStatus};
+use crate::business::{Id, RemittanceState, Review, ReviewState, SignedStatus};
 use crate::history::{Activity, Receipt, own_account};
 use crate::origin::{Origin, Recall, Voucher};
 use crate::store::{Needs, Side};
@@ -39,7 +39,8 @@ pub(super) struct Reminder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Word {
     Pieces(Voucher),
-    GoesBack(Box<SignedStatus>),
+    /// That it goes back, or that it waits, if the receiver now has only pieces of it.
+    Status(Box<SignedStatus>),
 }
 
 #[derive(Debug, Default)]
@@ -80,7 +81,7 @@ impl Payments {
         Needs::default().row(cx, key).then_some(())?;
         let Activity::Sent(payment) = Activity::find(cx, &key)? else { return None };
         let ((to, Recall { id, ticket }), method) = (self.recall_of(host, &payment)?, payment.order.from);
-        let status = payment.status.map(|status| Word::GoesBack(status.receipt.into()));
+        let status = payment.status.map(|status| Word::Status(status.receipt.into()));
         let word = voucher.map(Word::Pieces).or(status)?;
         let origin = Origin { node: self.secrets.home, method, ticket };
         let note = Note::Reminder(Reminder { id, origin, word });
@@ -93,6 +94,7 @@ impl Payments {
         host: &mut Host<'_>,
         (from, to): (&ExchangeKey, &Address),
         Reminder { id, origin, word }: &Reminder,
+        has_pieces: bool,
     ) -> Option<Total> {
         match word {
             // Hashed, so that the time that a comparison takes says nothing of the seal.
@@ -100,10 +102,12 @@ impl Payments {
                 (sha256(seal) == sha256(&self.seals.voucher(*id, to, *pieces).seal)).then_some(*pieces)
             }
             // A customer has the status too, so the note must be its sender's.
-            Word::GoesBack(status) => {
+            Word::Status(status) => {
                 let sender = host.parts.routes.node(status.sender)?.exchange_key;
                 let fits = (status.id, status.to, status.sender, sender) == (*id, *to, origin.node, *from);
-                (fits && status.state.goes_back() && status.is_genuine()).then_some(status.amount)
+                let is_owed =
+                    status.state.goes_back() || has_pieces && status.state == RemittanceState::Waiting;
+                (fits && is_owed && status.is_genuine()).then_some(status.amount)
             }
         }
     }
@@ -116,7 +120,8 @@ impl Payments {
         (from, to): (&ExchangeKey, &Address),
         reminder: &Reminder,
     ) {
-        let Some(taken) = self.read_word(host, (from, to), reminder) else { return };
+        let has_pieces = self.remittances.returns.get(&reminder.id.bytes).is_some();
+        let Some(taken) = self.read_word(host, (from, to), reminder, has_pieces) else { return };
         let (id, own, method) = (reminder.id, own_account(), to.method);
         let receipt = Receipt::with_id(cx, to, id);
         let lost = taken.saturating_sub(receipt.delivered);

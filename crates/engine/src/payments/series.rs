@@ -5,13 +5,11 @@
 
 use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Name, Total};
+use tallow_money::Total;
 use tallow_wire::{ExchangeKey, NodeId, sha256};
 
 use super::envelope::{Earlier, Tally, Try};
-use super::host::Host;
 use super::{Payments, Progress};
-use crate::business::{Id, Review};
 use crate::failure::{INHERITED, PAID_ELSEWHERE, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
 use crate::history::{Payment, PaymentState, own_account};
 use crate::likeness::{Mark, marks_agree};
@@ -91,21 +89,8 @@ impl Payments {
 
     /// For a try that has arrived. One from this node may have been paid out, perhaps under another id, by books that
     /// were lost together with its receipt. So the operator decides on it.
-    pub(super) fn hold_own_retry(
-        &self,
-        cx: &mut Context<'_>,
-        host: &mut Host<'_>,
-        (account, id): (Name, Id),
-        from: ExchangeKey,
-    ) {
-        if self.aftermath.expects_repeats(cx.now.wall)
-            && from == self.secrets.preparer.own_key()
-            && let Ok(mut review) = Review::find(cx, account, id)
-            && let Some(payout) = review.payout.as_mut().filter(|it| !it.screened)
-        {
-            payout.screened = true;
-            host.parts.accounts.reviews.amend(cx, &review);
-        }
+    pub(super) fn may_repeat_own_try(&self, cx: &Context<'_>, from: ExchangeKey) -> bool {
+        self.aftermath.expects_repeats(cx.now.wall) && from == self.secrets.preparer.own_key()
     }
 
     /// A repeat that found nothing leaves its key to another order, which only asks too.

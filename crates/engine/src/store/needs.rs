@@ -78,7 +78,7 @@ impl Needs {
 
     pub fn review(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
         self.row(cx, Review::entry_key(account, id.bytes));
-        self.receipt(cx, id);
+        self.refundable(cx, account, id);
     }
 
     /// A review, and the payments that have tried to send it back.

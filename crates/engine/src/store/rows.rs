@@ -77,6 +77,10 @@ impl Receipt {
         super::Memo::new(entry_key("lost receipt", account, &id.to_string()))
     }
 
+    pub(crate) fn has_stand_in(cx: &mut Context<'_>, account: Name, id: Id) -> bool {
+        Self::stand_in(account, id).find(cx).flatten().is_some()
+    }
+
     /// The lost receipt that a credit stands in for, and the invoice that it paid.
     pub(crate) fn lost_of(account: Name, key: &str) -> super::Memo<(Id, Option<Id>)> {
         super::Memo::new(entry_key("lost receipt of", account, key))

@@ -116,8 +116,10 @@ impl Payments {
         let is_taken = ruling == Ruling::Take;
         let is_paid = is_taken && amount > Amount::ZERO;
         let (arrived, amount) = (amount, credit.filter(|_| is_taken).unwrap_or(amount));
-        let is_withheld = host.withholds(&receipt, passage.upstream);
+        let is_doubted = matches!(&invoice, Some(Ok(it)) if self.aftermath.may_have_been_paid(it));
+        let is_withheld = host.withholds(&receipt, passage.upstream, is_doubted);
         if is_paid {
+            host.check_room_for_review(&to, is_doubted)?;
             self.check_ceiling(host, &to, amount)?;
             self.afford_receipt(cx, host, &passage, &to)?;
             (receipt.delivered, receipt.packets) =
