@@ -160,6 +160,7 @@ impl Rig {
 fn order_of(request: Request) -> Order {
     match request {
         Request::Pay { order, .. } => order,
+        Request::PayPrepared { order, .. } => order.order().clone(),
         Request::Defaulted(request) | Request::By(_, request) | Request::Provided(_, request) => {
             order_of(*request)
         }
