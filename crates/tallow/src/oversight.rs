@@ -15,7 +15,7 @@ use tallow_server::signed::Order;
 use tallow_wire::TokenHash;
 
 use crate::exit::Exit;
-use crate::output::{Format, columns, or_dash, row, table, timestamp};
+use crate::output::{Format, columns, or_dash, remark, row, table, timestamp};
 use crate::sum::{Sum, typed};
 use crate::voters::{process_in, send};
 
@@ -224,28 +224,32 @@ impl Approvals {
 }
 
 impl Decision {
-    /// It stops at the first that is refused, and shows those before it.
+    /// Each is asked for whatever became of the others: an error may even say that its decision is in force.
     pub async fn run(
         self,
         request: fn(Name) -> Request,
         mut at: impl Overseer,
         format: &Format,
     ) -> anyhow::Result<()> {
-        let mut ended = Vec::new();
-        let deciding = async {
-            for id in self.ids {
-                match at.ask(request(id)).await.map_err(|error| error.context(id))? {
-                    Reply::Approval(approval) => ended.push(*approval),
-                    _ => bail!("the answer does not fit the request"),
-                }
+        let (mut ended, mut errors) = (Vec::new(), Vec::new());
+        for id in self.ids {
+            match at.ask(request(id)).await {
+                Ok(Reply::Approval(approval)) => ended.push(*approval),
+                Ok(_) => bail!("the answer does not fit the request"),
+                Err(error) => errors.push(error.context(id)),
             }
-            Ok(())
-        };
-        let outcome = deciding.await;
+        }
         if !ended.is_empty() {
             format.show(&ended, |all| describe_all(all))?;
         }
-        outcome
+        let is_unknown = |error: &anyhow::Error| Exit::code(error) == Exit::Unknown as u8;
+        errors.sort_by_key(is_unknown);
+        let Some(worst) = errors.pop() else { return Ok(()) };
+        errors.iter().for_each(|error| remark(format!("error: {error:#}")));
+        if ended.is_empty() || is_unknown(&worst) {
+            return Err(worst);
+        }
+        Err(Exit::Partial.because(format!("{worst:#}")))
     }
 }
 
