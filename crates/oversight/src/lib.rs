@@ -16,7 +16,7 @@ pub use need::{Need, Who};
 pub use policy::{Policy, Purse};
 pub use requests::{Overview, Reply, Request, Served};
 pub use staff::{Caller, NamedToken, Role, Roles, Staff};
-pub use state::{Keeper, KeyState, Oversight, Pass};
+pub use state::{Keeper, KeyState, Oversight, Pass, Spent};
 use tallow_money::Name;
 pub use waiting::{Kept, is_file};
 

@@ -80,6 +80,10 @@ impl Spending {
         *self.0.entry(now.0 / HOUR_MS).or_default() += amount;
     }
 
+    pub fn take_back(&mut self, at: WallTime, amount: Total) {
+        self.0.entry(at.0 / HOUR_MS).and_modify(|spent| *spent = spent.saturating_sub(amount));
+    }
+
     pub fn total(&self) -> Total {
         self.0.values().copied().sum()
     }

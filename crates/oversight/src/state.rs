@@ -84,6 +84,16 @@ pub enum KeyState<'a> {
 #[must_use]
 pub struct Pass(Option<(Purse, Name, Total)>);
 
+/// What a pass took from an allowance, and when.
+#[derive(Debug)]
+pub struct Spent((Purse, Name, Total), WallTime);
+
+impl Pass {
+    pub fn spent_at(&self, now: WallTime) -> Option<Spent> {
+        self.0.map(|counted| Spent(counted, now))
+    }
+}
+
 impl Record {
     fn to_bytes(&self) -> Vec<u8> {
         // Each has the first version that knew it, so that a hub's older standby reads all that it can.
@@ -257,6 +267,14 @@ impl<K: Keeper> Oversight<K> {
         if let Some((purse, asset, amount)) = counted.filter(|(.., amount)| *amount > Total::ZERO) {
             let mut spent = self.spent.get(&(purse, asset)).cloned().unwrap_or_default();
             spent.add(cx.now.wall, amount);
+            self.write(cx, Record::Spent(purse, asset, spent));
+        }
+    }
+
+    /// For a request that was taken on, and then refused after all.
+    pub fn give_back(&mut self, cx: &mut Context<'_>, Spent((purse, asset, amount), at): Spent) {
+        if let Some(mut spent) = self.spent.get(&(purse, asset)).cloned() {
+            spent.take_back(at, amount);
             self.write(cx, Record::Spent(purse, asset, spent));
         }
     }

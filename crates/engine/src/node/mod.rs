@@ -607,6 +607,7 @@ impl Machine for Node {
         self.with_payments(|payments, host| payments.note_statuses(cx, host));
         self.poll_routes(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));
+        self.give_back_allowances(cx);
         self.accounts.end_round(cx, &self.settings.accounts);
         self.audit(cx);
         self.events.append(&mut self.accounts.budgets.notices);

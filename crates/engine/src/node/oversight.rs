@@ -71,13 +71,21 @@ impl Node {
             }
             request => {
                 let pass = self.judge(cx, caller, &request)?;
-                let reply = self.serve(cx, ticket, request)?;
+                self.payments.allowance = pass.spent_at(cx.now.wall).map(Box::new);
+                let reply = self.serve(cx, ticket, request);
+                self.payments.allowance = None;
+                let reply = reply?;
                 if !matches!(reply, Some(Reply::Unresolved(_))) {
                     self.oversight.spend(cx, pass);
                 }
+                self.give_back_allowances(cx);
                 Ok(reply)
             }
         }
+    }
+
+    pub(super) fn give_back_allowances(&mut self, cx: &mut Context<'_>) {
+        self.payments.unspent.drain(..).for_each(|spent| self.oversight.give_back(cx, spent));
     }
 
     pub(super) fn judge(

@@ -104,6 +104,7 @@ use crate::allowance::Allowance;
 use tallow_journal::EntryKey;
 use tallow_journal::pacing::Shortage;
 use tallow_money::Name;
+use tallow_oversight::Spent;
 use tallow_wire::{Budget, NodeId, SecretKey, Time, Timings, earliest};
 
 use crate::demand::Demand;
@@ -156,6 +157,10 @@ pub(crate) struct Payments {
     secrets: Secrets,
     /// What came prepared with the order that is being taken on. A payment that must wait does not keep it.
     sealing: Option<(EntryKey, Sealing)>,
+    /// What the request that is being served takes from an allowance.
+    pub allowance: Option<Box<Spent>>,
+    /// What payments that were refused in this round had taken.
+    pub unspent: Vec<Spent>,
     pending_by_account: HashMap<Name, usize>,
     corridors: HashMap<CorridorId, Corridor>,
     swept_at: Time,
@@ -210,6 +215,8 @@ impl Payments {
             enquiries: Vec::new(),
             secrets: Secrets::new(key),
             sealing: None,
+            allowance: None,
+            unspent: Vec::new(),
             corridors: HashMap::new(),
             swept_at: Time(0),
             shed_at: Time(0),

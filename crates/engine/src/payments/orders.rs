@@ -89,6 +89,7 @@ impl Payments {
         if ticket == Ticket::APPROVED && sending.is_untouched() {
             sending.record(cx);
         }
+        sending.allowance = self.allowance.take();
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);
         self.allow_for_repeat(cx, host, &mut sending, purpose);
@@ -393,6 +394,7 @@ impl Payments {
     ) {
         assert!(sending.is_untouched(), "a payment in the journal keeps its key");
         self.let_go(cx, host, key, &mut sending);
+        self.unspent.extend(sending.allowance.map(|spent| *spent));
         for (timer, ticket) in sending.waiters {
             self.waits.cancel(timer, (key, ticket));
             host.parts.gate.pass(Output::Reply(ticket, Err(why.clone())));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey, Position, Urgency};
 use tallow_money::{Amount, Ppm, Round, Total};
+use tallow_oversight::Spent;
 use tallow_wire::{NodeId, Now, Time, WallTime};
 
 use super::Progress;
@@ -39,6 +40,8 @@ const MAX_AVOIDED: usize = 8;
 pub(super) struct Sending {
     pub progress: Progress,
     recorded: bool,
+    /// It goes back if the payment is refused after all.
+    pub allowance: Option<Box<Spent>>,
     /// What the backup must have before it sends anything.
     pub ordered_at: Option<Position>,
     /// What a hub must have by then. After a restart it gets another, which only counts it twice.
@@ -181,6 +184,7 @@ impl Sending {
             packet: progress.payment.order.packet.unwrap_or(Amount::MAX),
             progress,
             recorded: false,
+            allowance: None,
             ordered_at: None,
             exit_number: None,
             phase: Phase::Ready,
