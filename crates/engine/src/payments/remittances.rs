@@ -28,6 +28,8 @@ pub(crate) struct Remittances {
     pub(super) tries: HashMap<EntryKey, EntryKey>,
     /// The payments whose return waits for a status, and for which a note is away.
     pub(super) asked: HashSet<EntryKey>,
+    /// The last of them whose receiver answered that it is undecided, and when.
+    pub(super) said_open: Option<(EntryKey, Time)>,
     /// The decimals that receivers have named for their hubs.
     pub(super) decimals: HashMap<(NodeId, Method), u8>,
     pub(super) walk: Walk,

@@ -157,7 +157,12 @@ impl Payments {
             return;
         };
         match answer {
-            Some(Answer::Status(status)) => _ = self.record_status(cx, host, (key, payment), *status),
+            Some(Answer::Status(status)) => {
+                if !status.state.is_decided() {
+                    self.remittances.said_open = Some((key, cx.now.time));
+                }
+                self.record_status(cx, host, (key, payment), *status);
+            }
             // A restore has lost the rest, so the receiver can neither sign for it nor pay it out. But what the lost
             // books had taken may have been handed over.
             Some(Answer::OnlyPieces)
@@ -190,9 +195,9 @@ impl Payments {
         }
         let order = &payment.order;
         let erased = order.payee.as_deref().filter(|payee| payee.is_erased()).cloned();
-        // No erasure at the receiver may keep the money from coming back.
+        // No erasure at the receiver may keep its decision from being heard.
         let is_nameless =
-            erased.is_some() || state.goes_back() && status.payee.is_erased() && order.payee.is_some();
+            erased.is_some() || state.is_decided() && status.payee.is_erased() && order.payee.is_some();
         let payee = if is_nameless { Some(&status.payee) } else { order.payee.as_deref() };
         let is_of_payment = (status.sender, Some(&status.to), Some(status.id), Some(&status.payee))
             == (host.parts.id, order.to.address(), payment.id, payee);

@@ -1,5 +1,7 @@
 //! Finds the sent remittances that an erasure must wait for. A status that came after it would have no name to verify with.
 
+use std::time::Duration;
+
 use tallow_journal::Context;
 use tallow_wire::{NodeId, WallTime};
 
@@ -10,6 +12,8 @@ use crate::history::{Activity, Payment, PaymentOutcome};
 use crate::request::{Refusal, Reply};
 
 const ASKED_AT_ONCE: usize = 16;
+/// A receiver tells its decision for only a day, so an older word than this is asked for again.
+const FRESH_FOR: Duration = Duration::from_secs(5);
 
 impl Payment {
     /// What is open at its `own` node is a review, which stops an erasure by itself.
@@ -23,7 +27,7 @@ impl Payment {
 }
 
 impl Payments {
-    /// Stays at its place while it waits for the store, or for a receiver's first word.
+    /// Stays at its place while it waits for the store, or for a receiver's word.
     pub(crate) fn check_decided(
         &mut self,
         cx: &mut Context<'_>,
@@ -36,6 +40,7 @@ impl Payments {
         }
         let own = host.parts.id;
         let is_open = |it: &Payment| it.may_be_unclaimed(own, before);
+        let said_open = self.remittances.said_open.take().filter(|(_, at)| cx.now.time < *at + FRESH_FOR);
         let (values, mut next) = cx.journal.values_after(place).unzip();
         for value in values.unwrap_or_default() {
             let key = match Activity::open(&value, cx.journal.day_keys()) {
@@ -45,7 +50,7 @@ impl Payments {
             // The history also has the rows that later ones have replaced.
             match at_hand(cx, key) {
                 Some(it) if !is_open(&it) => continue,
-                Some(it) if it.status.is_some() => {
+                Some(it) if said_open.is_some_and(|(open, _)| open == key) => {
                     return Err(Refusal::Invalid(format!(
                         "remittance {:?} of account {} is older than that, and still open at its receiver",
                         it.order.key, it.order.account

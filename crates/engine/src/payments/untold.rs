@@ -206,7 +206,7 @@ impl Payments {
             match &mut heard {
                 Heard::Known => _ = untold.watched.entry(id).and_modify(|is_kept| *is_kept = true),
                 // Its sender has erased what was signed, but this node has not.
-                Heard::Later(status) if status.payee.is_erased() => {
+                Heard::Later(status) if status.payee.is_erased() && !status.is_genuine() => {
                     let mut needs = Needs::default();
                     if !needs.row(cx, id) {
                         continue;
