@@ -1,8 +1,8 @@
 //! What an account is to pay out, and its word on each.
 
 use clap::Subcommand;
-use tallow_engine::Address;
 use tallow_engine::business::{Id, RemittanceState, Review, ReviewState};
+use tallow_engine::{Address, own_account};
 use tallow_money::Total;
 use tallow_server::api::{ClientError, NotPaidOut, PaidOut, Taking};
 
@@ -10,6 +10,7 @@ use super::remote::{Node, explain, explain_with_key};
 use super::{reviews, way_back};
 use crate::exit::Exit;
 use crate::key::Key;
+use crate::output::printable;
 
 #[derive(Subcommand)]
 pub enum RemittanceAction {
@@ -71,15 +72,23 @@ impl RemittanceAction {
                 let (is_on_its_way, review) = give_back(node, id, &path(id, "returned"), asked).await?;
                 if review.state == ReviewState::Returning && !is_on_its_way {
                     node.format.show(&review, reviews::describe)?;
-                    return Err(Exit::Unknown.because(
-                        "it has not reached its payer: run this again, with --to if it must go elsewhere",
-                    ));
+                    return Err(why_not_back(node, id).await);
                 }
                 review
             }
         };
         node.format.show(&review, reviews::describe)
     }
+}
+
+async fn why_not_back(node: &Node, id: Id) -> anyhow::Error {
+    let tries = way_back::read_tries(node, own_account(), &reviews::returns_of(node, id)).await;
+    let failure = tries.ok().and_then(|(.., last)| last?.failure);
+    let cause = failure.map(|it| format!(" ({})", printable(&it.message))).unwrap_or_default();
+    Exit::Unknown.because(format!(
+        "it has not reached its payer{cause}: run this again, with --to if it must go elsewhere, \
+         or --min if its price is not confirmed"
+    ))
 }
 
 /// Also says whether the node goes on by itself.

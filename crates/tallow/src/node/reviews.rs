@@ -50,12 +50,17 @@ impl ReviewAction {
             Self::Return { id, way, amount } => {
                 let query = way.query(amount);
                 let latest = send_back(node, &path(id, &format!("/return{query}"))).await;
-                let series = format!("return:{}:{id}", node.account);
-                return count_all_tries(node, tallow_engine::own_account(), &series, latest).await;
+                return count_all_tries(node, tallow_engine::own_account(), &returns_of(node, id), latest)
+                    .await;
             }
         };
         node.format.show(&review, describe)
     }
+}
+
+/// How the keys of a review's returns begin, in the node's own account.
+pub fn returns_of(node: &Node, id: Id) -> String {
+    format!("return:{}:{id}", node.account)
 }
 
 async fn send_back(node: &Node, path: &str) -> anyhow::Result<()> {

@@ -1,7 +1,7 @@
 //! What a refund and a return share: their options, and an outcome that counts all their tries.
 
 use clap::Args;
-use tallow_engine::{Address, PaymentState};
+use tallow_engine::{Address, Payment, PaymentState};
 use tallow_money::{Name, Ppm, Total};
 use tallow_server::api::{Cause, ClientError, Problem};
 
@@ -41,6 +41,23 @@ impl WayBack {
     }
 }
 
+/// What they have sent and written off, and the last of them. A token that may not read them sees none.
+pub async fn read_tries(
+    node: &Node,
+    account: Name,
+    series: &str,
+) -> Result<(Total, Total, Option<Payment>), ClientError> {
+    let (mut sent, mut written_off, mut last) = (Total::ZERO, Total::ZERO, None);
+    for number in 1u64.. {
+        match node.client.payment(account, &format!("{series}:{number}")).await {
+            Ok(it) => (sent, written_off, last) = (sent + it.sent, written_off + it.written_off, Some(it)),
+            Err(ClientError::Refused(Problem { code: Cause::NotFound | Cause::Forbidden, .. })) => break,
+            Err(unread) => return Err(unread),
+        }
+    }
+    Ok((sent, written_off, last))
+}
+
 /// The node answers with the latest try, or refuses a new one, though earlier ones may have sent most of the money.
 /// Their keys are `series` and a number.
 pub async fn count_all_tries(
@@ -54,18 +71,14 @@ pub async fn count_all_tries(
     {
         return latest;
     }
-    let (mut sent, mut written_off, mut last) = (Total::ZERO, Total::ZERO, None);
-    for number in 1u64.. {
-        match node.client.payment(account, &format!("{series}:{number}")).await {
-            Ok(it) => (sent, written_off, last) = (sent + it.sent, written_off + it.written_off, Some(it)),
-            Err(ClientError::Refused(Problem { code: Cause::NotFound | Cause::Forbidden, .. })) => break,
-            Err(unread) if is_refused => {
-                let cause = format!("The earlier tries cannot be read ({unread}): run the command again");
-                return latest.map_err(|error| Exit::Unknown.because(format!("{error:#}\n{cause}")));
-            }
-            Err(_) => return latest,
+    let (sent, written_off, last) = match read_tries(node, account, series).await {
+        Ok(tries) => tries,
+        Err(unread) if is_refused => {
+            let cause = format!("The earlier tries cannot be read ({unread}): run the command again");
+            return latest.map_err(|error| Exit::Unknown.because(format!("{error:#}\n{cause}")));
         }
-    }
+        Err(_) => return latest,
+    };
     let Some(last) = last.filter(|_| sent + written_off > Total::ZERO) else { return latest };
     let doubt = if written_off > Total::ZERO {
         format!(", and {written_off} that was written off may have arrived")
