@@ -12,9 +12,10 @@ use tallow_wire::{Time, WallTime};
 use super::Payments;
 use super::host::Host;
 use super::sending::Phase;
+use crate::business::RemittanceState;
 use crate::failure::Failure;
 use crate::frame::Rejection;
-use crate::history::{Activity, Payment, PaymentState};
+use crate::history::{Activity, News, PaymentOutcome, PaymentState};
 use crate::request::{Mode, PendingCursor, Refusal, Reply, Ticket};
 use crate::timers::DUE_PER_ROUND;
 
@@ -30,12 +31,15 @@ impl Payments {
         keeps_cover: bool,
         wait: Duration,
     ) -> Result<(), Refusal> {
-        let Reply::Payment(payment) = self.find(cx, account, key)? else { unreachable!("it finds payments") };
+        let Reply::Payment(mut payment) = self.find(cx, account, key)? else {
+            unreachable!("it finds payments")
+        };
         let is_in_pieces = payment.order.mode == Mode::Atomic && payment.state != PaymentState::Complete;
         let entry = payment.order.entry_key();
         self.note_cancel(cx, host, entry, (payment.may_await_payee(), keeps_cover));
         let may_have_arrived = matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned);
         if may_have_arrived && payment.order.payee.is_some() && !self.sending.contains_key(&entry) {
+            payment.cancelled |= self.cancel_ended(cx, entry);
             return self.ask_status(cx, host, ticket, payment, true);
         }
         if payment.sent > Total::ZERO && !payment.cancelled && !is_in_pieces {
@@ -60,12 +64,26 @@ impl Payments {
             sending.record(cx);
             self.wake(cx.now.time, entry);
         }
-        if payment.was_cut_short() {
-            let cancelled =
-                Payment { cancelled: true, failure: Some(Failure::cancelled()), ..*payment.clone() };
-            Activity::Sent(cancelled.into()).archive(cx, entry);
-        }
+        self.cancel_ended(cx, entry);
         self.pay(cx, host, ticket, payment.order.into(), None, wait)
+    }
+
+    /// Marks one that has failed or goes back for another reason, so that no try follows it. Returns whether it did.
+    pub(super) fn cancel_ended(&self, cx: &mut Context<'_>, key: EntryKey) -> bool {
+        use PaymentOutcome::{Back, ComingBack, GivenUp, Nothing};
+        let Some(Activity::Sent(mut payment)) = Activity::find(cx, &key) else { return false };
+        let is_unpaid = matches!(payment.outcome(), Nothing | ComingBack | Back | GivenUp)
+            && !(payment.is_superseded() || payment.is_paid_otherwise());
+        let is_marked = payment.cancelled || payment.said() == Some(RemittanceState::Cancelled);
+        if !is_unpaid || is_marked || self.sending.contains_key(&key) {
+            return false;
+        }
+        if payment.was_cut_short() {
+            payment.failure = Some(Failure::cancelled());
+        }
+        (payment.cancelled, payment.news) = (true, News::Cancelled);
+        Activity::Sent(payment).archive(cx, key);
+        true
     }
 
     /// They send nothing further, even if the account may pay again before they have ended. A round stops only so many,

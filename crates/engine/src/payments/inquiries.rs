@@ -230,6 +230,9 @@ impl Payments {
                 host.parts.gate.pass(Output::Reply(ticket, Err(Refusal::Unavailable)))
             }
             (Some(key), _) => {
+                if matches!(note, Note::Status { cancels: true, .. }) {
+                    self.cancel_ended(cx, entry_key(KIND, account, &key));
+                }
                 let reply = self.find(cx, account, &key);
                 host.parts.gate.reply(cx, ticket, reply);
             }

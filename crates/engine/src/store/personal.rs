@@ -64,7 +64,7 @@ impl Activity {
 }
 
 impl PayeeDetails {
-    pub(crate) fn is_erased(&self) -> bool {
+    pub fn is_erased(&self) -> bool {
         self.name == ERASED
     }
 }

@@ -206,6 +206,7 @@ impl Event {
                 News::Returned => Body::PaymentReturned(payment),
                 News::Status => Body::PaymentStatus(payment),
                 News::TakenTwice => Body::PaymentTakenTwice(payment),
+                News::Cancelled => return Ok(None),
             },
             // It added only to what screening holds, and the review has an event of its own.
             Activity::Received(receipt) if receipt.withheld > Total::ZERO && !receipt.closed => {

@@ -158,7 +158,9 @@ impl OnePayment {
 
 fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     match payment.state {
-        PaymentState::Failed => node.format.show(payment, |_| STOPPED),
+        PaymentState::Failed if !(payment.is_superseded() || payment.is_paid_otherwise()) => {
+            node.format.show(payment, |_| STOPPED)
+        }
         _ if payment.status.as_ref().is_some_and(|status| status.state.goes_back()) => {
             sent::describe(node, payment, String::new())
         }

@@ -101,7 +101,7 @@ impl Stored<'_> for Derived {
     }
 }
 
-layout!(enum News { 0 => Ended, 1 => Returned, 2 => Status, 9 => TakenTwice });
+layout!(enum News { 0 => Ended, 1 => Returned, 2 => Status, 9 => TakenTwice, 10 => Cancelled });
 layout!(enum PaymentState { 0 => Pending, 1 => Complete, 2 => Partial, 3 => Failed, 4 => Abandoned, 5 => Returning, 6 => Returned });
 layout!(
     struct Failure {
