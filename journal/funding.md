@@ -5,7 +5,7 @@
 The problem: 200 lanes want top-ups and the account has a third of what they use. The split must leave no link
 stalled, must not starve core peers, and must give a greedy peer nothing.
 
-`cargo run --release -p tallow-engine --example allocators` runs five policies on one seeded model: Zipf traffic
+At 7ee4699c, `cargo run --release -p tallow-engine --example allocators` runs five policies on one seeded model: Zipf traffic
 worth 20,000 a second, packets of 0.05 to 20, holds of 200 plus 4 s of traffic, a round every 200 ms, 300 s in all.
 Core is the 10 busiest lanes and small is the 99 quietest. One small peer offers 100 times its usual 34 a second.
 A lane is starved while it cannot carry a packet of 20. Jain's index is against max-min shares weighted by hold limit. The model has no reserves.

@@ -7,7 +7,7 @@
 //! `Funding` has a `HubClient` for each hub, which has a `HubAccount` for each asset, which has a `Usage` for each
 //! lane. `targets` says how much each lane should hold, and when money is short the [`allocator`] shares the income.
 
-pub mod allocator;
+mod allocator;
 mod connection;
 mod counts;
 mod crumbs;
@@ -17,7 +17,7 @@ mod hub_client;
 mod loss;
 mod lost_payouts;
 mod lost_refunds;
-pub mod need;
+mod need;
 mod outbox;
 mod own_doubts;
 mod payout_doubts;
@@ -25,6 +25,7 @@ mod refunds;
 mod reserve;
 mod retirement;
 mod rollback;
+mod savings;
 mod sheet;
 mod supply;
 mod targets;

@@ -309,7 +309,9 @@ impl Outbox {
                 reachable = reachable.saturating_sub(saved);
             }
         }
-        self.saved = saved.min(payable.beyond_reach);
+        // A payout that was within reach for a moment keeps what was set aside for it.
+        let kept = self.set_aside.saturating_sub(payable.total);
+        self.saved = if now < self.saving_until { saved.max(kept) } else { saved }.min(payable.beyond_reach);
         payable
     }
 

@@ -12,6 +12,8 @@ const AMPLE_PACKETS: u128 = 4;
 const FLOWS_HALF_LIFE: Duration = Duration::from_secs(30);
 /// An account pays its way while this much of what its lanes spend comes back.
 const PAYS_ITS_WAY: f64 = 0.95;
+/// An account has shrunk when it has less than this much of what it lately had.
+const SHRUNK: f64 = 0.9;
 
 #[derive(Default)]
 pub struct Supply {
@@ -22,6 +24,7 @@ pub struct Supply {
     /// Since the shortage began, or the lanes last fell quiet.
     spent: f64,
     recouped: f64,
+    peak: f64,
     noted_at: Time,
     spent_at: Time,
 }
@@ -55,7 +58,7 @@ impl Supply {
     }
 
     pub fn note_plenty(&mut self) {
-        (self.spent, self.recouped) = (0.0, 0.0);
+        (self.spent, self.recouped, self.peak) = (0.0, 0.0, 0.0);
     }
 
     /// Whether the lanes' money comes back as they spend it, as a relay's does. `on_its_way` has not been given out yet.
@@ -67,9 +70,11 @@ impl Supply {
         self.income.at(now)
     }
 
-    /// Whether lanes can be kept alive out of the income, with no loans.
-    pub fn has_income(&self, now: Time, large: Total) -> bool {
-        self.income(now).0 >= large.0 * AMPLE_PACKETS
+    /// Notes all that the account has, in holds too, and says whether that is well under what it lately had.
+    pub fn has_shrunk(&mut self, now: Time, stock: Total) -> bool {
+        let left = (-now.since(self.noted_at).div_duration_f64(FLOWS_HALF_LIFE)).exp2();
+        self.peak = (self.peak * left).max(stock.0 as f64);
+        (stock.0 as f64) < self.peak * SHRUNK
     }
 
     /// Whether a lane of this weight can live on its share.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
-use super::allocator::{self, Allocator, Claim};
-use super::need::{Need, PacketSizes, Packets};
+use super::allocator;
+use super::need::{Need, PacketSizes};
 use super::reserve::Reserve;
+use super::savings::Savings;
 use super::targets::{Demand, Turn};
 use crate::books::{Lane, Shortfall};
 use crate::event::Event;
@@ -58,6 +59,7 @@ pub struct Usage {
     /// The part of `traffic` that was sent.
     sent: f64,
     used_at: Option<Time>,
+    sent_at: Option<Time>,
     agreed_at: Option<Time>,
     hold_limit: Total,
     by_customers: Wanted,
@@ -77,6 +79,11 @@ pub struct Usage {
     pub filled_to: Total,
     /// What it has given up while the account was short, and not had back.
     pub lent: Total,
+    /// What else it has been granted in that time.
+    pub had: Total,
+    /// What it would have had of the income in that time, if lenders did not go first.
+    pub part_of_income: Total,
+    pub savings: Savings,
     /// A bundle was refused since the last batch.
     pub starved: bool,
     /// The peer's hold is to be released up to this total.
@@ -142,7 +149,7 @@ impl Usage {
             .released
             .saturating_sub(mem::replace(&mut self.released, counters.hold_out.released));
         if sent > Total::ZERO {
-            self.used_at = Some(now);
+            (self.used_at, self.sent_at) = (Some(now), Some(now));
             sizes.add(sent, lane.packets_sent - mem::replace(&mut self.packets_sent, lane.packets_sent));
         }
         self.fresh = (self.fresh.0 + sent, self.fresh.1 + sent + received);
@@ -157,7 +164,7 @@ impl Usage {
         if mem::replace(&mut self.hold_limit, lane.hold_limit()) != self.hold_limit {
             self.target = Total::MAX; // It was set under other terms.
         }
-        self.need.observe(now, self.credit, sizes.within(largest_packet(lane)));
+        self.need.observe(now, self.credit, lane.reserved, sizes.within(largest_packet(lane)));
         if released > Total::ZERO {
             // A token does not count as an answer. Half does, since the peer cannot release what it was sent meanwhile.
             let rest = |(at, asked): (Time, Total)| (at, asked.saturating_sub(released).min(lane.sendable()));
@@ -271,9 +278,13 @@ impl Usage {
         self.need.stalls_at().filter(|_| !self.refused)
     }
 
-    /// Whether a large packet's credit would leave the lane near its share.
-    pub fn can_afford(&self, packets: Packets, lead_after: impl Fn(Total) -> Total) -> bool {
-        self.need.can_afford(self.credit, packets, lead_after)
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.stalls_at().is_some_and(|at| at <= now)
+    }
+
+    /// What it has lent, less what is being saved for it.
+    pub fn unrepaid(&self) -> Total {
+        self.lent.saturating_sub(self.savings.sum)
     }
 
     /// Keeps some of the lane's credit from relayed packets, and says when it will next let some out.
@@ -282,6 +293,7 @@ impl Usage {
         let reserve = self.reserve.get_or_insert_with(|| Reserve::new(now, hold_limit, self.credit, large));
         reserve.observe(now, self.credit, large, self.starved);
         lane.reserved = reserve.kept;
+        self.need.observe(now, self.credit, lane.reserved, large);
         reserve.next_draw()
     }
 
@@ -305,6 +317,15 @@ impl Usage {
         }
     }
 
+    /// Whether it is sending, and has lately sent a quarter as much as it has left. A trickle leaves credit unused.
+    pub fn uses_its_credit(&self, now: Time) -> bool {
+        self.sent_at.is_some_and(|at| now < at + IDLE) && self.sent * 4.0 >= self.credit.0 as f64
+    }
+
+    pub fn was_ever_used(&self) -> bool {
+        self.used_at.is_some()
+    }
+
     pub fn is_idle(&self, now: Time) -> bool {
         self.used_at.is_none_or(|at| now.since(at) >= IDLE)
     }
@@ -317,47 +338,19 @@ impl Usage {
     /// Whether it has a part in what a short account shares out: it is in use, and lacks more than it has lent.
     pub fn asks(&self, now: Time, lane: &Lane) -> bool {
         let (full, is_wanted) = (self.full(lane).0, self.is_awaited(now) || lane.debt() > Total::ZERO);
-        is_wanted || (!self.is_idle(now) && (self.credit + self.lent).0 <= full - full / 4)
+        is_wanted || (self.is_in_use(now) && (self.credit + self.lent).0 <= full - full / 4)
     }
 
-    /// The lane's claim for `want` when money is short. An idle lane claims only enough to carry its next packet.
-    pub fn claim<K: Copy + Ord>(
-        &self,
-        now: Time,
-        (key, allocator): (K, &Allocator<K>),
-        lane: &Lane,
-        (want, decimals): (Total, u8),
-        sizes: &PacketSizes,
-    ) -> Claim<K> {
-        let packets = sizes.within(largest_packet(lane));
-        let largest = packets.large.round_to(decimals, Round::Up);
-        let want = match self.is_idle(now) {
-            true if self.credit >= largest => Total::ZERO,
-            true => want.min(largest),
-            false => want,
-        };
-        let lead_after = |grant| allocator.lead_after(key, grant);
-        let (least, overdue) = self.need.least_grant(now, self.credit, packets, lead_after);
-        // Money that would make up a large packet is not left to wait for more, which may never come.
-        let lack = packets.large.saturating_sub(self.credit);
-        let usable = if lack > Total::ZERO { lack } else { least };
-        // Nothing is asked back for a lane that the hub has refused, until any grant shows that it now takes them.
-        let least = if self.refused { Total::ZERO } else { least };
-        Claim {
-            key,
-            want,
-            least: least.round_to(decimals, Round::Up),
-            usable,
-            weight: self.weight(lane),
-            overdue,
-        }
+    /// An idle lane counts too, while it could not carry its next packet.
+    fn is_in_use(&self, now: Time) -> bool {
+        !self.is_idle(now) || self.stalls_at().is_some()
     }
 
-    pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes, short: bool) {
+    pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes) {
         self.filled_to = self.credit + grant;
-        let repaid = grant.min(self.lent);
-        self.lent -= repaid;
-        self.need.granted(grant - repaid, self.credit + repaid, sizes.within(largest_packet(lane)), short);
+        self.had += grant.saturating_sub(self.lent);
+        self.lent = self.lent.saturating_sub(grant);
+        self.need.granted(self.filled_to, sizes.within(largest_packet(lane)));
     }
 
     /// The hold limit stands in for traffic not yet seen.

@@ -129,6 +129,8 @@ pub struct Funding {
     pub longest_starved_ms: Option<f64>,
     /// The longest that a lane stayed starved after its fair share would have ended that.
     pub longest_overdue_ms: Option<f64>,
+    /// The longest of the waits that the lane's fair share would have ended a second or more sooner.
+    pub longest_unfair_ms: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

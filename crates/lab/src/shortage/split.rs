@@ -10,7 +10,7 @@
 //!
 //! A lane is starved while its credit, less its reserve, is under the largest packet that the scenario offers.
 //! It is overdue from when its share of all the top-ups since, repayments too, less what it has carried
-//! meanwhile, would have bought that packet.
+//! meanwhile, would have bought that packet. A wait that goes on for a second more is unfair, and counts in full.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +25,8 @@ use crate::report::Funding;
 
 /// A lane that has its credit and has carried nothing for this long asks for no more.
 const IN_USE: Duration = Duration::from_secs(10);
+/// For a share to be ordered in a batch, and confirmed by the hub.
+const TOP_UP_TAKES: Duration = Duration::from_secs(1);
 
 /// Sums over the wanting lanes of short nodes, of each one's grant over its share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,6 +62,7 @@ pub struct Split {
     /// `None` if no node was short.
     longest_starved: Option<Duration>,
     longest_overdue: Option<Duration>,
+    longest_unfair: Option<Duration>,
     /// The longest that a lane could not carry even a mean packet. It is for tests, and is not reported.
     pub longest_dry: Duration,
 }
@@ -69,6 +72,7 @@ impl Split {
         self.ratios.merge(other.ratios);
         self.longest_starved = self.longest_starved.max(other.longest_starved);
         self.longest_overdue = self.longest_overdue.max(other.longest_overdue);
+        self.longest_unfair = self.longest_unfair.max(other.longest_unfair);
         self.longest_dry = self.longest_dry.max(other.longest_dry);
     }
 
@@ -78,6 +82,7 @@ impl Split {
             jain_index: self.ratios.jain_index(),
             longest_starved_ms: self.longest_starved.map(millis),
             longest_overdue_ms: self.longest_overdue.map(millis),
+            longest_unfair_ms: self.longest_unfair.map(millis),
         }
     }
 }
@@ -130,13 +135,18 @@ struct Wait {
     share: f64,
     overdue_since: Option<Time>,
     longest_overdue: Duration,
+    longest_unfair: Duration,
 }
 
 impl Wait {
     /// `peak` is the most credit since the last sample: a grant ends a wait even if it is spent at once.
     fn look(&mut self, now: Time, packet: Total, peak: Total, credit: Total) {
-        self.longest = self.longest.max(now.since(self.since.unwrap_or(now)));
-        self.longest_overdue = self.longest_overdue.max(now.since(self.overdue_since.unwrap_or(now)));
+        let [waited, overdue] = [self.since, self.overdue_since].map(|since| now.since(since.unwrap_or(now)));
+        self.longest = self.longest.max(waited);
+        self.longest_overdue = self.longest_overdue.max(overdue);
+        if overdue >= TOP_UP_TAKES {
+            self.longest_unfair = self.longest_unfair.max(waited);
+        }
         if self.since.is_none() || peak.max(credit) >= packet {
             self.share = 0.0;
         }
@@ -185,6 +195,7 @@ impl Meter {
             split.ratios.add(lane.granted, lane.share);
             split.longest_starved = split.longest_starved.max(Some(lane.starved.longest));
             split.longest_overdue = split.longest_overdue.max(Some(lane.starved.longest_overdue));
+            split.longest_unfair = split.longest_unfair.max(Some(lane.starved.longest_unfair));
             split.longest_dry = split.longest_dry.max(lane.dry.longest);
         }
         split
@@ -325,9 +336,9 @@ mod tests {
                 wait.look(Time(0) + Duration::from_secs(second), Total::whole(20), Total::ZERO, Total::ZERO);
                 wait.share += share_per_s;
             }
-            wait.longest_overdue.as_secs()
+            [wait.longest_overdue, wait.longest_unfair].map(|span| span.as_secs())
         };
-        assert_eq!([1.0, 6.0, 100.0].map(overdue_s), [0, 6, 9]);
+        assert_eq!([1.0, 6.0, 100.0].map(overdue_s), [[0, 0], [6, 10], [9, 10]]);
     }
 
     #[test]

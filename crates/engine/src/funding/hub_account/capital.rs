@@ -3,9 +3,8 @@
 use tallow_money::{Round, Total};
 use tallow_wire::{Time, earliest};
 
-use super::money::Claimant;
 use super::{FIRST_RETRY, HubAccount, Row, TOP_UP_AFTER, is_low};
-use crate::books::{Books, Lane};
+use crate::books::{Books, Lane, LaneId};
 use crate::funding::targets::{self, Demand, Tier};
 use crate::funding::usage::Usage;
 
@@ -18,11 +17,31 @@ impl HubAccount {
         sum: Total,
         least_floor: impl Fn(&Lane, &Usage) -> Total,
     ) -> Vec<Demand> {
-        let floor = targets::floor(sum, self.lanes().filter(|id| books[*id].open_limits().is_some()).count());
+        let floor = self.even_floor(books, sum);
         let lanes = self.lanes.iter().map(|(id, usage)| (&books[*id], usage));
         lanes
             .map(|(lane, usage)| usage.demand(now, lane, floor.max(least_floor(lane, usage)), self.decimals))
             .collect()
+    }
+
+    /// A lane shares in a short account only while it is well under its target. So that must be no less than its part
+    /// of the capital by weight, though the lane be new, or others hold more than theirs.
+    fn raise_to_parts(&self, capital: Total, books: &Books, demands: &mut [Demand], targets: &mut [Total]) {
+        let floor = self.even_floor(books, capital);
+        let by_weight = |(id, demand): (LaneId, &Demand)| {
+            let hold = books[id].open_limits().map_or(Total::ZERO, |limits| limits.hold);
+            let levels = [Total::ZERO, floor.min(hold), Total::ZERO, hold];
+            Demand { levels, weight: demand.weight, ..Demand::default() }
+        };
+        let parts = targets::divide(capital, &Vec::from_iter(self.lanes().zip(&*demands).map(by_weight)));
+        for (place, _) in self.lanes.values().enumerate().filter(|(_, usage)| usage.was_ever_used()) {
+            let spare = &mut demands[place].levels[Tier::Spare as usize];
+            (*spare, targets[place]) = (parts[place].max(*spare), parts[place].max(targets[place]));
+        }
+    }
+
+    fn even_floor(&self, books: &Books, sum: Total) -> Total {
+        targets::floor(sum, self.lanes().filter(|id| books[*id].open_limits().is_some()).count())
     }
 
     /// Sets each lane's target, and says how much of the way there the capital lets it go now.
@@ -37,7 +56,10 @@ impl HubAccount {
         }
         let capital = self.capital.unwrap_or(Total::MAX);
         let mut demands = self.demands(now, books, capital, |_, _| Total::ZERO);
-        let targets = targets::divide(capital, &demands);
+        let mut targets = targets::divide(capital, &demands);
+        if self.short && self.capital.is_some() {
+            self.raise_to_parts(capital, books, &mut demands, &mut targets);
+        }
 
         // The second division starts from what each lane really has, so it gives out only capital that is free.
         let mut rows = Vec::with_capacity(targets.len());
@@ -46,13 +68,14 @@ impl HubAccount {
             usage.target = target.min(demand.through(Tier::Spare));
             let spare_from = usage.spare_from().filter(|from| now < *from && self.capital.is_some());
             self.top_up_all_at = earliest([self.top_up_all_at, spare_from]);
-            let needs_more = self.allocator.is_behind(Claimant::Lane(id))
+            let needs_more = usage.lent > Total::ZERO
                 || usage.is_awaited(now)
                 || is_low(usage, &books[id], self.capital, self.short);
             let is_due = all || (!usage.refused && needs_more);
             let most = if is_due { usage.target } else { usage.target.min(demand.through(Tier::Floor)) };
             *demand = Demand { held: books[id].committed(), ..demand.at_most(most) };
-            rows.push(Row { id, is_due, want: Total::ZERO, grant: Total::ZERO, lack: Total::ZERO });
+            let [want, grant, advance, lack] = [Total::ZERO; 4];
+            rows.push(Row { id, is_due, want, grant, advance, has_borrowed: false, lack });
         }
         let levels = targets::divide(capital, &demands);
         for ((row, demand), level) in

@@ -152,3 +152,28 @@ fn f1_a_light_lane_does_not_borrow_its_way_past_its_share_of_an_income() {
     let got = world.hold(NODE, 0).funded - before;
     assert!(got <= usd("120"), "it got {got} of 1,200");
 }
+
+#[test]
+fn f1_a_lane_that_asks_and_uses_its_credit_does_not_lend_it() {
+    let mut world = spent(2);
+    assert!(world.send(1, "30"));
+    for _ in 0..20 {
+        assert!(world.send(1, "3"));
+        run(&mut world, 1, &[1]);
+    }
+    assert_eq!(world.hold(NODE, 1).released, Total::ZERO);
+}
+
+#[test]
+fn f1_a_trickle_does_not_keep_a_lanes_credit_from_a_customers_payment() {
+    let mut world = World::new(1, "100");
+    assert!(world.send(0, "30"));
+    world.run(90.0);
+    world.add_lane(WALLET);
+    let mut passes = || {
+        assert!(world.send(0, "0.01"));
+        world.run_with(1, &[0]);
+        world.send(WALLET, "50")
+    };
+    assert!((0..3).any(|_| passes()));
+}
