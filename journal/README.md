@@ -87,7 +87,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Plain STREAM](outside-stream.md) | Paying and being paid by other Interledger software |
 | [Open Payments](open-payments.md) | Grants and incoming payments that store nothing, and a trial with a real Rafiki |
 | [API load](api-load.md) | The shape of a batch, and what profiling the API showed |
-| [Exact shares](exact-shares.md) | A fairer split of a short account, which starved a core lane |
+| [Exact shares](exact-shares.md) | How a short account is split, and where that is still unfair |
 | [Fair shares](fair-shares.md) | Keeping one account's flood from delaying everyone else's payments, and loans between lanes in a short account |
 | [A large node](large-node.md) | A million accounts, files of millions of rows, and long histories |
 | [Business](business.md) | The choices behind fees, invoices and the books |

@@ -1,4 +1,6 @@
-# Exact shares of a short account, which were not kept
+# Exact shares of a short account
+
+[The form that was kept](#the-form-that-was-kept) is at the end of the trials below.
 
 The design pays exact weighted shares in every batch, and repays lenders before any lane gets new money. Nobody borrows while two lanes ask, unless the relay is thin.
 A dry lane saves its own grants, and a lane in use aims at its whole part of the capital. It deletes turns, leads and the accounting of loans.
@@ -50,10 +52,10 @@ On the worse, three light lanes got over four times their shares, two of them in
 
 ## With advances
 
-[exact-shares-advances.patch](exact-shares-advances.patch), on 2a66b836, has all of the above and one more rule. A lane that has lacked a large packet for 1.8 s is advanced the rest of it, oldest first, and repays that from its share.
+A trial on 2a66b836 had all of the above and one more rule. A lane that has lacked a large packet for 1.8 s is advanced the rest of it, oldest first, and repays that from its share.
 Its lead may not pass a quarter of the new money that it has had. The index compares ratios, so a lead of one packet for every lane would be several times a light lane's share.
 
-The patch is a trial. Letters in the variable `K` switch its forms, and no test suite was run on it. **Its last form, `K=LG`, brings both waits back to 2.6 s,** on the two runs that it was tuned on. Its one fresh seed missed the index.
+**Its last form brings both waits back to 2.6 s,** on the two runs that it was tuned on. Its one fresh seed missed the index.
 
 Each cell is one simulated run: the index, and the longest wait. Only seeds 701 to 704 were fresh.
 
@@ -72,7 +74,42 @@ A trace of seed 918, in the third form, showed two causes. Both are in one accou
 1. **Idle lenders are repaid by weight.** Of the 27 lanes that waited over 3 s, 25 sent nothing in the whole shortage. The payouts took nearly all their credit, and each weighs a thousandth of the account. Their shares are exact, so no order of fair queueing would help. In the fourth form five lanes waited over 3 s, and none was overdue by more than 2.3 s.
 2. **A wide lane's large packet is many of its usual ones.** The node took about 300 USD for one lane's large packet, where the lab measures with 20. The lane got 300 at once, spent it, and had nothing for 6 s while it repaid.
 
-`L` and `G` each cost index. The patch with neither, which is the fourth form with the narrow advance, has not been run and is the next to try.
+`L` and `G` each cost index.
+
+## The form that was kept
+
+It is the last form above, with five changes. The first two came from reading, and the others from traces of seeds 603 and 701.
+
+| Cause | Rule now |
+|---|---|
+| Every lead was forgotten while lenders were repaid, so advances had no bound | Leads are kept |
+| One unit of the hub can be many times a light lane's share | Shares are rounded down, and the rest goes to whoever is first to earn half a unit |
+| An advance scored every unpaid lender as zero | A lane passes the lenders that have had no new money only if it outweighs them all |
+| A lane that paused for 3 s lent to one with a third of its weight | It keeps its share until it is idle, after 10 s |
+| With wide limits and few samples, lanes saved for 170 USD where packets were 20 | They save for at most half as much again as the largest packet seen |
+
+With only the first two, seed 701 gave 0.927. Without `L` and `G` it gave 0.933, and the wait in `shared-capital-looks-unfair` was 5.3 s. So those were kept.
+
+| Network, one run a seed | Index | Longest wait | Longest unfair wait |
+|---|---|---|---|
+| `short-account.toml`, and its seed 918 | 1.000, 0.990 | 2.6, 2.7 s | 2.6, 2.7 s |
+| `shared-capital-looks-unfair` | 0.982 | 4.2 s | 2.6 s |
+| `eight-short-nodes-starve-a-lane` | 0.999 | 19 s | 13 s, on one lane |
+| `loans-skew-short-accounts` | 0.989 | 26 s | 24 s |
+| Eight of 60 short, operators' limits, ten seeds of earlier trials | 0.963 to 0.994 | 26 to 30 s | 15 to 29 s |
+| The same, fresh seeds 801 to 807 | 0.983, 0.977, 0.955, 0.982, 0.990, **0.822**, 0.967 | | |
+| Default limits, fresh seeds 801 and 802 | 0.980, **0.832** | | |
+| Operators' limits on real processes and a full machine, 201 to 205 | 0.988, 0.964, **0.867**, **0.533**, 0.974 | | |
+
+A wait is *unfair* if the lane's share of all top-ups, repayments too, would have ended it a second sooner.
+
+**The two measures pull against each other.** While lenders that ask are owed money, the index scores each as zero if any lane gets new money.
+But a lane that lent nothing has a share of those repayments by the measure of waits, and only new money can pay that. Seed 802 shows one side: a lane with 58% of the weight never waited 1.5 s, and 37 lanes scored under 0.3.
+The unfair waits show the other. Counting only shares of new money, 5 to 20 lanes a run were still over a second late, on the five runs read. In the one traced, other lanes' advances took the income.
+
+On seed 806, nine lanes of one account got nearly three times their shares, and 22 lanes scored under 0.3. That was not traced. Whether the node and the lab agree on which lanes ask is the first thing to check.
+
+Not tried: paying advances only out of the shares of lanes that have a packet, and one measure of a share for both checks.
 
 ## Wrong guesses
 

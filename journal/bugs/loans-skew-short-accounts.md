@@ -1,9 +1,11 @@
 # Short accounts with next to no income miss the promised fairness
 
-**Open.**
+**Open,** but mended on most seeds.
 
-- **Shows as:** On 60 nodes, Jain's index is 0.63 to 0.86 with eight short, and as low as 0.61 with one, against 0.95. On 300 nodes with eight short it was 0.98 to 0.99 on three seeds, and 0.944 at 46e8a313.
+- **Found by:** The simulator.
+- **Showed as:** On 60 nodes, Jain's index was 0.63 to 0.86 with eight short, and as low as 0.61 with one, against 0.95. On 300 nodes with eight short it was 0.98 to 0.99 on three seeds, and 0.944 at 46e8a313.
 - **Cause:** With no income, credit moves between lanes by need, and the index holds it to their weights. [Fair shares](../fair-shares.md#one-miss-was-the-meters-and-loans-remain) has the traces and what was tried.
-- **Test:** `scale/loans-skew-short-accounts`, which is expected to fail.
-
-Two more scripts began to fail after fixes that did not touch the split, but drew their seeds anew. At aac93412, `eight-short-nodes-starve-a-lane` gave an index of 0.90, and `shared-capital-looks-unfair` a wait of 4.8 s. At 15ec87d0 both held again, with 0.98 and 2.6 s. Only those two demands are expected to fail, as the forms `--index` and `--wait`. That the seeds are the only cause has not been shown.
+- **Fix:** [Exact shares](../exact-shares.md#the-form-that-was-kept), with lenders repaid first and no loans while several lanes use their shares. Seven of nine fresh runs reach 0.95.
+- **Left:** On seed 802, one lane outweighs all the rest. It gets new money while they are owed, and they score zero. Seed 806 was not traced.
+- **Test:** `scale/loans-skew-short-accounts` went from 0.938 to 0.989, and `scale/eight-short-nodes-starve-a-lane` demands the index again. The first one's `--core` form is expected to fail.
+- **Cost:** A payment may wait 10 s for credit that another lane has stopped using. In `scale/shared-capital-looks-unfair`, the longest wait rose from 2.6 to 4.2 s, on a lane whose share was too small.

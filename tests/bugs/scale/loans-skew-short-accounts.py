@@ -1,10 +1,11 @@
 """Accounts with few lanes and next to no income miss Jain's index of 0.95, with eight nodes of 60 short. In the simulator.
 
---control runs the usual shortage at one node.
+--core has a network in which one lane outweighs 39 that lend. --control runs the usual shortage at one node.
 """
 
 import sys
 
+from crowded import SHORTAGE
 from short_account import SCENARIO
 from simulated import report_of
 
@@ -19,6 +20,8 @@ SMALLER = [
 
 if "--control" in sys.argv:
     report = report_of(SCENARIO)
+elif "--core" in sys.argv:
+    report = report_of((SHORTAGE % 0.33).replace('sizing = "operator", ', ""), "--seed", "802")
 else:
     eight_short = SCENARIO.replace('kind = "short"', 'kind = "short"\ncount = 8')
     report = report_of(eight_short, *(f"--set={it}" for it in SMALLER))
