@@ -55,6 +55,8 @@ pub struct JournalSettings {
     pub has_older_point: bool,
     /// Whether the driver runs a [`Keeper`](crate::backup::Keeper) from the start.
     pub has_backup: bool,
+    /// A number that tells its store from any other.
+    pub store: u32,
     /// Whether a new journal is begun if no copy has one. Otherwise the copies count as lost.
     pub may_begin: bool,
     /// The number of the epoch that this process had before it started again by itself. No operator has chosen that
@@ -100,6 +102,7 @@ impl JournalSettings {
             lost_from: None,
             has_older_point: false,
             has_backup: false,
+            store: 0,
             may_begin: true,
             resumes: None,
             standby: None,

@@ -204,6 +204,22 @@ impl<M: Machine> Process<M> {
         self.writer.offsite = Offsite::of(has_keeper, is_backed_up);
     }
 
+    /// That keeper's [store](crate::JournalSettings::store).
+    pub fn set_store(&mut self, store: u32) {
+        self.writer.store = store;
+        self.writer.has_left_store =
+            self.live.as_ref().is_some_and(|live| live.copies.mirrors.roster.left_stores.contains(&store));
+    }
+
+    /// The operator's word, to the instance that serves, that the backup is in its keeper's store and no longer `from`.
+    pub fn move_store(&mut self, from: Option<u32>) -> Result<(), String> {
+        // Only another instance can have missed it.
+        let (from, to) = (from.filter(|_| self.settings.standby.is_some()), self.writer.store);
+        self.amend_roster(|roster| roster.move_store(from, to))?;
+        self.writer.has_left_store = false;
+        Ok(())
+    }
+
     /// Whether somebody waits for a point that the keeper has yet to begin.
     pub fn wants_point(&self) -> bool {
         self.writer.offsite.as_ref().is_some_and(|offsite| offsite.wants_point(self.writer.committed()))
@@ -369,6 +385,7 @@ impl<M: Machine> Process<M> {
     /// The operator's word that the journal is to have no backup. Its keeper has been ended.
     pub fn give_up_backup(&mut self) -> Result<(), String> {
         self.amend_roster(|roster| (roster.is_backed_up, roster.retention.days) = (false, None))?;
+        self.amend_roster(|roster| roster.left_stores.clear())?;
         self.writer.offsite = None;
         Ok(())
     }

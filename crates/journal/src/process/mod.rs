@@ -89,7 +89,7 @@ impl<M: Machine> Process<M> {
     pub fn new(settings: JournalSettings, machine: M, history: Box<dyn History>) -> Self {
         let mut writer = Writer::new(history);
         writer.has_accepted_loss = settings.accept_loss;
-        writer.has_older_point = settings.has_older_point;
+        (writer.has_older_point, writer.store) = (settings.has_older_point, settings.store);
         let (lobby, lack_log) = Default::default();
         Self {
             settings,
@@ -301,6 +301,7 @@ impl<M: Machine> Process<M> {
                 .for_each(|first| self.writer.use_day_keys(first.into()));
             (self.writer.restore, self.writer.restored_in) =
                 (copies.mirrors.roster.restore, copies.mirrors.roster.restored_in());
+            self.writer.has_left_store = copies.mirrors.roster.left_stores.contains(&self.writer.store);
             self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =
                 (copies.mirrors.is_witnessed, copies.mirrors.exist());

@@ -18,6 +18,7 @@ use crate::store::Summary;
 /// The oldest are forgotten beyond these.
 const MAX_CUTS: usize = 16;
 const MAX_DOUBTS: usize = 16;
+const MAX_LEFT_STORES: usize = 16;
 
 /// It follows a batch's trailer. Its layout is a stored format.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +43,8 @@ pub struct Roster {
     pub day_key: Option<FirstKey>,
     /// Addresses that a command has moved a mirror from. A config that has one is older than the move.
     pub vacated: Vec<Endpoint>,
+    /// The same for the backup's [stores](JournalSettings::store).
+    pub left_stores: Vec<u32>,
 }
 
 /// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
@@ -82,7 +85,8 @@ impl Roster {
         let (restore, is_backed_up) = if bytes.is_empty() { (None, false) } else { take(&mut bytes)? };
         let began_in = if bytes.is_empty() { None } else { take(&mut bytes)? };
         let (retention, day_key) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
-        let vacated = if bytes.is_empty() { Vec::new() } else { decode(bytes)? };
+        let vacated = if bytes.is_empty() { Vec::new() } else { take(&mut bytes)? };
+        let left_stores = if bytes.is_empty() { Vec::new() } else { decode(bytes)? };
         Ok(Self {
             members,
             cuts,
@@ -96,6 +100,7 @@ impl Roster {
             retention,
             day_key,
             vacated,
+            left_stores,
         })
     }
 
@@ -105,9 +110,19 @@ impl Roster {
             out,
         );
         encode_into(&(self.restore, self.is_backed_up, self.began_in, self.retention, self.day_key), out);
-        // Release 7ee4699c reads nothing after that, and its standby follows this primary until a mirror moves.
-        if !self.vacated.is_empty() {
+        // Release 7ee4699c reads nothing after that, and its standby follows this primary until something moves.
+        if !self.left_stores.is_empty() {
+            encode_into(&(&self.vacated, &self.left_stores), out);
+        } else if !self.vacated.is_empty() {
             encode_into(&self.vacated, out);
+        }
+    }
+
+    pub fn move_store(&mut self, from: Option<u32>, to: u32) {
+        self.left_stores.retain(|it| *it != to && Some(*it) != from);
+        self.left_stores.extend(from.filter(|from| *from != to));
+        if self.left_stores.len() > MAX_LEFT_STORES {
+            self.left_stores.remove(0);
         }
     }
 

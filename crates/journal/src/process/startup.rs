@@ -173,6 +173,8 @@ impl<M: Machine> Startup<'_, M> {
         copies.vet_own(io.disk, &sealer, (&log, end), instance)?;
         if settings.accept_loss {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
+            // Its operator has named the store anew.
+            copies.mirrors.roster.move_store(None, settings.store);
             let unfinished = &mut copies.mirrors.roster.restore;
             let from = unfinished.map_or(settings.lost_from, |earlier| earlier.from.min(settings.lost_from));
             // A clock that was ahead says nothing of when the loss began.

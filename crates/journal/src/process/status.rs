@@ -71,6 +71,9 @@ pub struct JournalStatus {
     /// The journal has had a backup, and no operator has turned that off.
     #[serde(default)]
     pub is_backed_up: bool,
+    /// The config names a store that a command has moved the backup from.
+    #[serde(default)]
+    pub names_left_store: bool,
     /// Set until the operator finishes a restore.
     #[serde(default)]
     pub restore: Option<LostWindow>,
@@ -121,10 +124,14 @@ impl JournalStatus {
             "the journal has had a backup, but this config names none, so this instance stores nothing: run \
              `tallow backup set`, or `tallow backup off` at the instance that serves",
         );
+        let store = self.names_left_store.then_some(
+            "the backup has been moved from the store that this config names, so while this instance serves, the new store \
+             gets nothing, and what a restore could repeat waits: run `tallow backup set` here",
+        );
         self.has_unknown_standby.then_some(
             "a standby runs, but this process started from a config that has none, so a takeover could take 30 s: \
              copy `public_address` from the standby's config, set `instance = 1`, and restart it",
-        ).or(lists).or(backup)
+        ).or(lists).or(backup).or(store)
     }
 
     /// What is wrong with the backup, or left to do after a restore, in sentences.
@@ -189,6 +196,7 @@ impl JournalStatus {
                 watch.status(now, mirrors.serves, mirrors.roster.retention, &*writer.history).into()
             }),
             is_backed_up: mirrors.roster.is_backed_up,
+            names_left_store: copies.backup.is_some() && mirrors.roster.left_stores.contains(&writer.store),
             restore: mirrors.roster.restore,
             disk: if let Stage::Ready(running) = stage { running.growth.status() } else { None },
             starved_percent: None,

@@ -38,6 +38,9 @@ pub struct Writer {
     pub restored_in: u64,
     /// None without a backup.
     pub offsite: Option<Offsite>,
+    pub store: u32,
+    /// The backup has been moved from there, so a restore would not find what this run stores.
+    pub has_left_store: bool,
     pub is_witnessed: bool,
     pub has_mirrors: bool,
     pub is_on_one_machine: bool,
@@ -96,6 +99,8 @@ impl Writer {
             restore: None,
             restored_in: 0,
             offsite: None,
+            store: 0,
+            has_left_store: false,
             is_witnessed: false,
             has_mirrors: false,
             is_on_one_machine: false,
@@ -329,9 +334,11 @@ impl Journal for Writer {
     }
 
     fn backed_up(&mut self, position: Position) -> BackedUp {
-        self.offsite
-            .as_mut()
-            .map_or(BackedUp::Yes, |offsite| offsite.has(self.now, position.min(self.recorded)))
+        match &mut self.offsite {
+            None => BackedUp::Yes,
+            Some(_) if self.has_left_store => BackedUp::StoreIsDown,
+            Some(offsite) => offsite.has(self.now, position.min(self.recorded)),
+        }
     }
 
     fn mark_as_old(&mut self) {

@@ -103,21 +103,27 @@ impl Keeping {
             );
         } else if std::mem::replace(&mut self.config, config) != self.config {
             process.set_keeper(now, self.config.is_some());
+            self.config.iter().for_each(|it| process.set_store(it.store_number()));
             self.relink();
             return true;
         }
         false
     }
 
-    /// The same by a command, which alone can say that the journal is to have no backup.
+    /// The same by a command, which alone can say that the journal has left a store, or is to have no backup.
     pub fn obey<M: Machine>(
         &mut self,
         process: &mut Process<M>,
         now: Time,
         config: Option<BackupConfig>,
     ) -> Result<(), String> {
+        let from = self.config.as_ref().map(BackupConfig::store_number);
         self.set(process, now, config);
-        if self.config.is_none() && process.is_ready() { process.give_up_backup() } else { Ok(()) }
+        match self.config {
+            _ if !process.is_ready() => Ok(()),
+            Some(_) => process.move_store(from),
+            None => process.give_up_backup(),
+        }
     }
 
     /// Within a round for which the waker was called.

@@ -31,6 +31,12 @@ impl BackupConfig {
         (&self.store, &self.endpoint) == (&other.store, &other.endpoint)
     }
 
+    /// A stored format, which is the same for [the same store](Self::is_same_store).
+    pub(crate) fn store_number(&self) -> u32 {
+        let hash = tallow_wire::sha256(&tallow_wire::encode(&(&self.store, &self.endpoint)));
+        u32::from_le_bytes(*hash.first_chunk().expect("32 bytes hold 4"))
+    }
+
     /// The key that is wrong, and why.
     pub fn fault(&self) -> Option<(&'static str, &'static str)> {
         let Self { store, endpoint, region, access_key_id, secret_access_key } = self;

@@ -269,6 +269,7 @@ fn journalled<M: Machine>(
         lost_from: acceptance.and_then(|it| it.lost_from),
         has_older_point: acceptance.is_some_and(|it| it.has_older_point),
         has_backup: config.backup.is_some(),
+        store: config.backup.as_ref().map_or(0, |it| it.store_number()),
         may_begin: Permit::lets_begin(config),
         resumes: last_epoch(),
         spares: config.spares.clone(),
