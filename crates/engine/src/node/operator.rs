@@ -185,7 +185,7 @@ impl Node {
     /// Brings the links, the books and the prices into line with a change. Replay comes here too.
     pub(super) fn apply(&mut self, change: Change) {
         if matches!(change, Change::Band(..) | Change::Maker(_)) {
-            self.treasury.warnings.note_new_settings();
+            self.treasury.note_change(&self.settings, &change);
             self.auditor.hurry();
         }
         let name = match &change {

@@ -197,7 +197,7 @@ impl MakerSettings {
         Duration::from_millis(self.valid_ms.into())
     }
 
-    pub(super) fn position_limit(&self, asset: Name) -> Total {
+    pub(crate) fn position_limit(&self, asset: Name) -> Total {
         self.position_limits.get(&asset).copied().unwrap_or_default()
     }
 }

@@ -17,7 +17,8 @@ use self::warnings::{Need, Warnings};
 use crate::band::{Band, Move, Watched};
 use crate::demand::Demand;
 use crate::event::Event;
-use crate::prices::Position;
+use crate::prices::{MakerSettings, Position};
+use crate::settings::{Change, Settings};
 
 /// A maker is warned when one such part of a position's limit, or of what it had to sell, is left.
 const LAST_PART: u128 = 4;
@@ -111,6 +112,17 @@ impl Treasury {
         events
     }
 
+    /// Before a change is applied. The next look judges anew each warning whose own band or limit it changes.
+    pub fn note_change(&mut self, settings: &Settings, change: &Change) {
+        self.warnings.outdate(|watched, warning| match change {
+            Change::Band(method, band) => {
+                watched == Watched::Funds(*method) && band.as_ref() != settings.bands.get(method)
+            }
+            Change::Maker(new) => may_lift(settings.maker.as_ref(), new.as_ref(), watched, warning.amount),
+            _ => false,
+        });
+    }
+
     /// In sentences.
     pub fn moves_due(&self) -> Vec<String> {
         let hedges = self.positions.iter().filter_map(PositionOutlook::warning);
@@ -151,7 +163,7 @@ impl Band {
 
 impl Position {
     fn is_near_limit(&self) -> bool {
-        self.quantity.0.unsigned_abs() > self.limit.0 - self.limit.0 / LAST_PART
+        is_near(self.quantity.0.unsigned_abs(), self.limit)
     }
 }
 
@@ -196,6 +208,36 @@ impl Book {
             .max()
             .filter(|(value, _)| *value > of.value.0.abs() / LAST_PART as i128)
             .map(|(_, asset)| asset)
+    }
+}
+
+fn is_near(size: u128, limit: Total) -> bool {
+    size > limit.0 - limit.0 / LAST_PART
+}
+
+/// Whether a maker's new terms may take away the cause of a warning that asked for `amount`.
+fn may_lift(
+    old: Option<&MakerSettings>,
+    new: Option<&MakerSettings>,
+    watched: Watched,
+    amount: Total,
+) -> bool {
+    let [old_unit, unit] = [old, new].map(|it| it.map(|it| it.unit));
+    let limit =
+        |maker: Option<&MakerSettings>, asset| maker.map_or(Total::ZERO, |it| it.position_limit(asset));
+    let is_raised = |asset| limit(new, asset) > limit(old, asset);
+    let is_unit_eased = unit != old_unit || unit.is_some_and(is_raised);
+    match watched {
+        Watched::Funds(method) => {
+            let [was_traded, is_traded] =
+                [old, new].map(|it| it.is_some_and(|it| it.methods.contains(&method)));
+            let was_for_unit = old_unit == Some(method.asset()) && was_traded;
+            was_traded != is_traded || (was_for_unit && is_unit_eased)
+        }
+        Watched::Position(asset) => {
+            unit == Some(asset)
+                || (!is_near(amount.0, limit(new, asset)) && (is_raised(asset) || is_unit_eased))
+        }
     }
 }
 

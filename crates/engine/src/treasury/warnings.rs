@@ -19,7 +19,7 @@ pub(crate) struct Warnings {
     told: BTreeSet<Watched>,
     /// What has moved in answer to each.
     moved: BTreeMap<Watched, Total>,
-    /// Those that were given under other settings, and stand only if they are due under these.
+    /// Those that were given under another band or limit, and stand only if they are due under the new one.
     outdated: BTreeSet<Watched>,
 }
 
@@ -43,6 +43,11 @@ impl Warnings {
             |it: &Move| it.action.adds() == adds && (is_due || (lingers && amount + amount > it.amount));
         if self.standing.get(&watched).is_some_and(|it| !stands(it)) {
             self.set(cx, watched, None);
+        }
+        if let Some(warning) = self.standing.get(&watched).filter(|_| !lingers) {
+            // Or a replay of the change would outdate it again.
+            Record::Warning(watched, Some(warning.clone())).append(cx, Urgency::Now);
+            self.moved.get(&watched).inspect(|it| _ = Record::Moved(watched, **it).append(cx, Urgency::Now));
         }
         if is_due && !self.standing.contains_key(&watched) {
             let (action, subject) = match watched {
@@ -85,13 +90,13 @@ impl Warnings {
         }
     }
 
-    /// The money that has overtaken the hedge with this key.
-    pub fn moved_ahead_of(&self, asset: Name, key: &str) -> Signed {
-        self.advised.get(&asset).filter(|it| it.0 == key).map_or(Signed::ZERO, |it| it.1)
+    /// The money that has overtaken the hedge with this key, if a warning asked for that.
+    pub fn moved_ahead_of(&self, asset: Name, key: &str) -> Option<Signed> {
+        self.advised.get(&asset).filter(|it| it.0 == key).map(|it| it.1)
     }
 
-    pub fn note_new_settings(&mut self) {
-        self.outdated = self.standing.keys().copied().collect();
+    pub(super) fn outdate(&mut self, is_outdated: impl Fn(Watched, &Move) -> bool) {
+        self.outdated.extend(self.standing.iter().filter(|it| is_outdated(*it.0, it.1)).map(|it| *it.0));
     }
 
     pub(super) fn keep_only(&mut self, cx: &mut Context<'_>, is_watched: impl Fn(Watched) -> bool) {
@@ -107,6 +112,7 @@ impl Warnings {
     pub fn replay(&mut self, watched: Watched, warning: Option<Move>) {
         self.told.remove(&watched);
         self.moved.remove(&watched);
+        self.outdated.remove(&watched);
         match warning {
             Some(warning) => self.standing.insert(watched, warning),
             None => self.standing.remove(&watched),
