@@ -67,7 +67,7 @@ pub use settings::{
     Settings, Webhook, name_entries,
 };
 pub use store::stays_on_disk;
-pub use store::{HistoryRow, TradePage};
+pub use store::{HistoryRow, Numbering, TradePage};
 pub use switch::{CopyLimit, EXTRA_TIME, LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, MAX_POSTS};
 pub use view::{
     AccountView, BalanceView, CodeCounts, CreditView, HubAccountView, LaneView, OwnFlight, PayoutView,

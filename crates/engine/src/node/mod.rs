@@ -534,6 +534,7 @@ impl Machine for Node {
     fn start(&mut self, cx: &mut Context<'_>) {
         self.open_sums(cx);
         self.prices.begin_trades();
+        self.leave_lost_numbers(cx);
         self.current_period(cx);
         self.links.start(cx.now.time);
         self.absences = Some(Absences::from(cx.now.time));

@@ -12,9 +12,26 @@ use crate::business::{Invoice, InvoiceState, RemittanceState, Review};
 use crate::history::Receipt;
 use crate::payments::PreparedOrder;
 use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
-use crate::store::entry_key;
+use crate::settings::Versions;
+use crate::store::{Seam, entry_key};
 
 impl Node {
+    /// Before a start writes any other row.
+    pub(super) fn leave_lost_numbers(&mut self, cx: &mut Context<'_>) {
+        if !self.payments.aftermath.is_first_start(cx) {
+            return;
+        }
+        let seam = Seam { at: cx.now.wall, last_trade: self.prices.last_open_trade() };
+        seam.archive(cx);
+        // The lost books have listed these too, and a desk must not get them under a second number.
+        self.current_period(cx);
+        self.list_trades(cx);
+        self.prices.number_trades_after(seam.leap(seam.last_trade));
+        if self.versions != Versions::NONE {
+            self.set_versions(cx, Versions { current: seam.leap(self.versions.current), ..self.versions });
+        }
+    }
+
     /// Before payments resume. Returns whether all that the books have open came with a restore.
     pub(super) fn begin_restore(&mut self, cx: &mut Context<'_>) -> bool {
         let payments = &mut self.payments;

@@ -57,10 +57,15 @@ impl Aftermath {
         self.replay(record);
     }
 
+    /// Until [`Aftermath::begin`].
+    pub fn is_first_start(&self, cx: &Context<'_>) -> bool {
+        cx.journal.is_restoring() && self.restore.is_none_or(|it| it.epoch != cx.journal.restored_in())
+    }
+
     /// Returns whether this start is the first of a restore.
     pub fn begin(&mut self, cx: &mut Context<'_>, would_tell_of_exits: bool) -> bool {
         let (epoch, is_from_backup) = (cx.journal.restored_in(), cx.journal.is_restoring_from_backup());
-        let is_new = cx.journal.is_restoring() && self.restore.is_none_or(|it| it.epoch != epoch);
+        let is_new = self.is_first_start(cx);
         if is_new {
             self.exits.begin_search(cx, is_from_backup && would_tell_of_exits);
             self.write(cx, Record::Restore(Restore { epoch, is_from_backup, finished_at: None }));

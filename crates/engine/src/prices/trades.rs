@@ -20,7 +20,7 @@ const SECOND_MS: u64 = 1000;
 /// Swaps of one pair that were fulfilled in one second. `bought`, `sold` and `spread` add up to those of the income.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Trade {
-    /// From 1, with no gaps.
+    /// From 1. Only a restore leaves a gap.
     pub number: u64,
     /// The start of that second.
     pub at: WallTime,
@@ -38,7 +38,7 @@ pub struct Trade {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Trades {
-    /// How many are rows.
+    /// The number that the next row follows.
     pub listed: u64,
     /// The second of the open sums, or else of the last row.
     pub at: WallTime,
@@ -90,6 +90,16 @@ impl Prices {
 
     pub fn last_trade(&self) -> u64 {
         self.maker.risk.positions.desk.trades.as_ref().map_or(0, |trades| trades.listed)
+    }
+
+    /// What [`Prices::last_trade`] will be once the open ones are closed.
+    pub(crate) fn last_open_trade(&self) -> u64 {
+        self.maker.risk.positions.desk.trades.as_ref().map_or(0, |it| it.listed + it.open.len() as u64)
+    }
+
+    pub(crate) fn number_trades_after(&mut self, number: u64) {
+        self.maker.risk.positions.desk.trades.get_or_insert_default().listed = number;
+        self.maker.risk.unsaved = true;
     }
 
     pub fn are_trades_due(&self, now: Time) -> bool {

@@ -21,7 +21,7 @@ impl From<Settings> for Seed {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Versions {
-    /// Each of the operator's changes adds one.
+    /// Each of the operator's changes adds one, and a restore leaps.
     pub current: u64,
     /// The last that was the same as a file with no version.
     pub applied: u64,

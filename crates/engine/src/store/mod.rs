@@ -22,6 +22,7 @@ mod record;
 mod remittances;
 mod restores;
 mod rows;
+mod seams;
 mod spill;
 mod stakes;
 #[cfg(test)]
@@ -48,6 +49,8 @@ pub(crate) use self::remittances::{Cover, Gathering, Recourse, Return};
 pub(crate) use self::restores::{ExitCount, Repeat, Restore, Search};
 pub use self::rows::HistoryRow;
 pub(crate) use self::rows::entry_key;
+pub use self::seams::Numbering;
+pub(crate) use self::seams::Seam;
 pub(crate) use self::stakes::{ClientPacket, Listed, PairCounters, Stake, StakeRecord};
 pub use self::trades::TradePage;
 pub(crate) use self::trail::{

@@ -8,7 +8,7 @@ use tallow_journal::EntryKey;
 use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
-use super::entry_key;
+use super::{Numbering, entry_key};
 use crate::history::{Activity, own_account};
 use crate::prices::Trade;
 
@@ -31,11 +31,14 @@ impl TradePage {
     /// key up in the history.
     pub fn read(
         mut find: impl FnMut(&EntryKey) -> io::Result<Option<Vec<u8>>>,
-        (mut after, last): (u64, u64),
+        (after, last): (u64, u64),
         period: Range<WallTime>,
         limit: usize,
     ) -> io::Result<Self> {
-        let mut get = |number| match find(&Trade::entry_key(number))?.map(|value| Activity::read(&value)) {
+        let numbering = Numbering::of_trades(&mut find)?;
+        let [mut after, last] = [after, last].map(|number| numbering.count_to(number));
+        let key_of = |count| Trade::entry_key(numbering.number_of(count));
+        let mut get = |count| match find(&key_of(count))?.map(|value| Activity::read(&value)) {
             Some(Ok(Activity::Trade(trade))) => Ok(Some(trade)),
             Some(Err(error)) => Err(io::Error::other(error)),
             _ => Ok(None),
@@ -56,6 +59,6 @@ impl TradePage {
                 trade => trades.extend(trade),
             }
         }
-        Ok(Self { trades, next: (end < last).then_some(end) })
+        Ok(Self { trades, next: (end < last).then(|| numbering.number_of(end)) })
     }
 }

@@ -3,9 +3,9 @@
 use axum::extract::{RawQuery, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tallow_engine::TradePage;
 use tallow_engine::business::{Profit, Request};
 use tallow_engine::prices::{Hedge, NewHedge};
+use tallow_engine::{Numbering, TradePage};
 use tallow_money::Name;
 use tallow_wire::WallTime;
 use utoipa::IntoParams;
@@ -59,12 +59,13 @@ async fn trades(
     let ((since, until), limit) = (period(query.since, query.until)?, page_size_for(query.limit, None)?);
     let (after, last) = (query.after.unwrap_or(0), ask!(api, Request::ListTrades.into() => LastTrade));
     if after > last {
-        return Err(ApiError::invalid(format!("there is no trade {after}: this node has made {last}")));
+        return Err(ApiError::invalid(format!("there is no trade {after}: the last is {last}")));
     }
-    let after = query.latest.map_or(after, |latest| after.max(last.saturating_sub(latest)));
     let page = move |history: &HistoryReader| {
         let find = |key: &_| Ok(history.find(key)?.map(|entry| entry.value));
-        TradePage::read(find, (after, last), since..until, limit)
+        let numbering = Numbering::of_trades(find)?;
+        let older = query.latest.map_or(0, |latest| numbering.count_to(last).saturating_sub(latest));
+        TradePage::read(find, (after.max(numbering.number_of(older)), last), since..until, limit)
     };
     read(&api, &Pager::Node(operator), page).await.map(|(page, turn)| turn.send(&page))
 }

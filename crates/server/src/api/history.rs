@@ -108,10 +108,10 @@ pub async fn page(
         return Err(ApiError::invalid(format!("there are over {MAX_ALIASES} aliases")));
     }
     let search = Search { kind, state, reference, counterparty, either, aliases };
-    let veil = api.events.veil;
-    let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     api.check_current().await?;
     let turn = pager.turn(&api).await?;
+    let veil = api.events.veil().await.map_err(unreadable)?;
+    let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
     let history = api.history.clone();
     // The turn is held even if the caller leaves.
     let walking = spawn_blocking(move || {

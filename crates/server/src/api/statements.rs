@@ -88,7 +88,7 @@ async fn statement(
     State(api): Shared,
     Query(query): Query<OfAccount>,
 ) -> Result<Response, ApiError> {
-    let (account, veil, limit) = (viewer.name, api.events.veil, page_size_for(query.limit, Some(&viewer))?);
+    let (account, limit) = (viewer.name, page_size_for(query.limit, Some(&viewer))?);
     let ((since, until), now) = (period(query.since, query.until)?, wall_time());
     let pager = Pager::Account(viewer);
     let view = ask!(api, Request::Account(account) => Account);
@@ -96,6 +96,7 @@ async fn statement(
     if method != view.address.method && view.balances.iter().all(|it| it.method != method) {
         return Err(ApiError::invalid(format!("the account has never held {method}")));
     }
+    let veil = api.events.veil().await.map_err(unreadable)?;
     let mark = query.before.map(|text| read_bookmark(&text, &veil)).transpose()?;
     let mut latest = None;
     if mark.is_none() && since <= now && now < until {
@@ -132,12 +133,13 @@ async fn transactions(
     State(api): Shared,
     Query(query): Query<OfAll>,
 ) -> Result<Response, ApiError> {
-    let (veil, limit) = (api.events.veil, page_size_for(query.limit, None)?);
+    let limit = page_size_for(query.limit, None)?;
     let (since, until) = period(query.since, query.until)?;
     let after =
         query.after.map(|text| text.parse()).transpose().map_err(|_| ApiError::invalid(NOT_A_CURSOR))?;
     api.node.ready()?;
     api.check_current().await?;
+    let veil = api.events.veil().await.map_err(unreadable)?;
     let page = move |history: &HistoryReader| {
         let start = after.map_or_else(|| history.place_of(since), |hidden| Ok(veil.reveal(hidden)))?;
         let end = history.place_of(until)?;

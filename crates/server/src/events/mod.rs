@@ -27,6 +27,7 @@ use utoipa::ToSchema;
 
 pub use cursor::Cursor;
 pub use notices::{Notice, Notices};
+use veil::Shuffle;
 pub use veil::Veil;
 pub use webhooks::{Hooks, WebhookView, Webhooks};
 
@@ -83,7 +84,7 @@ pub enum Body {
 #[derive(Clone)]
 pub struct Events {
     history: HistoryReader,
-    pub veil: Veil,
+    shuffle: Shuffle,
     pub notices: Arc<Notices>,
     pub webhooks: Arc<Hooks>,
 }
@@ -95,6 +96,8 @@ pub struct Follower {
     account: Option<Name>,
     /// How far it has read, through everyone's rows. Without one, the first read starts from now.
     position: Option<Cursor>,
+    /// The same in the history, once it has read.
+    place: u64,
     /// After the last event that it gave. Other accounts' business does not move it.
     cursor: Cursor,
     caught_up: bool,
@@ -102,7 +105,12 @@ pub struct Follower {
 
 impl Events {
     pub fn new(history: HistoryReader, key: &SecretKey) -> Self {
-        Self { history, veil: Veil::new(key), notices: Arc::default(), webhooks: Arc::default() }
+        Self { history, shuffle: Shuffle::new(key), notices: Arc::default(), webhooks: Arc::default() }
+    }
+
+    pub async fn veil(&self) -> io::Result<Veil> {
+        let (history, shuffle) = (self.history.clone(), self.shuffle);
+        spawn_blocking(move || Veil::of(&history, shuffle)).await?
     }
 
     /// Starts from now, unless it is given a cursor.
@@ -111,39 +119,42 @@ impl Events {
             events: self.clone(),
             account,
             position: after,
+            place: 0,
             cursor: after.unwrap_or_default(),
             caught_up: false,
         }
     }
 
-    /// The cursor after the latest event that such a follower would have had. It may read the disk.
-    fn latest(&self, account: Option<Name>) -> io::Result<Cursor> {
+    /// The cursor after the latest event that such a follower would have had, and its place. It may read the disk.
+    fn latest(&self, account: Option<Name>) -> io::Result<(Cursor, u64)> {
         let (place, notice) = match account {
             Some(account) => (self.history.end_of(account.as_str())?, 0),
             None => (self.history.end()?, self.notices.last()),
         };
-        Ok(Cursor { place: self.veil.hide(place), notice })
+        Ok((Cursor { place: Veil::of(&self.history, self.shuffle)?.hide(place), notice }, place))
     }
 
     /// It may read the disk.
-    fn read(&self, account: Option<Name>, mut cursor: Cursor) -> io::Result<(Vec<Event>, Cursor)> {
+    fn read(&self, account: Option<Name>, mut cursor: Cursor) -> io::Result<(Vec<Event>, Cursor, u64)> {
         let mut events = Vec::new();
         for notice in account.map_or_else(|| self.notices.after(cursor.notice), |_| Vec::new()) {
             cursor.notice = notice.number;
             events.push(Event::of_notice(notice, cursor));
         }
-        let stretch =
-            self.history.after(self.veil.reveal(cursor.place), account.as_ref().map(Name::as_str))?;
+        let from = Veil::of(&self.history, self.shuffle)?.reveal(cursor.place);
+        let stretch = self.history.after(from, account.as_ref().map(Name::as_str))?;
+        // A restore's first rows may have come meanwhile.
+        let veil = Veil::of(&self.history, self.shuffle)?;
         for (entry, place) in
             stretch.entries.iter().filter(|(entry, _)| !["", Action::OWNER].contains(&entry.owner.as_str()))
         {
             events.extend(Event::of_entry(
                 &self.history,
                 entry,
-                Cursor { place: self.veil.hide(*place), ..cursor },
+                Cursor { place: veil.hide(*place), ..cursor },
             )?);
         }
-        Ok((events, Cursor { place: self.veil.hide(stretch.next), ..cursor }))
+        Ok((events, Cursor { place: veil.hide(stretch.next), ..cursor }, stretch.next))
     }
 }
 
@@ -158,24 +169,20 @@ impl Follower {
         self.position.unwrap_or_default()
     }
 
-    fn place(&self) -> u64 {
-        self.events.veil.reveal(self.position().place)
-    }
-
     /// The next batch, which may be empty. A cursor that the history never gave is
     /// [`io::ErrorKind::InvalidInput`]. Nothing is skipped if the call is dropped or fails.
     pub async fn read(&mut self) -> io::Result<Vec<Event>> {
         let (source, account) = (self.events.clone(), self.account);
         let Some(position) = self.position else {
-            self.cursor = spawn_blocking(move || source.latest(account)).await??;
+            (self.cursor, self.place) = spawn_blocking(move || source.latest(account)).await??;
             self.position = Some(self.cursor);
             return Ok(Vec::new());
         };
         let read = move || io::Result::Ok((source.history.end()?, source.read(account, position)?));
-        let (end, (events, position)) = spawn_blocking(read).await??;
-        self.position = Some(position);
+        let (end, (events, position, place)) = spawn_blocking(read).await??;
+        (self.position, self.place) = (Some(position), place);
         self.cursor = events.last().map_or(self.cursor, |last| last.cursor);
-        self.caught_up = self.place() >= end;
+        self.caught_up = self.place >= end;
         Ok(events)
     }
 
@@ -185,7 +192,7 @@ impl Follower {
             tokio::time::sleep(GATHER).await;
         }
         tokio::select! {
-            () = self.events.history.grown_past(self.place()) => {}
+            () = self.events.history.grown_past(self.place) => {}
             () = self.events.notices.given_after(self.position().notice), if self.account.is_none() => {}
         }
     }

@@ -75,7 +75,7 @@ impl Applications {
 }
 
 impl Node {
-    pub(super) fn set_versions(&mut self, cx: &mut Context<'_>, versions: Versions) {
+    pub(in crate::node) fn set_versions(&mut self, cx: &mut Context<'_>, versions: Versions) {
         Record::Versions(versions).append(cx, Urgency::Now);
         self.versions = versions;
     }

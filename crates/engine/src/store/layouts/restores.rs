@@ -1,11 +1,17 @@
 use super::*;
-use crate::store::{ExitCount, Repeat, Search};
+use crate::store::{ExitCount, Repeat, Seam, Search};
 
 layout!(
     struct Restore {
         epoch: u64,
         is_from_backup: bool,
         finished_at: Option<WallTime>,
+    }
+);
+layout!(
+    struct Seam {
+        at: WallTime,
+        last_trade: u64,
     }
 );
 layout!(enum Repeat { 0 => No, 1 => Maybe, 2 => Completed, 11 => Stated });

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tallow_journal::Entry;
+use tallow_journal::{Entry, EntryKey};
 
 use super::HistoryReader;
 use super::row::Row;
@@ -29,6 +29,11 @@ impl HistoryReader {
     /// The offset of the owner's newest row.
     pub fn newest(&self, owner: &str) -> io::Result<Option<u64>> {
         self.locate(self.salt().name_owner(owner))
+    }
+
+    /// The offset of the latest row with this key.
+    pub fn offset_of(&self, key: &EntryKey) -> io::Result<Option<u64>> {
+        self.locate(self.salt().name_key(key))
     }
 
     /// For an offset that a caller has given.
