@@ -12,7 +12,8 @@ from restores import restore_site
 def case(net, control):
     a, b = net.line(2)
     a.must("backup", "set", net.folder / "store")
-    for name in ("amina", "bruno"):  # In the 5 s before the next point.
+    a.must("backup", "off")  # So no later point has the accounts.
+    for name in ("amina", "bruno"):
         a.open_account(name, "USD")
     file = net.folder / "settings.toml"
     file.write_text(re.sub(r"fee_ppm = \d+", "fee_ppm = 150", a.must("settings", "export", "--no-accounts").out))
