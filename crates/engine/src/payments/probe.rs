@@ -128,7 +128,7 @@ impl Payments {
                 // A hop whose disks have just slowed down refuses the first probes. This node's then have too.
                 let has_slowed = cx.journal.lag(now) + cx.journal.round_trip() >= MAX_LAG / 4;
                 let corridor = self.corridors.entry(corridor).or_default();
-                corridor.note_refusal(since, code);
+                corridor.note_refusal(now, since, code);
                 corridor.unanswered(
                     now,
                     since,

@@ -1,6 +1,8 @@
 //! Tells from a corridor's round trips that a queue stands on its route.
 //!
 //! The queue is what a round trip takes beyond the fastest, as in Vegas. It must last, as in CoDel.
+//!
+//! A refusal waits in the same queues as a delivery, but for no commit. So a prompt one tells a slow disk from a queue.
 
 use std::time::Duration;
 
@@ -13,11 +15,16 @@ use crate::switch::MAX_LAG;
 /// How long the fastest round trip counts under congestion, when each later one may include the queue. Otherwise it is
 /// [`MAX_PAUSE`], so that a route which has simply become slower is soon taken as it is.
 const KEPT_IN_CONGESTION: Duration = Duration::from_secs(30);
+/// A refusal is prompt if it takes no more than this beyond the quickest delivery.
+const PROMPT: Duration = MAX_LAG.checked_div(4).unwrap();
 
 #[derive(Debug, Default)]
 pub(super) struct Queueing {
     fastest: Option<RoundTrip>,
     late_since: Option<Time>,
+    quickest_ever: Option<Duration>,
+    /// The last refusal for a late commit was prompt.
+    pub has_slow_disk: bool,
 }
 
 #[derive(Debug)]
@@ -30,15 +37,30 @@ struct RoundTrip {
 impl Queueing {
     /// Takes one more round trip, and returns whether a queue stands.
     pub fn watch(&mut self, now: Time, path: &Path, took: Duration, is_congested: bool) -> bool {
+        self.quickest_ever = Some(self.quickest_ever.map_or(took, |it| it.min(took)));
         let kept = if is_congested { KEPT_IN_CONGESTION } else { MAX_PAUSE };
         let Some(fastest) = self.fastest.as_ref().filter(|it| it.took <= took && now < it.at + kept) else {
-            *self = Self { fastest: Some(RoundTrip { path: path.clone(), took, at: now }), late_since: None };
+            (self.fastest, self.late_since) = (Some(RoundTrip { path: path.clone(), took, at: now }), None);
             return false;
         };
+        // A commit may have to wait for the one before.
+        let unqueued = fastest.took * if self.has_slow_disk { 2 } else { 1 };
         // Another route may just be longer.
-        let is_late = took > fastest.took + MAX_LAG && stops(path).eq(stops(&fastest.path));
+        let is_late = took > unqueued + MAX_LAG && stops(path).eq(stops(&fastest.path));
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         self.stands(now)
+    }
+
+    /// A hop has refused a try because its commits are late.
+    pub fn refused(&mut self, took: Duration) {
+        self.has_slow_disk = took <= self.quickest_ever.unwrap_or_default() + PROMPT;
+        if self.has_slow_disk {
+            self.measure_anew();
+        }
+    }
+
+    pub fn measure_anew(&mut self) {
+        (self.fastest, self.late_since) = (None, None);
     }
 
     pub fn stands(&self, now: Time) -> bool {
@@ -76,6 +98,19 @@ mod tests {
             after_a_fast_one(&Path::default(), true, trips),
             [false, false, false, false, true, false]
         );
+    }
+
+    #[test]
+    fn a_prompt_refusal_shows_that_a_slower_relay_has_no_queue() {
+        let stands_after = |refusal_ms| {
+            let (mut queueing, ms) = (Queueing::default(), Duration::from_millis);
+            queueing.watch(Time(0), &Path::default(), ms(20), false);
+            queueing.refused(ms(refusal_ms));
+            [(400, 320), (1_000, 620), (1_600, 620), (2_500, 900), (3_400, 900)]
+                .map(|(at, took)| queueing.watch(Time(0) + ms(at), &Path::default(), ms(took), true))
+        };
+        assert_eq!(stands_after(10), [false, false, false, false, true]);
+        assert_eq!(stands_after(300), [false, true, true, true, true]);
     }
 
     #[test]
