@@ -31,7 +31,7 @@ impl Payments {
         waiter: &EntryKey,
     ) {
         let (now, sending) = (cx.now.time, &self.sending[waiter]);
-        self.corridors.entry(corridor).or_default().probed(now);
+        self.corridors.entry(corridor).or_default().probed(now, self.window.probe_delay(now));
         let shipment = Shipment {
             value: Total::ZERO,
             minimum: None,
@@ -161,7 +161,12 @@ impl Payments {
 
     /// The probe is left to expire. It is worth nothing, so its payment can try another route at once.
     pub(super) fn on_overdue_probe(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: &EntryKey) {
-        let Probe { path, waiter, .. } = &self.probes[key];
+        let Probe { path, waiter, since, overdue, .. } = self.probes.get_mut(key).expect("it was just found");
+        let due_at = *since + self.window.grace(cx.now.time);
+        if cx.now.time < due_at {
+            *overdue = self.retries.set(due_at, *key);
+            return;
+        }
         let (path, waiter) = (path.clone(), *waiter);
         host.parts.routes.report(cx.now, &path, routes::Outcome::Overdue);
         if let Some(mut sending) = self.take_waiter(key, waiter) {
