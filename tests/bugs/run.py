@@ -31,8 +31,13 @@ FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 60
 TIMES = HERE / "times.tsv"
 SLOW_S, HEAVY_CPU_S = 30, 8
 PATIENCE_S = 420
-# It waits for 1,030 points of a backup, which take about six minutes.
-LONG_S = {"stores/versioned-bucket-restores-old-point --unaided": 720}
+LONG_S = {
+    # It waits for 1,030 points of a backup, which take about six minutes.
+    "stores/versioned-bucket-restores-old-point --unaided": 720,
+    # On a slow core these run up to four drills.
+    "load/rolling-restart-collapses-a-busy-mesh": 720,
+    "load/rolling-restart-collapses-a-busy-mesh --control": 720,
+}
 # A simulation only computes, so a busy machine stretches it.
 SIMULATION_PATIENCE_S = 1800
 # These run last, alone, with all the ports. A timed one compares two runs, so both need the same quiet cores.
