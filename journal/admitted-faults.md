@@ -70,7 +70,7 @@ An open one has a test that is expected to fail. A limit is one that the brief a
 | loans-skew-short-accounts | Open | [Its entry](bugs/loans-skew-short-accounts.md) |
 | surge-at-relay-queues | Open | [slow-relay-makes-payments-queue](bugs/slow-relay-makes-payments-queue.md) is fixed, and [short-of-cores-recovers-late](bugs/short-of-cores-recovers-late.md) is what is left |
 | full-lane-waits-instead-of-refusing | No longer shows | The second run below. Which change ended it was not traced |
-| slow-disks-cause-refusals | Open | [slow-disks-make-payments-wait](bugs/slow-disks-make-payments-wait.md), [slower-relay-is-taken-for-a-queue](bugs/slower-relay-is-taken-for-a-queue.md) |
+| slow-disks-cause-refusals | Open | [slow-disks-make-payments-wait](bugs/slow-disks-make-payments-wait.md). [slower-relay-is-taken-for-a-queue](bugs/slower-relay-is-taken-for-a-queue.md) is fixed |
 | raised-fee-fails-exact-payment | Fixed | [crumbs-and-raised-fees](bugs/crumbs-and-raised-fees.md) |
 | invoice-crumb-cannot-be-paid | Fixed | [Its entry](bugs/invoice-crumb-cannot-be-paid.md) |
 | short-lanes-wait-past-three-seconds | Open | `load/short-account-starves-a-lane` |

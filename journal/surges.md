@@ -25,6 +25,29 @@ One run each unless stated, on real processes. "Late" is over 15 s, in a surge o
 
 The wrong guesses were that the burst or the freed places were the cause, that a full machine was noticed late, and that priorities would cure it.
 
+## Probes fed the overload
+
+On a core that lost 35% of its time, the mesh sent 700 to 850 probes a second, and as few as 30 tries. Every bundle was overdue, so every corridor fell silent and every route came into doubt.
+Each silent corridor then sent several probes in one round trip, and probes take no place in the window. Four rules changed:
+
+- In an overload, a try counts against its route only once the extra time of 5 s has passed.
+- A corridor's probes are then twice the target further apart.
+- An overload lasts while nothing comes back. It used to lapse after a second, and one node then took on 1,875 payments.
+- The free places no longer grow with the delay that a full machine has learnt. They had reached 30 for each of 80 nodes.
+
+Trial builds, on a host whose other load varied greatly, so rows compare only roughly. They never blamed a route in an overload.
+
+| Option | Time lost | Late, in each run |
+|---|---|---|
+| Before | 35% | 233, 469, 1,693 |
+| The third rule, and a rate that counts only payments that moved | 35% | 1,024 |
+| That, and the first two | 35% | 4 |
+| That, and 3 s for a price to come | 35% | 463 |
+| **All four**, with or without that rate | 30% | 1, 0, 0 |
+| All four, on a crowded host | 33% | 86, 67, 12 |
+| A raised priority for a node that never sleeps | 30% | 11 |
+| The same for one that leaves requests unread, or has long rounds | 30% | 23,793 to 40,832 |
+
 ## What is left
 
 - Far receivers behind near peers show their distance [only by steady trips](bugs/far-receiver-gets-busy-on-full-machine.md).
