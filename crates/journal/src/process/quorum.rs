@@ -58,7 +58,7 @@ impl<'a> Voters<'a> {
     pub fn reached<T: Ord + Copy>(self, folder: Option<T>, of: impl Fn(&Link) -> Option<T>) -> Option<T> {
         let mut values = Vec::from_iter(self.mirrors().map(of).chain(self.has_folder.then_some(folder)));
         values.sort_unstable();
-        values[values.len() - self.majority()]
+        values.into_iter().nth_back(self.majority() - 1)?
     }
 
     /// The data folder always answers, if it is asked.

@@ -214,15 +214,13 @@ impl JournalStatus {
     }
 }
 
-/// How many a majority of the voters hear, without the mirrors on the host that is `lost`.
+/// How many a majority of each list of voters hear, without the mirrors on the host that is `lost`.
 pub(super) fn warm_standbys(mirrors: &Mirrors, is_standby: bool, now: Time, lost: Option<&str>) -> u8 {
-    // A standby may not have read of a change of mirrors yet, but only those in use hear the primary.
-    let left = mirrors.links.iter().filter(|link| Some(host_of(&link.endpoint.address)) != lost);
-    let sound = left.filter(|link| is_standby || link.seat.votes());
-    let sound = sound.flat_map(|link| &link.connection).filter(|to| is_sound(to, is_standby, now));
-    let mut counts: Vec<_> = sound.filter_map(|to| Some(to.report?.presence.warm_standbys)).collect();
-    counts.sort_unstable();
-    counts.iter().nth_back(mirrors.voters().count() / 2).copied().unwrap_or(0)
+    let heard = |link: &Link| {
+        let to = link.connection.as_ref().filter(|_| Some(host_of(&link.endpoint.address)) != lost)?;
+        Some(to.report.filter(|_| is_sound(to, is_standby, now))?.presence.warm_standbys)
+    };
+    mirrors.lists().map(|list| list.reached(None, heard)).min().flatten().unwrap_or(0)
 }
 
 /// A standby writes to no mirror, and goes by what the mirror says of the primary.

@@ -11,6 +11,7 @@ mod limits;
 mod losses;
 mod machines;
 mod members;
+mod promised_takeovers;
 mod random;
 mod spares;
 mod standbys;

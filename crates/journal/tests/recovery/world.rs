@@ -82,6 +82,8 @@ pub struct World {
     pub boots_older_program: bool,
     /// The hosts that are instances, with their numbers.
     pub instances: BTreeMap<usize, u8>,
+    /// The config's list of the instances' addresses.
+    pub addresses: &'static str,
     /// Set once one of the mirrors is the hosts' gateway.
     pub trunks: Option<Trunks>,
     /// The frames that hosts have sent to each mirror on their own connections.
@@ -126,6 +128,7 @@ impl World {
             memory_bytes: u64::MAX,
             boots_older_program: false,
             instances: BTreeMap::new(),
+            addresses: "",
             trunks: None,
             frames_to: BTreeMap::new(),
             in_transit: BTreeMap::new(),
@@ -195,8 +198,11 @@ impl World {
         let journal = &self.journals[self.journal_of(host)];
         self.owed[host] = journal.confirmed.len();
         let standby = self.instances.get(&host);
-        let standby =
-            standby.map(|&instance| StandbySettings { instance, addresses: String::new(), yields: false });
+        let standby = standby.map(|&instance| StandbySettings {
+            instance,
+            addresses: self.addresses.into(),
+            yields: false,
+        });
         let settings = JournalSettings { entropy: self.random.random(), standby, ..journal.settings.clone() };
         let mut chain = Chain::default();
         (chain.ballast_bytes, chain.is_older) = (self.ballast_bytes, self.boots_older_program);
