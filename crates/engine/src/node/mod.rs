@@ -604,6 +604,9 @@ impl Machine for Node {
         self.follow_lost_swaps(cx);
         self.poll_prices(cx);
         self.with_payments(|payments, host| payments.absorb_outcomes(cx, host));
+        while let Some((ticket, read)) = self.payments.next_unread() {
+            self.request(cx, ticket, read);
+        }
         self.repeat_lost_decisions(cx);
         self.with_payments(|payments, host| payments.note_statuses(cx, host));
         self.poll_routes(cx);

@@ -83,6 +83,7 @@ impl Node {
             self.gate.pass(Output::Reply(ticket, Err(Refusal::Unavailable)));
         } else {
             self.waiting.requests.push((row, cx.now.time, ticket, request));
+            self.waiting.look_at.get_or_insert(cx.now.time + POLL);
         }
         None
     }

@@ -16,7 +16,7 @@ use crate::address::Address;
 use crate::business::{Check, CheckResult, FirmOrder, PayeeDetails, check_name};
 use crate::history::{Activity, Payment, PaymentState};
 use crate::origin::Recall;
-use crate::request::{Output, Refusal, Reply, Ticket};
+use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::store::entry_key;
 use crate::timers::{DUE_PER_ROUND, Timers};
 
@@ -35,6 +35,8 @@ pub(super) struct Inquiries {
     by_account: BTreeMap<Name, usize>,
     timers: Timers<Ticket>,
     found: Found,
+    /// Those that have ended, and whose payments must be fetched from the store for the answer.
+    unread: Vec<(Ticket, Request)>,
 }
 
 /// The accounts whose nodes have just said that they exist. A run of quotes for one need not each ask.
@@ -218,6 +220,10 @@ impl Payments {
         }
     }
 
+    pub(crate) fn next_unread(&mut self) -> Option<(Ticket, Request)> {
+        self.inquiries.unread.pop()
+    }
+
     fn end_inquiry(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, ticket: Ticket, check: Check) {
         let Inquiries { open, by_account, timers, .. } = &mut self.inquiries;
         let Inquiry { account, note, key, quote, mut due, .. } = open.remove(&ticket).expect("it is open");
@@ -227,7 +233,7 @@ impl Payments {
         }
         match (key, quote) {
             (Some(key), _) if is_in_store(cx, account, &key) => {
-                host.parts.gate.pass(Output::Reply(ticket, Err(Refusal::Unavailable)))
+                self.inquiries.unread.push((ticket, Request::Payment { account, key }))
             }
             (Some(key), _) => {
                 if matches!(note, Note::Status { cancels: true, .. }) {
