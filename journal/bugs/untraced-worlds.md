@@ -15,6 +15,16 @@ Two more failed shortly before 2205c901.
 | 810034 | In a calm world a return fails for want of its store | `trading` makes no allowance for a store that the world has made fail. Whether it had was not checked |
 | 840827 | A node waits for a hub that should end its doubt | The hub was put back twice, and the node restarted after the second time. Not traced |
 
+## 3,000 more
+
+Three of the seeds from 900,001 failed at 93a30c97. Each passes with its change alone.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 901067 | [A cancel blamed a sound store](old-remittances-cancel-blames-the-store.md) | Fixed in the node |
+| 901923 | A node that was cut off from its mirrors met its restored hub, and was killed before that was committed. So it rightly waited for its operator. 840827 had the same words | The world counts a meeting only once it is committed |
+| 900667 | A hop on the only route had pretended to fund its hold, so no reimbursement could pass. The world wrote the payment off for that reason, and then demanded that its connector be paid | That payment's one packet may stay listed, at exactly its amount |
+
 ## Traced since
 
 These failed at 6972a4b7, each for another cause.

@@ -61,14 +61,25 @@ impl Contacts {
     }
 
     async fn watch(&self, stage: &Stage) -> Result<()> {
-        let mut were_up = BTreeMap::new();
+        let (mut were_up, mut met) = (BTreeMap::new(), BTreeMap::new());
         loop {
             for pair @ (node, hub) in memberships(stage) {
-                let mesh = stage.mesh();
+                let (now, mesh) = (stage.now(), stage.mesh());
                 let is_up = mesh.is_ready(Process::Node(node))
                     && !mesh.node(node).node().down_hubs().contains(&stage.plan().hubs[hub].name);
+                let journal = mesh.journal_status(mesh.primary(Process::Node(node))).unwrap_or_default();
                 // A connection that was up already may be one to the hub that is gone.
                 if were_up.insert(pair, is_up) == Some(false) && is_up {
+                    met.insert(pair, (journal.epoch, now));
+                } else if !is_up {
+                    met.remove(&pair);
+                }
+                // A crash undoes a meeting that has yet to be committed.
+                if met
+                    .get(&pair)
+                    .is_some_and(|&(epoch, at)| epoch == journal.epoch && at + journal.lag <= now)
+                {
+                    met.remove(&pair);
                     self.parted.borrow_mut().remove(&pair);
                 }
             }

@@ -38,12 +38,15 @@ impl Edge<'_> {
             == (stage.of_hold(entry, FUNDS) - spent, left.overdue + left.lost + left.unanswered);
         ensure!(is_right, "the payer has {left:?}, and sent {spent}");
         self.check_client(sent).await?;
-        let mut replays = BTreeMap::new();
+        let (mut replays, mut stranded) = (BTreeMap::new(), BTreeSet::new());
         for bought in bought {
-            replays
-                .insert(bought.details.destination.clone(), replayable(stage, &self.payment(bought).await?));
+            let (destination, payment) = (&bought.details.destination, self.payment(bought).await?);
+            replays.insert(destination.clone(), replayable(stage, &payment));
+            if payment.written_off > Total::ZERO && stage.is_cut_off(entry, self.exit) {
+                stranded.insert(destination.clone());
+            }
         }
-        self.check_connectors(replays).await
+        self.check_connectors(replays, stranded).await
     }
 
     /// The most that the hops on the way to an address may have skimmed, as a share. `None` if one had false prices.
@@ -320,8 +323,13 @@ impl Edge<'_> {
         Ok(listed.into_iter().filter(|it| self.connectors.contains(&it.account)).collect())
     }
 
-    /// A hop that sends old frames again may have sent each address as many copies as `replays` has.
-    async fn check_connectors(&self, mut replays: BTreeMap<String, u128>) -> Result<()> {
+    /// A hop that sends old frames again may have sent each address as many copies as `replays` has. Each address in
+    /// `stranded` has one packet whose reimbursement had no way, and was written off.
+    async fn check_connectors(
+        &self,
+        mut replays: BTreeMap<String, u128>,
+        mut stranded: BTreeSet<String>,
+    ) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
         let (mut carried, mut copies) = (BTreeMap::<_, Total>::new(), BTreeMap::<_, Vec<_>>::new());
         let mut repeated = BTreeSet::new();
@@ -362,6 +370,7 @@ impl Edge<'_> {
                     listed.amount.0 == prepare.amount
                 } else {
                     listed.amount.total() <= self.play(&prepare.destination, Amount(prepare.amount).total())
+                        || listed.amount.0 == prepare.amount && stranded.remove(&prepare.destination)
                 };
                 ensure!(is_right && listed.account == *account, "{listed:?} is listed for {prepare:?}");
                 borne += listed.amount;
