@@ -108,6 +108,19 @@ impl<'a> Vault<'a> {
 
     pub fn lose(&self) {
         self.objects.take();
+        self.note_loss();
+    }
+
+    pub fn lose_an_object(&self) {
+        let names = Vec::from_iter(self.objects.borrow().keys().cloned());
+        let name = &names[self.stage.within(0..names.len())];
+        self.stage.tell(format_args!("the store of {} loses {name}", self.process));
+        self.objects.borrow_mut().remove(name);
+        self.stage.count("objects lost");
+        self.note_loss();
+    }
+
+    fn note_loss(&self) {
         self.stage.begin_store_trouble(self.process);
         self.was_lost.set(true);
         self.reported.set(None);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tallow_engine::business::Payer;
-use tallow_engine::{Order, Request};
+use tallow_engine::{Order, Refusal, Request};
 use tallow_journal::backup::Extent;
 
 use super::backups::Vault;
@@ -63,15 +63,28 @@ impl Erased {
 }
 
 async fn lose_store(stage: &Stage, vault: &Vault<'_>, node: usize) -> Result<()> {
-    stage.tell(format_args!("the store of {} is lost", vault.process));
-    vault.lose();
-    if stage.plan().scenario.network.mirrors > 1 && stage.once_in(2) {
+    let (key, method) = (format!("before the loss at {:?}", stage.now()), stage.plan().home(node).name);
+    let order = Order::new(customer(), &key, method, stage.plan().address(node), stage.of_hold(node, 0.01));
+    let is_used = stage.insist(node, Request::Pay { order: order.clone(), wait: SECOND }).await?.is_ok();
+    vault.await_new_point().await?;
+    if stage.once_in(2) {
+        stage.tell(format_args!("the store of {} is lost", vault.process));
+        vault.lose();
+    } else {
+        vault.lose_an_object();
+    }
+    if stage.plan().scenario.network.mirrors > 1 {
         stage.touch(vault.process);
         lose_disks(stage, node).await?;
         stage.count("stores lost along with a disk");
     }
     stage.eventually(async |_| vault.verify().await).await?;
     stage.count("lost stores filled again");
+    if is_used {
+        let order = Order { amount: order.amount + order.amount, ..order };
+        let answer = stage.insist(node, Request::Pay { order, wait: SECOND }).await?;
+        ensure!(matches!(answer, Err(Refusal::KeyReused(_))), "the used key {key} got {answer:?}");
+    }
     Ok(())
 }
 
