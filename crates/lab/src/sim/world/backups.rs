@@ -54,7 +54,8 @@ pub struct Vault<'a> {
     lags: bool,
     /// The same, but only once it has a point, which one that always lags seldom gets before the act ends.
     falls_behind: bool,
-    was_lost: Cell<bool>,
+    was_emptied: Cell<bool>,
+    lost_objects: RefCell<Vec<String>>,
     has_edition: Cell<bool>,
     /// The time of the last point that was reported, and how many points were begun since.
     reported: Cell<Option<(WallTime, u32)>>,
@@ -83,7 +84,8 @@ impl<'a> Vault<'a> {
             retains: Cell::new(matches!(process, Process::Node(_)) && !stage.once_in(3)),
             lags: stage.once_in(3),
             falls_behind: stage.once_in(3),
-            was_lost: Cell::new(false),
+            was_emptied: Cell::new(false),
+            lost_objects: RefCell::default(),
             reported: Cell::new(None),
             has_edition: Cell::new(false),
             exits: RefCell::default(),
@@ -103,11 +105,12 @@ impl<'a> Vault<'a> {
 
     /// Whether it has old history, and all of that can be fetched back.
     pub fn can_be_left(&self) -> bool {
-        self.has_edition.get() && !self.was_lost.get()
+        self.has_edition.get() && !self.was_emptied.get() && self.lost_objects.borrow().is_empty()
     }
 
     pub fn lose(&self) {
         self.objects.take();
+        self.was_emptied.set(true);
         self.note_loss();
     }
 
@@ -116,13 +119,13 @@ impl<'a> Vault<'a> {
         let name = &names[self.stage.within(0..names.len())];
         self.stage.tell(format_args!("the store of {} loses {name}", self.process));
         self.objects.borrow_mut().remove(name);
+        self.lost_objects.borrow_mut().push(name.clone());
         self.stage.count("objects lost");
         self.note_loss();
     }
 
     fn note_loss(&self) {
         self.stage.begin_store_trouble(self.process);
-        self.was_lost.set(true);
         self.reported.set(None);
     }
 
@@ -308,7 +311,10 @@ impl Source for &Run<'_> {
                 stage.note_point(*process, at.wall);
                 stage.end_store_trouble(*process);
             }
-            News::Lost(name) if !self.vault.was_lost.get() => {
+            News::Lost(name)
+                if !self.vault.was_emptied.get()
+                    && !self.vault.lost_objects.borrow().iter().any(|it| it.starts_with(name)) =>
+            {
                 stage.fail(format_args!("the keeper of {process} misses {name}"))
             }
             News::Shelved(Ok(Some(_))) => {

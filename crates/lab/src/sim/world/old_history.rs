@@ -66,14 +66,15 @@ async fn lose_store(stage: &Stage, vault: &Vault<'_>, node: usize) -> Result<()>
     let (key, method) = (format!("before the loss at {:?}", stage.now()), stage.plan().home(node).name);
     let order = Order::new(customer(), &key, method, stage.plan().address(node), stage.of_hold(node, 0.01));
     let is_used = stage.insist(node, Request::Pay { order: order.clone(), wait: SECOND }).await?.is_ok();
-    vault.await_new_point().await?;
-    if stage.once_in(2) {
+    let is_whole = stage.once_in(2);
+    if is_whole {
         stage.tell(format_args!("the store of {} is lost", vault.process));
         vault.lose();
     } else {
+        vault.await_new_point().await?;
         vault.lose_an_object();
     }
-    if stage.plan().scenario.network.mirrors > 1 {
+    if stage.plan().scenario.network.mirrors > 1 && (!is_whole || stage.once_in(2)) {
         stage.touch(vault.process);
         lose_disks(stage, node).await?;
         stage.count("stores lost along with a disk");

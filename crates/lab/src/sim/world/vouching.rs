@@ -22,6 +22,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub struct Contacts {
     /// Each node, with a hub that has accepted a loss since the node last had it up.
     parted: RefCell<BTreeSet<(usize, usize)>>,
+    /// The epoch and time of each meeting that has yet to be committed, and that a crash would undo.
+    met: RefCell<BTreeMap<(usize, usize), (u64, Duration)>>,
     restored_hubs: RefCell<BTreeSet<usize>>,
 }
 
@@ -51,9 +53,12 @@ impl Contacts {
         if let Process::Hub(hub) = process {
             restored.insert(hub);
         }
-        self.parted.borrow_mut().extend(memberships(stage).filter(|&(node, hub)| {
-            restored.contains(&hub) && [Process::Node(node), Process::Hub(hub)].contains(&process)
-        }));
+        for pair @ (node, hub) in memberships(stage) {
+            if restored.contains(&hub) && [Process::Node(node), Process::Hub(hub)].contains(&process) {
+                self.parted.borrow_mut().insert(pair);
+                self.met.borrow_mut().remove(&pair);
+            }
+        }
     }
 
     pub async fn watch_during(&self, stage: &Stage, work: impl Future<Output = Result<()>>) -> Result<()> {
@@ -61,20 +66,18 @@ impl Contacts {
     }
 
     async fn watch(&self, stage: &Stage) -> Result<()> {
-        let (mut were_up, mut met) = (BTreeMap::new(), BTreeMap::new());
+        let mut were_up = BTreeMap::new();
         loop {
             for pair @ (node, hub) in memberships(stage) {
-                let (now, mesh) = (stage.now(), stage.mesh());
+                let (now, mesh, mut met) = (stage.now(), stage.mesh(), self.met.borrow_mut());
                 let is_up = mesh.is_ready(Process::Node(node))
                     && !mesh.node(node).node().down_hubs().contains(&stage.plan().hubs[hub].name);
                 let journal = mesh.journal_status(mesh.primary(Process::Node(node))).unwrap_or_default();
                 // A connection that was up already may be one to the hub that is gone.
-                if were_up.insert(pair, is_up) == Some(false) && is_up {
+                let up_in = is_up.then_some(journal.epoch);
+                if were_up.insert(pair, up_in).is_some_and(|before| before != up_in) && is_up {
                     met.insert(pair, (journal.epoch, now));
-                } else if !is_up {
-                    met.remove(&pair);
                 }
-                // A crash undoes a meeting that has yet to be committed.
                 if met
                     .get(&pair)
                     .is_some_and(|&(epoch, at)| epoch == journal.epoch && at + journal.lag <= now)

@@ -38,12 +38,13 @@ impl Edge<'_> {
             == (stage.of_hold(entry, FUNDS) - spent, left.overdue + left.lost + left.unanswered);
         ensure!(is_right, "the payer has {left:?}, and sent {spent}");
         self.check_client(sent).await?;
-        let (mut replays, mut stranded) = (BTreeMap::new(), BTreeSet::new());
+        let (mut replays, mut stranded) = (BTreeMap::new(), BTreeMap::new());
         for bought in bought {
             let (destination, payment) = (&bought.details.destination, self.payment(bought).await?);
             replays.insert(destination.clone(), replayable(stage, &payment));
             if payment.written_off > Total::ZERO && stage.is_cut_off(entry, self.exit) {
-                stranded.insert(destination.clone());
+                let worth = stage.worth(payment.written_off, entry, self.exit);
+                stranded.insert(destination.clone(), worth + self.play(destination, worth));
             }
         }
         self.check_connectors(replays, stranded).await
@@ -324,11 +325,11 @@ impl Edge<'_> {
     }
 
     /// A hop that sends old frames again may have sent each address as many copies as `replays` has. Each address in
-    /// `stranded` has one packet whose reimbursement had no way, and was written off.
+    /// `stranded` has one packet whose reimbursement had no way, and was written off for at most that much.
     async fn check_connectors(
         &self,
         mut replays: BTreeMap<String, u128>,
-        mut stranded: BTreeSet<String>,
+        mut stranded: BTreeMap<String, Total>,
     ) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
         let (mut carried, mut copies) = (BTreeMap::<_, Total>::new(), BTreeMap::<_, Vec<_>>::new());
@@ -370,7 +371,8 @@ impl Edge<'_> {
                     listed.amount.0 == prepare.amount
                 } else {
                     listed.amount.total() <= self.play(&prepare.destination, Amount(prepare.amount).total())
-                        || listed.amount.0 == prepare.amount && stranded.remove(&prepare.destination)
+                        || listed.amount.0 == prepare.amount
+                            && stranded.remove(&prepare.destination) >= Some(listed.amount.total())
                 };
                 ensure!(is_right && listed.account == *account, "{listed:?} is listed for {prepare:?}");
                 borne += listed.amount;
