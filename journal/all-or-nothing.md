@@ -126,4 +126,4 @@ The sender records the waiver before it asks. The receiver's word `cancelled` wo
 
 - Each payment checks the makers' room by itself. Several large ones that begin together can all fall short, and each then costs a round trip.
 - A return states its minimum, so a relay or maker on its way can take up to the cover. The budget bounds that.
-- A customer whose receiver returns all that it is sent can still use up the budget. The notice `budget_low` tells the operator.
+- A customer whose receiver returns all that it is sent can use [half the budget](bugs/returns-drain-the-cover-budget.md).

@@ -8,4 +8,5 @@
 - **Why it stayed:** On old books that credit may be spent, and the node would pay its customers for packets that it cannot capture. One copy cannot show that it is whole.
 - **Mended in part:** A reboot that lost no disk [no longer needs `accept_loss`](vouched-books-wait-for-no-hub.md).
 - **Not tried:** Keeping the credit if the operator gives `data/not-restored` as well, or if the copy ends in a clean stop. A backup can end in one too.
+- **The two histories:** The folder is the latest, or it is a copy from before the peer spent its whole hold. Only that peer knows which, and it gains by lying. To count the credit in the first lets it spend the hold twice in the second, which passes the bound.
 - **Test:** `journal/accept-loss-in-hub-outage-stops-receipts --strict`, which is expected to fail. The plain form bounds the harm, and must hold.

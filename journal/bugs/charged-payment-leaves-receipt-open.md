@@ -5,4 +5,4 @@
 - **Cause:** `abandon` ended it at once, and sent no closing.
 - **Fix:** It sends one, which outlives the payment.
 - **Test:** `remittances/charged-payment-leaves-receipt-open`.
-- **Cost:** The closing is sent once, so a receiver that is down misses it. `remittances/charge-in-an-outage-leaves-receipt-open` shows that, and is expected to fail.
+- **Cost:** None. At first it was sent once, and [a receiver that was down missed it](charge-in-an-outage-leaves-receipt-open.md).

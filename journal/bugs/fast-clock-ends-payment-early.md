@@ -13,4 +13,5 @@
 
   The last two also ended the payment early once the file was removed, which stood for a reboot or a takeover. That is when a clock jumps.
 - **Not tried:** Journalling the time since boot with each payment, which changes a stored layout and still misses reboots. A mirror could say how long ago it took the last write, which changes the journal's protocol.
+- **What is shown:** After a reboot, an hour's outage and a clock an hour ahead look alike and need opposite answers. The script restarts only the process, and there the time since boot could tell them apart.
 - **Test:** `payments/fast-clock-ends-payment-early --strict`, which is expected to fail. The plain form bounds the harm, and must hold.

@@ -56,19 +56,15 @@ test("the treasury's banner writes amounts as the page does", async (t) => {
   assert.match(banner, /\d,\d{3}\.\d\d KES.* are [\d,]+,\d{3}\.\d\d\b/);
 });
 
-test(
-  "a change that comes between a dialog's read and its write is kept",
-  { todo: "edit-within-a-round-trip-is-undone" },
-  async (t) => {
-    const set = (max) => maker.call("PUT", `/v1/bands/${USD}`, { min: "1", max });
-    await set("90");
-    const page = await pageOf(t, maker, "Funding");
-    await page.route("**/v1/bands/*", (route) => set("70").then(() => route.continue()));
-    await press(page, `Band of ${USD}`);
-    await save(page, { min: "2" });
-    assert.equal((await bandOf(USD)).max, "70.00");
-  },
-);
+test("a change that comes between a dialog's read and its write is kept", async (t) => {
+  const set = (max) => maker.call("PUT", `/v1/bands/${USD}`, { min: "1", max });
+  await set("90");
+  const page = await pageOf(t, maker, "Funding");
+  await page.route("**/v1/bands/*", (route) => set("70").then(() => route.continue()));
+  await press(page, `Band of ${USD}`);
+  await save(page, { min: "2" });
+  assert.equal((await bandOf(USD)).max, "70.00");
+});
 
 test("a relay that is barred elsewhere shows within three refreshes", async (t) => {
   const page = await pageOf(t, west, "Network");

@@ -16,6 +16,8 @@ pub enum Refusal {
     NotFound(String),
     #[error("the key {0:?} was already used for a different request")]
     KeyReused(String),
+    #[error("it has changed since it was read")]
+    Changed,
     #[error("the account has {available} {method} available, and needs {needed}")]
     Insufficient { method: Method, available: Total, needed: Total },
     #[error(

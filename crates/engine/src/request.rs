@@ -85,6 +85,10 @@ pub enum Proviso {
     Edition(Name, Edition),
     /// The API drew the token that the request sets, and the same request does not wait with another.
     DrawnToken,
+    /// This entry of the settings is still as its caller read it.
+    Entry(Box<Change>),
+    /// The same for a budget.
+    Budget(Method, Option<Box<business::BudgetTerms>>),
 }
 
 /// One content of a file of payments.

@@ -117,12 +117,23 @@ export function ask({ title, text, verb, subject = [], fields = [], isUnrepeatab
 
 /**
  * For a request that sets a whole entry. Only what was edited changes, whatever else has since the dialog opened.
- * @template {object} T
+ * The node refuses a write if the entry is no longer as it was read, and the edits are then laid over the new one.
+ * @template T
  * @param {Question} question @param {() => Promise<T>} read
- * @param {(entry: T & Record<string, string>) => Promise<unknown>} write
+ * @param {(was: T, edits: Record<string, string>, query: string) => Promise<unknown>} write
  */
 export const askToEdit = (question, read, write) =>
-  ask(question, async (edits) => Object.keys(edits).length > 0 && write({ ...(await read()), ...edits }));
+  ask(question, async (edits) => {
+    if (Object.keys(edits).length === 0) return;
+    for (let triesLeft = 2; ; triesLeft--) {
+      const was = await read();
+      try {
+        return await write(was, edits, `?${new URLSearchParams({ was: JSON.stringify(was ?? null) })}`);
+      } catch (error) {
+        if (!(error instanceof Refused && error.status === 409 && triesLeft > 0)) throw error;
+      }
+    }
+  });
 
 export const newKey = () => `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
 

@@ -235,8 +235,17 @@ function changeLimits(nameAndMethod) {
     if (!latest) throw new Refused(404, "the lane has been closed");
     return latest;
   }
-  askToEdit({ title: `Limits of ${name} in ${method}`, text, verb: "Save", fields }, read, (entry) =>
-    call(`/v1/peers/${name}/lanes/${method}`, { ...entry, cap_in: entry.cap_in || undefined }, "PUT"),
+  askToEdit(
+    { title: `Limits of ${name} in ${method}`, text, verb: "Save", fields },
+    read,
+    (was, edits, query) => {
+      const entry = { ...was, ...edits };
+      return call(
+        `/v1/peers/${name}/lanes/${method}${query}`,
+        { ...entry, cap_in: entry.cap_in || undefined },
+        "PUT",
+      );
+    },
   );
 }
 

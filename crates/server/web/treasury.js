@@ -80,12 +80,14 @@ export async function showTreasury() {
 /** @param {string} method */
 function changeBand(method) {
   /** @param {Api.Funds[]} all */
-  function bandIn(all) {
-    const { min = "", max = "", notice_s } = all.find((it) => it.method === method)?.band ?? {};
+  const bandIn = (all) => all.find((it) => it.method === method)?.band;
+  /** @param {Api.Funds["band"] | undefined} band */
+  function asTyped(band) {
+    const { min = "", max = "", notice_s } = band ?? {};
     // The node gives zero for a least that was left out.
     return { min: max && Number(min) === 0 ? "" : min, max, notice_s };
   }
-  const { min, max } = bandIn(known);
+  const { min, max } = asTyped(bandIn(known));
   const text =
     "You are warned when the funds leave it, with the amount that brings them back to its middle. Leave both empty for no band.";
   const fields = [
@@ -93,9 +95,10 @@ function changeBand(method) {
     { name: "max", label: "Most", value: max, isOptional: true },
   ];
   const read = async () => bandIn((await call("/v1/treasury")).methods);
-  askToEdit({ title: `Band of ${method}`, text, verb: "Save", fields }, read, ({ notice_s, ...band }) => {
+  askToEdit({ title: `Band of ${method}`, text, verb: "Save", fields }, read, (was, edits, query) => {
+    const { notice_s, ...band } = { ...asTyped(was), ...edits };
     const edges = Object.entries(band).filter(([, amount]) => amount);
-    const path = `/v1/bands/${method}`;
+    const path = `/v1/bands/${method}${query}`;
     return edges.length > 0
       ? call(path, { notice_s, ...Object.fromEntries(edges) }, "PUT")
       : call(path, {}, "DELETE");

@@ -78,9 +78,11 @@ onPress(byId("underwriting"), {
     const fields = [{ name: "amount", label: "Budget", value: amount }];
     askToEdit(
       { title: `Budget in ${method}`, text, verb: "Save", fields },
-      async () => ({ ...(await readBudget(method)) }),
-      ({ amount, cover_ppm, margin_ppm }) =>
-        call(`/v1/budgets/${method}`, { amount, cover_ppm, margin_ppm }, "PUT"),
+      async () => {
+        const it = await readBudget(method);
+        return it && { amount: it.amount, cover_ppm: it.cover_ppm, margin_ppm: it.margin_ppm };
+      },
+      (was, edits, query) => call(`/v1/budgets/${method}${query}`, { ...was, ...edits }, "PUT"),
     );
   },
   renew(method) {

@@ -302,12 +302,18 @@ impl Usage {
     }
 
     /// Each is given once, and again only after the lane recovers or its loss doubles.
-    pub fn warn(&mut self, lane: &Lane, events: &mut Vec<Event>) {
+    pub fn warn(&mut self, lane: &Lane, least_share: impl FnOnce() -> Total, events: &mut Vec<Event>) {
         let (peer, method, loss) = (lane.peer, lane.method, lane.loss());
         let full = self.full(lane).0;
+        let due = match self.used_at {
+            None if self.owed == Total::ZERO => 0,
+            // An earlier run has used it, and this one has yet to share out the capital.
+            None if self.target == Total::MAX => full.min(least_share().0),
+            _ => full,
+        };
         if self.credit.0 >= full / 2 {
             self.told_low = false;
-        } else if self.credit.0 < full / 4 && self.used_at.is_some() && !self.told_low {
+        } else if self.credit.0 < due / 4 && !self.told_low {
             self.told_low = true;
             events.push(Event::HoldLow { peer, method, sendable: lane.sendable() });
         }

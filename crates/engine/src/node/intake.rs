@@ -207,6 +207,13 @@ impl Node {
                     "a file with other rows has been run under this key meanwhile, so this row was not sent";
                 may_pass.then_some(()).ok_or_else(|| Refusal::Invalid(cause.into()))
             }
+            Proviso::Entry(was) => {
+                (self.settings.counterpart(&was) == *was).then_some(()).ok_or(Refusal::Changed)
+            }
+            Proviso::Budget(method, was) => {
+                let terms = self.accounts.budgets.get(method).map(|it| it.terms);
+                (terms.as_ref() == was.as_deref()).then_some(()).ok_or(Refusal::Changed)
+            }
             Proviso::DrawnToken => {
                 self.oversight.expire(cx);
                 let asked = request.clone().without_token();

@@ -547,6 +547,7 @@ impl Machine for Node {
         self.payments.fees.start(cx.now);
         self.funding.start(cx, self.key);
         self.accounts.start(&self.settings.accounts);
+        self.accounts.budgets.start();
         self.oversight.start(cx);
         self.oversight.set_admin(cx, self.api_tokens.and_then(|it| it.admin));
         self.gate.pass(Output::Tokens(self.tokens()));

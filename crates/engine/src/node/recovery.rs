@@ -60,11 +60,15 @@ impl Node {
             Record::Handed(id, handed) => self.switch.handed.replay(id, handed.map(Cow::into_owned)),
             Record::Payment(progress) => self.payments.replay(progress.into_owned()),
             Record::PaymentEnded(key) => self.payments.replay_end(&key),
+            Record::Closing(key, it) => self.payments.closings.owed.replay(key, it),
             Record::Gathering(id, it) => self.payments.remittances.gatherings.replay(id, it),
             Record::Return(id, it) => self.payments.remittances.returns.replay(id, it),
             Record::Recourse(key, it) => self.payments.remittances.recourses.replay(key, it),
             Record::FirmQuote(key, it) => self.payments.remittances.quotes.replay(key, it),
             Record::Budget(method, terms, lost) => self.accounts.budgets.replay(method, terms, lost),
+            Record::ReturnCosts(account, method, costs) => {
+                self.accounts.budgets.replay_costs((account, method), costs)
+            }
             Record::ClosedUntil(until) => self.payments.dust.closed_until = until,
             Record::LowFee(fee) => self.payments.fees.replay(fee),
             Record::Change(change) => {
@@ -138,6 +142,7 @@ impl Node {
         self.oversight.checkpoint().for_each(|record| write(Record::Oversight(&record)));
         self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
+        self.payments.closings.owed.checkpoint().for_each(&mut write);
         self.payments.untold.checkpoint().for_each(&mut write);
         self.payments.aftermath.checkpoint().for_each(&mut write);
         for (prefix, is_learned) in &self.route_origins {

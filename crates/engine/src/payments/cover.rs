@@ -209,7 +209,7 @@ impl Payments {
         if is_awaited || stays {
             self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
         } else if cover.is_some() {
-            host.parts.accounts.budgets.count(cx, payment.order.from, gain);
+            host.parts.accounts.budgets.count(cx, (payment.order.account, payment.order.from), gain);
         }
     }
 
@@ -234,7 +234,7 @@ impl Payments {
         let (recourses, accounts) = (&mut self.remittances.recourses, &mut *host.parts.accounts);
         let Some(&recourse) = recourses.get(&key) else { return };
         if recourse.cover.is_some() {
-            accounts.budgets.count(cx, recourse.method, recourse.gain);
+            accounts.budgets.count(cx, (recourse.account, recourse.method), recourse.gain);
         }
         if recourse.is_awaited {
             recourses.put(cx, accounts, key, Recourse { cover: None, gain: Signed::ZERO, ..recourse });

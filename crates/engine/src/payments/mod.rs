@@ -13,6 +13,7 @@ mod attempt_log;
 mod cancel;
 mod charges;
 mod checks;
+mod closings;
 mod corridor;
 mod cover;
 mod distance;
@@ -76,6 +77,7 @@ use foldhash::{HashMap, HashMapExt};
 
 use self::aftermath::Aftermath;
 use self::checks::Checks;
+use self::closings::Closings;
 use self::corridor::{Corridor, CorridorId};
 use self::dust::Dust;
 pub(crate) use self::exits::Exits;
@@ -129,6 +131,7 @@ pub(crate) struct Payments {
     pub dust: Dust,
     refused_dust: RefusedDust,
     pub checks: Checks,
+    pub closings: Closings,
     pub untold: Untold,
     pub aftermath: Aftermath,
     pub lost_statuses: LostStatuses,
@@ -195,6 +198,7 @@ impl Payments {
             dust: Dust::new(),
             refused_dust: RefusedDust::default(),
             checks: Checks::default(),
+            closings: Closings::default(),
             untold: Untold::new(key),
             aftermath: Aftermath::default(),
             lost_statuses: LostStatuses::default(),
@@ -260,6 +264,7 @@ impl Payments {
         let at_once = (!self.fetched.is_empty() || !self.stopping.is_empty()).then_some(Time(0));
         let notes = earliest([
             self.checks.deadline(),
+            self.closings.owed.deadline(),
             self.untold.deadline(),
             self.inquiries.deadline(),
             self.lost_statuses.deadline(),

@@ -10,7 +10,7 @@ use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{ExchangeKey, Time};
 
 use super::Payments;
-use super::envelope::{Envelope, sender_of};
+use super::envelope::{Envelope, SealedPart, sender_of};
 use super::host::Host;
 use super::plan::Shipment;
 use super::progress::expiry;
@@ -20,7 +20,7 @@ use super::statuses::Heard;
 use super::untold::PER_NOTE;
 use crate::address::Address;
 use crate::business::{Check, PayeeDetails, SignedStatus};
-use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
+use crate::frame::{Bundle, BundleId, Hop, Part, Rejection, Timing};
 use crate::gate::Held;
 use crate::history::{PaymentState, own_account};
 use crate::origin::Recall;
@@ -87,6 +87,22 @@ pub(super) struct Asked {
     envelope: Envelope,
     path: Path,
     since: Time,
+}
+
+/// A packet of nothing that belongs to no pending payment.
+pub(super) struct Errand<'a> {
+    pub id: BundleId,
+    pub from: Method,
+    pub path: &'a Path,
+    pub destination: &'a str,
+    pub sealed: SealedPart,
+    pub awaits_commit: bool,
+}
+
+impl Errand<'_> {
+    pub fn key(id: BundleId) -> EntryKey {
+        u128::from(id.0).to_le_bytes()
+    }
 }
 
 impl Payments {
@@ -190,40 +206,49 @@ impl Payments {
             let want = Want { from, to: to.node, to_method: to.method, avoid: &[] };
             let path = host.plan(cx, &Shipment::of_nothing(want)).ok()?.path;
             let (since, id) = (cx.now.time, host.switch.fresh_id());
-            let key = u128::from(id.0).to_le_bytes();
+            let key = Errand::key(id);
             let announced = || Some(host.parts.routes.node(to.node)?.exchange_key);
             let receiver = self.secrets.receiver(to.node, announced)?;
             let destination = &self.secrets.preparer.destination(to, &key);
             let envelope = self.secrets.envelope(&receiver, destination)?;
             let sealed = envelope.seal_note(&note);
-            let hops = path.steps.iter().map(|step| Hop {
-                node: step.node,
-                method: step.method,
-                least: Amount::ZERO,
-            });
-            let bundle = Bundle {
-                id,
-                deadline: since + expiry(hops.len()),
-                timing: Timing::Durable,
-                handover: Default::default(),
-                method: from,
-                route: hops.collect(),
-                destination,
-                parts: vec![Part { amount: Amount::ZERO, condition: sealed.condition, data: &sealed.data }],
-            };
-            let upstream = Upstream::Payment { account: own_account(), method: from, key, number: 0 };
-            match host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()? {
-                Some(delivery) => _ = self.deliver(cx, host, &delivery).ok()?,
-                // A crash must not take back what this node has signed, or forget who has cancelled.
-                None if matches!(note, Note::Statuses(_) | Note::Status { cancels: true, .. }) => {
-                    host.parts.gate.hold(cx.journal.flush(), Held::Launch(id))
-                }
-                None => host.switch.let_leave(cx, &mut host.parts, id),
-            }
+            // A crash must not take back what this node has signed, or forget who has cancelled.
+            let awaits_commit = matches!(note, Note::Statuses(_) | Note::Status { cancels: true, .. });
+            self.send_errand(cx, host, Errand { id, from, path: &path, destination, sealed, awaits_commit })?;
             self.notes.insert(key, Asked { asker, envelope, path, since });
             Some(())
         };
         send(asker).is_some()
+    }
+
+    /// `Some` if it has left. Its outcome then comes under [`Errand::key`].
+    pub(super) fn send_errand(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        errand: Errand<'_>,
+    ) -> Option<()> {
+        let Errand { id, from, path, destination, sealed, awaits_commit } = errand;
+        let hops =
+            path.steps.iter().map(|step| Hop { node: step.node, method: step.method, least: Amount::ZERO });
+        let bundle = Bundle {
+            id,
+            deadline: cx.now.time + expiry(hops.len()),
+            timing: Timing::Durable,
+            handover: Default::default(),
+            method: from,
+            route: hops.collect(),
+            destination,
+            parts: vec![Part { amount: Amount::ZERO, condition: sealed.condition, data: &sealed.data }],
+        };
+        let upstream =
+            Upstream::Payment { account: own_account(), method: from, key: Errand::key(id), number: 0 };
+        match host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()? {
+            Some(delivery) => _ = self.deliver(cx, host, &delivery).ok()?,
+            None if awaits_commit => host.parts.gate.hold(cx.journal.flush(), Held::Launch(id)),
+            None => host.switch.let_leave(cx, &mut host.parts, id),
+        }
+        Some(())
     }
 
     pub(super) fn receive_note(

@@ -11,7 +11,7 @@ use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Payments;
 use super::overtake::tell_taken_twice;
-use super::sending::{Phase, Sending};
+use super::sending::Sending;
 use super::{PreparedOrder, Progress, StreamDetails};
 use crate::accounts::Free;
 use crate::business::Id;
@@ -181,6 +181,7 @@ impl Payments {
 
     /// Carries on with the payments that the journal left unfinished.
     pub(crate) fn resume(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, is_inherited: bool) {
+        self.closings.owed.start(cx.now, host.parts.accounts);
         self.remittances.start(cx.now, host.parts.accounts);
         if is_inherited {
             self.inherit_gatherings(cx, host);
@@ -274,13 +275,6 @@ impl Payments {
         if let Some(state) = sending.final_state(cx.now.time).filter(|_| !is_flying) {
             self.end(cx, host, entry, sending, state);
         } else if only_closes && doubt != Doubt::Reserve {
-            // Its closing outlives it. A receipt at this node is closed by its end.
-            if matches!(sending.phase, Phase::Ready)
-                && sending.progress.exit().0 != host.parts.id
-                && !self.is_held
-            {
-                _ = self.send_volley(cx, host, entry, &mut sending);
-            }
             let state = sending.short_state();
             self.end(cx, host, entry, sending, state);
         } else if only_closes || is_repeat || (doubt == Doubt::Charge && sending.begin_reimbursing()) {
@@ -412,6 +406,9 @@ impl Payments {
         let state = if sending.progress.is_charged() { PaymentState::Abandoned } else { state };
         let is_to_home = sending.progress.outside.is_none() && sending.progress.exit().0 == host.parts.id;
         let was_doubted = sending.progress.outside.as_ref().is_some_and(|it| it.has_reported_doubt);
+        if !sending.is_closed() && !sending.has_closed_stream {
+            self.keep_closing(cx, host, (key, &sending.progress), state);
+        }
         self.let_go(cx, host, key, &mut sending);
         if sending.progress.is_found_exit(host.parts.id) {
             self.aftermath.exits.note_found(cx);

@@ -244,7 +244,7 @@ impl Payments {
         };
         let gain = Signed::from(waiting) - principal;
         if recourse.cover.is_some() {
-            host.parts.accounts.budgets.count(cx, method, recourse.gain + gain);
+            host.parts.accounts.budgets.count_return(cx, (recourse.account, method), recourse.gain + gain);
         }
         let unrefunded = fee - host.refund_fee(cx, &payment, fee, fee_given);
         host.underwrite(cx, (own_account(), method), gain - unrefunded);

@@ -78,6 +78,8 @@ pub(super) struct Sending {
     /// From then on, the payment only tries to close.
     pub give_up_at: Time,
     pub closure: Closure,
+    /// An outside receiver has answered its close.
+    pub has_closed_stream: bool,
     /// The receiver has asked for a later date.
     pub redated: bool,
     /// Tries in a row that moved nothing.
@@ -208,6 +210,7 @@ impl Sending {
             fetches: 0,
             give_up_at: Time(0),
             closure: Closure::Unasked,
+            has_closed_stream: false,
             redated: false,
             setbacks: 0,
             final_rejects: 0,

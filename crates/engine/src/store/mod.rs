@@ -6,6 +6,7 @@
 #[macro_use]
 mod codec;
 mod closed;
+mod closings;
 mod flights;
 mod handed;
 mod invoices;
@@ -32,6 +33,7 @@ mod trail;
 mod unpaid;
 
 pub(crate) use self::closed::ClosedAccounts;
+pub(crate) use self::closings::{Closing, ClosingKey};
 pub(crate) use self::flights::{Claim, Departure, FlightRecord, Pair};
 pub(crate) use self::handed::{Fate, Handed, Source};
 pub(crate) use self::memo::Memo;

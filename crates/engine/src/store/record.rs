@@ -13,8 +13,8 @@ use utoipa::ToSchema;
 
 use super::codec::{read_whole, with_written};
 use super::{
-    Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Repeat, Restore, Return, Side, StakeRecord,
-    Sums, UnpaidList,
+    Closing, Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Repeat, Restore, Return, Side,
+    StakeRecord, Sums, UnpaidList,
 };
 use crate::band::{Move, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review, Tariff};
@@ -87,13 +87,16 @@ pub(crate) enum Record<'a> {
     Takers(EntryKey, Vec<String>),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
-    /// In these four, `None` ends the entry.
+    /// In these five, `None` ends the entry.
+    Closing(EntryKey, Option<Box<Closing>>),
     Gathering(EntryKey, Option<Gathering>),
     Return(EntryKey, Option<Return>),
     Recourse(EntryKey, Option<Recourse>),
     FirmQuote(EntryKey, Option<Box<FirmQuote>>),
     /// With what has been lost of it.
     Budget(Method, BudgetTerms, Total),
+    /// The part of that loss that an account's returns have caused.
+    ReturnCosts(Name, Method, Total),
     Change(Cow<'a, Change>),
     /// Of the settings. The first ends a start that took in a file.
     Versions(Versions),

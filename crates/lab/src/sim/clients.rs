@@ -433,7 +433,11 @@ fn code_of(refusal: &Refusal) -> &'static str {
         Refusal::Busy(_) | Refusal::Unavailable | Refusal::NotBackedUp => "T03",
         Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => "T04",
         Refusal::Unreachable(_) => "F02",
-        Refusal::Invalid(_) | Refusal::NotFound(_) | Refusal::KeyReused(_) | Refusal::Frozen(_) => "F00",
+        Refusal::Invalid(_)
+        | Refusal::NotFound(_)
+        | Refusal::KeyReused(_)
+        | Refusal::Changed
+        | Refusal::Frozen(_) => "F00",
         Refusal::Forbidden(_) | Refusal::Unauthorized | Refusal::Rejected(_) => "F00",
         Refusal::Waits(_) | Refusal::PaymentWaits(..) | Refusal::TokenWaits(_) => "F00",
     }

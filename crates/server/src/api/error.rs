@@ -27,6 +27,7 @@ pub enum Cause {
     KeyReused,
     /// Only for a payment with a `repeat_check`.
     PossibleRepeat,
+    Changed,
     TooLarge,
     InsufficientBalance,
     /// No route or no price.
@@ -82,7 +83,7 @@ impl Cause {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Self::KeyReused | Self::PossibleRepeat => StatusCode::CONFLICT,
+            Self::KeyReused | Self::PossibleRepeat | Self::Changed => StatusCode::CONFLICT,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::InsufficientBalance | Self::Unreachable => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
@@ -120,6 +121,7 @@ impl From<Refusal> for ApiError {
             Refusal::NotFound(_) => Cause::NotFound,
             Refusal::KeyReused(_) => Cause::KeyReused,
             Refusal::Insufficient { .. } | Refusal::NoEquity { .. } => Cause::InsufficientBalance,
+            Refusal::Changed => Cause::Changed,
             Refusal::Frozen(_) => Cause::AccountFrozen,
             Refusal::Unauthorized => Cause::Unauthorized,
             Refusal::Forbidden(_) | Refusal::Rejected(_) => Cause::Forbidden,

@@ -8,8 +8,10 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tallow_engine::{self as engine, Change, Proviso};
+use utoipa::IntoParams;
 
 use super::{ApiError, Cause};
 
@@ -102,6 +104,34 @@ impl KeyHeader {
             }
             None => Ok(field),
         }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Was {
+    /// The entry as it was read, in JSON, or `null` for none. If it has changed, the request is refused with `changed`.
+    was: Option<String>,
+}
+
+impl Was {
+    pub fn guard<T: DeserializeOwned>(
+        self,
+        request: engine::Request,
+        proviso: impl FnOnce(Option<T>) -> Proviso,
+    ) -> Result<engine::Request, ApiError> {
+        let Some(text) = self.was else { return Ok(request) };
+        let was = serde_json::from_str(&text).map_err(|error| ApiError::invalid(format!("was: {error}")))?;
+        Ok(request.provided(proviso(was)))
+    }
+
+    pub fn change<T: DeserializeOwned>(
+        self,
+        entry: impl Fn(Option<T>) -> Change,
+        new: Option<T>,
+    ) -> Result<engine::Request, ApiError> {
+        self.guard(engine::Request::Change(entry(new)), |was| Proviso::Entry(entry(was).into()))
     }
 }
 

@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::extract::{Json, Path, Query, read_body};
+use super::extract::{Json, Path, Query, Was, read_body};
 use super::{Api, ApiError, Health, Routes, Shared, ask};
 use crate::config::MIRRORS_KEY;
 use crate::feed::Skipped;
@@ -221,6 +221,7 @@ async fn remove_peer(_: Operator, State(api): Shared, Path(name): Path<Name>) ->
 #[utoipa::path(
     put,
     path = "/v1/peers/{peer}/lanes/{method}",
+    params(Was),
     request_body = Limits,
     responses((status = NO_CONTENT)),
 )]
@@ -228,9 +229,10 @@ async fn set_lane(
     _: Operator,
     State(api): Shared,
     Path((peer, method)): Path<(Name, Method)>,
+    Query(was): Query<Was>,
     Json(limits): Json<Limits>,
 ) -> Done {
-    api.order(Request::Change(Change::Lane(peer, method, Some(limits)))).await
+    api.order(was.change(|it| Change::Lane(peer, method, it), Some(limits))?).await
 }
 
 /// Close a lane. The rest of each hold goes back to its payer

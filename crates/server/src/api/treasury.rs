@@ -6,12 +6,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use prometheus_client::metrics::MetricType::{Counter, Gauge};
 use tallow_engine::treasury::TreasuryView;
-use tallow_engine::{Band, Change, Move, Request, business};
+use tallow_engine::{Band, Change, Move, business};
 use tallow_money::Method;
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::extract::{Json, Path};
+use super::extract::{Json, Path, Query, Was};
 use super::metrics::{Out, by_reason};
 use super::{ApiError, Routes, Shared, ask};
 
@@ -26,24 +26,26 @@ async fn treasury(_: Operator, State(api): Shared) -> Result<Json<TreasuryView>,
 }
 
 /// Be warned when a method's funds leave this range
-#[utoipa::path(put, path = "/v1/bands/{method}", request_body = Band, responses((status = NO_CONTENT)))]
+#[utoipa::path(put, path = "/v1/bands/{method}", params(Was), request_body = Band, responses((status = NO_CONTENT)))]
 async fn set_band(
     _: Operator,
     State(api): Shared,
     Path(method): Path<Method>,
+    Query(was): Query<Was>,
     Json(band): Json<Band>,
 ) -> Result<StatusCode, ApiError> {
-    api.order(Request::Change(Change::Band(method, Some(band)))).await
+    api.order(was.change(|it| Change::Band(method, it), Some(band))?).await
 }
 
 /// Remove a method's band
-#[utoipa::path(delete, path = "/v1/bands/{method}", responses((status = NO_CONTENT)))]
+#[utoipa::path(delete, path = "/v1/bands/{method}", params(Was), responses((status = NO_CONTENT)))]
 async fn remove_band(
     _: Operator,
     State(api): Shared,
     Path(method): Path<Method>,
+    Query(was): Query<Was>,
 ) -> Result<StatusCode, ApiError> {
-    api.order(Request::Change(Change::Band(method, None))).await
+    api.order(was.change(|it| Change::Band(method, it), None)?).await
 }
 
 pub fn metrics(out: &mut Out, view: &TreasuryView) -> fmt::Result {

@@ -7,13 +7,13 @@ use tallow_engine::business::{
     Budget, BudgetTerms, Check, FirmOrder, FirmQuote, Fixed, PayeeDetails, Remit, Request, USUAL_COVER,
     USUAL_MARGIN,
 };
-use tallow_engine::{Payee, Payment, Reply};
+use tallow_engine::{Payee, Payment, Proviso, Reply};
 use tallow_money::{Method, Name, Ppm, Total};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::{Customer, Operator, Viewer};
-use super::extract::{Json, KeyHeader, Path, Query};
+use super::extract::{Json, KeyHeader, Path, Query, Was};
 use super::paging::{Paging, cursor_text};
 use super::payments::pending::PendingPage;
 use super::{Api, ApiError, Cause, Destination, Routes, Shared, ask};
@@ -195,11 +195,12 @@ async fn budgets(_: Operator, State(api): Shared) -> Result<Json<Vec<Budget>>, A
 }
 
 /// Set some of the operator's equity aside for firm quotes and returns
-#[utoipa::path(put, path = "/v1/budgets/{method}", request_body = NewBudget, responses((status = OK, body = Budget)))]
+#[utoipa::path(put, path = "/v1/budgets/{method}", params(Was), request_body = NewBudget, responses((status = OK, body = Budget)))]
 async fn set_budget(
     _: Operator,
     State(api): Shared,
     Path(method): Path<Method>,
+    Query(was): Query<Was>,
     Json(NewBudget { amount, cover_ppm, margin_ppm }): Json<NewBudget>,
 ) -> Result<Json<Budget>, ApiError> {
     let terms = BudgetTerms {
@@ -207,7 +208,8 @@ async fn set_budget(
         cover_ppm: cover_ppm.unwrap_or(USUAL_COVER),
         margin_ppm: margin_ppm.unwrap_or(USUAL_MARGIN),
     };
-    Ok(Json(ask!(api.ask_with_hub(Request::SetBudget(method, terms).into()) => Budgets)[0]))
+    let request = was.guard(Request::SetBudget(method, terms).into(), |was| Proviso::Budget(method, was))?;
+    Ok(Json(ask!(api.ask_with_hub(request) => Budgets)[0]))
 }
 
 /// Forget what has been lost of a budget

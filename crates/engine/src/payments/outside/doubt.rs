@@ -536,6 +536,12 @@ impl Progress {
         self.payment.sent > Total::ZERO && self.outside.as_deref().is_some_and(is_own)
     }
 
+    /// Whether its close may be repeated after its end. On an address that others pay, that would reset their total.
+    pub(in crate::payments) fn may_close_late(&self) -> bool {
+        let is_alone = |it: &Outside| !(it.has_carrier() || it.is_shared || it.details.may_be_shared);
+        self.owes_close() && self.outside.as_deref().is_some_and(is_alone)
+    }
+
     /// What the next bundle may carry, while a packet to an outside receiver is not accounted for.
     pub(in crate::payments) fn value_while_in_doubt(&self) -> Option<Total> {
         let outside = self.outside.as_ref().filter(|_| self.doubt() > Total::ZERO)?;

@@ -90,7 +90,7 @@ impl Payments {
             sending.outside().check_total(reply);
         }
         match (outcome, &reply) {
-            _ if stage == Stage::Closing => {}
+            _ if stage == Stage::Closing => sending.has_closed_stream = reply.is_some(),
             _ if let Stage::Reimbursing(arrived) = stage => {
                 self.absorb_reimbursement(
                     cx,

@@ -32,8 +32,8 @@ use tallow_wire::{ExchangeKey, Malformed, NodeId, PublicKey, TokenHash, WallTime
 
 use super::codec::{Reader, Stored};
 use super::{
-    Counters, FlightRecord, FundingRecord, Gathering, Handed, KeptAnswer, LaneId, LowFee, Party, Periods,
-    Progress, Record, Recourse, Restore, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
+    Closing, Counters, FlightRecord, FundingRecord, Gathering, Handed, KeptAnswer, LaneId, LowFee, Party,
+    Periods, Progress, Record, Recourse, Restore, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
 };
 use crate::band::{Band, Move, MoveAction, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review};
@@ -63,6 +63,7 @@ layout!(enum<'a> Record<'a> {
     4 => Balance { account: Name, method: Method, credited: u128, debited: u128 },
     5 => Payment(progress: Cow<'a, Progress>),
     6 => PaymentEnded(key: EntryKey),
+    171 => Closing(key: EntryKey, closing: Option<Box<Closing>>),
     7 => Change(change: Cow<'a, Change>),
     8 => Filed(change: Cow<'a, Change>),
     75 => Versions(versions: Versions),
@@ -110,6 +111,7 @@ layout!(enum<'a> Record<'a> {
     97 => Recourse(key: EntryKey, recourse: Option<Recourse>),
     98 => FirmQuote(key: EntryKey, quote: Option<Box<FirmQuote>>),
     99 => Budget(method: Method, terms: BudgetTerms, lost: Total),
+    172 => ReturnCosts(account: Name, method: Method, costs: Total),
 });
 
 layout!(

@@ -11,7 +11,7 @@ use crate::order::{Minimum, Mode, Order};
 use crate::origin::{Recall, Voucher};
 use crate::payee::{Bill, Payee, StreamDetails};
 use crate::store::Repeat;
-use crate::store::{Attempt, Cover, Outside, Stage, Stripe};
+use crate::store::{Attempt, Closing, ClosingKey, Cover, Outside, Stage, Stripe};
 
 layout!(
     struct Order {
@@ -245,3 +245,16 @@ layout!(
         until: WallTime,
     }
 );
+layout!(
+    struct Closing {
+        account: Name,
+        from: Method,
+        exit: (NodeId, Method),
+        destination: String,
+        key: ClosingKey,
+        data: Vec<u8>,
+        sequence: u64,
+        until: WallTime,
+    }
+);
+layout!(enum ClosingKey { 0 => Mesh(receiver: ExchangeKey), 1 => Stream(secret: [u8; 32]) });
