@@ -120,6 +120,9 @@ pub struct Payment {
     /// What left the node, if a firm price made that differ from what the account paid.
     #[serde(skip)]
     pub cost: Option<Box<Total>>,
+    /// The part of `sent` that was in doubt when the operator charged it.
+    #[serde(skip)]
+    pub unconfirmed: Option<Box<Total>>,
 }
 
 /// How far a payment has come back. All but `reached` are in the method that it was paid from.

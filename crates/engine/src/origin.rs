@@ -22,7 +22,16 @@ pub(crate) struct Recall {
     pub ticket: [u8; 16],
 }
 
-/// A receiver's word that it keeps this much of an atomic payment apart. Only that node can check the seal.
+/// What a receiver adds when it asks for a return's minimum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SoFar {
+    /// Of the payment, in its sender's method.
+    pub taken: Total,
+    /// The sender's, for what has come back.
+    pub voucher: Option<Voucher>,
+}
+
+/// A receiver's word that it keeps this much of an atomic payment, or of a return, apart. Only that node can check the seal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Voucher {
     pub pieces: Total,

@@ -35,6 +35,8 @@ pub(crate) enum Cause<'a> {
     Gathered(&'a Receipt, Amount),
     /// A payment has come back, and its row has this key.
     Return(&'a Credit, EntryKey),
+    /// Pieces of a return that a restore had lost join those in the node's own account.
+    LostReturn(Total),
     /// Its fee comes from the account that collected it.
     FeeRefund(&'a Credit, EntryKey),
     /// The operator gains this, or loses it, by a firm quote or a return. The payment's rows show the account's side.
@@ -116,6 +118,7 @@ impl Cause<'_> {
                 (Equity, Customer(_)) => gain == -amount.1,
                 _ => false,
             },
+            Self::LostReturn(lost) => (from, to, amount.1) == (Equity, Customer(own_account()), lost),
             Self::Charge => matches!((from, to), (Customer(_), Equity)),
             Self::Packets(freed) => matches!((from, to), (Customer(_), Equity)) && amount.1 == freed,
             Self::Review(review) => match review.state {
@@ -166,7 +169,7 @@ impl Accounts {
         }
         self.write_row(cx, (from, to), (method, amount), cause);
         match cause {
-            Cause::Credit(..) => self.for_maker.push((method, amount.into())),
+            Cause::Credit(..) | Cause::LostReturn(_) => self.for_maker.push((method, amount.into())),
             Cause::Reversal(_) => self.for_maker.push((method, -amount)),
             Cause::Payout(_) if from == Side::Equity => self.for_maker.push((method, Signed::ZERO)),
             _ => {}
@@ -241,7 +244,7 @@ impl Accounts {
                 booking = Some(self.booking(row.account, method, -amount));
                 (Activity::Reversal(row.clone()), key)
             }
-            Cause::Gathered(..) | Cause::Underwriting(_) => return,
+            Cause::Gathered(..) | Cause::Underwriting(_) | Cause::LostReturn(_) => return,
             Cause::Deposit(row) => (Activity::Credit(row.clone()), key_of("deposit", row)),
             Cause::Payout(payout) => (Activity::Payout(payout.clone()), payout.entry_key()),
             Cause::Release(review, row, _) => (row.clone(), review.id.bytes),

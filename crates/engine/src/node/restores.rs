@@ -131,14 +131,15 @@ impl Node {
     }
 
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {
-        let Some((restore, takers)) = self.payments.aftermath.finish(cx) else { return };
+        let Some(takers) = self.payments.aftermath.finish(cx) else { return };
         self.payments.lost_statuses.seek();
+        // Its sender may hide a return, and knows no status of a payment that names no payee.
+        let may_lack_returns = self.payments.aftermath.may_lack_exits();
         let settle = |old: &Review| {
             let (mut review, keys) = (old.clone(), takers.get(&old.id.bytes)?);
             let payout = review.payout.as_mut().filter(|it| it.key.is_none())?;
             payout.key = keys.first().filter(|_| keys.len() == 1).cloned();
-            // Only a backup is sure to have a return whose money has left. Its sender may hide it.
-            let is_unknown = keys.len() > 1 || !restore.is_from_backup;
+            let is_unknown = keys.len() > 1 || may_lack_returns;
             payout.screened |= is_unknown && payout.state == RemittanceState::Waiting;
             (review != *old).then_some(review)
         };

@@ -68,17 +68,17 @@ impl Aftermath {
         let is_new = self.is_first_start(cx);
         if is_new {
             self.exits.begin_search(cx, is_from_backup && would_tell_of_exits);
-            self.write(cx, Record::Restore(Restore { epoch, is_from_backup, finished_at: None }));
+            self.write(cx, Record::Restore(Restore { epoch, finished_at: None }));
         }
         is_new
     }
 
-    /// If the operator has just finished a restore: that, and its takers.
-    pub fn finish(&mut self, cx: &mut Context<'_>) -> Option<(Restore, BTreeMap<EntryKey, Vec<String>>)> {
+    /// If the operator has just finished a restore: its takers.
+    pub fn finish(&mut self, cx: &mut Context<'_>) -> Option<BTreeMap<EntryKey, Vec<String>>> {
         let restore = self.restore.filter(|it| it.finished_at.is_none() && !cx.journal.is_restoring())?;
         let takers = std::mem::take(&mut self.takers);
         self.write(cx, Record::Restore(Restore { finished_at: Some(cx.now.wall), ..restore }));
-        Some((restore, takers))
+        Some(takers)
     }
 
     pub fn was_restored(&self) -> bool {

@@ -14,7 +14,7 @@ use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, PayeeDetails, Payer, Unpayable};
 use crate::likeness::Mark;
 use crate::order::Order;
-use crate::origin::{Origin, Recall, Voucher};
+use crate::origin::{Origin, Recall, SoFar, Voucher};
 
 /// STREAM frame types that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;
@@ -28,6 +28,7 @@ const ORIGIN_FRAME: u8 = 0x77;
 const PIECES_FRAME: u8 = 0x78;
 const RETURN_FRAME: u8 = 0x79;
 const PAYEE_FRAME: u8 = 0x7a;
+const SO_FAR_FRAME: u8 = 0x7b;
 const MARK_FRAME: u8 = 0x7c;
 const TRY_FRAME: u8 = 0x7d;
 const EARLIER_FRAME: u8 = 0x7e;
@@ -67,6 +68,9 @@ pub(super) struct Terms {
     /// The payment that this one returns.
     #[serde(skip)]
     pub recall: Option<Recall>,
+    /// For what has come back of that.
+    #[serde(skip)]
+    pub voucher: Option<Box<Voucher>>,
     #[serde(skip)]
     pub in_series: Option<Try>,
     #[serde(skip)]
@@ -209,6 +213,7 @@ impl Envelope {
             .chain(terms.and_then(|terms| terms.origin).map(|origin| frame(ORIGIN_FRAME, &origin)))
             .chain(terms.and_then(|terms| terms.pieces).map(|pieces| frame(PIECES_FRAME, &pieces)))
             .chain(terms.and_then(|terms| terms.recall).map(|recall| frame(RETURN_FRAME, &recall)))
+            .chain(terms.and_then(|terms| terms.voucher.as_ref()).map(|it| frame(VOUCHER_FRAME, it)))
             .chain(terms.and_then(|terms| terms.in_series).map(|it| frame(TRY_FRAME, &it)))
             .chain(terms.and_then(|terms| terms.mark).map(|it| frame(MARK_FRAME, &it)))
             .collect();
@@ -241,24 +246,27 @@ impl Envelope {
         self.seal(&[], &Packet { kind, sequence, amount: arrived.0, frames })
     }
 
-    pub fn seal_note(&self, note: &impl Serialize) -> SealedPart {
-        self.with_condition(self.seal_alone(Kind::Prepare, note))
+    pub fn seal_note(&self, note: &impl Serialize, so_far: Option<SoFar>) -> SealedPart {
+        let mut frames = vec![frame(NOTE_FRAME, note)];
+        frames.extend(so_far.map(|it| frame(SO_FAR_FRAME, &it)));
+        self.with_condition(self.seal_alone(Kind::Prepare, frames))
     }
 
-    pub fn open_note<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
-        contents(&self.open(Kind::Prepare, 0, sealed)?, NOTE_FRAME)
+    pub fn open_note<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<(T, Option<SoFar>)> {
+        let packet = self.open(Kind::Prepare, 0, sealed)?;
+        Some((contents(&packet, NOTE_FRAME)?, contents(&packet, SO_FAR_FRAME)))
     }
 
     pub fn seal_answer(&self, answer: &impl Serialize) -> Vec<u8> {
-        self.seal_alone(Kind::Reject, answer)
+        self.seal_alone(Kind::Reject, vec![frame(NOTE_FRAME, answer)])
     }
 
     pub fn open_answer<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
         contents(&self.open(Kind::Reject, 0, sealed)?, NOTE_FRAME)
     }
 
-    fn seal_alone(&self, kind: Kind, words: &impl Serialize) -> Vec<u8> {
-        self.seal(&[], &Packet { kind, sequence: 0, amount: 0, frames: vec![frame(NOTE_FRAME, words)] })
+    fn seal_alone(&self, kind: Kind, frames: Vec<Frame>) -> Vec<u8> {
+        self.seal(&[], &Packet { kind, sequence: 0, amount: 0, frames })
     }
 
     /// With what this bundle brought the receiver.
@@ -305,6 +313,7 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
         origin: contents(packet, ORIGIN_FRAME),
         pieces: contents(packet, PIECES_FRAME),
         recall: contents(packet, RETURN_FRAME),
+        voucher: contents(packet, VOUCHER_FRAME),
         in_series: contents(packet, TRY_FRAME),
         mark: contents(packet, MARK_FRAME),
         ..contents(packet, TALLOW_FRAME)?

@@ -7,7 +7,8 @@ use crate::funding::ExitsAtHubs;
 use crate::store::{ExitCount, Record, Search};
 
 /// An exit is a payment that leaves Tallow, or a later try to another node, of which an earlier try's receiver may know
-/// nothing. A hub has its number before it leaves. Until restored books have found as many as the hubs have counted,
+/// nothing. So is a return while the backup is off.
+/// A hub has its number before it leaves. Until restored books have found as many as the hubs have counted,
 /// nothing goes by itself that could repeat one.
 #[derive(Debug, Default)]
 pub(crate) struct Exits {
@@ -110,7 +111,7 @@ impl Exits {
             count => format!("{count} not yet booked"),
         };
         Some(format!(
-            "the restore may have lost outside payments or retries ({how_many}), so no new outside payment, payroll, \
+            "the restore may have lost outside payments, retries or returns ({how_many}), so no new outside payment, payroll, \
              batch or refund goes by itself: repeat them, or run `tallow restore --all-repeated` if none is left"
         ))
     }

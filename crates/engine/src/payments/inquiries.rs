@@ -66,6 +66,7 @@ struct Inquiry {
     quote: Option<Box<FirmOrder>>,
     until: Time,
     tries: u32,
+    has_reminded: bool,
     due: Option<Time>,
 }
 
@@ -77,7 +78,17 @@ impl Inquiries {
 
 impl Inquiry {
     fn new(now: Time, account: Name, ends: (Method, Address), note: Note) -> Self {
-        Self { account, ends, note, key: None, quote: None, until: now + PATIENCE, tries: 0, due: None }
+        Self {
+            account,
+            ends,
+            note,
+            key: None,
+            quote: None,
+            until: now + PATIENCE,
+            tries: 0,
+            has_reminded: false,
+            due: None,
+        }
     }
 
     fn check(
@@ -213,9 +224,15 @@ impl Payments {
                 }
                 self.end_inquiry(cx, host, ticket, Check::default());
             }
-            _ => {
+            (answer, key) => {
                 let next = inquiry.until.min(cx.now.time + PAUSE * inquiry.tries);
                 timers.reset(&mut inquiry.due, Some(next), ticket);
+                if let (Some(Answer::Unknown), Some(key)) = (answer, key)
+                    && !std::mem::replace(&mut inquiry.has_reminded, true)
+                {
+                    let key = entry_key(KIND, inquiry.account, key);
+                    self.remind(cx, host, key, None);
+                }
             }
         }
     }

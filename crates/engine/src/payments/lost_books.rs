@@ -137,7 +137,11 @@ impl Sending {
         home: NodeId,
     ) -> Option<Duration> {
         let is_return = self.progress.payment.order.account.as_str() == OWN_ACCOUNT;
-        let (is_outside, is_exit) = (self.progress.outside.is_some(), self.progress.is_exit(home));
+        let progress = &self.progress;
+        // With the backup off, only a hub's count shows restored books that something went back.
+        let goes_back = progress.recall.is_some() || is_return && progress.payment.order.is_way_back();
+        let is_unbacked = goes_back && !cx.journal.has_backup() && progress.exit().0 != home;
+        let (is_outside, is_exit) = (progress.outside.is_some(), progress.is_exit(home) || is_unbacked);
         if !(is_return || is_exit) || self.is_closing(cx.now.time) {
             return None;
         }

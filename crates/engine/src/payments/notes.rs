@@ -23,7 +23,7 @@ use crate::business::{Check, PayeeDetails, SignedStatus};
 use crate::frame::{Bundle, BundleId, Hop, Part, Rejection, Timing};
 use crate::gate::Held;
 use crate::history::{PaymentState, own_account};
-use crate::origin::Recall;
+use crate::origin::{Recall, SoFar};
 use crate::request::Ticket;
 use crate::routes::{self, Path, Want};
 use crate::store::Needs;
@@ -34,7 +34,12 @@ use crate::upstream::Upstream;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Note {
     /// To a payment's sender: what must the rest of its return bring?
-    Minimum(Recall),
+    Minimum {
+        recall: Recall,
+        /// In a frame of its own, which 7ee4699c neither sends nor reads.
+        #[serde(skip)]
+        so_far: Option<SoFar>,
+    },
     /// To how many decimals does the hub keep the address's asset?
     Decimals,
     /// To a receiver: is there such an account, and is this its payee?
@@ -47,6 +52,16 @@ pub(super) enum Note {
     Reminder(Reminder),
     /// To a receiver: is the hub of this address's method down?
     Outage,
+}
+
+impl Note {
+    fn so_far(&self) -> Option<SoFar> {
+        if let Self::Minimum { so_far, .. } = self { *so_far } else { None }
+    }
+
+    pub fn with(self, so_far: Option<SoFar>) -> Self {
+        if let Self::Minimum { recall, .. } = self { Self::Minimum { recall, so_far } } else { self }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,13 +85,12 @@ pub(super) enum Answer {
 #[derive(Debug)]
 pub(super) enum Asker {
     Return(EntryKey),
-    /// The payment with this key, whose return waits for its status.
+    /// The payment with this key, whose return waits for its status, or whose receiver was reminded of it.
     Word(EntryKey),
     Inquiry(Ticket),
     LostStatus(EntryKey),
     Statuses(Vec<(EntryKey, u64)>),
     Quote(Box<Enquiry>),
-    Nobody,
     Drought(super::corridor::CorridorId),
 }
 
@@ -135,7 +149,7 @@ impl Payments {
             Note::Outage => {
                 Answer::Outage(host.parts.books.outages.of(cx.now.time, delivery.to.method.hub()))
             }
-            Note::Minimum(recall) => {
+            Note::Minimum { recall, so_far } => {
                 let Some((key, payment)) = self.returnable(cx, (&from, &delivery.to), &recall) else {
                     return Answer::Unknown;
                 };
@@ -147,12 +161,15 @@ impl Payments {
                 if matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned) {
                     self.expect_return(cx, host, key, &payment);
                 }
-                Answer::Minimum(self.lacking(cx, &key, payment))
+                if let Some(SoFar { taken, voucher }) = so_far {
+                    self.expect_only(cx, host, (key, &payment), taken);
+                    self.count_lost_return(cx, host, (key, recall.id), voucher.as_ref());
+                }
+                Answer::Minimum(self.lacking(cx, &key))
             }
-            Note::Reminder(reminder) => {
-                self.hear_reminder(cx, host, (&from, &delivery.to), &reminder);
-                Answer::Unknown
-            }
+            Note::Reminder(reminder) => self
+                .hear_reminder(cx, host, (&from, &delivery.to), &reminder)
+                .map_or(Answer::Unknown, |status| Answer::Status(status.into())),
             Note::Decimals => decimals.map_or(Answer::Unknown, Answer::Decimals),
         }
     }
@@ -160,7 +177,7 @@ impl Payments {
     fn needs_of(&self, cx: &mut Context<'_>, from: &ExchangeKey, note: &Note) -> Needs {
         let mut needs = Needs::without_waiting();
         match note {
-            Note::Minimum(recall) => needs.payment(cx, self.seals.pad(recall.id, from, recall.ticket)),
+            Note::Minimum { recall, .. } => needs.payment(cx, self.seals.pad(recall.id, from, recall.ticket)),
             Note::Status { recall: Recall { id, .. }, .. } | Note::Reminder(Reminder { id, .. }) => {
                 needs.receipt(cx, *id)
             }
@@ -188,7 +205,6 @@ impl Payments {
             Asker::Quote(enquiry) => self.hear_decimals(cx, host, *enquiry, answer),
             Asker::LostStatus(key) => self.hear_lost_status(cx, host, key, answer),
             Asker::Word(key) => self.hear_word(cx, host, key, answer),
-            Asker::Nobody => {}
         }
     }
 
@@ -211,7 +227,7 @@ impl Payments {
             let receiver = self.secrets.receiver(to.node, announced)?;
             let destination = &self.secrets.preparer.destination(to, &key);
             let envelope = self.secrets.envelope(&receiver, destination)?;
-            let sealed = envelope.seal_note(&note);
+            let sealed = envelope.seal_note(&note, note.so_far());
             // A crash must not take back what this node has signed, or forget who has cancelled.
             let awaits_commit = matches!(note, Note::Statuses(_) | Note::Status { cancels: true, .. });
             self.send_errand(cx, host, Errand { id, from, path: &path, destination, sealed, awaits_commit })?;

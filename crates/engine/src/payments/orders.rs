@@ -290,7 +290,10 @@ impl Payments {
             return Ok(None);
         } else if doubt != Doubt::Reserve {
             if doubt == Doubt::Charge {
+                let confirmed = sending.progress.payment.sent.max(sending.progress.told);
                 self.charge_for_good(cx, host, &mut sending);
+                let payment = &mut sending.progress.payment;
+                payment.unconfirmed = Some(payment.sent.saturating_sub(confirmed).into());
             } else {
                 let forgiven = sending.progress.doubt().max(sending.unsettled.total());
                 sending.progress.payment.written_off = forgiven;
@@ -415,7 +418,7 @@ impl Payments {
         }
         if let Some(recall) = &sending.progress.recall {
             let spent = sending.progress.payment.sent + host.switch.claims.of(&key).total();
-            self.end_try_of_return(cx, host, recall.id, (state, spent));
+            self.end_try_of_return(cx, host, recall.id, (state, spent), sending.progress.voucher.as_deref());
         }
         let twice = host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let cover = sending.progress.settle_price(cx, host, state);

@@ -72,6 +72,7 @@ impl Progress {
             covered: false,
             taken_twice: None,
             cost: None,
+            unconfirmed: None,
             outcome: Default::default(),
             returned: None,
         };
@@ -314,6 +315,7 @@ impl Progress {
                 timeout_s: order.timeout_s,
             }),
             recall: self.recall.as_deref().copied(),
+            voucher: self.recall.as_ref().and_then(|_| self.voucher.clone()),
         };
         let parts = u64::from(attempt.parts);
         // Hops round a bundle's sum, and then share it out, which can move a step from one packet to the next.

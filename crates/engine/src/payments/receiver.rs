@@ -7,6 +7,7 @@ use tallow_money::{Amount, Round, Total};
 use tallow_wire::sha256;
 
 use super::envelope::{Earlier, Envelope, Tally, Terms, Verdict, sender_of, terms_of};
+use super::notes::Note;
 use super::receipts::{check_at_hand, fetch_receipt};
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice};
@@ -53,8 +54,9 @@ impl Payments {
         }
         let envelope = self.envelope_for(cx, host, passage.upstream, bundle)?;
         let Some(opened) = open(&envelope, bundle) else {
-            if let Some(note) = bundle.parts.first().and_then(|part| envelope.open_note(part.data)) {
-                return self.receive_note(cx, host, delivery, (&envelope, note));
+            if let Some((note, so_far)) = bundle.parts.first().and_then(|part| envelope.open_note(part.data))
+            {
+                return self.receive_note(cx, host, delivery, (&envelope, Note::with(note, so_far)));
             }
             let preimage = open_probe(&envelope, bundle).ok_or_else(unexpected)?;
             host.parts.charge_errand(cx.now.time, passage.upstream)?;
@@ -145,6 +147,9 @@ impl Payments {
             .and_then(|it| self.returnable(cx, (&sender_of(destination)?, to), &it))
             .filter(|(key, payment)| !self.awaits_word(key, payment))
             .map(|(key, _)| key);
+        if let Some((payment, recall)) = returned.zip(opened.terms.recall) {
+            self.count_lost_return(cx, host, (payment, recall.id), opened.terms.voucher.as_deref());
+        }
         let has_account = host.parts.settings.accounts.contains_key(&to.account) || returned.is_some();
         let gathered = self.remittances.gatherings.get(&key).map(|it| it.total);
         let pieces = opened.terms.pieces.filter(|_| would_begin || gathered.is_some());
@@ -170,7 +175,10 @@ impl Payments {
         };
         let is_apart =
             receipt.short && (pieces.is_some() || returned.is_none() && receipt.apart > Total::ZERO);
-        let voucher = is_apart.then(|| self.seals.voucher(Id { bytes: key }, to, receipt.delivered));
+        let voucher = match returned {
+            Some(payment) if verdict == Verdict::Taken => self.vouch_for_return(cx, &payment, credit),
+            _ => is_apart.then(|| self.seals.voucher(Id { bytes: key }, to, receipt.delivered)),
+        };
         let tally = Tally { voucher, ..tally_of(&receipt, verdict) };
         let piece = pieces.filter(|_| gathered.is_some() || !receipt.closed);
         // Its payer was restored too, and pays again what the operator has made good.

@@ -1,5 +1,5 @@
-//! A sender reminds a receiver of a return that has not come. A receiver whose restore has lost the money's arrival
-//! learns of it so, by its own word.
+//! A sender reminds a receiver of a return that has not come, or of a remittance that it does not know. A receiver whose
+//! restore has lost the money's arrival learns of it so, by its own word.
 //!
 //! That word cannot show what the lost books did next. So the money becomes a review, and only the operator sends it.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
-use tallow_wire::{ExchangeKey, Time, sha256};
+use tallow_wire::{ExchangeKey, Time};
 
 use super::Payments;
 use super::host::Host;
@@ -39,7 +39,7 @@ pub(super) struct Reminder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Word {
     Pieces(Voucher),
-    /// That it goes back, or that it waits, if the receiver now has only pieces of it.
+    /// That it goes back, or that it waits, if the receiver has since lost it.
     Status(Box<SignedStatus>),
 }
 
@@ -71,7 +71,7 @@ impl Payments {
         }
     }
 
-    fn remind(
+    pub(super) fn remind(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
@@ -85,7 +85,7 @@ impl Payments {
         let word = voucher.map(Word::Pieces).or(status)?;
         let origin = Origin { node: self.secrets.home, method, ticket };
         let note = Note::Reminder(Reminder { id, origin, word });
-        self.send_note(cx, host, method, &to, note, Asker::Nobody).then_some(())
+        self.send_note(cx, host, method, &to, note, Asker::Word(key)).then_some(())
     }
 
     /// What this node has said that it took.
@@ -94,34 +94,60 @@ impl Payments {
         host: &mut Host<'_>,
         (from, to): (&ExchangeKey, &Address),
         Reminder { id, origin, word }: &Reminder,
-        has_pieces: bool,
     ) -> Option<Total> {
         match word {
-            // Hashed, so that the time that a comparison takes says nothing of the seal.
-            Word::Pieces(Voucher { pieces, seal }) => {
-                (sha256(seal) == sha256(&self.seals.voucher(*id, to, *pieces).seal)).then_some(*pieces)
-            }
+            Word::Pieces(it) => it.is_sealed_as(self.seals.voucher(*id, to, it.pieces)).then_some(it.pieces),
             // A customer has the status too, so the note must be its sender's.
             Word::Status(status) => {
                 let sender = host.parts.routes.node(status.sender)?.exchange_key;
                 let fits = (status.id, status.to, status.sender, sender) == (*id, *to, origin.node, *from);
-                let is_owed =
-                    status.state.goes_back() || has_pieces && status.state == RemittanceState::Waiting;
-                (fits && is_owed && status.is_genuine()).then_some(status.amount)
+                (fits && status.is_genuine()).then_some(status.amount)
             }
         }
     }
 
-    /// What the books lack comes from the equity, as any lost receipt does. The sender reminds again if it must.
+    /// Returns the last status of a lost remittance that the operator has credited. The sender reminds again if it must.
     pub(super) fn hear_reminder(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         (from, to): (&ExchangeKey, &Address),
         reminder: &Reminder,
+    ) -> Option<SignedStatus> {
+        let (id, taken) = (reminder.id, self.read_word(host, (from, to), reminder)?);
+        if let Word::Status(said) = &reminder.word
+            && !said.state.goes_back()
+        {
+            if self.remittances.returns.get(&id.bytes).is_none() {
+                // Until the finish, the operator is still crediting what was lost.
+                (self.aftermath.was_restored() && !self.may_have_old_books()).then_some(())?;
+                let mut needs = Needs::without_waiting();
+                needs.refundable(cx, to.account, id);
+                needs.furthest.is_none().then_some(())?;
+                let credit = Receipt::stand_in(to.account, id).find(cx).flatten();
+                let is_credited = credit.is_some_and(|(sum, _)| sum == (to.method, taken));
+                let is_unseen = Receipt::with_id(cx, to, id).delivered == Total::ZERO;
+                if is_credited && is_unseen && !said.state.is_decided() {
+                    let (state, at) = (RemittanceState::Credited, cx.now.wall.max(said.at));
+                    let status = SignedStatus { state, number: state.number(), at, ..*said.clone() };
+                    return Some(status.signed(&self.untold.key));
+                }
+            }
+            (said.state == RemittanceState::Waiting).then_some(())?;
+        }
+        self.review_lost(cx, host, to, reminder, taken);
+        None
+    }
+
+    /// What the books lack comes from the equity, as any lost receipt does.
+    fn review_lost(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        to: &Address,
+        reminder: &Reminder,
+        taken: Total,
     ) {
-        let has_pieces = self.remittances.returns.get(&reminder.id.bytes).is_some();
-        let Some(taken) = self.read_word(host, (from, to), reminder, has_pieces) else { return };
         let (id, own, method) = (reminder.id, own_account(), to.method);
         let receipt = Receipt::with_id(cx, to, id);
         let lost = taken.saturating_sub(receipt.delivered);
@@ -146,7 +172,7 @@ impl Payments {
         Activity::Received(receipt).archive(cx, id.bytes);
 
         let memo = format!(
-            "a restore lost {lost} of this, and its sender waits for it: return it, unless you have credited or returned it"
+            "a restore lost {lost} of this, and its sender waits for it: return it, unless you have credited or returned it, or paid it out"
         );
         let review = Review { memo, ..own_review(cx, id, method, held + known) };
         if known > Total::ZERO {

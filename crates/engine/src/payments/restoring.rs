@@ -15,7 +15,7 @@ use crate::accounts::Cause;
 use crate::address::Address;
 use crate::business::{Earnings, Id, RemittanceState, Review, USUAL_COVER};
 use crate::history::{Activity, Credit, News, Payment, PaymentState, Receipt, Returned, own_account};
-use crate::origin::Recall;
+use crate::origin::{Recall, Voucher};
 use crate::refusal::Refusal;
 use crate::store::{Needs, Party, Recourse, Side, entry_key};
 
@@ -25,10 +25,15 @@ impl Payment {
         self.returned.as_ref().is_some_and(|it| it.restored.is_some())
     }
 
+    /// What left the node.
+    fn outlay(&self, recourse: &Recourse) -> Total {
+        let by_gain = Total((Signed::from(self.sent - self.fee) - recourse.gain).0.unsigned_abs());
+        self.cost.as_deref().copied().unwrap_or(by_gain)
+    }
+
     /// What a return must bring to earn the whole cover and fee: all that left the node, less the cover's share of it.
     fn whole_return(&self, recourse: &Recourse) -> Total {
-        let by_gain = Total((Signed::from(self.sent - self.fee) - recourse.gain).0.unsigned_abs());
-        let cost = self.cost.as_deref().copied().unwrap_or(by_gain);
+        let cost = self.outlay(recourse);
         let cover = recourse.cover.map(|cover| share_of(cost, cover.share).min(cover.amount));
         cost - cover.unwrap_or_else(|| share_of(cost, USUAL_COVER))
     }
@@ -145,10 +150,65 @@ impl Payments {
     }
 
     /// What the rest of its return must bring.
-    pub(super) fn lacking(&self, cx: &Context<'_>, key: &EntryKey, mut payment: Box<Payment>) -> Total {
+    pub(super) fn lacking(&self, cx: &mut Context<'_>, key: &EntryKey) -> Total {
+        let mut payment = ended(cx, key);
         let recourse = self.recourse_of(cx, key, &payment);
         let returned = payment.show_return(&recourse);
         returned.minimum.saturating_sub(returned.came_back)
+    }
+
+    /// A charged doubt that never arrived cannot come back. The receiver's word counts only for that part.
+    pub(super) fn expect_only(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (key, payment): (EntryKey, &Payment),
+        taken: Total,
+    ) {
+        let recourses = &mut self.remittances.recourses;
+        let Some((&before, &doubt)) = recourses.get(&key).zip(payment.unconfirmed.as_deref()) else { return };
+        let cost = payment.outlay(&before);
+        let arrived = taken.max(cost.saturating_sub(doubt));
+        if arrived < cost {
+            let minimum = payment.whole_return(&before).share(arrived, cost, Round::Down);
+            if before.accepted.is_none_or(|accepted| minimum < accepted) {
+                recourses.put(cx, host.parts.accounts, key, Recourse { accepted: Some(minimum), ..before });
+            }
+        }
+    }
+
+    /// For the Fulfill of a piece of a return that brings `credit`. It is for what no account has been given.
+    pub(super) fn vouch_for_return(
+        &self,
+        cx: &mut Context<'_>,
+        key: &EntryKey,
+        credit: Amount,
+    ) -> Option<Voucher> {
+        let id = Some(ended(cx, key)).filter(|it| !it.is_restored())?.id?;
+        let waiting = self.remittances.recourses.get(key).map_or(Total::ZERO, |it| it.waiting);
+        Some(self.seals.return_voucher(id, waiting + credit))
+    }
+
+    /// This node's own voucher may show pieces that a restore has lost. They come from the equity, as any lost receipt does.
+    pub(super) fn count_lost_return(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        (key, id): (EntryKey, Id),
+        voucher: Option<&Voucher>,
+    ) {
+        let is_own = |it: &&Voucher| it.is_sealed_as(self.seals.return_voucher(id, it.pieces));
+        let Some(voucher) = voucher.filter(|_| self.aftermath.was_restored()).filter(is_own) else { return };
+        let payment = ended(cx, &key);
+        let before = self.recourse_of(cx, &key, &payment);
+        let lost = voucher.pieces.saturating_sub(before.waiting);
+        // Once it has been given up, the operator may have credited the rest.
+        if lost > Total::ZERO && !payment.is_restored() {
+            let own = Side::Customer(own_account());
+            host.parts.accounts.post(cx, Side::Equity, own, (before.method, lost), Cause::LostReturn(lost));
+            let recourse = Recourse { is_awaited: true, waiting: voucher.pieces, ..before };
+            self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
+        }
     }
 
     /// A try of the return of the payment with this key has brought `credit`, or has been closed.

@@ -18,8 +18,8 @@ use crate::accounts::Cause;
 use crate::business::{Id, Invoice, Review, ReviewState};
 use crate::history::{Activity, PaymentState, Receipt, own_account};
 use crate::order::{Minimum, Mode, Order};
-use crate::origin::Recall;
-use crate::store::{Needs, Party, Record, Return, Side};
+use crate::origin::{Recall, SoFar, Voucher};
+use crate::store::{Memo, Needs, Party, Record, Return, Side, entry_key};
 
 /// After so long a return becomes a review. Time in which the node did not run does not count.
 const PATIENCE: Duration = Duration::from_secs(3_600);
@@ -86,7 +86,7 @@ impl Payments {
 
     pub(super) fn ask_minimum(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, id: EntryKey) {
         let back @ Return { origin, method, .. } = *self.remittances.returns.get(&id).expect("it is due");
-        if Needs::awaits_receipt(cx, id) {
+        if Needs::awaits_receipt(cx, id) | awaits_voucher(cx, id) {
             return self.remittances.returns.pause(cx.now.time, id);
         }
         if self.may_give_up(cx, host, &id) {
@@ -97,7 +97,9 @@ impl Payments {
         if self.untold.hurry(cx.now.time, id) || is_news {
             return self.remittances.returns.pause(cx.now.time, id);
         }
-        let note = Note::Minimum(Recall { id: Id { bytes: id }, ticket: origin.ticket });
+        let recall = Recall { id: Id { bytes: id }, ticket: origin.ticket };
+        let so_far = SoFar { taken: receipt(cx, recall.id).taken, voucher: kept_voucher(id).find(cx) };
+        let note = Note::Minimum { recall, so_far: Some(so_far) };
         if back.is_inherited
             || !self.may_return(host)
             || !self.send_note(cx, host, method, &origin.address(), note, Asker::Return(id))
@@ -127,13 +129,14 @@ impl Payments {
         let mut needs = Needs::default();
         let mut is_used = |key| needs.row(cx, key) && cx.journal.find(&key).is_some();
         let order = (tries + 1..).map(order).find(|order| !is_used(order.entry_key()));
-        if needs.is_in_store() {
+        if needs.is_in_store() || awaits_voucher(cx, id.bytes) {
             return self.remittances.returns.pause(cx.now.time, id.bytes);
         }
         let order = Order { minimum, mode: Mode::Auto, ..order.expect("keys do not run out") };
         let (key, recall) = (order.entry_key(), Some(Box::new(Recall { id, ticket: origin.ticket })));
+        let voucher = kept_voucher(id.bytes).find(cx).map(Box::new);
         let mut sending =
-            Box::new(Sending::new(Progress { recall, ..Progress::new(order, None, cx.now.wall) }));
+            Box::new(Sending::new(Progress { recall, voucher, ..Progress::new(order, None, cx.now.wall) }));
         self.take_on(cx, host, key, &mut sending);
         self.advance(cx, host, key, sending);
     }
@@ -180,9 +183,13 @@ impl Payments {
         host: &mut Host<'_>,
         id: Id,
         (state, spent): (PaymentState, Total),
+        voucher: Option<&Voucher>,
     ) {
         let before = *self.remittances.returns.get(&id.bytes).expect("it outlives its tries");
         let back = Return { left: before.left.saturating_sub(spent), tries: before.tries + 1, ..before };
+        if let Some(voucher) = voucher.filter(|_| spent > Total::ZERO && back.left > Total::ZERO) {
+            kept_voucher(id.bytes).write(cx, voucher);
+        }
         if back.left == Total::ZERO {
             self.remittances.returns.remove(cx, host.parts.accounts, id.bytes);
             host.end_reviews(cx, id);
@@ -236,6 +243,21 @@ pub(super) fn own_review(cx: &mut Context<'_>, id: Id, method: Method, amount: T
     let at = Review::find(cx, own_account(), id).map_or(cx.now.wall, |earlier| earlier.at);
     let blank = Review::new(id, own_account(), method, amount, at);
     Review { memo, payer, return_address, intended, short, ..blank }
+}
+
+fn voucher_key(id: EntryKey) -> EntryKey {
+    entry_key("return voucher", own_account(), &Id { bytes: id }.to_string())
+}
+
+/// It is in the history, since a return becomes a review while its sender's site is being restored.
+fn kept_voucher(id: EntryKey) -> Memo<Voucher> {
+    Memo::new(voucher_key(id))
+}
+
+fn awaits_voucher(cx: &mut Context<'_>, id: EntryKey) -> bool {
+    let mut needs = Needs::default();
+    needs.row(cx, voucher_key(id));
+    needs.is_in_store()
 }
 
 fn receipt(cx: &mut Context<'_>, id: Id) -> Receipt {

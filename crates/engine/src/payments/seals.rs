@@ -64,6 +64,11 @@ impl Seals {
         Voucher { pieces, seal: self.seal(&("voucher", id.bytes, to, pieces)) }
     }
 
+    /// For all that has come back of the payment with this id.
+    pub fn return_voucher(&self, id: Id, pieces: Total) -> Voucher {
+        Voucher { pieces, seal: self.seal(&("came back", id.bytes, pieces)) }
+    }
+
     /// A stored format, since receivers keep it.
     pub fn series(&self, account: Name, name: &str) -> [u8; 16] {
         self.seal(&("series", account, name))
@@ -71,6 +76,13 @@ impl Seals {
 
     fn seal(&self, value: &impl Serialize) -> [u8; 16] {
         *with_encoded(value, |bytes| hmac(&self.0, bytes)).first_chunk().expect("32 bytes hold 16")
+    }
+}
+
+impl Voucher {
+    /// Hashed, so that the time that a comparison takes says nothing of the seal.
+    pub(super) fn is_sealed_as(&self, own: Self) -> bool {
+        sha256(&self.seal) == sha256(&own.seal)
     }
 }
 

@@ -6,8 +6,6 @@ use tallow_wire::WallTime;
 pub(crate) struct Restore {
     /// See [`Journal::restored_in`](tallow_journal::Journal::restored_in).
     pub epoch: u64,
-    /// The books have all that waited for a backup.
-    pub is_from_backup: bool,
     pub finished_at: Option<WallTime>,
 }
 

@@ -89,6 +89,8 @@ layout!(
         taken_twice: Option<Box<Total>>,
         #[since(5, None)]
         cost: Option<Box<Total>>,
+        #[since(5, None)]
+        unconfirmed: Option<Box<Total>>,
         outcome: Derived,
     }
 );

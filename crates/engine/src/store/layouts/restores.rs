@@ -4,7 +4,6 @@ use crate::store::{ExitCount, Repeat, Seam, Search};
 layout!(
     struct Restore {
         epoch: u64,
-        is_from_backup: bool,
         finished_at: Option<WallTime>,
     }
 );

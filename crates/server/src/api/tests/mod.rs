@@ -204,6 +204,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         covered: false,
         taken_twice: None,
         cost: None,
+        unconfirmed: None,
         outcome: Default::default(),
         returned: None,
     };
