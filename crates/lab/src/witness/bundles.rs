@@ -157,6 +157,7 @@ impl Bundles {
         };
         let converts = source.is_some_and(|it| it.is_known() && self.lanes[it.lane].method != bundle.method);
         let longest = now + if converts { LONGEST_SWAP_EXPIRY } else { LONGEST_EXPIRY };
+        let is_payment = bundle.destination.contains(PAYMENT_MARK);
         let (stage, is_heard, is_forgotten) = (Stage::Flying, false, false);
         let flight = Flight {
             lane,
@@ -170,7 +171,8 @@ impl Bundles {
             is_forgotten,
             is_early,
             is_noticed: false,
-            longest: bundle.destination.contains(PAYMENT_MARK).then_some(longest),
+            is_payment,
+            longest: is_payment.then_some(longest),
             delay: Delay::None,
             is_stranded: false,
             is_proved: false,
@@ -444,6 +446,23 @@ mod tests {
             self.0.send(at(second).time, key(1, !id), 1, &bundle, Expiry { earliest: until, latest: until });
         }
 
+        /// Forwards a payment's bundle at second 1.
+        fn forward_payment(&mut self, id: u64, amount: u64) {
+            self.receive(1, id, amount);
+            let (until, bundle) =
+                (at(6).time, Bundle { destination: PAYMENT_MARK, ..self.bundle(amount, vec![]) });
+            self.0.send(at(1).time, key(1, !id), 1, &bundle, Expiry { earliest: until, latest: until });
+        }
+
+        /// The source adds 5 s, and so waits until second 12.
+        fn hear_grant(&mut self, second: u64, id: u64) {
+            self.0.hear_extended(
+                at(second),
+                0,
+                &[Grant { id: BundleId(id), extra_ms: 5000, deadline: at(12).time }],
+            );
+        }
+
         fn crash(&mut self, second: u64) {
             self.0.restart();
             self.0.wake(at(second));
@@ -645,7 +664,7 @@ mod tests {
     fn a_restarted_relay_gives_only_its_sources_time_and_must_then_wait_for_it() {
         for (given_ms, acknowledged) in [(5000, 100), (1000, 0), (0, 0)] {
             let mut relay = Relay::new(["USD@hub"; 2]);
-            relay.forward(1, 1, 100, 100);
+            relay.forward_payment(1, 100);
             relay.crash(2);
             relay.0.hear_open(at(2).time, 0, &[(BundleId(1), Wait::Until(at(7).time))]);
             let grant = Grant { id: BundleId(1), extra_ms: given_ms, deadline: at(12).time };
@@ -678,6 +697,16 @@ mod tests {
             relay.0.hear_extended(at(9), 0, &[Grant { id: BundleId(1), extra_ms, deadline: at(12).time }]);
             assert_eq!(relay.tally(1).heard, Total(heard));
         }
+    }
+
+    #[test]
+    fn a_start_lets_no_outside_packets_expiry_move() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        relay.send(1, 1, 100);
+        relay.crash(2);
+        relay.0.hear_delayed(key(1, !1));
+        relay.0.extend(key(1, !1), 5000);
+        assert_eq!(relay.tally(1).over_extended, 1);
     }
 
     #[test]

@@ -44,6 +44,8 @@ pub struct Flight {
     pub is_early: bool,
     /// Only a notice has come, so the next hop may still reject it.
     pub is_noticed: bool,
+    /// It is of a payment between Tallow nodes. No other's expiry can move.
+    pub is_payment: bool,
     /// How far its expiry may be put off, if it still may.
     pub longest: Option<Time>,
     pub delay: Delay,
@@ -271,7 +273,7 @@ impl Flights {
             }
             // The start has broken a relay's link ahead. Whatever time it had, its source must give again.
             flight.delay = if flight.source.is_some() { Delay::Asked } else { Delay::None };
-            flight.longest = Some(flight.expiry.latest);
+            flight.longest = flight.is_payment.then_some(flight.expiry.latest);
             flights.of_last_run.insert(key, now.time);
             flights.revived.extend(flight.source.map(|_| key));
             books.record.set_flight(key, Some(flight));
@@ -534,6 +536,7 @@ impl Flights {
                 is_forgotten,
                 is_early: false,
                 is_noticed: false,
+                is_payment: false,
                 longest: None,
                 delay: Delay::None,
                 is_stranded: false,
