@@ -275,8 +275,8 @@ impl Bundles {
     }
 
     /// The node's own `Extended`.
-    pub fn extend(&mut self, key: Key, ms: u16) {
-        self.flights.promise(key, Duration::from_millis(ms.into()), &mut self.record);
+    pub fn extend(&mut self, key: Key, ms: u16, deadline: Time) {
+        self.flights.promise(key, Duration::from_millis(ms.into()), deadline, &mut self.record);
     }
 
     pub fn hear_reject(&mut self, key: Key) {
@@ -650,7 +650,7 @@ mod tests {
             }
             let grant = Grant { id: BundleId(1), extra_ms: given_ms, deadline: at(12).time };
             relay.0.hear_extended(at(2), 0, &[grant][..(given_ms > 0).into()]);
-            relay.0.extend(key(1, 2), 5000);
+            relay.0.extend(key(1, 2), 5000, at(11).time);
             relay.0.end_round(at(9));
             relay.0.hear_fulfill(at(9), key(1, 2), &PROOFS, false);
             relay.0.forget(key(1, 2));
@@ -669,7 +669,7 @@ mod tests {
             relay.0.hear_open(at(2).time, 0, &[(BundleId(1), Wait::Until(at(7).time))]);
             let grant = Grant { id: BundleId(1), extra_ms: given_ms, deadline: at(12).time };
             relay.0.hear_extended(at(2), 0, &[grant][..(given_ms > 0).into()]);
-            relay.0.extend(key(1, !1), 5000);
+            relay.0.extend(key(1, !1), 5000, at(11).time);
             relay.0.end_round(at(9));
             relay.0.hear_fulfill(at(9), key(1, !1), &PROOFS, false);
             relay.0.forget(key(1, !1));
@@ -705,8 +705,29 @@ mod tests {
         relay.send(1, 1, 100);
         relay.crash(2);
         relay.0.hear_delayed(key(1, !1));
-        relay.0.extend(key(1, !1), 5000);
+        relay.0.extend(key(1, !1), 5000, at(11).time);
         assert_eq!(relay.tally(1).over_extended, 1);
+    }
+
+    #[test]
+    fn no_relay_names_a_deadline_beyond_its_sources() {
+        for (restarts, second, over_extended) in
+            [(false, 11, 0), (false, 12, 1), (true, 11, 0), (true, 13, 1)]
+        {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.forward_payment(1, 100);
+            relay.0.hear_delayed(key(1, !1));
+            if restarts {
+                relay.crash(2);
+                relay.0.hear_open(at(2).time, 0, &[(BundleId(1), Wait::Until(at(7).time))]);
+            }
+            relay.hear_grant(2, 1);
+            relay.0.extend(key(1, !1), 5000, at(second).time);
+            assert_eq!(relay.tally(1).over_extended, over_extended);
+            relay.0.end_round(at(13));
+            relay.0.hear_fulfill(at(13), key(1, !1), &PROOFS, false);
+            assert_eq!(relay.tally(1).heard, Total::ZERO);
+        }
     }
 
     #[test]

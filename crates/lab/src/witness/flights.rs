@@ -22,6 +22,8 @@ pub const GRACE: Duration = Duration::from_millis(100);
 const FARTHEST_MIRROR: Duration = Duration::from_secs(1);
 /// The least that a node waits for a bundle of its own after a start.
 const OWN_WAIT: Duration = Duration::from_secs(7);
+/// After a start a relay may wait for its source's word, and then for the Fulfill.
+const LONGEST_REVIVAL: Duration = LONGEST_EXPIRY.saturating_mul(2);
 /// How far ahead expiries are listed. Nearly every flight has ended before it comes this near to its own.
 const HORIZON: Duration = Duration::from_secs(1);
 const NEVER: Time = Time(u64::MAX / 2);
@@ -260,11 +262,11 @@ impl Flights {
         for (key, mut flight) in Vec::from_iter(books.record.flights()) {
             flight.expiry = match flight.source {
                 Some(Source { is_certain: false, is_named: false, .. }) => {
-                    Expiry { earliest: now.time, latest: now.time + LONGEST_EXPIRY + LONGEST_EXPIRY }
+                    Expiry { earliest: now.time, latest: now.time + LONGEST_REVIVAL }
                 }
                 Some(_) => Expiry {
                     earliest: now.time + LONGEST_EXPIRY - FARTHEST_MIRROR,
-                    latest: now.time + LONGEST_EXPIRY + LONGEST_EXPIRY,
+                    latest: now.time + LONGEST_REVIVAL,
                 },
                 None => Expiry { earliest: now.time + OWN_WAIT, latest: NEVER },
             };
@@ -404,9 +406,18 @@ impl Flights {
         deadline: Time,
         record: &mut Record,
     ) -> Option<Flight> {
-        let mut flight = record.flight(&key).filter(|it| it.delay == Delay::Asked)?;
+        let mut flight = record.flight(&key)?;
+        // A node that has restarted ignores an offer that comes before its source has named the flight.
+        if matches!(flight.delay, Delay::Granted(_)) {
+            self.hear_deadline(key, &mut flight, deadline);
+            record.set_flight(key, Some(flight));
+        }
+        if flight.delay != Delay::Asked {
+            return None;
+        }
         let (latest, extra) = (flight.expiry.latest, offered.min(EXTRA_TIME));
-        flight.expiry.latest = latest.max(flight.longest.take()?.min(latest + extra));
+        let later = if self.of_last_run.contains_key(&key) { deadline } else { latest + extra };
+        flight.expiry.latest = latest.max(flight.longest.take()?.min(later));
         if self.last_round.time > if flight.is_stranded { flight.expiry.latest } else { latest } + GRACE {
             return None;
         }
@@ -421,12 +432,13 @@ impl Flights {
     }
 
     /// The node's own `Extended`. It must have that time to give, and must then count a Fulfill that comes within it.
-    pub fn promise(&mut self, key: Key, extra: Duration, record: &mut Record) {
+    pub fn promise(&mut self, key: Key, extra: Duration, deadline: Time, record: &mut Record) {
         let Some(mut flight) = record.flight(&key) else { return };
-        if flight.delay == Delay::Given(extra) {
+        let outwaits = deadline > flight.expiry.latest + GRACE;
+        if flight.delay == Delay::Given(extra) && !outwaits {
             return;
         }
-        if !matches!(flight.delay, Delay::Granted(most) if extra <= most) {
+        if outwaits || !matches!(flight.delay, Delay::Granted(most) if extra <= most) {
             tracing::debug!(?key, ?extra, ?flight, "a flight got time that its source had not given");
             return record.tally_mut(flight.lane).over_extended += 1;
         }
@@ -582,12 +594,24 @@ impl Flights {
             Wait::Until(deadline) => surely_ahead_of(deadline),
         };
         let longest = if self.revived.contains(&key) { now + flight.life } else { NEVER };
-        if flight.has_certain_source() {
-            self.revived.remove(&key);
+        let is_first = flight.has_certain_source() && self.revived.remove(&key);
+        match wait {
+            // That is how the previous release says that it still waits. It names no deadline.
+            Wait::Until(Time(0)) => {}
+            Wait::Until(deadline) if is_first => flight.expiry.latest = flight.expiry.latest.min(deadline),
+            Wait::Until(deadline) => self.hear_deadline(key, &mut flight, deadline),
+            _ => {}
         }
         flight.expiry.earliest = flight.expiry.earliest.min(until).min(longest);
         books.record.set_flight(key, Some(flight));
         self.list(key, flight.expiry);
+    }
+
+    /// A flight from before the start has until the latest deadline that its source has named.
+    fn hear_deadline(&self, key: Key, flight: &mut Flight, deadline: Time) {
+        if self.of_last_run.contains_key(&key) {
+            flight.expiry.latest = flight.expiry.latest.max(deadline.min(self.started + LONGEST_REVIVAL));
+        }
     }
 
     /// A customer's packet that a pause has outlasted waits for its answer, however long that takes.

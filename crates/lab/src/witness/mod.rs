@@ -344,7 +344,9 @@ impl Witness {
                 bundles.reject(now, key(id));
             }
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.forget(key(id))),
-            Frame::Extended(grants) => grants.iter().for_each(|it| bundles.extend(key(it.id), it.extra_ms)),
+            Frame::Extended(grants) => grants
+                .iter()
+                .for_each(|it| bundles.extend(key(it.id), it.extra_ms, clock.expiry(it.deadline).earliest)),
             _ => {}
         }
     }
