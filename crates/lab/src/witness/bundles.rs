@@ -258,7 +258,8 @@ impl Bundles {
     }
 
     pub fn hear_delayed(&mut self, key: Key) {
-        self.flights.delay(key, &mut self.record);
+        let (flights, books) = &mut self.split();
+        flights.delay(key, books);
     }
 
     pub fn hear_extended(&mut self, now: Now, peer: usize, grants: &[Grant]) {
@@ -268,15 +269,16 @@ impl Bundles {
         let offer = |source: Source| if source.is_known() { offers.get(&source.key) } else { most };
         let offered = self.record.flights().filter_map(|(key, it)| Some((key, *offer(it.source?)?)));
         for (key, Grant { extra_ms, deadline, .. }) in Vec::from_iter(offered) {
-            let heard =
-                self.flights.extend(key, Duration::from_millis(extra_ms.into()), deadline, &mut self.record);
+            let (flights, books) = &mut self.split();
+            let heard = flights.extend(key, Duration::from_millis(extra_ms.into()), deadline, books);
             self.count_swap(now, heard);
         }
     }
 
     /// The node's own `Extended`.
     pub fn extend(&mut self, key: Key, ms: u16, deadline: Time) {
-        self.flights.promise(key, Duration::from_millis(ms.into()), deadline, &mut self.record);
+        let (flights, books) = &mut self.split();
+        flights.promise(key, Duration::from_millis(ms.into()), deadline, books);
     }
 
     pub fn hear_reject(&mut self, key: Key) {
@@ -289,7 +291,8 @@ impl Bundles {
             && let Some(received) = self.arrivals.fulfil(key, counted, proofs, &mut self.record)
         {
             self.lanes[received.lane].lag.earn(now);
-            received.flight.into_iter().for_each(|flight| self.split().1.pass_on(flight));
+            let (flights, books) = &mut self.split();
+            received.flight.into_iter().for_each(|flight| flights.pass_on(flight, books));
         }
     }
 
@@ -452,6 +455,13 @@ mod tests {
             let (until, bundle) =
                 (at(6).time, Bundle { destination: PAYMENT_MARK, ..self.bundle(amount, vec![]) });
             self.0.send(at(1).time, key(1, !id), 1, &bundle, Expiry { earliest: until, latest: until });
+        }
+
+        /// Its source is away when it wants time.
+        fn strand(&mut self, id: u64, amount: u64) {
+            self.forward_payment(id, amount);
+            self.0.hear_delayed(key(1, !id));
+            self.0.disconnect(0);
         }
 
         /// The source adds 5 s, and so waits until second 12.
@@ -728,6 +738,45 @@ mod tests {
             relay.0.hear_fulfill(at(13), key(1, !1), &PROOFS, false);
             assert_eq!(relay.tally(1).heard, Total::ZERO);
         }
+    }
+
+    #[test]
+    fn flights_that_take_late_time_must_have_kept_their_room() {
+        for (is_proved, third, over_cap) in [(true, 200, 0), (true, 201, 1), (false, 200, 0), (false, 201, 1)]
+        {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.strand(1, 300);
+            relay.strand(2, 500);
+            relay.forward(8, 3, third, third);
+            relay.0.end_round(at(8));
+            for id in [1, 2] {
+                if is_proved {
+                    relay.0.hear_fulfill(at(8), key(1, !id), &PROOFS, false);
+                }
+                relay.hear_grant(8, id);
+            }
+            for (id, amount) in [(1, 300), (2, 500)] {
+                if is_proved {
+                    relay.0.fulfil(at(8).time, key(0, id), Amount(amount), &PROOFS);
+                } else {
+                    relay.0.extend(key(1, !id), 5000, at(11).time);
+                }
+            }
+            assert_eq!([0, 1].map(|lane| relay.tally(lane).over_cap), [over_cap; 2]);
+        }
+    }
+
+    #[test]
+    fn a_relay_that_passes_late_time_on_must_wait_for_it() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        relay.strand(1, 100);
+        relay.0.end_round(at(8));
+        relay.hear_grant(8, 1);
+        relay.0.extend(key(1, !1), 5000, at(11).time);
+        relay.0.end_round(at(9));
+        relay.0.hear_fulfill(at(9), key(1, !1), &PROOFS, false);
+        relay.0.forget(key(1, !1));
+        assert_eq!(relay.tally(1).acknowledged, Total(100));
     }
 
     #[test]

@@ -14,6 +14,7 @@ use tallow_wire::{Now, Time};
 use super::arrivals::Conditions;
 use super::clock::Expiry;
 use super::lane::Lane;
+use super::lingering::Lingering;
 use super::record::{Key, Record};
 
 /// How far the node's own idea of an expiry may lie from the one that its frames show.
@@ -118,6 +119,7 @@ pub struct Flights {
     /// All from before the start, each with the time up to which its source's `Extended` surely lets it wait.
     of_last_run: FxHashMap<Key, Time>,
     started: Time,
+    lingering: Lingering,
     /// Those whose notices came after a second copy had left, until their answers.
     overtaken: FxHashSet<Key>,
     /// The node has fired every timer up to here.
@@ -193,13 +195,6 @@ impl Books<'_> {
 
     fn set_stage(&mut self, key: Key, flight: Flight, stage: Stage) {
         self.put(key, Some(Flight { stage, ..flight }));
-    }
-
-    /// The node has fulfilled the flight's source.
-    pub fn pass_on(&mut self, key: Key) {
-        if self.record.flight(&key).is_some_and(|flight| flight.has_certain_source()) {
-            self.acknowledge(key);
-        }
     }
 
     /// The node has shown that it counted the flight's Fulfill.
@@ -293,6 +288,7 @@ impl Flights {
             books.record.tally_mut(flight.lane).sent_twice += 1;
         }
         self.of_last_run.remove(&key);
+        self.lingering.note_sent(key);
         self.expire(now + GRACE, books);
         let flight = books.set_cut_off(flight, books.lanes[flight.lane].is_closed);
         books.put(key, Some(flight));
@@ -381,6 +377,14 @@ impl Flights {
         })
     }
 
+    /// The node has fulfilled the flight's source.
+    pub fn pass_on(&mut self, key: Key, books: &mut Books<'_>) {
+        if books.record.flight(&key).is_some_and(|flight| flight.has_certain_source()) {
+            self.lingering.take(key, books);
+            books.acknowledge(key);
+        }
+    }
+
     /// The node's own mark. Gives the flight's source.
     pub fn mark(key: Key, record: &mut Record) -> Option<Source> {
         let flight = record.flight(&key)?;
@@ -389,11 +393,11 @@ impl Flights {
     }
 
     /// The next hop says that its Fulfill is delayed. A sender may then wait longer, but a relay must ask its source.
-    pub fn delay(&mut self, key: Key, record: &mut Record) {
-        let Some(flight) = record.flight(&key).filter(|it| it.delay == Delay::None) else { return };
-        record.set_flight(key, Some(Flight { delay: Delay::Asked, ..flight }));
+    pub fn delay(&mut self, key: Key, books: &mut Books<'_>) {
+        let Some(flight) = books.record.flight(&key).filter(|it| it.delay == Delay::None) else { return };
+        books.record.set_flight(key, Some(Flight { delay: Delay::Asked, ..flight }));
         if flight.source.is_none() {
-            self.extend(key, EXTRA_TIME, NEVER, record);
+            self.extend(key, EXTRA_TIME, NEVER, books);
         }
     }
 
@@ -404,13 +408,13 @@ impl Flights {
         key: Key,
         offered: Duration,
         deadline: Time,
-        record: &mut Record,
+        books: &mut Books<'_>,
     ) -> Option<Flight> {
-        let mut flight = record.flight(&key)?;
+        let mut flight = books.record.flight(&key)?;
         // A node that has restarted ignores an offer that comes before its source has named the flight.
         if matches!(flight.delay, Delay::Granted(_)) {
             self.hear_deadline(key, &mut flight, deadline);
-            record.set_flight(key, Some(flight));
+            books.record.set_flight(key, Some(flight));
         }
         if flight.delay != Delay::Asked {
             return None;
@@ -423,24 +427,30 @@ impl Flights {
         }
         self.of_last_run.entry(key).and_modify(|until| *until = surely_ahead_of(deadline));
         let is_news = flight.is_proved && !flight.is_heard && matches!(flight.stage, Stage::Fulfilled { .. });
+        if flight.is_stranded && (is_news || flight.stage == Stage::Overdue) {
+            self.lingering.offer(key, &flight, books.lanes);
+        }
         let is_heard = flight.is_heard || is_news;
-        record.set_flight(key, Some(Flight { delay: Delay::Granted(extra), is_heard, ..flight }));
+        books.record.set_flight(key, Some(Flight { delay: Delay::Granted(extra), is_heard, ..flight }));
         is_news.then(|| {
-            record.tally_mut(flight.lane).heard += flight.value;
+            books.record.tally_mut(flight.lane).heard += flight.value;
             flight
         })
     }
 
     /// The node's own `Extended`. It must have that time to give, and must then count a Fulfill that comes within it.
-    pub fn promise(&mut self, key: Key, extra: Duration, deadline: Time, record: &mut Record) {
-        let Some(mut flight) = record.flight(&key) else { return };
+    pub fn promise(&mut self, key: Key, extra: Duration, deadline: Time, books: &mut Books<'_>) {
+        let Some(mut flight) = books.record.flight(&key) else { return };
         let outwaits = deadline > flight.expiry.latest + GRACE;
         if flight.delay == Delay::Given(extra) && !outwaits {
             return;
         }
         if outwaits || !matches!(flight.delay, Delay::Granted(most) if extra <= most) {
             tracing::debug!(?key, ?extra, ?flight, "a flight got time that its source had not given");
-            return record.tally_mut(flight.lane).over_extended += 1;
+            return books.record.tally_mut(flight.lane).over_extended += 1;
+        }
+        if self.lingering.take(key, books) && flight.stage == Stage::Overdue {
+            flight.stage = Stage::Flying;
         }
         if flight.source.is_none_or(|it| it.is_known()) && flight.stage == Stage::Flying {
             let earliest = flight.expiry.earliest;
@@ -449,7 +459,7 @@ impl Flights {
                 None => earliest + extra,
             };
         }
-        record.set_flight(key, Some(Flight { delay: Delay::Given(extra), ..flight }));
+        books.put(key, Some(Flight { delay: Delay::Given(extra), ..flight }));
         self.list(key, flight.expiry);
     }
 
@@ -639,5 +649,6 @@ impl Flights {
             books.record.set_flight(key, None);
             self.revived.remove(&key);
         }
+        self.lingering.sweep(books.record);
     }
 }

@@ -44,11 +44,19 @@ impl Lane {
         (self.flying_out, self.overdue, self.flying_in) = Default::default();
     }
 
+    pub fn cap(&self) -> Total {
+        self.limits.cap
+    }
+
+    pub fn cap_in(&self) -> Total {
+        self.limits.cap_in.unwrap_or(self.limits.cap)
+    }
+
     pub fn is_over_cap(&self) -> bool {
-        self.flying_out > self.limits.cap
+        self.flying_out > self.cap()
     }
 
     pub fn is_over_cap_in(&self) -> bool {
-        self.flying_in > self.limits.cap_in.unwrap_or(self.limits.cap)
+        self.flying_in > self.cap_in()
     }
 }

@@ -12,6 +12,7 @@ mod deliveries;
 mod flights;
 mod lag;
 mod lane;
+mod lingering;
 mod prices;
 mod record;
 
