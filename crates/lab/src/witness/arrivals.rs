@@ -44,7 +44,7 @@ pub struct Received {
     pub flight: Option<Key>,
     /// A Reject under its id may not be its answer. The peer had asked about that id before it sent the bundle, or has had
     /// it forgotten, perhaps with a Fulfill that a broken link swallowed.
-    is_muddled: bool,
+    pub is_muddled: bool,
     /// `None` for one that ends at this node.
     trail: Option<Trail>,
     at: Time,

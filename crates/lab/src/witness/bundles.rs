@@ -78,17 +78,12 @@ impl Bundles {
     pub fn disconnect(&mut self, peer: usize) {
         let keys = Vec::from_iter(self.record.flights().map(|(key, _)| key).filter(|key| key.peer == peer));
         keys.into_iter().for_each(|key| self.hear_delayed(key));
-        self.strand(|source| source.peer == peer);
+        self.flights.strand(|source| source.peer == peer, &mut self.record);
     }
 
     pub fn hear_stranded(&mut self, sources: FxHashSet<Key>) {
-        self.strand(|source| sources.contains(&source));
-    }
-
-    fn strand(&mut self, is_away: impl Fn(Key) -> bool) {
-        let is_hit = |it: &Flight| it.source.is_some_and(|it| !it.is_known() || is_away(it.key));
-        for (key, flight) in Vec::from_iter(self.record.flights().filter(|(_, it)| is_hit(it))) {
-            self.record.set_flight(key, Some(Flight { is_stranded: true, ..flight }));
+        if !sources.is_empty() {
+            self.flights.strand(|source| sources.contains(&source), &mut self.record);
         }
     }
 
@@ -175,6 +170,7 @@ impl Bundles {
             longest: is_payment.then_some(longest),
             delay: Delay::None,
             is_stranded: false,
+            is_given_up: false,
             is_proved: false,
             is_cut_off: false,
             was_called_overdue: false,
@@ -298,8 +294,12 @@ impl Bundles {
 
     pub fn reject(&mut self, now: Time, key: Key) {
         self.unmarked.remove(&key);
-        let flight = self.arrivals.reject(key, &mut self.record).and_then(|received| received.flight);
-        self.wait(now, flight, Wait::Overdue);
+        let Some(received) = self.arrivals.reject(key, &mut self.record) else { return };
+        // Otherwise the Reject may be that of another copy.
+        if let Some(flight) = received.flight.filter(|_| !received.is_muddled) {
+            Flights::give_up(flight, &mut self.record);
+        }
+        self.wait(now, received.flight, Wait::Overdue);
     }
 
     fn wait(&mut self, now: Time, flight: Option<Key>, wait: Wait) {
@@ -777,6 +777,26 @@ mod tests {
         relay.0.hear_fulfill(at(9), key(1, !1), &PROOFS, false);
         relay.0.forget(key(1, !1));
         assert_eq!(relay.tally(1).acknowledged, Total(100));
+    }
+
+    #[test]
+    fn late_time_brings_back_no_flight_that_has_ended() {
+        let endings: [fn(&mut Bundles); 3] = [
+            |it| it.end_round(at(7)),
+            |it| it.call_overdue(key(1, !1)),
+            |it| it.reject(at(6).time, key(0, 1)),
+        ];
+        for end in endings {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.forward_payment(1, 100);
+            relay.0.hear_delayed(key(1, !1));
+            end(&mut relay.0);
+            relay.0.disconnect(0);
+            relay.0.end_round(at(8));
+            relay.hear_grant(8, 1);
+            relay.0.hear_fulfill(at(8), key(1, !1), &PROOFS, false);
+            assert_eq!(relay.tally(1).heard, Total::ZERO);
+        }
     }
 
     #[test]

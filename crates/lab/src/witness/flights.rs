@@ -54,6 +54,8 @@ pub struct Flight {
     pub delay: Delay,
     /// A hop behind it has been away, so its source may give it time after its expiry.
     pub is_stranded: bool,
+    /// The node has sent its source a Reject.
+    pub is_given_up: bool,
     /// The right preimages have come, in time or not.
     pub is_proved: bool,
     /// It is in its lane's `cut_off`, so the node may give it up.
@@ -270,6 +272,7 @@ impl Flights {
             }
             // The start has broken a relay's link ahead. Whatever time it had, its source must give again.
             flight.delay = if flight.source.is_some() { Delay::Asked } else { Delay::None };
+            flight.is_stranded = false;
             flight.longest = flight.is_payment.then_some(flight.expiry.latest);
             flights.of_last_run.insert(key, now.time);
             flights.revived.extend(flight.source.map(|_| key));
@@ -401,6 +404,24 @@ impl Flights {
         }
     }
 
+    /// A hop behind these sources is away. That brings back no flight that has expired.
+    pub fn strand(&self, is_away: impl Fn(Key) -> bool, record: &mut Record) {
+        let is_hit = |it: &Flight| {
+            self.last_round.time <= it.expiry.latest + GRACE
+                && it.source.is_some_and(|it| !it.is_known() || is_away(it.key))
+        };
+        for (key, flight) in Vec::from_iter(record.flights().filter(|(_, it)| is_hit(it))) {
+            record.set_flight(key, Some(Flight { is_stranded: true, ..flight }));
+        }
+    }
+
+    /// The node has rejected the flight's source.
+    pub fn give_up(key: Key, record: &mut Record) {
+        if let Some(flight) = record.flight(&key).filter(|it| it.source.is_some_and(|it| it.is_known())) {
+            record.set_flight(key, Some(Flight { is_given_up: true, ..flight }));
+        }
+    }
+
     /// The flight's source offers more time. The node may take it once, and only if the next hop has asked.
     /// Gives the flight if that makes its Fulfill timely.
     pub fn extend(
@@ -422,7 +443,8 @@ impl Flights {
         let (latest, extra) = (flight.expiry.latest, offered.min(EXTRA_TIME));
         let later = if self.of_last_run.contains_key(&key) { deadline } else { latest + extra };
         flight.expiry.latest = latest.max(flight.longest.take()?.min(later));
-        if self.last_round.time > if flight.is_stranded { flight.expiry.latest } else { latest } + GRACE {
+        let may_linger = flight.is_stranded && !flight.was_called_overdue && !flight.is_given_up;
+        if self.last_round.time > if may_linger { flight.expiry.latest } else { latest } + GRACE {
             return None;
         }
         self.of_last_run.entry(key).and_modify(|until| *until = surely_ahead_of(deadline));
@@ -562,6 +584,7 @@ impl Flights {
                 longest: None,
                 delay: Delay::None,
                 is_stranded: false,
+                is_given_up: false,
                 is_proved: false,
                 is_cut_off: false,
                 was_called_overdue: false,
