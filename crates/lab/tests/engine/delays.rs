@@ -1,8 +1,8 @@
 //! Fulfills that wait for a slow disk, or for a restart.
 
 use tallow_engine::frame::{Features, Frame};
-use tallow_engine::{EXTRA_TIME, PaymentState};
-use tallow_lab::plan::Process;
+use tallow_engine::{EXTRA_TIME, PaymentState, Request};
+use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
 use tallow_lab::sim::{Commits, Layout, Rig};
 use tallow_money::Total;
@@ -23,7 +23,8 @@ fn losers_after(mut layout: Layout, during_commit: impl FnOnce(&mut Rig)) -> Vec
     let order = rig.order(3, units(5));
     rig.begin(0, order.clone());
     during_commit(&mut rig);
-    // The sender may have restarted.
+    // The sender may have restarted. If it had lost the order, the repeat would pay afresh.
+    rig.ask(0, Request::Payment { account: customer(), key: order.key.clone() }).expect("it has the order");
     let ticket = rig.begin(0, order);
     OWN_MIRRORS.iter().for_each(|mirror| rig.heal(*mirror));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
