@@ -19,7 +19,7 @@ AWAY = "--away" in sys.argv
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
-    a, b, c, d = nodes = [net.node(name, hub, "10000 USD") for name in "abcd"]
+    a, b, _, d = nodes = [net.node(name, hub, "10000 USD") for name in "abcd"]
     for node, peer in pairwise(nodes):
         link(node, peer, "1000 USD")
     need("the route", lambda: a.pay(d.address, "50").complete, 60)
@@ -43,8 +43,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
             process.send_signal(signal.SIGCONT)
         outcome = paying.result()
     time.sleep(2)
-    loss = lane(c, "d")["loss"]
-    return loss == 0, f"expected c to lose nothing; saw a loss of {loss}, and a payment that was {outcome}"
+    loss = sum(lane(node, peer.name)["loss"] for node, peer in pairwise(nodes))
+    return loss == 0, f"expected no lane to lose; saw a loss of {loss}, and a payment that was {outcome}"
 
 
 run(case)
