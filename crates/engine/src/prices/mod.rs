@@ -261,6 +261,11 @@ impl Prices {
         if quoted.maker == self.id || quoted.taken == Amount::ZERO {
             return Ok(());
         }
+        if quoted.is_screened
+            && let Some(terms) = &self.maker.settings
+        {
+            self.exchange.panel.rule_out_gift(now, quoted, band, terms)?;
+        }
         self.exchange.panel.vet(now, &self.exchange.cache, quoted, band, trusted)
     }
 

@@ -14,6 +14,7 @@ use tallow_wire::{NodeId, Now, Time, WallTime};
 use super::board::{MILLION, QuoteError, Refusal, Shape};
 use super::cache::Cache;
 use super::price::Price;
+use super::settings::MakerSettings;
 use super::snapshot::{CLOCK_TOLERANCE, Held, MAX_VALIDITY};
 
 const SEATS: usize = 5;
@@ -288,6 +289,25 @@ impl Panel {
             .unwrap_or_default()
     }
 
+    /// A quote may not beat the node's own price. While that is missing it waits, or a gift would pass in any gap.
+    pub fn rule_out_gift(
+        &self,
+        now: Now,
+        quoted: &Quoted<'_>,
+        band: Ppm,
+        terms: &MakerSettings,
+    ) -> Result<(), Refusal> {
+        let is_priced = |asset| asset == terms.unit || terms.methods.iter().any(|it| it.asset() == asset);
+        match self.own.as_ref().and_then(|own| Some((own.worth(quoted)?, own.is_live(now)))) {
+            Some((worth, true)) if worth.is_outbid_by(quoted, band) => Err(Refusal::OffMarket),
+            Some((_, false)) => Err(Refusal::Unconfirmed),
+            None if is_priced(quoted.from.asset()) && is_priced(quoted.to.asset()) => {
+                Err(Refusal::Unconfirmed)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn vet(
         &mut self,
         now: Now,
@@ -297,9 +317,6 @@ impl Panel {
         trusted: &BTreeSet<NodeId>,
     ) -> Result<(), QuoteError> {
         let own = self.own.as_ref().filter(|own| own.is_live(now)).and_then(|own| own.worth(quoted));
-        if quoted.is_screened && own.is_some_and(|worth| worth.is_outbid_by(quoted, band)) {
-            return Err(Refusal::OffMarket.into());
-        }
         let own = own.map(|worth| worth.confirms(quoted, band));
         if own == Some(true) {
             return Ok(());
