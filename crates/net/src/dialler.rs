@@ -30,6 +30,8 @@ struct Target {
     state: State,
     /// When the outage began.
     gone_since: Time,
+    /// When the last call began.
+    called_at: Time,
     /// The kinds that the outage has had, with the latest first. Each is logged once.
     faults: Vec<String>,
 }
@@ -53,7 +55,13 @@ impl Dialler {
         }
         let idle = if is_up { State::Up(now) } else { State::Waiting(now) };
         let state = self.attempt(endpoint.key).map_or(idle, State::Dialling);
-        let target = Target { address: endpoint.address.clone(), state, gone_since: now, faults: Vec::new() };
+        let target = Target {
+            address: endpoint.address.clone(),
+            state,
+            gone_since: now,
+            called_at: now,
+            faults: Vec::new(),
+        };
         self.targets.insert(endpoint.key, target);
         self.schedule.insert((now, endpoint.key));
     }
@@ -97,6 +105,7 @@ impl Dialler {
             if let Some(target) =
                 self.targets.get_mut(&key).filter(|target| target.state == State::Waiting(at))
             {
+                target.called_at = now;
                 match self.resolver.resolve(now, &target.address) {
                     Poll::Ready(address) => return Some((key, address)),
                     Poll::Pending => target.state = State::Resolving,
@@ -130,7 +139,9 @@ impl Dialler {
             target.faults.truncate(KEPT_FAULTS);
         }
         let pause = redial_pause(now.since(target.gone_since)).min(LONGEST_PAUSE);
-        let at = now + pause.mul_f64(0.5 + fastrand::f64() / 2.0);
+        // A call that met silence has taken its pause already.
+        let since = if matches!(target.state, State::Dialling(_)) { target.called_at } else { now };
+        let at = now.max(since + pause.mul_f64(0.5 + fastrand::f64() / 2.0));
         target.state = State::Waiting(at);
         self.schedule.insert((at, key));
     }
@@ -150,5 +161,10 @@ mod tests {
         dialler.lost(later, key, &Fault::Dismissed);
         assert!(dialler.next_due(later + Duration::from_millis(400)).is_none());
         assert!(dialler.next_due(later + Duration::from_secs(1)).is_some());
+
+        let timed_out_at = later + Duration::from_secs(3);
+        dialler.dialling(key, Conn(1));
+        dialler.lost(timed_out_at, key, &Fault::TimedOut);
+        assert!(dialler.next_due(timed_out_at).is_some());
     }
 }
