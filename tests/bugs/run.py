@@ -5,7 +5,7 @@ A NAME is a folder (`peers`) or a script (`peers/refund-charged-again`, or just 
 TALLOW_BIN names the program. Some scripts need a release too: TALLOW_OLD is 6e2f396, TALLOW_OLD_BIN 4724764,
 TALLOW_PREVIOUS 0873548, and TALLOW_RELEASED 7ee4699c.
 Every script must hold, but for those in a folder's open.toml. Some of these are races, so they may hold too.
-Each of them must still set up, and hold with `--control`.
+Each of them must still set up, and hold with `--control`, unless that is listed as a bug of its own.
 """
 
 import argparse
@@ -179,7 +179,7 @@ def main() -> int:
         verdict, output, cpu = run(case, arguments.control, ports if case.is_alone else own)
         free.put(own)
         times[str(case)] = (time.monotonic() - began, cpu)
-        is_excused = is_open(case) and "--control" not in case.options and verdict != "NOT RUN"
+        is_excused = verdict != "NOT RUN" and (str(case) in excused if "--control" in case.options else is_open(case))
         outcome = "open" if is_excused else "passed" if verdict == "holds" else "FAILED"
         said = output if outcome == "FAILED" else output.splitlines()[-1]
         print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s): {said}", flush=True)
