@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use tallow_lab::plan::Process;
 use tallow_lab::sim::{Counts, World, sweep};
 
 const SEEDS: u64 = 350;
@@ -79,9 +80,15 @@ fn a_world_replays_exactly() {
 fn no_world_breaks_a_promise() {
     let found = Mutex::new((Vec::new(), Counts::new()));
     sweep(
-        1..1 + SEEDS,
-        |seed| World::new(seed).run(),
+        1..1 + 2 * SEEDS,
+        // Few worlds restore a node, so those in which one goes back are drawn from as many seeds again.
+        |seed| {
+            let world = World::new(seed);
+            let puts_node_back = world.put_back.iter().any(|it| matches!(it, Process::Node(_)));
+            (seed <= SEEDS || puts_node_back).then(|| world.run())
+        },
         |seed, outcome| {
+            let Some(outcome) = outcome else { return };
             let (violations, sums) = &mut *found.lock().unwrap();
             // A panic in another seed must not hide it.
             let first = outcome.report.audit.violations.first().inspect(|it| eprintln!("seed {seed}: {it}"));
