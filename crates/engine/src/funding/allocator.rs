@@ -203,9 +203,20 @@ mod tests {
         let claims: Vec<_> = (0..200).map(|key| claim(key, 1000, if key < 10 { 5 } else { 1 })).collect();
         let (got, longest) = run(&claims, 240, 1000); // One for each unit of weight, each round.
         for (claim, got) in claims.iter().zip(got) {
-            assert!(got.abs_diff(u128::from(claim.weight) * 1000) <= 20, "{claim:?} got {got}");
+            assert!(got.abs_diff(u128::from(claim.weight) * 1000) <= 1, "{claim:?} got {got}");
         }
-        assert!(longest <= 22, "a lane waited {longest} rounds for a turn that is due every 20");
+        assert!(longest <= 1, "a lane waited {longest} rounds for its share");
+    }
+
+    #[test]
+    fn f1_an_advance_is_paid_back_also_to_a_claim_that_comes_later() {
+        for (money, shares) in [(40, &[10, 30][..]), (70, &[10, 30, 30])] {
+            let mut allocator = Allocator::default();
+            allocator.note_advance(claim(0, 20, 1));
+            let claims = Vec::from_iter((0..shares.len()).map(|key| claim(key, 99, 1)));
+            let shares = Vec::from_iter(shares.iter().map(|share| Total::whole(*share)).enumerate());
+            assert_eq!(allocator.allocate(Total::whole(money), 0, &claims), shares);
+        }
     }
 
     #[test]
