@@ -131,10 +131,7 @@ impl Node {
             let worked_off =
                 match payout.filter(|_| change > 0).and_then(|key| Rebalanced::take(cx, key, method, amount))
                 {
-                    Some(done) => {
-                        self.prices.undo_own_money(method, done);
-                        -done.worked_off
-                    }
+                    Some(done) => self.prices.undo_own_money(method, Total(amount), done),
                     None => {
                         let done = self.prices.note_own_money(OwnMoney { method, change, at, totals });
                         payout.filter(|_| change < 0).inspect(|key| done.keep(cx, *key, method, amount));

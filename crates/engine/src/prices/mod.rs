@@ -110,9 +110,9 @@ impl Prices {
         self.maker.risk.rebalance(money)
     }
 
-    /// For a withdrawal that its payee has sent back.
-    pub fn undo_own_money(&mut self, method: Method, done: Rebalanced) {
-        self.maker.risk.undo(method, done);
+    /// For a withdrawal that has come back. Returns how far the position has moved.
+    pub fn undo_own_money(&mut self, method: Method, amount: Total, done: Rebalanced) -> i128 {
+        self.maker.risk.undo(method, amount, done)
     }
 
     /// Swaps that a restore has lost brought this much, or paid it out.

@@ -73,6 +73,16 @@ pub struct Rebalanced {
     pub worked_off: i128,
 }
 
+impl Rebalanced {
+    fn parts(&mut self) -> [&mut i128; 3] {
+        [&mut self.banked, &mut self.delivered, &mut self.worked_off]
+    }
+
+    fn size(self) -> i128 {
+        (self.banked + self.delivered + self.worked_off).abs()
+    }
+}
+
 /// The journalled part of a maker's risk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Positions {
@@ -108,6 +118,8 @@ pub struct Cover {
     pub worked_off: i128,
     /// What has come since the last of that, and found no position.
     pub spare: i128,
+    /// What spare money has done in place of withdrawals that came back.
+    pub taken_over: Rebalanced,
 }
 
 impl Cover {
@@ -245,7 +257,7 @@ impl Risk {
 
     /// Counts the maker's own money, which came or went outside the mesh.
     pub fn rebalance(&mut self, OwnMoney { method, change, at, totals }: OwnMoney) -> Rebalanced {
-        let Positions { assets, traded_since, unbanked, counted, desk, .. } = &mut self.positions;
+        let Positions { traded_since, counted, .. } = &mut self.positions;
         let mut amount = Total(change.unsigned_abs());
         if traded_since.get(&method).is_some_and(|since| *since <= at) {
             counted.remove(&method);
@@ -256,15 +268,8 @@ impl Risk {
         } else {
             return Rebalanced::default();
         }
-        let (change, mut done) = (signed(amount) * change.signum(), Rebalanced::default());
-        if let Some(unbanked) = unbanked.get_mut(&method.asset()) {
-            done.banked = change.clamp((*unbanked).min(0), (*unbanked).max(0));
-            *unbanked -= done.banked;
-        }
-        done.delivered = desk.deliver(method.asset(), change - done.banked);
-        if let Some(held) = assets.get_mut(&method.asset()) {
-            done.worked_off = held.work_off(change - done.banked - done.delivered);
-        }
+        let change = signed(amount) * change.signum();
+        let done = self.positions.set_against(method.asset(), change);
         let (deposits, withdrawals) = self.cover.entry(method.asset()).or_default();
         let cover = if change > 0 { deposits } else { withdrawals };
         cover.add((change - done.banked).abs(), (done.delivered + done.worked_off).abs());
@@ -273,21 +278,31 @@ impl Risk {
         done
     }
 
-    /// The money has come back, so it never left.
-    pub fn undo(&mut self, method: Method, done: Rebalanced) {
+    /// A withdrawal has come back, so it never left. Later ones that found nothing to do take its work over.
+    /// Returns how far the position has moved.
+    pub fn undo(&mut self, method: Method, amount: Total, mut done: Rebalanced) -> i128 {
+        let asset = method.asset();
+        let (deposits, mut cover) = self.cover.get(&asset).copied().unwrap_or_default();
+        let mut idle = (signed(amount) - done.size()).max(0);
+        // It may have taken work over itself.
+        for (own, taken_over) in done.parts().into_iter().zip(cover.taken_over.parts()).rev() {
+            let part = idle.min(-*taken_over);
+            (*own, *taken_over, idle) = (*own - part, *taken_over + part, idle - part);
+        }
         self.note_credit(method, done.banked);
-        *self.positions.desk.undelivered.entry(method.asset()).or_default() += done.delivered;
-        if let Some(held) = self.positions.assets.get_mut(&method.asset()) {
+        *self.positions.desk.undelivered.entry(asset).or_default() += done.delivered;
+        if let Some(held) = self.positions.assets.get_mut(&asset) {
             held.shift(-done.worked_off);
         }
-        if let Some((_, withdrawals)) = self.cover.get_mut(&method.asset()) {
-            *withdrawals = Cover {
-                worked_off: (withdrawals.worked_off + done.delivered + done.worked_off).max(0),
-                spare: 0,
-            };
-            self.is_cover_unsaved = true;
-        }
-        self.unsaved = true;
+        let spare = (cover.spare - idle).max(0);
+        let mut again = self.positions.set_against(asset, -spare.min(done.size()));
+        cover.taken_over.parts().into_iter().zip(again.parts()).for_each(|(sum, part)| *sum += *part);
+        cover.spare = spare - again.size();
+        cover.worked_off =
+            (cover.worked_off + done.delivered + done.worked_off).max(0) - again.delivered - again.worked_off;
+        self.cover.insert(asset, (deposits, cover));
+        (self.is_cover_unsaved, self.unsaved) = (true, true);
+        again.worked_off - done.worked_off
     }
 
     pub fn note_lost_swaps(&mut self, settings: &MakerSettings, method: Method, change: i128) {
@@ -448,6 +463,19 @@ impl Risk {
 }
 
 impl Positions {
+    fn set_against(&mut self, asset: Name, change: i128) -> Rebalanced {
+        let mut done = Rebalanced::default();
+        if let Some(unbanked) = self.unbanked.get_mut(&asset) {
+            done.banked = change.clamp((*unbanked).min(0), (*unbanked).max(0));
+            *unbanked -= done.banked;
+        }
+        done.delivered = self.desk.deliver(asset, change - done.banked);
+        if let Some(held) = self.assets.get_mut(&asset) {
+            done.worked_off = held.work_off(change - done.banked - done.delivered);
+        }
+        done
+    }
+
     /// A maker with nothing open writes nothing, however its prices move.
     fn differs_beyond_marks(&self, other: &Self) -> bool {
         let open = |held: &Holding| (held.quantity, held.value, held.mark.is_some());
@@ -469,5 +497,33 @@ mod tests {
             risk.rebalance(OwnMoney { method, change, at: WallTime(1), totals: (Total(220), Total::ZERO) });
         }
         assert_eq!(risk.positions.assets[&method.asset()].quantity, -30);
+    }
+
+    #[test]
+    fn what_withdrawals_have_done_depends_only_on_what_stays_out() {
+        let (method, amounts): (Method, _) = ("USD@york".parse().unwrap(), [900, 500, 700]);
+        let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+        for (order, is_hedged) in orders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (mut risk, asset, hedged) = (Risk::default(), method.asset(), 900 * i128::from(is_hedged));
+            risk.positions.assets.insert(asset, Holding { quantity: 900 - hedged, ..Holding::default() });
+            risk.positions.desk.undelivered.insert(asset, -hedged);
+            risk.positions.traded_since.insert(method, WallTime(0));
+            let done = amounts.map(|amount: i128| {
+                risk.rebalance(OwnMoney {
+                    method,
+                    change: -amount,
+                    at: WallTime(1),
+                    totals: Default::default(),
+                })
+            });
+            let mut out: i128 = amounts.iter().sum();
+            for back in order {
+                risk.undo(method, Total(amounts[back].unsigned_abs()), done[back]);
+                out -= amounts[back];
+                let left = (900 - out).max(0);
+                let seen = (risk.position(asset), -risk.positions.desk.undelivered[&asset]);
+                assert_eq!(seen, if is_hedged { (0, left) } else { (left, 0) }, "{order:?}");
+            }
+        }
     }
 }

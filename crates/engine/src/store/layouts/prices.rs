@@ -1,7 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
-use crate::prices::{self, Anchor, Cover, Fill, Holding, MakerSettings, Positions, Price, Spreads};
+use crate::prices::{
+    self, Anchor, Cover, Fill, Holding, MakerSettings, Positions, Price, Rebalanced, Spreads,
+};
 
 scalars!(Price);
 
@@ -68,6 +70,8 @@ layout!(
     struct Cover {
         worked_off: i128,
         spare: i128,
+        #[since(5, Rebalanced::default())]
+        taken_over: Rebalanced,
     }
 );
 layout!(
