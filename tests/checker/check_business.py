@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from decimal import Decimal
 
 from check_money import total
+from check_orders import late_cancels
+from customers import is_final
 from evidence import ZERO, Case, Evidence
 from orders import BILLIONTH
 from plan import BILLER, SCREENED, SECOND, TILL
@@ -72,13 +74,39 @@ def a_refund_arrives_at_most_once(evidence: Evidence) -> Iterator[str]:
                 yield f"{name} made the refund {refund}, and its receipts are {receipts[refund['id']]}"
 
 
+def _late_mark(evidence: Evidence, case: Case, asked_at: float) -> Iterator[str]:
+    """Only a failed payment gains it: not before its cancel, by that cancel's answer, and for good."""
+    finals = [event for event in case.accepted if is_final(event["answer"])]
+    marked = [event["t"] for event in finals if event["answer"].get("cancelled")]
+    ends = [event["answer"] for event in finals] + case.entries
+    if ends[0]["state"] not in ("failed", "returning", "returned"):
+        if len({end.get("cancelled") for end in ends}) > 1:
+            yield f"{case.label} had not failed, and was marked after its end: {ends}"
+        return
+    if any(at < asked_at for at in marked):
+        yield f"{case.label} was called cancelled before anyone had asked"
+    if asked_at >= evidence.upgraded_at:
+        marked += [
+            event["t"]
+            for event in evidence.of("cancelled")
+            if event["id"] == case.order["id"] and event["state"] == "failed"
+        ]
+    later = [event["answer"] for event in finals if marked and event["asked"] > min(marked)]
+    if marked and not all(end.get("cancelled") for end in later + case.entries):
+        yield f"{case.label} had failed and was cancelled, and lacks the mark: {ends}"
+
+
 def a_cancelled_payment_stops(evidence: Evidence) -> Iterator[str]:
-    """It ends as cancelled, unless a bundle was already on its way. No other does."""
+    """It ends as cancelled, unless a bundle was on its way. One that had failed gains the mark. No other does."""
+    late = late_cancels(evidence)
     asked = {event["id"] for event in evidence.of("cancelling")}
     granted = {event["id"] for event in evidence.of("cancelled") if event["state"] == "pending"}
     for case, result in evidence.payments():
         name, cancelled = case.order["id"], result.get("cancelled")
-        if cancelled and (name not in asked or (result["state"] == "failed" and result["failure"]["code"] != "F00")):
+        has_other_cause = result["state"] == "failed" and result["failure"]["code"] != "F00"
+        if name in late:
+            yield from _late_mark(evidence, case, late[name])
+        elif cancelled and (name not in asked or has_other_cause):
             yield f"{case.label} is called cancelled: {result}"
         if name in granted and not (cancelled or Decimal(result["delivered"])):
             yield f"{case.label} was cancelled, and went on: {result}"

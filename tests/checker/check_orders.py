@@ -49,6 +49,12 @@ def _asked_after(case: Case, earlier: list[Event]) -> list[Event]:
     return [e for e in case.answers if earlier and e["asked"] > earlier[0]["t"]]
 
 
+def late_cancels(evidence: Evidence) -> dict[str, float]:
+    """When each cancel was asked for that no answer shows to have met its payment while that was pending."""
+    in_time = {event["id"] for event in evidence.of("cancelled") if event["state"] == "pending"}
+    return {event["id"]: event["t"] for event in evidence.of("cancelling") if event["id"] not in in_time}
+
+
 def _agree(evidence: Evidence, case: Case, other: Event) -> bool:
     """Only a payout to another node may end twice: as paid, and then as returned."""
     first = case.result or {}
@@ -56,6 +62,9 @@ def _agree(evidence: Evidence, case: Case, other: Event) -> bool:
         return {first["state"], other["state"]} != {"credited", "returned"}
     if case.order["type"] == "payout" and "memo" in case.body and case.last_state == "returned":
         first, other = (result | {"state": None} for result in (first, other))
+    if case.order["id"] in late_cancels(evidence):
+        # `a_cancelled_payment_stops` says which answers must have the mark.
+        first, other = (result | {"cancelled": True} for result in (first, other))
     logs = [result["attempt_log"] for result in (first, other) if "attempt_log" in result]
     # A batch's line leaves out a log in which nothing was refused.
     if len(logs) == 1 and not any(attempt["code"] for attempt in logs[0]):
