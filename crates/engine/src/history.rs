@@ -91,7 +91,7 @@ pub struct Payment {
     /// What an outside receiver counts in, by its own word.
     pub outside_asset: Option<Name>,
     /// The order's exact amount is what an incoming payment lacked, so a repeat need not state it.
-    #[serde(rename = "for_due", default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(skip)]
     pub is_for_due: bool,
     /// The receiver's receipt has the same. A payment has one from its first bundle, unless its receiver is outside Tallow.
     pub id: Option<Id>,
