@@ -1,0 +1,7 @@
+# A hub's outage failed outside payments
+
+- **Found by:** Independent testing of the fixes to restores.
+- **Showed as:** A node with a working store paid a wallet on a funded lane while its hub was down. The payment failed at its timeout.
+- **Cause:** The store stood in for the hubs only for a retry.
+- **Fix:** None yet.
+- **Test:** `tests/bugs/restores/hub-outage-fails-outside-payments.py`.

@@ -1,0 +1,7 @@
+# A local row and its outside payment waited for each other
+
+- **Found by:** Independent testing of the fixes to restores.
+- **Showed as:** A lost row had paid an account of the same node, which had paid a wallet. Both repeats were refused until `restore --all-repeated`, and the wallet was then paid again.
+- **Cause:** The row was refused while an exit was missing, and that exit needed the row's money.
+- **Fix:** None yet.
+- **Test:** `tests/bugs/restores/local-row-and-its-outside-payment-wait-for-each-other.py`.

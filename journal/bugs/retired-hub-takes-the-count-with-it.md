@@ -1,0 +1,7 @@
+# A retired hub took the count with it
+
+- **Found by:** Independent testing of the fixes to restores.
+- **Showed as:** A node at two hubs paid a wallet after `backup off`, while one hub was down. It was restored and retired the other, or had joined that only in the lost window. The repeat was paid again.
+- **Cause:** Any one hub's word let an exit go, but the search ended once the hubs that the restored books still used had answered.
+- **Fix:** None yet.
+- **Test:** `tests/bugs/restores/retired-hub-takes-the-count-with-it.py`.
