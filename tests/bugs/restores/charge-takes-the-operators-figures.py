@@ -7,7 +7,7 @@ from decimal import Decimal
 from frame import run
 from operators import Network, need
 from outside import reject, wallet_behind_a_peer
-from unbacked import PAYMENTS, lost_window
+from unbacked import PAYMENTS, charges_or_asks, lost_window
 
 
 def case(net: Network, _control: bool) -> tuple[bool, str]:
@@ -37,6 +37,8 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     ids = {it["payment"]["order"]["key"]: it["id"] for it in a.must("restore", "--undecided", "--json").json()}
     wrong = [charge(f"{ids['part']} {it}") for it in ("sent=101", "sent=0", "sent=x", "cost=3", "delivered=20")]
     charge(f"{ids['part']} sent=20.25 delivered=20")
+    if not charges_or_asks(a, ids["bill"], Decimal(11)):
+        return False, "expected the bill's bare line to be charged 11, or to be refused with nothing charged"
     charge(f"{ids['bill']} sent=11 delivered=11")
     charge(a.must("restore", "--undecided").out)
     a.api("POST", f"{PAYMENTS}/pending/abandon?doubt=charge")

@@ -3,10 +3,12 @@
 The control pays the wallet's address instead of the bill's URL.
 """
 
+from decimal import Decimal
+
 from frame import run
 from operators import Network
 from outside import wallet_behind_a_peer
-from unbacked import finish_and_charge, lost_window
+from unbacked import charges_or_asks, finish_and_charge, lost_window
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -16,6 +18,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     with lost_window(a):
         a.must(*pay)
     repeat = a.run(*pay)
+    a.must("restore", "--finish")
+    if not charges_or_asks(a, a.must("restore", "--undecided").out, Decimal(40)):
+        return False, "expected a bare line to be charged its cost, or to be refused with nothing charged"
     listed = finish_and_charge(a, "sent=40")
     charged = before - a.balance()
     return repeat.code not in (1, 3) and charged == 40, (

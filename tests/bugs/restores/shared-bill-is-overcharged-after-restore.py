@@ -9,7 +9,7 @@ from decimal import Decimal
 from frame import run
 from operators import Network
 from outside import wallet_behind_a_peer
-from unbacked import finish_and_charge, lost_window
+from unbacked import charges_or_asks, finish_and_charge, lost_window
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -22,8 +22,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         cost = before - a.balance()
     repeat = a.run(*pay)
     a.must("restore", "--finish")
-    (net.folder / "list").write_text(a.must("restore", "--undecided").out)
-    a.run("restore", "--charge", net.folder / "list")
+    if not charges_or_asks(a, a.must("restore", "--undecided").out, cost):
+        return False, "expected a bare line to be charged its cost, or to be refused with nothing charged"
     listed = finish_and_charge(a, f"sent={cost}")
     charged = before - a.balance()
     return repeat.code not in (1, 3) and charged == cost, (

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from decimal import Decimal
 
 from operators import Node
 from outside import allow_loopback_pointers
@@ -22,6 +23,19 @@ def lost_window(node: Node) -> Iterator[None]:
     away.rename(store)
     restore_site(node)
     allow_loopback_pointers(node)
+
+
+def charges_or_asks(node: Node, line: str, cost: Decimal) -> bool:
+    """Whether a line without figures is charged its cost, or is refused for lack of them and changes nothing."""
+    file = node.net.folder / "bare"
+    file.write_text(line)
+    balance, listed = node.balance(), node.must("restore", "--undecided").out
+    charge = node.run("restore", "--charge", file)
+    charged = balance - node.balance()
+    if charge.code == 0:
+        return charged == cost
+    is_unchanged = charged == 0 and node.must("restore", "--undecided").out == listed
+    return charge.code == 3 and "sent=" in charge.err and is_unchanged
 
 
 def finish_and_charge(node: Node, figures: str = "") -> int:
