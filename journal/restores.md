@@ -14,7 +14,7 @@ Outside payments that are asked for during a restore still wait for `restore --s
 
 ## The hubs count the exits
 
-An exit is a payment whose repeat nobody would recognize: one that leaves Tallow, or a later try to another node. **A hub has counted each exit before it leaves. Until restored books have found as many, nothing goes by itself that could repeat one.** The time of a repeat plays no part, and neither does the reason for the loss.
+An exit is a payment whose repeat nobody would recognize: one that leaves Tallow, or a later try. **A hub has counted each exit before it leaves, if any takes orders. Until restored books have found as many, nothing goes by itself that could repeat one.** The time of a repeat plays no part, and neither does the reason for the loss.
 
 | Who remembers | Why not, or why |
 |---|---|
@@ -23,9 +23,10 @@ An exit is a payment whose repeat nobody would recognize: one that leaves Tallow
 | A list of keys at the hub | It would hold up only the lost keys, and need no word from the operator. But a hub on 7ee4699c would keep none, so the count would be needed as well. Not tried |
 | **A count in the batch number that each hub already keeps** | It works with every release, and needs no new message |
 
-The count may be too high, never too low: an exit that failed is counted, and so is one that was under way at a restart, twice. Then, or where there is no count, only `restore --all-repeated` ends the doubt.
+The count may be too high: an exit that failed is counted, and so is one that was under way at a restart, twice. Then, or where there is no count, only `restore --all-repeated` ends the doubt.
+A count that may be too low is given up: that of a hub which lacks proof of its data, or is retired before it answers. To let no count end the doubt would be safer still, but the guide of 7ee4699c has no such step, so its operators' payrolls would stop after every restore.
 
-It costs each exit a round trip to a hub, and outside payments wait while every hub is down. A retry then makes do with the store, since members pay each other during an outage. A node that never had a backup counts nothing.
+It costs each exit a round trip to a hub, which must be one that the backup knows. While none takes orders, an exit makes do with the store, since payments go on during an outage. A node that never had a backup counts nothing.
 
 ## Tries
 
@@ -48,7 +49,7 @@ That number is not enough: a try may have gone to another node, and 7ee4699c nei
 
 The node cannot tell a row's first try by its key, so `pay --file` says so in a header. The command of 7ee4699c does not, so while an exit may be missing every batch only asks.
 
-A try to the node itself has nobody to ask, since its receipt was lost with it. A refund in one method is simply made again. A row is refused, which leaves its key free for the last file: money that has come since could pay one that was refused at first. Across methods a price could end either otherwise, so it fails. The operator must release such a row before it is paid out.
+A try to the node itself has nobody to ask, since its receipt was lost with it. A refund in one method is simply made again. A row is refused until the finish, which leaves its key free for the last file: money that has come since could pay one that was refused at first. Across methods a price could end either otherwise, so it fails. The operator must release such a row before it is paid out.
 
 ## Limits
 
@@ -57,4 +58,5 @@ A try to the node itself has nobody to ask, since its receipt was lost with it. 
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
 - A backup does not show that `backup off` followed it. A return that left after that is known only to its sender.
 - A lost receipt is known only to its payer and to whoever had the event. The credit for it can name it, which pays its invoice and lets it be refunded.
-- An old copy of a store hides a retry that was made while every hub was down, if none came back before the loss.
+- An old copy of a store hides an exit that was made while every hub was down, if none came back before the node's next restart or its loss.
+- A hub on 7ee4699c does not say that it lacks proof. If it runs on old data, and that shows only after the node's finish, its count has been believed.

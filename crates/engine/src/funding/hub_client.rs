@@ -8,7 +8,7 @@ mod reading;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tallow_journal::{Context, Urgency};
+use tallow_journal::{Context, Position, Urgency};
 use tallow_ledger::{
     Decisions, Frame, FromHub, Hold, HoldId, LARGEST_BATCH, MAX_ASSETS, MAX_WATCHED_PEERS, Mark, Movement,
     Order, Outcome, PAGE, Refusal, Reply, Request, Standing, Subscription, Update,
@@ -89,6 +89,9 @@ pub struct HubClient {
     exits_to_tell: u32,
     /// The count in the last batch that it has answered.
     exits_kept: u32,
+    refuses_batches: bool,
+    /// A backup that reaches this far has the node's account here.
+    account_at: Option<Position>,
     lost_exits: exits::LostExits,
     pub deposits: Deposits,
     pub trail: Trail,
@@ -134,6 +137,8 @@ impl HubClient {
             told_went_back: false,
             exits_to_tell: 0,
             exits_kept: 0,
+            refuses_batches: false,
+            account_at: None,
             lost_exits: Default::default(),
             deposits: Deposits::default(),
             trail: Trail::new(hub),
@@ -414,7 +419,7 @@ impl HubClient {
                 self.subscribed &= !matches!(request, Request::Subscribe { .. });
                 self.next_request = cx.now.time + BACK_OFF;
                 if matches!(request, Request::Batch { .. }) {
-                    self.marked = 0;
+                    (self.marked, self.refuses_batches) = (0, true);
                 }
                 let refused = if let Request::Batch { orders, .. } = request { orders } else { Vec::new() };
                 // A backlog goes on where it stopped. All else depends on the moment, and is planned anew.
@@ -448,7 +453,7 @@ impl HubClient {
         let (hub, sequence, own_sequence) = (self.hub, subscription.sequence, self.progress.sequence);
         let was_lost_whole = own_sequence == 0 && sequence > 0 && super::accepted_loss().find(cx).is_some();
         let HubProgress { may_be_behind, is_awaited, .. } = self.progress;
-        self.note_loss_of_both();
+        self.note_loss_of_both(cx, subscription.is_proven);
         if sequence > own_sequence && (cx.journal.has_accepted_loss() || may_be_behind || was_lost_whole) {
             tracing::error!(
                 %hub,

@@ -157,6 +157,7 @@ impl Funding {
         }
         client.accounts.values_mut().for_each(|account| account.outbox.end_all(cx, parts, state_of));
         client.forget_plans(cx.now.time, parts);
+        client.give_up_count();
         client.progress.retired_key = client.key;
         Record::Progress(hub, client.progress).append(cx, Urgency::Now);
     }

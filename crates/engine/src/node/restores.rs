@@ -53,7 +53,8 @@ impl Node {
 
     pub(super) fn share_exits_with_hubs(&mut self, cx: &mut Context<'_>) {
         let exits = &mut self.payments.aftermath.exits;
-        let hubs = self.funding.tell_of_exits(cx.now.time, exits.to_tell);
+        let count = exits.to_tell(cx);
+        let hubs = self.funding.tell_of_exits(cx, count);
         exits.hear_hubs(cx, hubs);
     }
 
@@ -122,9 +123,9 @@ impl Node {
         let credit = self.credit(cx, account, key, method, amount)?;
         stand_in.write(cx, &Some(said));
         named.write(cx, &ids);
-        if let Some(mut invoice) =
-            invoice.filter(|it| matches!(it.state, InvoiceState::Open | InvoiceState::Expired))
-        {
+        if let Some(mut invoice) = invoice.filter(|it| {
+            matches!(it.state, InvoiceState::Open | InvoiceState::Expired | InvoiceState::Processing)
+        }) {
             invoice.receive(cx, id, amount, false);
         }
         Ok(credit)

@@ -6,15 +6,14 @@ use tallow_wire::WallTime;
 use crate::funding::ExitsAtHubs;
 use crate::store::{ExitCount, Record, Search};
 
-/// An exit is a payment that leaves Tallow, or a later try to another node, of which an earlier try's receiver may know
-/// nothing. So is a return while the backup is off.
-/// A hub has its number before it leaves. Until restored books have found as many as the hubs have counted,
-/// nothing goes by itself that could repeat one.
+/// An exit is a payment that leaves Tallow, or a later try, of which an earlier try's receiver may know nothing.
+/// So is a return while the backup is off. A hub has its number before it leaves, or else the store has its key.
+/// Until restored books have found as many as the hubs have counted, nothing goes by itself that could repeat one.
 #[derive(Debug, Default)]
 pub(crate) struct Exits {
     state: ExitCount,
     /// The highest number that the hubs are to hear.
-    pub to_tell: u32,
+    to_tell: u32,
     /// As of the last round.
     hubs: ExitsAtHubs,
 }
@@ -49,11 +48,15 @@ impl Exits {
         self.state.last.or(cx.journal.has_backup().then_some(0))
     }
 
+    pub fn to_tell(&self, cx: &Context<'_>) -> Option<u32> {
+        self.last(cx).map(|_| self.to_tell)
+    }
+
     pub(super) fn tell_hubs(&mut self, number: u32) -> BackedUp {
         self.to_tell = self.to_tell.max(number);
         match self.hubs {
             ExitsAtHubs { kept, .. } if kept >= number => BackedUp::Yes,
-            ExitsAtHubs { are_all_down: true, .. } => BackedUp::StoreIsDown,
+            ExitsAtHubs { is_stalled: true, .. } => BackedUp::StoreIsDown,
             _ => BackedUp::Soon,
         }
     }
@@ -72,6 +75,9 @@ impl Exits {
             it.is_counted &= !news.may_be_higher && news.count < u32::MAX;
             if news.count > it.shown {
                 (it.shown, it.ended_at) = (news.count, None);
+            }
+            if !it.is_counted && cx.journal.is_restoring() {
+                it.ended_at = None;
             }
             if it.is_counted && it.found >= it.shown && hubs.have_all_answered {
                 it.ended_at.get_or_insert(cx.now.wall);

@@ -141,7 +141,7 @@ impl Sending {
         // With the backup off, only a hub's count shows restored books that something went back.
         let goes_back = progress.recall.is_some() || is_return && progress.payment.order.is_way_back();
         let is_unbacked = goes_back && !cx.journal.has_backup() && progress.exit().0 != home;
-        let (is_outside, is_exit) = (progress.outside.is_some(), progress.is_exit(home) || is_unbacked);
+        let (is_outside, is_exit) = (progress.outside.is_some(), progress.is_exit() || is_unbacked);
         if !(is_return || is_exit) || self.is_closing(cx.now.time) {
             return None;
         }
@@ -160,8 +160,8 @@ impl Sending {
             (Some(state), _) if state != BackedUp::Yes && (is_return || is_outside) => (state, AWAITS_STORE),
             (_, None) => (BackedUp::Yes, AWAITS_STORE),
             (_, Some(number)) => match (exits.tell_hubs(number), at_store) {
-                // Members pay each other while their hub is down.
-                (BackedUp::StoreIsDown, Some(state)) if !is_outside => (state, AWAITS_STORE),
+                // Payments go on while the hubs are down.
+                (BackedUp::StoreIsDown, Some(state)) => (state, AWAITS_STORE),
                 (state, _) => (state, AWAITS_HUB),
             },
         };

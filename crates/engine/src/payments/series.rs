@@ -23,7 +23,7 @@ pub const MOST_SUPERSEDED: usize = 64;
 const LOOK_AHEAD: usize = 3;
 const DIGEST_BYTES: usize = 12;
 const ROW_STAYS_HERE: &str =
-    "a row to this node is not paid until its restore is settled: run the last version of the file then";
+    "a row to this node is not paid until its restore is finished: run the last version of the file then";
 
 impl Try {
     /// Where the receiver keeps the number.
@@ -71,9 +71,11 @@ impl Payments {
         let (is_row, home) = (purpose == Purpose::Row, self.secrets.home);
         let is_barred = match order.to.address() {
             // Its receipt was lost with it, so asking would only use up its key. A row may have been refused for lack
-            // of money that has come since, and then corrected. A refund has only one amount.
+            // of money that has come since, and then corrected. A refund has only one amount. A row does not wait
+            // for missing exits, whose repeats may need its money.
             Some(to) if (to.node, to.method) == (home, order.from) => {
-                return if is_row { Err(Refusal::Invalid(ROW_STAYS_HERE.into())) } else { Ok(None) };
+                let is_early = is_row && self.aftermath.was_asked_before_finish();
+                return if is_early { Err(Refusal::Invalid(ROW_STAYS_HERE.into())) } else { Ok(None) };
             }
             Some(_) if is_row || order.is_way_back() => true,
             // The command of release 7ee4699c does not say that its batch is a file's.
@@ -135,14 +137,17 @@ impl Progress {
     }
 
     /// See [`Exits`](super::Exits). A remittance's sender knows how much of it has come back.
-    pub(super) fn is_exit(&self, home: NodeId) -> bool {
-        self.outside.is_some()
-            || self.recall.is_none() && self.place_in_series().1 > 1 && self.exit().0 != home
+    pub(super) fn is_exit(&self) -> bool {
+        self.outside.is_some() || self.recall.is_none() && self.place_in_series().1 > 1
     }
 
     /// For one that ends: whether it only asked, and the lost books had sent it.
     pub(super) fn is_found_exit(&self, home: NodeId) -> bool {
-        self.payment.is_asking() && self.outside.is_none() && self.told > Total::ZERO && self.is_exit(home)
+        self.payment.is_asking()
+            && self.outside.is_none()
+            && self.told > Total::ZERO
+            && self.is_exit()
+            && self.exit().0 != home
     }
 
     /// A receiver that has closed an order for another amount under this key has none of this one.

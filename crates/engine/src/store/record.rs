@@ -366,6 +366,8 @@ pub(crate) struct HubProgress {
     pub lacks_stages: bool,
     /// Its batch numbers carry the count of exits, as those of release 7ee4699c do not.
     pub counts_exits: bool,
+    /// The node has had a backup that lacks its account here, and no later one is known to be stored.
+    pub is_new_to_backup: bool,
     /// The first lines, which an earlier release read, and which have yet to be searched for failed withdrawals.
     pub unsearched_lines: u64,
 }

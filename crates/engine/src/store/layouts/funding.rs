@@ -124,6 +124,8 @@ layout!(
         lacks_stages: bool,
         #[since(5, false)]
         counts_exits: bool,
+        #[since(5, false)]
+        is_new_to_backup: bool,
         #[since(5, line)]
         unsearched_lines: u64,
     }
