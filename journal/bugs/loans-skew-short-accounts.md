@@ -10,4 +10,4 @@
 - **Test:** `scale/loans-skew-short-accounts` went from 0.938 to 0.989, and `scale/eight-short-nodes-starve-a-lane` demands the index again. The first one's `--core` form is expected to fail.
 - **Cost:** A payment may wait 10 s for credit that another lane has stopped using. In `scale/shared-capital-looks-unfair`, the longest wait rose from 2.6 to 4.2 s, on a lane whose share was too small.
 
-`scale/shared-capital-looks-unfair` held before exact shares, and with them alone. With the fixes for overload as well it gives 0.94, so it is expected to fail too. Which change moved it was not traced.
+`scale/shared-capital-looks-unfair` held before exact shares, and with them alone. With the fixes for overload as well it gives 0.94, so only its form `--wait`, which is expected to fail, now demands the index. Which change moved it was not traced.

@@ -25,7 +25,7 @@ Three of the seeds from 900,001 failed at 93a30c97. Each passes with its change 
 | 901923 | A node that was cut off from its mirrors met its restored hub, and was killed before that was committed. So it rightly waited for its operator. 840827 had the same words | The world counts a meeting only once it is committed |
 | 900667 | A hop on the only route had pretended to fund its hold, so no reimbursement could pass. The world wrote the payment off for that reason, and then demanded that its connector be paid | That payment's one packet may stay listed, at exactly its amount |
 
-At d4fface2, 552584 fails again: a Tallow receiver has 8.25 of a complete payment of 4.13. It has not been traced anew, so `connectors/untraced-worlds` is expected to fail.
+At d4fface2, 552584 fails again: a Tallow receiver has 8.25 of a complete payment of 4.13. It has not been traced anew, so `connectors/untraced-worlds --doubled` is expected to fail.
 
 ## Traced since
 

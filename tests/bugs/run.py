@@ -5,7 +5,7 @@ A NAME is a folder (`peers`) or a script (`peers/refund-charged-again`, or just 
 TALLOW_BIN names the program. Some scripts need a release too: TALLOW_OLD is 6e2f396, TALLOW_OLD_BIN 4724764,
 TALLOW_PREVIOUS 0873548, and TALLOW_RELEASED 7ee4699c.
 Every script must hold, but for those in a folder's open.toml. Some of these are races, so they may hold too.
-Each of them must still set up, and hold with `--control`, unless that is listed as a bug of its own.
+Each of them must still set up, and hold with `--control`.
 """
 
 import argparse
@@ -34,9 +34,11 @@ PATIENCE_S = 420
 LONG_S = {
     # It waits for 1,030 points of a backup, which take about six minutes.
     "stores/versioned-bucket-restores-old-point --unaided": 720,
-    # On a slow core these run up to four drills.
-    "load/rolling-restart-collapses-a-busy-mesh": 720,
-    "load/rolling-restart-collapses-a-busy-mesh --control": 720,
+    # On a slow core these run up to six drills.
+    **{
+        f"load/rolling-restart-collapses-a-busy-mesh{form}": 720
+        for form in ("", " --control", " --decay", " --decay --control")
+    },
 }
 # A simulation only computes, so a busy machine stretches it.
 SIMULATION_PATIENCE_S = 1800
@@ -179,7 +181,7 @@ def main() -> int:
         verdict, output, cpu = run(case, arguments.control, ports if case.is_alone else own)
         free.put(own)
         times[str(case)] = (time.monotonic() - began, cpu)
-        is_excused = verdict != "NOT RUN" and (str(case) in excused if "--control" in case.options else is_open(case))
+        is_excused = is_open(case) and "--control" not in case.options and verdict != "NOT RUN"
         outcome = "open" if is_excused else "passed" if verdict == "holds" else "FAILED"
         said = output if outcome == "FAILED" else output.splitlines()[-1]
         print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s): {said}", flush=True)

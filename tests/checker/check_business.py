@@ -1,5 +1,6 @@
 """Checks of fees, invoices, refunds, cancelling and screening."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
@@ -106,7 +107,10 @@ def a_cancelled_payment_stops(evidence: Evidence) -> Iterator[str]:
         has_other_cause = result["state"] == "failed" and result["failure"]["code"] != "F00"
         if name in late:
             yield from _late_mark(evidence, case, late[name])
-        elif cancelled and (name not in asked or has_other_cause):
+        # A cancel that got no answer may have come at any time.
+        answered_at = min((it["t"] for it in evidence.of("cancelled") if it["id"] == name), default=math.inf)
+        failed_first = name in late and (result.get("ended_at") or 0) / 1000 <= answered_at
+        if cancelled and (name not in asked or (has_other_cause and not failed_first)):
             yield f"{case.label} is called cancelled: {result}"
         if name in granted and not (cancelled or Decimal(result["delivered"])):
             yield f"{case.label} was cancelled, and went on: {result}"

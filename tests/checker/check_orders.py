@@ -52,7 +52,8 @@ def _asked_after(case: Case, earlier: list[Event]) -> list[Event]:
 def late_cancels(evidence: Evidence) -> dict[str, float]:
     """When each cancel was asked for that no answer shows to have met its payment while that was pending."""
     in_time = {event["id"] for event in evidence.of("cancelled") if event["state"] == "pending"}
-    return {event["id"]: event["t"] for event in evidence.of("cancelling") if event["id"] not in in_time}
+    others = in_time | {event["id"] for event in evidence.of("cancel refused")}
+    return {event["id"]: event["t"] for event in evidence.of("cancelling") if event["id"] not in others}
 
 
 def _agree(evidence: Evidence, case: Case, other: Event) -> bool:

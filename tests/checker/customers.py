@@ -204,6 +204,8 @@ class Customers:
         request = f"POST {path_of(account)}/payments/{order['body']['key']}/cancel?wait_s=0"
         if (reply := await call(self._nodes[order["node"]], request, holder=account)).status in (200, 202):
             self._machine.record.add("cancelled", id=order["id"], state=self._note(order, asked, reply.json())["state"])
+        elif 400 <= reply.status < 500:
+            self._machine.record.add("cancel refused", id=order["id"])
 
     async def _reuse_key(self, order: Event) -> None:
         """Asks for a cent more under a key that is taken."""

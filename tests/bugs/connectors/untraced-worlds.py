@@ -1,13 +1,14 @@
 """These random worlds each once broke a promise. A change to the engine can move a seed, so holding shows no fix.
 
---control runs a seed that passes.
+--doubled runs the one in which a receiver has too much, and --control a seed that passes.
 """
 
 import os
 import subprocess
 import sys
 
-SEEDS = [1] if "--control" in sys.argv else [74, 86, 109, 552584, 553038, 553210, 555069, 555259]
+FOUND = [552584] if "--doubled" in sys.argv else [74, 86, 109, 553038, 553210, 555069, 555259]
+SEEDS = [1] if "--control" in sys.argv else FOUND
 
 
 def fails(seed: int) -> bool:

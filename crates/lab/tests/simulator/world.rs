@@ -9,6 +9,9 @@ const SEEDS: u64 = 350;
 /// Three times in every 140 worlds.
 const LEAST_TIMES: u64 = (3 * SEEDS).div_ceil(140);
 
+const AFTER_A_RESTORE: [&str; 3] =
+    ["whole windows repeated", "lost payments repeated", "freezes that outlasted a restore"];
+
 /// A check proves nothing about what never happens.
 const MUST_HAPPEN: &[&str] = &[
     "business payments",
@@ -93,7 +96,11 @@ fn no_world_breaks_a_promise() {
             // A panic in another seed must not hide it.
             let first = outcome.report.audit.violations.first().inspect(|it| eprintln!("seed {seed}: {it}"));
             violations.extend(first.map(|it| (seed, it.to_string())));
-            outcome.counts.into_iter().for_each(|(what, count)| *sums.entry(what).or_default() += count);
+            let counts = outcome
+                .counts
+                .into_iter()
+                .filter(|(what, _)| seed <= SEEDS || AFTER_A_RESTORE.contains(what));
+            counts.for_each(|(what, count)| *sums.entry(what).or_default() += count);
         },
     );
     let (mut violations, sums) = found.into_inner().unwrap();
