@@ -1,10 +1,7 @@
 """The receiver's backup is taken amid a payment of 200 in pieces, which completes in the lost window.
 
 Its operator credits what is missing, as the guide says, and the shop refunds the payment. In the control the backup is from before the payment.
---whole-first begins with a credit of the whole payment, which must be refused.
 """
-
-import sys
 
 from firm import CONTROL, must, open_account, run
 from operators import carries, need
@@ -29,10 +26,6 @@ def case(net):
     b.must("token", "reset")
     need("the link", lambda: carries(a, b) and carries(b, a), 60)
     b.put("/v1/accounts/shop", {"method": "USD@york"})
-    if "--whole-first" in sys.argv and not CONTROL:
-        whole = b.run("deposit", "200", "USD", "--account", "shop", "--key", "lost-0", "--lost", paid["id"])
-        if whole.code != 3 or "credit only" not in whole.last_line:
-            return False, "a refusal that names the part", f"exit {whole.code} ({whole.last_line})"
     missing = str(200 - b.balance("shop")), "USD", "--account", "shop"
     credit = b.run("deposit", *missing, "--key", "lost-1", "--lost", paid["id"], "--return-address", a.address)
     if credit.code:

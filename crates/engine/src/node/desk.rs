@@ -8,12 +8,9 @@ use super::Node;
 use crate::band::Watched;
 use crate::business::{Profit, Standing};
 use crate::history::{Activity, own_account};
-use crate::prices::{Counted, HedgeSide, NewHedge, Prelude, Trade};
+use crate::prices::{HedgeSide, NewHedge, Trade};
 use crate::request::{Refusal, Reply, check_key};
-use crate::store::{Memo, entry_key};
-
-/// Of hedges that are alike, only so many of the latest can be undone exactly.
-const MAX_ALIKE: usize = 16;
+use crate::store::entry_key;
 
 impl Node {
     pub(super) fn list_trades(&mut self, cx: &mut Context<'_>) {
@@ -54,14 +51,6 @@ impl Node {
         Ok(Reply::Profit(Profit::between(&self.ends_of(cx, period), unit).into()))
     }
 
-    /// What those with its terms on one side have counted, oldest first, but for those that are undone.
-    fn hedges_like(&self, new: &NewHedge, buys: bool) -> Memo<Vec<Counted>> {
-        let NewHedge { amount, asset, price, against, settled, .. } = new;
-        let against = against.or(self.prices.unit()).unwrap_or(*asset);
-        let terms = format!("{buys} {} {asset} {} {against} {settled}", amount.0, price.steps());
-        Memo::new(entry_key("hedges alike", own_account(), &terms))
-    }
-
     pub(super) fn hedge(&mut self, cx: &mut Context<'_>, new: NewHedge) -> Result<Reply, Refusal> {
         check_key(&new.key)?;
         let entry = entry_key("hedge", own_account(), &new.key);
@@ -72,23 +61,8 @@ impl Node {
                 Err(Refusal::KeyReused(new.key))
             };
         }
-        let ahead = self.treasury.warnings.moved_ahead_of(new.asset, &new.key);
-        let buys = new.side == HedgeSide::Buy;
-        let [alike, opposite] = [buys, !buys].map(|buys| self.hedges_like(&new, buys));
-        let mut opposites = opposite.find(cx).unwrap_or_default();
-        let prelude = ahead.map(Prelude::Warning).or(opposites.pop().map(Prelude::Opposite));
-        let (hedge, counted) = self.prices.hedge(cx.now.wall, new, prelude).map_err(Refusal::Invalid)?;
-        match counted {
-            Some(counted) => {
-                let earlier = alike.find(cx).unwrap_or_default();
-                alike.write(
-                    cx,
-                    &[&earlier[earlier.len().saturating_sub(MAX_ALIKE - 1)..], &[counted]].concat(),
-                );
-            }
-            None => opposite.write(cx, &opposites),
-        }
-        let hedge = Box::new(hedge);
+        let ahead = self.treasury.warnings.moved_ahead_of(new.asset, &new.key).unwrap_or_default();
+        let hedge = Box::new(self.prices.hedge(cx.now.wall, new, ahead).map_err(Refusal::Invalid)?);
         Activity::Hedge(hedge.clone()).archive(cx, entry);
         self.treasury.warnings.note_move(
             cx,

@@ -8,7 +8,7 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::WallTime;
 
 use super::Node;
-use crate::business::{Id, Invoice, InvoiceState, RemittanceState, Review};
+use crate::business::{Invoice, InvoiceState, RemittanceState, Review};
 use crate::history::Receipt;
 use crate::payments::PreparedOrder;
 use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
@@ -108,10 +108,8 @@ impl Node {
             };
         }
         self.payments.check_purpose(cx, Purpose::Lost)?;
-        if let Ok(part) = Receipt::find(cx, account, id) {
-            part.check_lost_rest(id, method, amount)?;
-        }
-        if first.is_some() || Review::find(cx, account, id).is_ok() {
+        if first.is_some() || Receipt::find(cx, account, id).is_ok() || Review::find(cx, account, id).is_ok()
+        {
             return Err(Refusal::Invalid(format!(
                 "the books already have the receipt {id}, or a credit for it"
             )));
@@ -147,20 +145,5 @@ impl Node {
         for review in Vec::from_iter(self.accounts.reviews.all_held().filter_map(settle)) {
             self.accounts.reviews.amend(cx, &review);
         }
-    }
-}
-
-impl Receipt {
-    /// A backup that was taken amid a payment's pieces has only the first of them.
-    fn check_lost_rest(&self, id: Id, method: Method, amount: Total) -> Result<(), Refusal> {
-        let has = format!("the books already have the receipt {id}, with {} {}", self.delivered, self.method);
-        let Some(whole) = self.intended.filter(|_| self.short) else { return Err(Refusal::Invalid(has)) };
-        // Prices move, so the rest is known only roughly. An amount that is nearer to the whole would count that part twice.
-        if method != self.method || amount + amount + self.delivered >= whole + whole {
-            return Err(Refusal::Invalid(format!(
-                "{has} of about {whole}: credit only what came beyond that"
-            )));
-        }
-        Ok(())
     }
 }

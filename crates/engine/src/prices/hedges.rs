@@ -62,23 +62,6 @@ pub struct Hedge {
     pub unit: Name,
 }
 
-/// How far a hedge moved the two positions.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Counted {
-    pub asset: i128,
-    pub against: i128,
-    /// All that was then undelivered on its side that is not the unit.
-    pub awaited: i128,
-}
-
-/// What came before a hedge, and decides how much of it counts.
-#[derive(Clone, Copy)]
-pub(crate) enum Prelude {
-    /// A warning asked for it, and this much of its money has moved the asset's position since.
-    Warning(Signed),
-    Opposite(Counted),
-}
-
 impl NewHedge {
     fn total(&self) -> Option<Total> {
         self.amount.scale(Total(self.price.steps()), Total(Price::STEPS), Round::Down)
@@ -107,15 +90,10 @@ impl Hedge {
 }
 
 impl Prices {
-    /// The next [`Prices::poll`] journals it. Unless it undoes its opposite, it comes with what it counted.
-    pub(crate) fn hedge(
-        &mut self,
-        at: WallTime,
-        new: NewHedge,
-        prelude: Option<Prelude>,
-    ) -> Result<(Hedge, Option<Counted>), String> {
+    /// The next [`Prices::poll`] journals it. `ahead` is its money that has moved the asset's position already.
+    pub fn hedge(&mut self, at: WallTime, new: NewHedge, ahead: Signed) -> Result<Hedge, String> {
         let settings = self.maker.settings.as_ref().ok_or("this node is not a maker")?;
-        let hedge = self.maker.risk.hedge(settings, at, new, prelude)?;
+        let hedge = self.maker.risk.hedge(settings, at, new, ahead)?;
         self.maker.reprice_at_once();
         Ok(hedge)
     }
@@ -138,8 +116,8 @@ impl Risk {
         settings: &MakerSettings,
         at: WallTime,
         new: NewHedge,
-        prelude: Option<Prelude>,
-    ) -> Result<(Hedge, Option<Counted>), String> {
+        ahead: Signed,
+    ) -> Result<Hedge, String> {
         let total = new.total();
         let NewHedge { key, side, amount, asset, price, against, settled, force } = new;
         let against = against.unwrap_or(settings.unit);
@@ -160,28 +138,14 @@ impl Risk {
             ));
         }
         let gain = value_of(change, mark) + value_of(against_change, against_mark);
+        let change = change - ahead.0.clamp(change.min(0), change.max(0));
 
         let mut positions = self.positions.clone();
         let unit = positions.unit.unwrap_or(settings.unit);
-        let foreign = if asset == unit { against } else { asset };
-        let awaited = positions.desk.undelivered_of(foreign).0;
-        let (change, against_change, undoes) = match prelude {
-            Some(Prelude::Warning(ahead)) => {
-                (change - ahead.0.clamp(change.min(0), change.max(0)), against_change, false)
-            }
-            // Once its money has come, it was no slip, and this is another deal.
-            Some(Prelude::Opposite(first))
-                if first.awaited == 0 || first.awaited.signum() == awaited.signum() =>
-            {
-                (-first.asset, -first.against, true)
-            }
-            _ => (change, against_change, false),
-        };
         let mut legs = [(asset, change), (against, against_change)];
         legs.sort_by_key(|(asset, _)| *asset == unit);
         for (asset, change) in legs.into_iter().filter(|_| !settled) {
-            let change =
-                if asset == unit && !undoes { positions.still_to_move(unit, change) } else { change };
+            let change = if asset == unit { positions.still_to_move(unit, change) } else { change };
             // A unit that is not traded has no position.
             let Some(held) = positions.assets.get_mut(&asset) else { continue };
             let (position, limit) = (self.position(asset), settings.position_limit(asset));
@@ -199,17 +163,8 @@ impl Risk {
         let valued = if positions.assets.contains_key(&asset) { asset } else { against };
         positions.assets.entry(valued).or_default().value -= gain;
         positions.made().into_iter().for_each(|made| made.hedging += Signed(gain));
-        let moved =
-            |asset| (positions.desk.undelivered_of(asset) - self.positions.desk.undelivered_of(asset)).0;
-        let counted = Counted {
-            asset: moved(asset),
-            against: moved(against),
-            awaited: positions.desk.undelivered_of(foreign).0,
-        };
         (self.positions, self.unsaved) = (positions, true);
-        let hedge =
-            Hedge { key, at, side, amount, asset, price, against, total, settled, gain: Signed(gain), unit };
-        Ok((hedge, (!undoes).then_some(counted)))
+        Ok(Hedge { key, at, side, amount, asset, price, against, total, settled, gain: Signed(gain), unit })
     }
 
     fn mark_for_hedge(&self, settings: &MakerSettings, asset: Name) -> Result<Price, String> {

@@ -42,7 +42,6 @@ pub use board::{Board, Ladder, Leaning, MAX_PRICES, QuoteError, RUNGS, Refusal, 
 pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
 pub(crate) use desk::{Desk, Made, Position, Valuation};
 use exchange::Exchange;
-pub(crate) use hedges::{Counted, Prelude};
 pub use hedges::{Hedge, HedgeSide, NewHedge};
 use maker::Maker;
 pub use panel::Quoted;

@@ -87,16 +87,12 @@ impl Receipt {
     }
 
     pub(crate) fn refundable(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Refundable, Refusal> {
-        let lost = Self::stand_in(account, id).find(cx).flatten();
         match Self::find(cx, account, id) {
             Ok(it) if !it.closed && crate::history::has_just_begun(it.at, cx.now.wall) => {
                 Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()))
             }
-            Ok(it) => {
-                let rest = lost.map_or(Total::ZERO, |((_, amount), _)| amount);
-                Ok(((it.method, it.delivered + rest), it.return_address))
-            }
-            Err(unknown) => lost.ok_or(unknown),
+            Ok(it) => Ok(((it.method, it.delivered), it.return_address)),
+            Err(unknown) => Self::stand_in(account, id).find(cx).flatten().ok_or(unknown),
         }
     }
 

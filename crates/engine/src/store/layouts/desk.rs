@@ -1,8 +1,6 @@
 use super::*;
 use crate::business::{Standing, Totals};
-use crate::prices::{
-    Counted, Desk, Hedge, HedgeSide, Made, OpenTrade, Price, Rebalanced, Trade, Trades, Valuation,
-};
+use crate::prices::{Desk, Hedge, HedgeSide, Made, OpenTrade, Price, Rebalanced, Trade, Trades, Valuation};
 
 layout!(
     struct Desk {
@@ -58,13 +56,6 @@ layout!(
         settled: bool,
         gain: Signed,
         unit: Name,
-    }
-);
-layout!(
-    struct Counted {
-        asset: i128,
-        against: i128,
-        awaited: i128,
     }
 );
 layout!(enum HedgeSide { 0 => Buy, 1 => Sell });
