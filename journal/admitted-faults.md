@@ -39,7 +39,7 @@ An open one has a test that is expected to fail. A limit is one that the brief a
 | second-unversioned-file-undoes-first | Fixed | [Its entry](bugs/second-unversioned-file-undoes-first.md) |
 | free-bundles-starve-a-relay | Fixed | [free-flood-shuts-honest-route](bugs/free-flood-shuts-honest-route.md) |
 | receiver-takes-both-copies | Limit | [Its entry](bugs/receiver-takes-both-copies.md). It costs at most `copy_limits`, a limit that the node sets, as the brief demands |
-| returns-drain-the-cover-budget | Open | `remittances/returns-drain-the-cover-budget` |
+| returns-drain-the-cover-budget | Fixed | [Its entry](bugs/returns-drain-the-cover-budget.md) |
 | prices-need-no-second-approver | Fixed | [Its entry](bugs/prices-need-no-second-approver.md) |
 | swap-passes-money-round-screening | Open | [Its entry](bugs/swap-passes-money-round-screening.md) |
 | connector-takes-limit-of-exact-payment | Limit | [hop-takes-limit-of-exact-amount](bugs/hop-takes-limit-of-exact-amount.md). With no price, a dear connector looks like a thief. The sender's stated `amount` holds |
