@@ -509,7 +509,7 @@ def a_payment_that_went_on_after_it_was_cancelled(evidence: Evidence) -> Check:
     case = next(
         case for case, result in evidence.payments() if result["state"] == "failed" and not result.get("cancelled")
     )
-    evidence.of("cancelled").append({"id": case.order["id"], "state": "pending"})
+    evidence.of("cancelled").append({"id": case.order["id"], "state": "pending", "t": case.order["t"]})
     return check_business.a_cancelled_payment_stops
 
 
