@@ -14,12 +14,25 @@ const NODES: [&str; 4] = ["alice", "bob", "carol", "maya"];
 /// Kills the node that was given the command, and then repeats a command that is said to be safe to repeat.
 fn kill(world: &mut World, operator: &str, line: &str) {
     if NODES.contains(&operator) && line.starts_with("tallow ") {
+        let (nodes, peers) = network_of(world, operator);
         restart(world, operator);
         sheets(world, operator);
+        // Until then a quote rightly says that no route is known yet.
+        eventually("the node has heard of its network again", || {
+            let now = network_of(world, operator);
+            now.0 >= nodes && now.1 >= peers
+        });
         if ["--key", "review re", "reverse"].iter().any(|words| line.contains(words)) {
             type_in(world, operator, line);
         }
     }
+}
+
+/// How many nodes it knows, and how many of its peers are up.
+fn network_of(world: &World, operator: &str) -> (usize, usize) {
+    let [nodes, peers] = ["tallow nodes", "tallow peers"].map(|line| world.json(operator, line));
+    let up = peers.as_array().unwrap().iter().filter(|peer| peer["up"].as_bool().unwrap());
+    (nodes.as_array().unwrap().len(), up.count())
 }
 
 fn follow_the_guides(kills: bool) -> World {
