@@ -15,4 +15,4 @@ Readers who wrote none of the changes read them. Most were on main by then. Each
 | More worlds put a node back, since only 6 or 7 whole windows were repeated where 8 must be | Slightly weaker | They add only to three counts. The first 350 seeds and the floor are as before |
 | Seed 552584, and the index of `shared-capital-looks-unfair`, are expected to fail | Too wide | Each is excused only in a form of its own |
 
-`a_business_day_ends_with_the_same_books_whatever_is_killed` failed once, when its quote came milliseconds after a start and no route was known yet. After each restart it now waits until the node has its peers and their announcements again.
+`a_business_day_ends_with_the_same_books_whatever_is_killed` failed once, when its quote came milliseconds after a start and no route was known yet. Before that quote it now waits until the node has its peers and their announcements again. A wait after every restart was read as weaker, and so was a refused cancel that still counted as asked. Both were narrowed.

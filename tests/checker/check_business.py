@@ -100,7 +100,7 @@ def _late_mark(evidence: Evidence, case: Case, asked_at: float) -> Iterator[str]
 def a_cancelled_payment_stops(evidence: Evidence) -> Iterator[str]:
     """It ends as cancelled, unless a bundle was on its way. One that had failed gains the mark. No other does."""
     late = late_cancels(evidence)
-    asked = {event["id"] for event in evidence.of("cancelling")}
+    asked = {event["id"] for event in evidence.of("cancelling")} - {it["id"] for it in evidence.of("cancel refused")}
     granted = {event["id"] for event in evidence.of("cancelled") if event["state"] == "pending"}
     for case, result in evidence.payments():
         name, cancelled = case.order["id"], result.get("cancelled")

@@ -17,11 +17,13 @@ fn kill(world: &mut World, operator: &str, line: &str) {
         let (nodes, peers) = network_of(world, operator);
         restart(world, operator);
         sheets(world, operator);
-        // Until then a quote rightly says that no route is known yet.
-        eventually("the node has heard of its network again", || {
-            let now = network_of(world, operator);
-            now.0 >= nodes && now.1 >= peers
-        });
+        // The guide's next line is a quote, which until then rightly says that no route is known yet.
+        if line.contains("account fee amina --fixed") {
+            eventually("the node has heard of its network again", || {
+                let now = network_of(world, operator);
+                now.0 >= nodes && now.1 >= peers
+            });
+        }
         if ["--key", "review re", "reverse"].iter().any(|words| line.contains(words)) {
             type_in(world, operator, line);
         }
