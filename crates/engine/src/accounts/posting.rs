@@ -37,6 +37,8 @@ pub(crate) enum Cause<'a> {
     Return(&'a Credit, EntryKey),
     /// Pieces of a return that a restore had lost join those in the node's own account.
     LostReturn(Total),
+    /// The review of such pieces ends, since a credit has already given them.
+    CreditedReturn(&'a Review),
     /// Its fee comes from the account that collected it.
     FeeRefund(&'a Credit, EntryKey),
     /// The operator gains this, or loses it, by a firm quote or a return. The payment's rows show the account's side.
@@ -119,6 +121,9 @@ impl Cause<'_> {
                 _ => false,
             },
             Self::LostReturn(lost) => (from, to, amount.1) == (Equity, Customer(own_account()), lost),
+            Self::CreditedReturn(it) => {
+                (from, to, amount) == (Held(it.account), Equity, (it.method, it.amount))
+            }
             Self::Charge => matches!((from, to), (Customer(_), Equity)),
             Self::Packets(freed) => matches!((from, to), (Customer(_), Equity)) && amount.1 == freed,
             Self::Review(review) => match review.state {
@@ -170,7 +175,7 @@ impl Accounts {
         self.write_row(cx, (from, to), (method, amount), cause);
         match cause {
             Cause::Credit(..) | Cause::LostReturn(_) => self.for_maker.push((method, amount.into())),
-            Cause::Reversal(_) => self.for_maker.push((method, -amount)),
+            Cause::Reversal(_) | Cause::CreditedReturn(_) => self.for_maker.push((method, -amount)),
             Cause::Payout(_) if from == Side::Equity => self.for_maker.push((method, Signed::ZERO)),
             _ => {}
         }
@@ -227,7 +232,7 @@ impl Accounts {
         (method, amount): (Method, Total),
         cause: Cause<'_>,
     ) {
-        if let Cause::Review(review) | Cause::Release(review, ..) = cause {
+        if let Cause::Review(review) | Cause::Release(review, ..) | Cause::CreditedReturn(review) = cause {
             self.reviews.write(cx, review);
         }
         let mut booking = match (from, to) {
@@ -244,7 +249,10 @@ impl Accounts {
                 booking = Some(self.booking(row.account, method, -amount));
                 (Activity::Reversal(row.clone()), key)
             }
-            Cause::Gathered(..) | Cause::Underwriting(_) | Cause::LostReturn(_) => return,
+            Cause::Gathered(..)
+            | Cause::Underwriting(_)
+            | Cause::LostReturn(_)
+            | Cause::CreditedReturn(_) => return,
             Cause::Deposit(row) => (Activity::Credit(row.clone()), key_of("deposit", row)),
             Cause::Payout(payout) => (Activity::Payout(payout.clone()), payout.entry_key()),
             Cause::Release(review, row, _) => (row.clone(), review.id.bytes),

@@ -35,6 +35,10 @@ impl Node {
         let credit = Credit { account, key, method, amount, at: cx.now.wall };
         let cause = Cause::Credit(&credit, terms);
         self.accounts.try_post(cx, Side::Equity, Side::Customer(account), (method, amount), cause)?;
+        let mark = Credit::since_restore(account);
+        if self.payments.aftermath.was_restored() && mark.find(cx).is_none() {
+            mark.write(cx, &true);
+        }
         Ok(Reply::Credit(CreditView { credit, reversed: false }))
     }
 

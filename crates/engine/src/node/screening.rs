@@ -188,7 +188,10 @@ impl Node {
             }
             return Ok(Some(Reply::Review(review.into())));
         }
-        if matches!(Activity::find(cx, &id.bytes), Some(Activity::Return(_))) {
+        if let Some(Activity::Return(row)) = Activity::find(cx, &id.bytes) {
+            if row.doubt_id() == id {
+                return self.drop_credited_return(cx, review, &way).map(Some);
+            }
             return invalid(
                 "this is the account's own payment, which came back: reopen the account or make room, and release it",
             );
@@ -216,6 +219,25 @@ impl Node {
         }
         self.with_payments(|payments, host| payments.pay(cx, host, ticket, order.into(), None, wait))?;
         Ok(None)
+    }
+
+    /// The equity has paid for it twice, and gets one back.
+    fn drop_credited_return(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut review: Review,
+        way: &WayBack,
+    ) -> Result<Reply, Refusal> {
+        if way.to.is_some() || way.minimum.is_some() {
+            return Err(Refusal::Invalid(
+                "the review of a lost return takes no address, minimum or slippage".into(),
+            ));
+        }
+        if std::mem::replace(&mut review.state, ReviewState::Returned) == ReviewState::Held {
+            let (held, sum) = (Side::Held(review.account), (review.method, review.amount));
+            self.accounts.post(cx, held, Side::Equity, sum, Cause::CreditedReturn(&review));
+        }
+        Ok(Reply::Review(review.into()))
     }
 }
 

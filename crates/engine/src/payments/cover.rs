@@ -51,6 +51,7 @@ impl Recourse {
             gain,
             is_awaited,
             waiting,
+            recovered: Total::ZERO,
             accepted,
             voucher: None,
         }

@@ -206,7 +206,8 @@ impl Payments {
         if lost > Total::ZERO && !payment.is_restored() {
             let own = Side::Customer(own_account());
             host.parts.accounts.post(cx, Side::Equity, own, (before.method, lost), Cause::LostReturn(lost));
-            let recourse = Recourse { is_awaited: true, waiting: voucher.pieces, ..before };
+            let recovered = before.recovered + lost;
+            let recourse = Recourse { is_awaited: true, waiting: voucher.pieces, recovered, ..before };
             self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
         }
     }
@@ -286,30 +287,39 @@ impl Payments {
         recourse: Recourse,
     ) {
         self.remittances.recourses.remove(cx, host.parts.accounts, key);
-        let Recourse { method, waiting, .. } = recourse;
+        let Recourse { account, method, waiting, recovered, .. } = recourse;
         let returned = **payment.returned.as_ref().expect("it was just shown");
         let (whole, net) = (payment.whole_return(&recourse), payment.sent - payment.fee);
-        let earned = |all: Total| all.share(returned.came_back.min(whole), whole, Round::Down);
+        let earned = |all: Total, back: Total| all.share(back.min(whole), whole, Round::Down);
+        let first_principal = |back: Total| match payment.covered {
+            true => earned(net, back),
+            // What the operator gained or added on the way out is undone too.
+            false => Total((recourse.gain + back).0.max(0).cast_unsigned()).min(earned(net, back)),
+        };
         let given = returned.restored.unwrap_or_default();
         let fee_given = returned.fee.unwrap_or_else(|| {
             let before = (returned.came_back - waiting).min(whole);
             payment.fee.share(before, whole, Round::Down).min(given)
         });
-        let fee = earned(payment.fee).saturating_sub(fee_given).min(payment.sent - given);
+        let fee = earned(payment.fee, returned.came_back).saturating_sub(fee_given).min(payment.sent - given);
         let principal = match returned.restored {
             Some(_) => waiting.min(payment.sent - given - fee),
-            None if payment.covered => earned(net),
-            // What the operator gained or added on the way out is undone too.
-            None => Total((recourse.gain + waiting).0.max(0).cast_unsigned()).min(earned(net)),
+            None => first_principal(waiting),
+        };
+        // The lost books may have given this much to a customer who accepted it, and the operator then credited that.
+        let doubted = match recovered > Total::ZERO && Credit::since_restore(account).find(cx).is_some() {
+            true => (first_principal(recovered) + earned(payment.fee, recovered)).min(principal + fee),
+            false => Total::ZERO,
         };
         let gain = Signed::from(waiting) - principal;
         if recourse.cover.is_some() {
-            host.parts.accounts.budgets.count_return(cx, (recourse.account, method), recourse.gain + gain);
+            host.parts.accounts.budgets.count_return(cx, (account, method), recourse.gain + gain);
         }
         let unrefunded = fee - host.refund_fee(cx, &payment, fee, fee_given);
         host.underwrite(cx, (own_account(), method), gain - unrefunded);
         let restored = given + principal + fee;
-        host.give_back(cx, &payment, principal + fee, restored);
+        host.give_back(cx, &payment, principal + fee - doubted, Portion::Sure { in_all: restored });
+        host.give_back(cx, &payment, doubted, Portion::Doubted);
 
         payment.returned =
             Some(Returned { restored: Some(restored), fee: Some(fee_given + fee), ..returned }.into());
@@ -320,6 +330,16 @@ impl Payments {
         payment.news = News::Returned;
         Activity::Sent(payment).archive(cx, key);
     }
+}
+
+/// Of what a customer is given back.
+#[derive(Clone, Copy)]
+enum Portion {
+    Sure {
+        in_all: Total,
+    },
+    /// The operator may have credited it already.
+    Doubted,
 }
 
 impl Host<'_> {
@@ -357,24 +377,30 @@ impl Host<'_> {
         cx: &mut Context<'_>,
         Payment { order, .. }: &Payment,
         amount: Total,
-        in_all: Total,
+        portion: Portion,
     ) {
         if amount == Total::ZERO {
             return;
         }
         let (account, method, accounts) = (order.account, order.from, &mut *self.parts.accounts);
         let row = Credit { account, key: order.key.clone(), method, amount, at: cx.now.wall };
-        let key = entry_key("return", account, &format!("{in_all} {}", order.key));
-        let terms = self.parts.settings.accounts.get(&account);
+        let mut memo = format!("return of {}", order.key);
+        let (key, terms) = match portion {
+            Portion::Sure { in_all } => (
+                entry_key("return", account, &format!("{in_all} {}", order.key)),
+                self.parts.settings.accounts.get(&account),
+            ),
+            Portion::Doubted => {
+                memo += ", which a restore had lost: release it, unless you have credited it. Returning it sends nothing";
+                (row.doubt_id().bytes, None)
+            }
+        };
         let review = Review::new(Id { bytes: key }, account, method, amount, cx.now.wall);
         let (to, cause) = if terms.is_some_and(|terms| amount <= accounts.room(account, terms, method)) {
             (Side::Customer(account), Cause::Return(&row, key))
         } else {
             Activity::Return(row.clone()).hide(cx, key);
-            (
-                Side::Held(account),
-                Cause::Review(&Review { memo: format!("return of {}", order.key), ..review }),
-            )
+            (Side::Held(account), Cause::Review(&Review { memo, ..review }))
         };
         accounts.post(cx, Side::Customer(own_account()), to, (method, amount), cause);
     }

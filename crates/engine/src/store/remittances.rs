@@ -61,6 +61,8 @@ pub(crate) struct Recourse {
     pub is_awaited: bool,
     /// What has come back, and is in the node's own account.
     pub waiting: Total,
+    /// The part of that which a restore had lost, and a voucher has shown.
+    pub recovered: Total,
     /// The customer's own, lower minimum.
     pub accepted: Option<Total>,
     /// If it fell short.

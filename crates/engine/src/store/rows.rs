@@ -9,7 +9,7 @@ use tallow_wire::{Malformed, sha256, with_encoded};
 use super::codec::{is_version_1, read_whole, with_written};
 use crate::address::Address;
 use crate::business::{Action, Id};
-use crate::history::{Activity, Payout, Receipt};
+use crate::history::{Activity, Credit, Payout, Receipt};
 use crate::prices::{Hedge, Trade};
 use crate::refusal::Refusal;
 use crate::statement::Booking;
@@ -58,6 +58,18 @@ impl Id {
 
 /// What had arrived, and the return address.
 type Refundable = ((tallow_money::Method, Total), Option<Box<crate::address::Address>>);
+
+impl Credit {
+    /// Whether the account has had a credit since a restore. That names no payment, so it may be for any lost return.
+    pub(crate) fn since_restore(account: Name) -> super::Memo<bool> {
+        super::Memo::new(entry_key("credited since restore", account, ""))
+    }
+
+    /// For the row of a return: the id of the review for the part that such a credit may have given.
+    pub(crate) fn doubt_id(&self) -> Id {
+        Id { bytes: entry_key("doubted return", self.account, &self.key) }
+    }
+}
 
 impl Receipt {
     pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {

@@ -55,6 +55,8 @@ layout!(
         voucher: Option<Voucher>,
         #[since(5, false)]
         is_granted: bool,
+        #[since(5, Total::ZERO)]
+        recovered: Total,
     }
 );
 layout!(
