@@ -39,7 +39,7 @@ pub(super) struct Reminder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Word {
     Pieces(Voucher),
-    /// That it goes back, or that it waits, if the receiver has since lost it.
+    /// That it goes back, or that it waits or is taken, if the receiver has since lost it.
     Status(Box<SignedStatus>),
 }
 
@@ -106,7 +106,7 @@ impl Payments {
         }
     }
 
-    /// Returns the last status of a lost remittance that the operator has credited. The sender reminds again if it must.
+    /// Returns the last status of a lost remittance that the operator has settled. The sender reminds again if it must.
     pub(super) fn hear_reminder(
         &mut self,
         cx: &mut Context<'_>,
@@ -118,22 +118,19 @@ impl Payments {
         if let Word::Status(said) = &reminder.word
             && !said.state.goes_back()
         {
-            if self.remittances.returns.get(&id.bytes).is_none() {
-                // Until the finish, the operator is still crediting what was lost.
-                (self.aftermath.was_restored() && !self.may_have_old_books()).then_some(())?;
-                let mut needs = Needs::without_waiting();
-                needs.refundable(cx, to.account, id);
-                needs.furthest.is_none().then_some(())?;
-                let credit = Receipt::stand_in(to.account, id).find(cx).flatten();
-                let is_credited = credit.is_some_and(|(sum, _)| sum == (to.method, taken));
-                let is_unseen = Receipt::with_id(cx, to, id).delivered == Total::ZERO;
-                if is_credited && is_unseen && !said.state.is_decided() {
-                    let (state, at) = (RemittanceState::Credited, cx.now.wall.max(said.at));
-                    let status = SignedStatus { state, number: state.number(), at, ..*said.clone() };
-                    return Some(status.signed(&self.untold.key));
-                }
+            (!said.state.is_decided()).then_some(())?;
+            let mut needs = Needs::without_waiting();
+            needs.refundable(cx, to.account, id);
+            needs.row(cx, Review::entry_key(own_account(), id.bytes));
+            // Until the finish, the operator is still crediting what was lost.
+            let may_sign =
+                self.aftermath.was_restored() && !self.may_have_old_books() && needs.furthest.is_none();
+            if may_sign && let Some(state) = end_of_lost(cx, to, id, taken) {
+                let at = cx.now.wall.max(said.at);
+                let status = SignedStatus { state, number: state.number(), at, ..*said.clone() };
+                return Some(status.signed(&self.untold.key));
             }
-            (said.state == RemittanceState::Waiting).then_some(())?;
+            (may_sign || self.remittances.returns.get(&id.bytes).is_some()).then_some(())?;
         }
         self.review_lost(cx, host, to, reminder, taken);
         None
@@ -181,4 +178,23 @@ impl Payments {
         let review = Review { amount: review.amount + lost, ..review };
         accounts.post(cx, Side::Equity, Side::Held(own), (method, lost), Cause::Review(&review));
     }
+}
+
+/// What the operator has made of a lost remittance of this amount. One whose review is held may yet go either way.
+fn end_of_lost(cx: &mut Context<'_>, to: &Address, id: Id, amount: Total) -> Option<RemittanceState> {
+    let credit = Receipt::stand_in(to.account, id).find(cx).flatten();
+    let is_credited = credit.is_some_and(|(sum, _)| sum == (to.method, amount));
+    let receipt = Receipt::with_id(cx, to, id);
+    if receipt.delivered == Total::ZERO {
+        return is_credited.then_some(RemittanceState::Credited);
+    }
+    // Any other has a status of its own.
+    (receipt.apart == receipt.delivered).then_some(())?;
+    let review = Review::find(cx, own_account(), id).ok()?;
+    if review.goes_to_origin {
+        return (receipt.delivered >= amount).then_some(RemittanceState::Returned);
+    }
+    let stays_here = review.return_address.is_some_and(|it| it.node == to.node);
+    (review.state == ReviewState::Returned && (is_credited || stays_here))
+        .then_some(RemittanceState::Credited)
 }

@@ -170,6 +170,10 @@ impl Payments {
             {
                 self.expect_return(cx, host, key, &payment)
             }
+            // Shown its own word, the receiver can sign for what its operator decides.
+            Some(Answer::OnlyPieces) if payment.said() == Some(RemittanceState::Taken) => {
+                self.remind(cx, host, key, None);
+            }
             _ => {}
         }
     }
