@@ -25,7 +25,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     c.stop()
     net.main_hub.process.send_signal(signal.SIGCONT)
     time.sleep(12)
-    need("its end", lambda: a.api("POST", f"{PAYMENT}/abandon?doubt={'write_off' if control else 'charge'}")[0] == 200, 40)
+    need(
+        "its end",
+        lambda: a.api("POST", f"{PAYMENT}/abandon?doubt={'write_off' if control else 'charge'}")[0] == 200,
+        40,
+    )
     c.start()
     need("the return", lambda: a.get(PAYMENT)["outcome"] == "back", 100)
     it = a.get(PAYMENT)

@@ -11,7 +11,9 @@ from operators import Network
 def case(net: Network, control: bool) -> tuple[bool, str]:
     a, b = net.line(2)
     to, token = open_account(b, "shop")
-    id = must(a, "POST", "/v1/accounts/main/payments", {"key": "k", "to": to, "amount": "100", "refundable": True})["id"]
+    id = must(a, "POST", "/v1/accounts/main/payments", {"key": "k", "to": to, "amount": "100", "refundable": True})[
+        "id"
+    ]
     own = {"key": "other" if control else f"refund:{id}:1", "to": to, "amount": "100"}
     call(b, "POST", "/v1/accounts/shop/payments", own, token)
     before = a.balance()
