@@ -92,7 +92,7 @@ An open one has a test that is expected to fail. A limit is one that the brief a
 | bad-snapshot-accepted | Fixed | [slow-commit-lets-older-snapshot-back](bugs/slow-commit-lets-older-snapshot-back.md) |
 | mirror-put-back-under-two-seconds | Limit | [mirror-restored-with-its-memory](bugs/mirror-restored-with-its-memory.md). The mirror cannot tell that from a busy machine. Four mirrors are safe even then |
 | write-off-judged-too-soon | Fixed | [write-off-blames-wrong-client](bugs/write-off-blames-wrong-client.md) |
-| restored-atomic-repeat-waits-for-return | Open | [restored-sender-never-hears-of-return](bugs/restored-sender-never-hears-of-return.md) is fixed, and [restored-sender-misses-plain-return](bugs/restored-sender-misses-plain-return.md) is what is left |
+| restored-atomic-repeat-waits-for-return | Fixed | [restored-sender-never-hears-of-return](bugs/restored-sender-never-hears-of-return.md) and [restored-sender-misses-plain-return](bugs/restored-sender-misses-plain-return.md) |
 | refused-route-never-tried-again | Fixed | [good-route-is-never-tried-again](bugs/good-route-is-never-tried-again.md). The seed is matched by its kind |
 | audit-failures-matched-by-kind | Not run | The records are gone. [flights-over-a-cap](bugs/flights-over-a-cap.md) and [crawling-nodes-fail-others-audit](bugs/crawling-nodes-fail-others-audit.md) provoked each kind again |
 | world-misses-seven-old-bugs | Gap in the tests | It shows no fault of the product. Those bugs have tests of their own |

@@ -79,6 +79,8 @@ pub(super) enum Answer {
     Outage(Option<std::time::Duration>),
     /// In place of a status: this node has only pieces of the payment, and is sending them back.
     OnlyPieces,
+    /// In place of a status, for a payment that names no payee: whether this node has begun to send it back.
+    GoesBack(bool),
 }
 
 /// What waits for an answer.

@@ -423,11 +423,8 @@ impl Payments {
         let twice = host.switch.claims.hand_over(cx, host.parts.accounts, key);
         let cover = sending.progress.settle_price(cx, host, state);
         let kept = (sending.progress.voucher.as_deref().copied(), sending.progress.is_granted);
-        if sending.progress.repeat == Repeat::Completed
-            && sending.progress.payment.order.payee.is_some()
-            && !self.aftermath.is_restoring()
-        {
-            self.lost_statuses.add(cx.now.time, key);
+        if sending.progress.repeat == Repeat::Completed && !self.aftermath.is_restoring() {
+            self.lost_statuses.add(cx.now.time, key, &sending.progress.payment.order);
         }
         let mut payment = Box::new(sending.progress.collect_fee(cx, host));
         payment.ended_at = Some(cx.now.wall.max(payment.at));

@@ -18,11 +18,15 @@ use crate::store::{Needs, Return};
 
 /// That of a payment which names a payee, and has arrived whole. A stranger may have chosen the id.
 pub(super) fn remittance(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
+    whole_receipt(cx, id).filter(|it| it.payee.is_some())
+}
+
+fn whole_receipt(cx: &mut Context<'_>, id: &EntryKey) -> Option<Receipt> {
     let Ok(Activity::Received(receipt)) = Activity::open(&cx.journal.find(id)?, cx.journal.day_keys()) else {
         return None;
     };
     let is_whole = receipt.closed && !receipt.short && receipt.delivered > Total::ZERO;
-    (is_whole && receipt.payee.is_some()).then_some(receipt)
+    is_whole.then_some(receipt)
 }
 
 pub(super) fn status_of(
@@ -72,11 +76,15 @@ impl Payments {
         {
             return Answer::OnlyPieces;
         }
-        let Some(receipt) = remittance(cx, &recall.id.bytes)
+        let Some(receipt) = whole_receipt(cx, &recall.id.bytes)
             .filter(|it| is_senders(it) && !self.may_have_old_books() && !self.untold.may_be_old(recall.id))
         else {
             return Answer::Unknown;
         };
+        if receipt.payee.is_none() {
+            let review = Review::find(cx, receipt.account, recall.id);
+            return Answer::GoesBack(review.is_ok_and(|it| it.goes_to_origin));
+        }
         if cancels
             && let Ok(mut review) = Review::find(cx, receipt.account, recall.id)
             && let Some(payout) = review
