@@ -7,3 +7,15 @@
 - **Cause:** Nearly all the refusals come in the first second after the load jumps, from a node's window, which takes the passing delay for an overload. Unrelated changes move them from seed to seed, so no one fix need have brought them.
 - **Tried:** A longer line once payments are on time again, which was kept for [another bug](short-of-cores-recovers-late.md). Two of 30 fresh seeds still refuse 26 and 35.
 - **Test:** `scale/nearly-full-machine-refuses-payments`, which is expected to fail. The simulator's test passes on its one seed again, which proves nothing.
+
+## On real processes
+
+The rolling restart's mesh of 60 nodes, with no fault, ran beside 7ee4699c on a core each of a crowded host. One run of 15 s at each rate:
+
+| Packets a second | 7ee4699c | 4cf0f363 |
+|---|---|---|
+| 7,500 | All delivered, with a p99 of 0.9 s | 72 to 92% in each second, with a p99 of 1.1 s |
+| 9,000 | 69 to 100%, with a p99 of 5.3 s | 39 to 84%, with a p99 of 2.4 s |
+
+So this is mostly what [the fix for surges](../surges.md) costs: the window no longer learns a delay of over 0.25 s. A likely reason for the size of the gap is that shorter waits make smaller batches, since a hop took 94 µs against 76. That was not traced.
+The script took such a core for a failed set-up in each of its forms. Its `--decay` form now keeps that demand, and is expected to fail. The others step their load down.
