@@ -36,6 +36,10 @@ pub trait Keeper {
     /// These two are for a row that no history lists, which has the id of a rejected request.
     fn keep_rejection(cx: &mut Context<'_>, key: EntryKey, id: Name);
     fn find_rejection(cx: &mut Context<'_>, key: EntryKey) -> Option<Name>;
+    /// A stored request as this release would store it, if the host's bytes differ between releases.
+    fn restate(_request: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -448,7 +452,16 @@ impl<K: Keeper> Oversight<K> {
         let [1..=VERSION, body @ ..] = record else {
             return Err(Malformed("a newer Tallow stored this record of tokens or approvals".into()));
         };
-        decode(body).map(|record| self.apply(record))
+        let mut record = decode(body)?;
+        // The repeat of a request with no key is known by its bytes.
+        if let Record::Waits(waiting) = &mut record
+            && let (None, Deed::Hosts(request)) = (&waiting.meaning.key, &mut waiting.deed)
+            && let Some(restated) = K::restate(request)
+        {
+            *request = restated;
+        }
+        self.apply(record);
+        Ok(())
     }
 
     /// For one that a release without roles stored.

@@ -40,6 +40,10 @@ impl Keeper for InJournal {
     fn find_rejection(cx: &mut Context<'_>, key: EntryKey) -> Option<Name> {
         Memo::new(key).find(cx)
     }
+
+    fn restate(request: &[u8]) -> Option<Vec<u8>> {
+        Request::from_stored(request).to_stored()
+    }
 }
 
 impl Node {
