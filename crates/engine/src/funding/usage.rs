@@ -352,11 +352,12 @@ impl Usage {
         !self.is_idle(now) || self.stalls_at().is_some()
     }
 
-    pub fn granted(&mut self, grant: Total, lane: &Lane, sizes: &PacketSizes) {
+    /// `packet` is the credit that ends its wait.
+    pub fn granted(&mut self, grant: Total, packet: Total) {
         self.filled_to = self.credit + grant;
         self.had += grant.saturating_sub(self.lent);
         self.lent = self.lent.saturating_sub(grant);
-        self.need.granted(self.filled_to, sizes.within(largest_packet(lane)));
+        self.need.granted(self.filled_to, packet);
     }
 
     /// The hold limit stands in for traffic not yet seen.

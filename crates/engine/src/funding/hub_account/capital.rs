@@ -55,9 +55,12 @@ impl HubAccount {
             self.top_up_all_at = retrying.then_some(now + self.retry_after);
         }
         let capital = self.capital.unwrap_or(Total::MAX);
+        let room = self.lanes().map(|id| books[id].room()).sum::<Total>();
+        self.lacks_capital = room.min(capital.saturating_sub(self.committed(books))) > self.balance.available;
+        let is_tight = self.is_tight();
         let mut demands = self.demands(now, books, capital, |_, _| Total::ZERO);
         let mut targets = targets::divide(capital, &demands);
-        if self.short && self.capital.is_some() {
+        if is_tight && self.capital.is_some() {
             self.raise_to_parts(capital, books, &mut demands, &mut targets);
         }
 
@@ -70,7 +73,7 @@ impl HubAccount {
             self.top_up_all_at = earliest([self.top_up_all_at, spare_from]);
             let needs_more = usage.lent > Total::ZERO
                 || usage.is_awaited(now)
-                || is_low(usage, &books[id], self.capital, self.short);
+                || is_low(usage, &books[id], self.capital, is_tight);
             let is_due = all || (!usage.refused && needs_more);
             let most = if is_due { usage.target } else { usage.target.min(demand.through(Tier::Floor)) };
             *demand = Demand { held: books[id].committed(), ..demand.at_most(most) };

@@ -21,7 +21,7 @@ impl HubAccount {
     pub(super) fn lend(&mut self, outlook: &Outlook<'_>, rows: &mut [Row], purse: &mut Purse) -> Vec<Total> {
         if outlook.only_shares {
             let unserved = self
-                .asking(outlook)
+                .asking(outlook.now, outlook.books)
                 .filter(|(usage, _)| usage.lent > Total::ZERO && usage.had == Total::ZERO);
             let unserved = unserved.map(|(_, weight)| weight).sum();
             rows.iter_mut().for_each(|row| row.advance = self.advance(outlook, row, unserved));
@@ -133,7 +133,7 @@ impl HubAccount {
             let floor = outlook.floor(usage, large);
             (usage.lent > Total::ZERO && usage.credit + usage.credit < floor).then_some(floor)
         } else {
-            usage.is_stalled(outlook.now).then_some(large)
+            (usage.is_stalled(outlook.now) && !outlook.only_bundles).then_some(large)
         };
         let most = level.saturating_sub(usage.credit).round_to(self.decimals, Round::Down);
         let lack = bundle.max(alive.unwrap_or_default()).saturating_sub(usage.credit);

@@ -61,7 +61,7 @@ impl HubAccount {
         payable: &Payable,
         parts: &mut Parts<'_>,
     ) -> Option<Shortage> {
-        let (decimals, returned) = (self.decimals, mem::take(&mut self.returned));
+        let decimals = self.decimals;
         let mut money = self.outbox.spare(payable, self.balance.available);
         let [to_pay, payouts] = self.outbox.wants(payable).map(|want| want.round_to(decimals, Round::Up));
         let top_ups = rows.iter().map(|row| row.want).sum::<Total>();
@@ -79,6 +79,7 @@ impl HubAccount {
             for usage in self.lanes.values_mut() {
                 (usage.lent, usage.savings) = (Total::ZERO, Savings::default());
             }
+            self.returned = Total::ZERO;
             self.supply.note_plenty();
             self.outbox.set_aside(payouts);
             rows.iter_mut().for_each(|row| row.grant = row.want);
@@ -93,7 +94,7 @@ impl HubAccount {
             usage.savings.sum = usage.savings.sum.min(row.want).min(money.round_to(decimals, Round::Down));
             money -= usage.savings.sum;
         }
-        let returned = returned.min(money).round_to(decimals, Round::Down);
+        let returned = self.returned.min(money).round_to(decimals, Round::Down);
         let mut purse = Purse { money, returned, payouts, lacking: Total::ZERO };
 
         // What peers gave back goes to those for whom it was asked. Payouts come first, then the node's own customers.

@@ -22,6 +22,8 @@ pub(super) struct Outlook<'a> {
     pub is_thin: bool,
     /// A loan to one lane would come out of another's share, so none is made.
     pub only_shares: bool,
+    /// Several lanes ask, but leave their shares unused. Then only a refused bundle may borrow.
+    pub only_bundles: bool,
     /// There is enough for every lane to have a large packet.
     pub packets_go_round: bool,
     idle_lanes: u128,
@@ -36,7 +38,9 @@ impl Outlook<'_> {
     }
 
     pub fn is_crowded_out(&self, usage: &Usage, large: Total) -> bool {
-        !(self.only_shares && self.is_draining) && usage.is_idle(self.now) && large > self.for_idle(large)
+        !((self.only_shares || self.only_bundles) && self.is_draining)
+            && usage.is_idle(self.now)
+            && large > self.for_idle(large)
     }
 
     pub fn floor(&self, usage: &Usage, large: Total) -> Total {
@@ -73,6 +77,10 @@ impl HubAccount {
         let refused =
             self.lanes.values().map(|usage| usage.wanted_by_anyone(now).round_to(self.decimals, Round::Up));
         let refused = refused.filter(|bundle| (1..=sum.0 / 2).contains(&bundle.0)).max();
+        let asking = self.asking(now, books).map(|(usage, _)| usage);
+        let asking = Vec::from_iter(asking.filter(|usage| is_draining || !usage.is_idle(now)));
+        let is_shared = !is_thin && asking.len() > 1;
+        let only_shares = is_shared && is_contested(now, &asking, sum);
         Outlook {
             now,
             books,
@@ -81,26 +89,24 @@ impl HubAccount {
             sum,
             is_draining,
             is_thin,
-            only_shares: !is_thin && self.is_contested(now, books, sum, is_draining),
+            only_shares,
+            only_bundles: is_shared && !only_shares,
             packets_go_round,
             idle_lanes: agreed().filter(|(_, usage)| usage.is_idle(now)).count() as u128,
             most_for_idle: refused.map_or(Total::MAX, |bundle| sum - bundle),
             most_floor: if is_thin { Total(sum.0 / 2 / agreed().count() as u128) } else { Total::MAX },
         }
     }
+}
 
-    /// Whether several lanes have a use for their shares.
-    fn is_contested(&self, now: Time, books: &Books, sum: Total, is_draining: bool) -> bool {
-        let asking = self.lanes.iter().filter(|(id, usage)| usage.asks(now, &books[**id]));
-        let asking =
-            Vec::from_iter(asking.map(|(_, usage)| usage).filter(|it| is_draining || !it.is_idle(now)));
-        if !asking.iter().any(|usage| usage.is_awaited(now)) {
-            return asking.len() > 1;
-        }
-        // Bundles that the money covers must not fail for the sake of shares that lie unused.
-        let moves = |usage: &&Usage| usage.uses_its_credit(now);
-        let is_covered = asking.iter().map(|usage| usage.wanted_by_customers(now)).sum::<Total>() <= sum;
-        let rivals = asking.iter().filter(|usage| moves(usage) || usage.is_awaited(now));
-        rivals.count() > 1 && (!is_covered || asking.iter().any(moves))
+/// Whether several of the lanes that ask have a use for their shares.
+fn is_contested(now: Time, asking: &[&Usage], sum: Total) -> bool {
+    if !asking.iter().any(|usage| usage.is_awaited(now)) {
+        return true;
     }
+    // Bundles that the money covers must not fail for the sake of shares that lie unused.
+    let moves = |usage: &&Usage| usage.uses_its_credit(now);
+    let is_covered = asking.iter().map(|usage| usage.wanted_by_customers(now)).sum::<Total>() <= sum;
+    let rivals = asking.iter().filter(|usage| moves(usage) || usage.is_awaited(now));
+    rivals.count() > 1 && (!is_covered || asking.iter().any(moves))
 }

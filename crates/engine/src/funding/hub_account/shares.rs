@@ -1,11 +1,12 @@
 //! Shares a short account's money by weight, and says when each lane's share is paid.
 
 use tallow_money::{Round, Total};
-use tallow_wire::earliest;
+use tallow_wire::{Time, earliest};
 
 use super::money::{Claimant, Purse};
 use super::outlook::Outlook;
 use super::{HubAccount, Row};
+use crate::books::Books;
 use crate::funding::allocator::Claim;
 use crate::funding::usage::Usage;
 
@@ -99,16 +100,16 @@ impl HubAccount {
     }
 
     /// The lanes that ask, with their weights.
-    pub(super) fn asking(&self, outlook: &Outlook<'_>) -> impl Iterator<Item = (&Usage, f64)> {
-        let lanes = self.lanes.iter().map(|(id, usage)| (usage, &outlook.books[*id]));
+    pub(super) fn asking(&self, now: Time, books: &Books) -> impl Iterator<Item = (&Usage, f64)> {
+        let lanes = self.lanes.iter().map(|(id, usage)| (usage, &books[*id]));
         lanes
-            .filter(|(usage, lane)| usage.asks(outlook.now, lane))
+            .filter(move |(usage, lane)| usage.asks(now, lane))
             .map(|(usage, lane)| (usage, usage.weight(lane) as f64))
     }
 
     /// Counts for each lane that asks its part of the lanes' `income`, whoever got that.
     pub(super) fn note_income(&mut self, outlook: &Outlook<'_>, income: Total) {
-        let all: f64 = self.asking(outlook).map(|(_, weight)| weight).sum();
+        let all: f64 = self.asking(outlook.now, outlook.books).map(|(_, weight)| weight).sum();
         for (id, usage) in &mut self.lanes {
             let lane = &outlook.books[*id];
             if usage.asks(outlook.now, lane) {

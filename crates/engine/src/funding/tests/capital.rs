@@ -146,3 +146,18 @@ fn p6_a_payout_takes_back_what_lies_in_holds() {
     };
     assert!((0..10).any(|_| is_paid()));
 }
+
+#[test]
+fn f1_a_lane_that_has_used_a_quarter_shares_in_money_that_cannot_fill_the_capital() {
+    let mut world = World::new(2, "0");
+    world.node.machine.funding.set_capital(method(), Some(usd("200")));
+    world.deposit(NODE, usd("200"));
+    world.run(40.0);
+    world.deposit(NODE, usd("60"));
+    world.run(1.0);
+    assert!(!world.views()[0].short);
+    assert!(world.send(1, "45") && world.send(0, "50"));
+    world.run(1.0);
+    let got = [0, 1].map(|peer| world.hold(NODE, peer).funded - usd("100"));
+    assert!(got.iter().all(|got| *got >= usd("25")), "{got:?}");
+}

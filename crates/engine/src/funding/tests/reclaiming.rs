@@ -1,8 +1,10 @@
 //! An account with no income, whose money is all in its holds.
 
+use tallow_ledger::Order;
 use tallow_money::Total;
 
 use super::world::*;
+use crate::settings::Limits;
 
 /// Every lane is in use, and lane 0 has spent all its credit.
 fn spent(peers: u8) -> World {
@@ -102,7 +104,7 @@ fn a_peer_that_releases_a_cent_at_a_time_still_withholds_the_rest() {
         world.run(if is_slow_from_the_start { 0.3 } else { 12.0 });
         for cents in 1..=40 {
             let (payer, asset, total) = (key(NODE), method().asset(), Total(usd("0.01").0 * cents));
-            world.order(0, tallow_ledger::Order::Release { payer, asset, total }).unwrap();
+            world.order(0, Order::Release { payer, asset, total }).unwrap();
             world.run(0.3);
         }
         assert_eq!(world.views()[0].stranded, usd("99.60"));
@@ -127,7 +129,7 @@ fn f1_an_idle_lane_lends_before_a_richer_one_that_is_in_use() {
     let mut world = World::new(3, "300");
     let (payer, asset) = (key(NODE), method().asset());
     world.credit_customer("20");
-    world.order(2, tallow_ledger::Order::Release { payer, asset, total: usd("10") }).unwrap();
+    world.order(2, Order::Release { payer, asset, total: usd("10") }).unwrap();
     world.payout("leaves the idle lane poorer", "10", Some(WALLET)).unwrap();
     world.run(1.0);
     assert!(world.send(1, "1") && world.send(0, "50"));
@@ -176,4 +178,107 @@ fn f1_a_trickle_does_not_keep_a_lanes_credit_from_a_customers_payment() {
         world.send(WALLET, "50")
     };
     assert!((0..3).any(|_| passes()));
+}
+
+/// The peer gives back `total` in all, unasked.
+fn release(world: &mut World, peer: u8, total: &str) {
+    world
+        .order(peer, Order::Release { payer: key(NODE), asset: method().asset(), total: usd(total) })
+        .unwrap();
+}
+
+/// Four full lanes hold all the money, and `count` more have none.
+fn with_empty_lanes(count: u8) -> World {
+    let mut world = World::new(4, "400");
+    for peer in 4..4 + count {
+        world.deposit(peer, usd("1"));
+        world.add_lane(peer);
+    }
+    world.run(0.3);
+    world
+}
+
+/// Lanes 0 and 1 spend all that they get of `income`, which comes each tenth of a second.
+fn compete(world: &mut World, income: &str, tenths: usize) {
+    for _ in 0..tenths {
+        world.deposit(NODE, usd(income));
+        world.run(0.1);
+        (0..2).for_each(|peer| while world.send(peer, "1") {});
+    }
+}
+
+#[test]
+fn f1_an_idle_lender_has_a_packet_back_within_3_s_though_heavier_ones_are_owed_more() {
+    let mut world = World::new(3, "300");
+    (0..2).for_each(|peer| world.change(peer, |books, id| books[id].weight = 1000));
+    (0..2).for_each(|peer| (0..3).for_each(|_| assert!(world.send(peer, "10"))));
+    world.credit_customer("240");
+    world.payout("takes all", "240", Some(WALLET)).unwrap();
+    world.run_with(3, &[0, 1, 2]);
+    assert_eq!([0, 1, 2].map(|peer| world.lane(peer).sendable()), [Total::ZERO; 3]);
+    compete(&mut world, "2", 30);
+    assert_eq!(world.lane(2).sendable(), usd("10"));
+}
+
+/// Lane 0 weighs a third of lane 1, so its share of 10 a second buys a packet of 10 every 4 s. Gives the
+/// tenths of a second at which it sends one, once both have had enough to be advanced any.
+fn packets_of_the_light_lane() -> Vec<usize> {
+    let mut world = World::new(2, "200");
+    world.change(1, |books, id| books[id].weight = 3);
+    let mut step = |income| {
+        world.deposit(NODE, usd(income));
+        world.run(0.1);
+        while world.send(1, "10") {}
+        (0..).take_while(|_| world.send(0, "10")).count() > 0
+    };
+    (0..100).for_each(|_| _ = step("20"));
+    (0..100).filter(|_| step("1")).collect()
+}
+
+#[test]
+fn f1_a_lane_whose_share_is_too_slow_is_advanced_a_packet_within_3_s() {
+    let sent = [&[0], &packets_of_the_light_lane()[..], &[100]].concat();
+    assert!(sent.windows(2).all(|pair| pair[1] - pair[0] <= 30), "{sent:?}");
+}
+
+#[test]
+fn f1_a_wide_lane_is_advanced_one_packet_for_each_wait_and_not_one_in_each_batch() {
+    let mut world = World::new(2, "200");
+    world.change(0, |books, id| books.set_limits(id, Some(Limits::for_hold(usd("1000")))));
+    compete(&mut world, "10", 100);
+    let funded = |world: &World| world.hold(NODE, 0).funded.to_f64();
+    world.change(1, |books, id| books[id].weight = 1000);
+    compete(&mut world, "1", 30);
+    let before = funded(&world);
+    compete(&mut world, "1", 100);
+    let got = funded(&world) - before;
+    assert!(got <= 15.0, "it got {got} of 100");
+}
+
+#[test]
+fn f1_credit_that_a_peer_gives_back_does_not_make_a_draining_account_pass_over_empty_lanes() {
+    let mut world = with_empty_lanes(36);
+    assert!(world.send(0, "30"));
+    world.run(1.0);
+    release(&mut world, 1, "100");
+    world.run(0.5);
+    let got = world.hold(NODE, 0).funded - usd("100");
+    assert!(got < usd("10"), "it got {got} of 100, beside 36 empty lanes");
+}
+
+#[test]
+fn f1_while_a_bundle_borrows_the_other_lanes_get_only_their_shares() {
+    let mut world = with_empty_lanes(4);
+    world.change(2, |books, id| books[id].weight = 1000);
+    assert!(world.send(2, "30"));
+    world.run(60.0);
+    assert!(world.send(2, "0.01")); // It asks, but leaves its credit unused.
+    (0..10).for_each(|_| assert!(world.send(0, "10")));
+    assert!(!world.send(0, "10"));
+    world.run(2.0);
+    release(&mut world, 1, "40");
+    world.run(0.5);
+    assert!(world.send(0, "10"));
+    let got = [4, 5, 6, 7].map(|peer| world.hold(NODE, peer).funded);
+    assert!(got.iter().all(|it| *it < usd("1")), "{got:?}");
 }
