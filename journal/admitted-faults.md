@@ -67,7 +67,7 @@ An open one has a test that is expected to fail. A limit is one that the brief a
 
 | Fault | Outcome | Entry, or reason |
 |---|---|---|
-| loans-skew-short-accounts | Open | [Its entry](bugs/loans-skew-short-accounts.md) |
+| loans-skew-short-accounts | Fixed in part | [Its entry](bugs/loans-skew-short-accounts.md). What is left is in [short-account-splits-unfairly](bugs/short-account-splits-unfairly.md) |
 | surge-at-relay-queues | Open | [slow-relay-makes-payments-queue](bugs/slow-relay-makes-payments-queue.md) is fixed, and [short-of-cores-recovers-late](bugs/short-of-cores-recovers-late.md) is what is left |
 | full-lane-waits-instead-of-refusing | No longer shows | The second run below. Which change ended it was not traced |
 | slow-disks-cause-refusals | Open | [slow-disks-make-payments-wait](bugs/slow-disks-make-payments-wait.md). [slower-relay-is-taken-for-a-queue](bugs/slower-relay-is-taken-for-a-queue.md) is fixed |
@@ -104,7 +104,7 @@ An open one has a test that is expected to fail. A limit is one that the brief a
 | cold-reads-block-the-logic | Not run | It would cost only time |
 | long-runs-never-made | Not run | They take more machines and hours than there are |
 | containers-never-run | Not run | There is no container engine. The guide says so, and to run `up` at each boot |
-| many-idle-lenders-wake | Open | It is part of [loans-skew-short-accounts](bugs/loans-skew-short-accounts.md) |
+| many-idle-lenders-wake | Open | It is part of [short-account-splits-unfairly](bugs/short-account-splits-unfairly.md) |
 
 ## From work that came after 7ee4699c
 

@@ -124,3 +124,32 @@ Not tried: paying advances only out of the shares of lanes that have a packet, a
 - The index ignores repayments, which were 25 to 38% of top-ups, and weighs cents like thousands.
 - A payout that comes within reach for a moment, and falls out of it again, loses what was saved for it (`Outbox::payable`).
 - Fair shares cannot meet a wait of 3 s. On seed 204 the longest waiter got its exact share: 11 USD in 30 s, against packets of 20.
+
+## Four leaks
+
+Traces of each lane's grants beside the meter's shares showed four ways past an exact share.
+
+| Seen on | Cause | Rule now |
+|---|---|---|
+| 802 | An advance of 40 USD did not end the wait of a lane whose large packet was 420. So it had one in every batch, 2,900 USD ahead in all, and the lenders were never repaid | An advance that makes up the packet in use ends the wait |
+| 806 | What peers released lay in the balance, and counted as income on its way. For that one batch the account no longer drained, so idle lanes were left out just as 2,000 USD was shared | Released money is no income |
+| `shared-capital-looks-unfair` | With a capital, lanes asked at a quarter only while the account was short, and it was short only while they asked. In between, money piled up, and the next lane to be due took it whole | They ask at a quarter whenever the balance cannot fill the capital |
+| 204, after the first three rules | One refused bundle opened loans to every stalled lane. Four got three to five times their shares | While several lanes ask, only bundles borrow |
+
+Each cell is one simulated run with eight of 60 nodes short. Only seeds 911 to 913 were first run after the last rule.
+
+| Limits, seed | Before | The first two | The first three | All four |
+|---|---|---|---|---|
+| Default, 802 | 0.843 | 0.962 | | 0.962 |
+| Default, 902 | | | 0.967 | 0.967 |
+| Operators', 203 | 0.992 | | 0.975 | 0.991 |
+| Operators', 204 | 0.975 | 0.985 | **0.870** | 0.995 |
+| Operators', 806 | 0.796 | 0.993 | | 0.997 |
+| Operators', 901 | | **0.933** | 0.956 | 0.983 |
+| Operators', 911 and 912 | | | | 0.985, 0.992 |
+| Default, 913 | | | | 0.993 |
+
+The share that was delivered moved by under 0.01 on the four seeds that have both figures.
+
+`shared-capital-looks-unfair` was once seen at 0.94, and the fixes for overload were suspected. That run was not reproduced: bbec5985 gives 0.984 and 4cf0f363 gives 0.976, both with those fixes.
+In the second, one lane had 2.9 times its share by the third cause, and one lane with five times would give about 0.94. So the dice are the likely reason. It now gives 0.994.
