@@ -26,7 +26,7 @@ def case(net, control):
         time.sleep(0.1)
         b.process.send_signal(signal.SIGSTOP)
         c.process.send_signal(signal.SIGCONT)
-        time.sleep(6)
+        time.sleep(11)
         b.process.send_signal(signal.SIGCONT)
         need("the payment", lambda: paid.result().complete)
     need("the old loss", lambda: Decimal(b.lane(c)["loss"]) == (0 if control else Decimal("99.99")))

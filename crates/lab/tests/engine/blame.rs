@@ -427,7 +427,7 @@ fn a_restart_blames_nobody_for_an_older_loss_of_the_relays_own() {
     rig.run(MOMENT);
     // It takes the bundle in time, and its Fulfill is slow.
     rig.mesh.set_condition(Process::Node(2), Condition { mute: true, ..Condition::default() });
-    rig.run(SECOND * 6);
+    rig.run(SECOND * 6 + tallow_engine::EXTRA_TIME);
     rig.heal(Process::Node(2));
     assert_eq!(rig.payment(ticket).state, PaymentState::Complete);
     rig.run(SECOND * 20);

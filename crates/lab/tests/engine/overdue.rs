@@ -199,7 +199,7 @@ fn no_other_payment_may_use_the_allowance() {
 
 #[test]
 fn a_payment_whose_fulfill_is_late_is_charged_once_and_never_held_twice() {
-    for (silent_s, restarts) in [(6, false), (60, false), (60, true)] {
+    for (silent_s, restarts, owed) in [(6, false, 100), (11, false, 0), (60, false, 0), (60, true, 0)] {
         let mut rig = with_only(100, Total::ZERO);
         let (order, before) = (whole_balance(&mut rig), rig.lane(0, 1).counters.owed);
         rig.begin(0, order.clone());
@@ -219,7 +219,7 @@ fn a_payment_whose_fulfill_is_late_is_charged_once_and_never_held_twice() {
         assert_eq!((payment.state, payment.sent), (PaymentState::Complete, Total::whole(100)), "{payment:?}");
         assert_eq!((balance(&mut rig).balance, reserved(&mut rig)), (Total::ZERO, [0; 3]));
         let lane = rig.lane(0, 1).counters;
-        assert_eq!((lane.owed, lane.lost), (before, drift(&mut rig, 0, 1)));
+        assert_eq!((lane.owed, lane.lost), (before + Total::whole(owed), drift(&mut rig, 0, 1)));
     }
 }
 
