@@ -14,6 +14,7 @@ use super::flights::{Books, Delay, Flight, Flights, GRACE, Source, Stage};
 use super::lane::Lane;
 use super::prices::PriceWatch;
 use super::record::{Key, Record};
+use super::silences::Silences;
 
 /// A bundle that has had its answer is followed for this much longer, since a crash may undo that.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -22,6 +23,7 @@ pub struct Bundles {
     pub lanes: Vec<Lane>,
     pub record: Record,
     pub prices: PriceWatch,
+    pub silences: Silences,
     first_fee: Ppm,
     arrivals: Arrivals,
     flights: Flights,
@@ -41,6 +43,7 @@ impl Bundles {
             record: Record::new(lanes.len()),
             lanes,
             prices,
+            silences: Silences::default(),
             first_fee,
             arrivals,
             flights,
@@ -61,7 +64,11 @@ impl Bundles {
         if self.next_sweep.is_none() {
             (self.next_sweep, self.arrivals) = (Some(now.time + PATIENCE), Arrivals::default());
             self.flights = Flights::revive(now, &mut self.split().1);
+            self.silences = Silences::default();
         }
+        let silent = self.silences.look(now.time);
+        let (flights, books) = &mut self.split();
+        flights.wake(now.time, &silent, books);
     }
 
     fn split(&mut self) -> (&mut Flights, Books<'_>) {
@@ -78,13 +85,7 @@ impl Bundles {
     pub fn disconnect(&mut self, peer: usize) {
         let keys = Vec::from_iter(self.record.flights().map(|(key, _)| key).filter(|key| key.peer == peer));
         keys.into_iter().for_each(|key| self.hear_delayed(key));
-        self.flights.strand(|source| source.peer == peer, &mut self.record);
-    }
-
-    pub fn hear_stranded(&mut self, sources: FxHashSet<Key>) {
-        if !sources.is_empty() {
-            self.flights.strand(|source| sources.contains(&source), &mut self.record);
-        }
+        self.silences.end(peer);
     }
 
     pub fn receive(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
@@ -169,7 +170,7 @@ impl Bundles {
             is_payment,
             longest: is_payment.then_some(longest),
             delay: Delay::None,
-            is_stranded: false,
+            may_linger: false,
             is_given_up: false,
             is_proved: false,
             is_cut_off: false,
@@ -457,11 +458,10 @@ mod tests {
             self.0.send(at(1).time, key(1, !id), 1, &bundle, Expiry { earliest: until, latest: until });
         }
 
-        /// Its source is away when it wants time.
+        /// It wants time, and has no answer by its expiry.
         fn strand(&mut self, id: u64, amount: u64) {
             self.forward_payment(id, amount);
             self.0.hear_delayed(key(1, !id));
-            self.0.disconnect(0);
         }
 
         /// The source adds 5 s, and so waits until second 12.
@@ -690,22 +690,45 @@ mod tests {
     }
 
     #[test]
-    fn time_that_is_given_late_counts_only_if_the_source_was_away() {
-        for (was_away, extra_ms, heard) in [(true, 5000, 100), (true, 1000, 0), (false, 5000, 0)] {
+    fn time_that_is_given_late_counts_only_if_it_was_asked_for_in_time() {
+        for (asked_at, extra_ms, heard) in [(5, 5000, 100), (5, 1000, 0), (7, 5000, 0)] {
             let mut relay = Relay::new(["USD@hub"; 2]);
             relay.receive(1, 1, 100);
             let (until, bundle) =
                 (at(6).time, Bundle { destination: PAYMENT_MARK, ..relay.bundle(100, vec![]) });
             relay.0.send(at(1).time, key(1, 2), 1, &bundle, Expiry { earliest: until, latest: until });
+            relay.0.end_round(at(asked_at));
             relay.0.hear_delayed(key(1, 2));
-            if was_away {
-                relay.0.disconnect(0);
-            }
             relay.0.end_round(at(9));
             relay.0.hear_fulfill(at(9), key(1, 2), &PROOFS, false);
             assert_eq!(relay.tally(1).heard, Total::ZERO);
             relay.0.hear_extended(at(9), 0, &[Grant { id: BundleId(1), extra_ms, deadline: at(12).time }]);
             assert_eq!(relay.tally(1).heard, Total(heard));
+        }
+    }
+
+    #[test]
+    fn only_a_pause_or_a_silence_that_lasts_until_the_expiry_stands_for_a_delayed() {
+        // In tenths of a second: when the node has no rounds, and when the next hop leaves a Ping unanswered.
+        let cases =
+            [(20..70, 0..0, 100), (0..0, 20..70, 100), (20..50, 0..0, 0), (0..0, 20..50, 0), (0..0, 0..0, 0)];
+        for (pause, silence, heard) in cases {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.forward_payment(1, 100);
+            for tenth in (11..=80).filter(|tenth| !pause.contains(tenth)) {
+                let now = Now { time: Time(tenth * 100_000), wall: WallTime(tenth * 100) };
+                relay.0.wake(now);
+                if silence.contains(&tenth) {
+                    relay.0.silences.ping(now.time, 1);
+                } else {
+                    relay.0.silences.end(1);
+                }
+                relay.0.end_round(now);
+            }
+            relay.0.hear_fulfill(at(8), key(1, !1), &PROOFS, false);
+            assert_eq!(relay.tally(1).heard, Total::ZERO, "only its source can give the time");
+            relay.hear_grant(8, 1);
+            assert_eq!(relay.tally(1).heard, Total(heard), "{pause:?}, {silence:?}");
         }
     }
 
@@ -789,9 +812,8 @@ mod tests {
         for end in endings {
             let mut relay = Relay::new(["USD@hub"; 2]);
             relay.forward_payment(1, 100);
-            relay.0.hear_delayed(key(1, !1));
             end(&mut relay.0);
-            relay.0.disconnect(0);
+            relay.0.hear_delayed(key(1, !1));
             relay.0.end_round(at(8));
             relay.hear_grant(8, 1);
             relay.0.hear_fulfill(at(8), key(1, !1), &PROOFS, false);

@@ -52,8 +52,8 @@ pub struct Flight {
     /// How far its expiry may be put off, if it still may.
     pub longest: Option<Time>,
     pub delay: Delay,
-    /// A hop behind it has been away, so its source may give it time after its expiry.
-    pub is_stranded: bool,
+    /// It wanted time before its expiry, so its source may give that afterwards.
+    pub may_linger: bool,
     /// The node has sent its source a Reject.
     pub is_given_up: bool,
     /// The right preimages have come, in time or not.
@@ -126,6 +126,7 @@ pub struct Flights {
     overtaken: FxHashSet<Key>,
     /// The node has fired every timer up to here.
     last_round: Now,
+    last_step: Time,
 }
 
 /// What a flight's steps change, beside the flight.
@@ -272,7 +273,7 @@ impl Flights {
             }
             // The start has broken a relay's link ahead. Whatever time it had, its source must give again.
             flight.delay = if flight.source.is_some() { Delay::Asked } else { Delay::None };
-            flight.is_stranded = false;
+            flight.may_linger = flight.source.is_some();
             flight.longest = flight.is_payment.then_some(flight.expiry.latest);
             flights.of_last_run.insert(key, now.time);
             flights.revived.extend(flight.source.map(|_| key));
@@ -398,20 +399,10 @@ impl Flights {
     /// The next hop says that its Fulfill is delayed. A sender may then wait longer, but a relay must ask its source.
     pub fn delay(&mut self, key: Key, books: &mut Books<'_>) {
         let Some(flight) = books.record.flight(&key).filter(|it| it.delay == Delay::None) else { return };
-        books.record.set_flight(key, Some(Flight { delay: Delay::Asked, ..flight }));
+        let may_linger = flight.source.is_some() && self.last_round.time <= flight.expiry.latest + GRACE;
+        books.record.set_flight(key, Some(Flight { delay: Delay::Asked, may_linger, ..flight }));
         if flight.source.is_none() {
             self.extend(key, EXTRA_TIME, NEVER, books);
-        }
-    }
-
-    /// A hop behind these sources is away. That brings back no flight that has expired.
-    pub fn strand(&self, is_away: impl Fn(Key) -> bool, record: &mut Record) {
-        let is_hit = |it: &Flight| {
-            self.last_round.time <= it.expiry.latest + GRACE
-                && it.source.is_some_and(|it| !it.is_known() || is_away(it.key))
-        };
-        for (key, flight) in Vec::from_iter(record.flights().filter(|(_, it)| is_hit(it))) {
-            record.set_flight(key, Some(Flight { is_stranded: true, ..flight }));
         }
     }
 
@@ -443,13 +434,13 @@ impl Flights {
         let (latest, extra) = (flight.expiry.latest, offered.min(EXTRA_TIME));
         let later = if self.of_last_run.contains_key(&key) { deadline } else { latest + extra };
         flight.expiry.latest = latest.max(flight.longest.take()?.min(later));
-        let may_linger = flight.is_stranded && !flight.was_called_overdue && !flight.is_given_up;
+        let may_linger = flight.may_linger && !flight.was_called_overdue && !flight.is_given_up;
         if self.last_round.time > if may_linger { flight.expiry.latest } else { latest } + GRACE {
             return None;
         }
         self.of_last_run.entry(key).and_modify(|until| *until = surely_ahead_of(deadline));
         let is_news = flight.is_proved && !flight.is_heard && matches!(flight.stage, Stage::Fulfilled { .. });
-        if flight.is_stranded && (is_news || flight.stage == Stage::Overdue) {
+        if flight.may_linger && (is_news || flight.stage == Stage::Overdue) {
             self.lingering.offer(key, &flight, books.lanes);
         }
         let is_heard = flight.is_heard || is_news;
@@ -583,7 +574,7 @@ impl Flights {
                 is_payment: false,
                 longest: None,
                 delay: Delay::None,
-                is_stranded: false,
+                may_linger: false,
                 is_given_up: false,
                 is_proved: false,
                 is_cut_off: false,
@@ -647,21 +638,31 @@ impl Flights {
         }
     }
 
-    /// A customer's packet that a pause has outlasted waits for its answer, however long that takes.
-    pub fn end_round(&mut self, now: Now, books: &mut Books<'_>) {
-        let last = std::mem::replace(&mut self.last_round, now).time;
-        if now.time > last + MARGIN {
-            let is_outlasted = |flight: &Flight| {
-                flight.source.is_none()
-                    && last <= flight.expiry.latest + GRACE
-                    && flight.expiry.earliest <= now.time + GRACE
-            };
-            for (key, mut flight) in Vec::from_iter(books.record.flights().filter(|(_, it)| is_outlasted(it)))
-            {
+    /// Comes before each step. A flight that falls due in a pause, or while its next hop is `silent`, counts as delayed.
+    /// But a customer's packet that a pause has outlasted waits for its answer, however long that takes.
+    pub fn wake(&mut self, now: Time, silent: &[usize], books: &mut Books<'_>) {
+        let last = self.last_round.time;
+        let was_paused = std::mem::replace(&mut self.last_step, now) < now && now > last + MARGIN;
+        if !was_paused && silent.is_empty() {
+            return;
+        }
+        let is_hit = |(key, Flight { expiry, .. }): &(Key, Flight)| {
+            (was_paused || silent.contains(&key.peer))
+                && last <= expiry.latest + GRACE
+                && expiry.earliest <= now + GRACE
+        };
+        for (key, mut flight) in Vec::from_iter(books.record.flights().filter(is_hit)) {
+            if was_paused && flight.source.is_none() {
                 flight.expiry.latest = NEVER;
                 books.record.set_flight(key, Some(flight));
+            } else {
+                self.delay(key, books);
             }
         }
+    }
+
+    pub fn end_round(&mut self, now: Now, books: &mut Books<'_>) {
+        self.last_round = now;
         self.expire(now.time + GRACE, books);
     }
 

@@ -15,6 +15,7 @@ mod lane;
 mod lingering;
 mod prices;
 mod record;
+mod silences;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -248,6 +249,7 @@ impl Witness {
     }
 
     fn on_heard(&mut self, now: Now, peer: usize, frame: &[u8]) {
+        self.bundles.silences.end(peer);
         if self.ignores_sent && Kind::is_among(&[Kind::Fulfill, Kind::Reject, Kind::Notice], frame) {
             return;
         }
@@ -292,7 +294,6 @@ impl Witness {
                 bundles.hear_fulfill(now, key(id), &proofs, true);
             }
             Frame::Delayed(ids) => ids.into_iter().for_each(|id| bundles.hear_delayed(key(id))),
-            Frame::Stranded(ids) => bundles.hear_stranded(ids.into_iter().map(key).collect()),
             Frame::Extended(grants) => bundles.hear_extended(now, peer, &grants),
             Frame::Reject(id, _) => bundles.hear_reject(key(id)),
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
@@ -315,6 +316,7 @@ impl Witness {
         }
         let Peer { lanes, clock, .. } = &self.peers[peer];
         match frame {
+            Frame::Ping(_) => bundles.silences.ping(now, peer),
             Frame::Prepare(bundle) => match lanes.get(&bundle.method) {
                 Some(&lane) if bundle.timing == Timing::Resent => {
                     bundles.send_again(now, key(bundle.id), lane, &bundle)
