@@ -11,7 +11,7 @@ A receiver must commit before it gives a preimage, and cannot undo that commit. 
 | The sender repays the relay | It cannot tell which relay lost, or prove that one did |
 | **The slow node says so, and the hops wait longer** | Chosen. It costs nothing until a commit is slow |
 
-The last was built, and [a broken link](time-to-restart.md) later got the same time. A node sends `Delayed` for each Fulfill that has waited 250 ms with no notice. The word goes back to the sender, which adds 5 s. Each hop then adds [no more than its source did](bugs/delayed-swap-blames-honest-relay.md), once, so the margins between hops stay.
+The last was built, and [a broken link](time-to-restart.md) later got the same time, as did [a frozen hop](bugs/paused-source-swallows-delay.md). A node sends `Delayed` for each Fulfill that has waited 250 ms with no notice. The word goes back to the sender, which adds 5 s. Each hop then adds [no more than its source did](bugs/delayed-swap-blames-honest-relay.md), once, so the margins between hops stay.
 
 The bound does not depend on deadlines. A maker still waits at most 6.5 s, which any sender could ask for anyway, so no option on its price grows.
 A hop adds nothing if any hop before it is of the release before, or if the packet is not of a payment between Tallow nodes, since that would only pass the loss back.

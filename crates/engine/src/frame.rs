@@ -58,8 +58,6 @@ pub enum Frame<'a> {
     Delayed(Vec<BundleId>),
     /// The answer to `Delayed`.
     Extended(Vec<Grant>),
-    /// A hop on the way back is away, so the `Extended` for these may come after their deadlines.
-    Stranded(Vec<BundleId>),
 }
 
 /// What a node can do on a link, as bits.
@@ -228,7 +226,7 @@ pub struct Rejection {
 }
 
 impl<'a> Frame<'a> {
-    const KINDS: u32 = 20;
+    const KINDS: u32 = 19;
 
     /// `None` for a kind that only a newer peer knows.
     pub fn read(mut bytes: &'a [u8]) -> Result<Option<Self>, Malformed> {

@@ -1,7 +1,7 @@
-"""On a-b-c-d, b is paused for 5.7 s while d's commit takes 7 s. Its connection stays open, so c is never stranded.
+"""On a-b-c-d, b is paused for 5.7 s while d's commit takes 7 s. Its connections stay open, and it passes no Delayed on.
 
-c gives up at its first deadline, and pays d unpaid. With --control b is not paused. With --kill it is killed
-for the same time instead, which costs nothing.
+The bug: c gives up at its first deadline, and pays d unpaid. With --control b is not paused. With --kill it is killed
+for the same time instead, and with --sender a is paused in its place. With --last it is c.
 """
 
 import signal
@@ -18,8 +18,8 @@ KILL = "--kill" in sys.argv
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    a, b, _, d = nodes = net.line(4)
-    away = a if "--sender" in sys.argv else b
+    a, b, c, d = nodes = net.line(4)
+    away = a if "--sender" in sys.argv else c if "--last" in sys.argv else b
     need("the route", lambda: a.pay(d.address, "50").complete, 60)
     time.sleep(3)
     for process in d.mirrors:

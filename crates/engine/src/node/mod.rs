@@ -227,9 +227,6 @@ impl Node {
             Frame::Notice(id, proofs) => {
                 self.with_switch(|switch, parts| switch.on_notice(cx, parts, link, id, proofs))
             }
-            Frame::Stranded(ids) => {
-                self.with_switch(|switch, parts| switch.on_stranded(cx, parts, link, ids))
-            }
             Frame::Delayed(ids) => self.with_switch(|switch, parts| switch.on_delayed(cx, parts, link, ids)),
             Frame::Extended(grants) => {
                 self.with_switch(|switch, parts| switch.on_extended(cx, parts, link, grants))

@@ -42,7 +42,7 @@ impl Switch {
             }
             return;
         };
-        flight.prolong(cx.now.time, &self.looks, parts.books);
+        self.prolong(cx.now.time, parts, &mut flight);
         // Lost books may have counted its Fulfill and let the next hop forget it, which then says that it did not arrive.
         if let Err(rejection) = &mut answer
             && memory != Memory::Whole

@@ -25,16 +25,16 @@ const TELL_AFTER: Duration = MARGIN.checked_div(2).unwrap();
 const IDS_PER_FRAME: usize = 1_024;
 
 /// What each peer is to be told.
-type Words<T> = BTreeMap<NodeId, Vec<T>>;
+pub(super) type Words<T> = BTreeMap<NodeId, Vec<T>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Delay {
     None,
     /// The next hop's Fulfill may be delayed, and the source is told so on each connection.
     Asked,
-    /// The same, but a hop on the way back is away.
-    Stranded,
-    /// The same, past its deadline. It is unmarked until the answer comes.
+    /// It is of the last run, and asks once its source has named it.
+    Unnamed,
+    /// It has asked, and its deadline has passed. It is unmarked until the answer comes.
     Lingering,
     /// The deadline has moved by this much. The next hop is told so whenever it asks.
     Granted(Duration),
@@ -80,51 +80,66 @@ impl Switch {
         link: LinkId,
         mut ids: Vec<BundleId>,
     ) {
-        let (now, mut asked) = (cx.now.time, Words::new());
-        let is_open =
-            |it: &Flight| it.is_bound_for(link) && it.is_waiting(now) && it.has_patient_source(parts.links);
-        ids.retain(|id| self.flights.get(*id).is_some_and(is_open));
-        for &id in &ids {
-            let Some(mut flight) = self.flights.remove_if(id, |it| it.delay == Delay::None) else { continue };
-            match flight.passage.upstream {
-                _ if flight.is_source_away(parts.links) => flight.delay = Delay::Stranded,
-                Upstream::Peer { link, id, .. } => {
-                    flight.delay = Delay::Asked;
-                    asked.entry(parts.links[link].node).or_default().push(id);
-                }
-                _ => flight.extend(now, EXTRA_TIME, now + LONGEST_EXPIRY),
+        let now = cx.now.time;
+        ids.retain(|&id| {
+            let Some(mut flight) = self.flights.remove_if(id, |it| it.awaits(link)) else { return false };
+            // The timer may not have fired yet, after a pause.
+            self.prolong(now, parts, &mut flight);
+            let is_open = flight.is_waiting(now) && flight.has_patient_source(parts.links);
+            if is_open && flight.delay == Delay::None {
+                self.seek_time(now, parts.links, &mut flight);
             }
             self.flights.insert(id, flight);
-        }
-        tell(cx, parts.links, asked, Frame::Delayed);
+            is_open
+        });
         self.answer_delays(cx, parts.links, ids);
     }
 
-    /// Offers the next hops the time that these flights have taken, or says that it may yet come.
-    pub(super) fn answer_delays(&self, cx: &mut Context<'_>, links: &mut Links, ids: Vec<BundleId>) {
-        let (mut granted, mut stranded) = (Words::new(), Words::new());
+    /// For a flight that is due. A frozen hop passes no `Delayed` on, be it the next one or this node.
+    pub(super) fn presume_delay(&mut self, now: Time, links: &Links, flight: &mut Flight, stood_still: bool) {
+        let Downstream::Peer { link, .. } = flight.downstream else { return };
+        if (stood_still || links[link].is_silent())
+            && matches!(flight.state, State::Flying)
+            && flight.delay == Delay::None
+            && flight.has_patient_source(links)
+        {
+            self.seek_time(now, links, flight);
+        }
+    }
+
+    /// A sender takes the time, and a relay must ask its source.
+    fn seek_time(&mut self, now: Time, links: &Links, flight: &mut Flight) {
+        if let Upstream::Peer { link, id, .. } = flight.passage.upstream {
+            flight.delay = Delay::Asked;
+            self.unasked.entry(links[link].node).or_default().push(id);
+        } else {
+            flight.extend(now, EXTRA_TIME, now + LONGEST_EXPIRY);
+        }
+    }
+
+    pub(super) fn ask_for_time(&mut self, cx: &mut Context<'_>, links: &mut Links) {
+        tell(cx, links, std::mem::take(&mut self.unasked), Frame::Delayed);
+    }
+
+    /// Offers the next hops the time that these flights have taken.
+    fn answer_delays(&self, cx: &mut Context<'_>, links: &mut Links, ids: Vec<BundleId>) {
+        let mut granted = Words::new();
         for (id, flight) in ids.into_iter().filter_map(|id| Some((id, self.flights.get(id)?))) {
             let Downstream::Peer { link, .. } = flight.downstream else { continue };
             let link = &links[link];
             let is_told = link.has(Features::DELAYS) && flight.is_waiting(cx.now.time);
             let Some(deadline) = link.on_peer_clock(flight.deadline).filter(|_| is_told) else { continue };
-            match flight.delay {
-                Delay::Granted(extra) => {
-                    let extra_ms = extra.as_millis() as u16;
-                    granted.entry(link.node).or_default().push(Grant { id, extra_ms, deadline });
-                }
-                Delay::Stranded | Delay::Lingering => stranded.entry(link.node).or_default().push(id),
-                Delay::None | Delay::Asked => {}
+            if let Delay::Granted(extra) = flight.delay {
+                let extra_ms = extra.as_millis() as u16;
+                granted.entry(link.node).or_default().push(Grant { id, extra_ms, deadline });
             }
         }
         tell(cx, links, granted, Frame::Extended);
-        tell(cx, links, stranded, Frame::Stranded);
     }
 
     /// A peer whose link has broken cannot say which bundles it has taken, so any of their Fulfills may be delayed.
     pub(crate) fn await_return(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, link: LinkId) {
         self.on_delayed(cx, parts, link, self.flights.ids(|flight| flight.awaits(link)));
-        self.strand_all_from(cx, parts, link);
     }
 
     /// The peer has named or marked these bundles. A `Delayed` about one, or the answer, may have found no link to go on.
@@ -137,7 +152,7 @@ impl Switch {
     ) {
         if parts.links[link].has(Features::DELAYS) {
             let flight = |source| self.flights.get(self.forwards_as(link, source)?);
-            let ids = named.filter(|id| flight(*id).is_some_and(|it| it.wants_time(cx.now.time))).collect();
+            let ids = named.filter(|id| flight(*id).is_some_and(Flight::wants_time)).collect();
             let asked = Words::from([(parts.links[link].node, ids)]);
             tell(cx, parts.links, asked, Frame::Delayed);
         }
@@ -153,7 +168,7 @@ impl Switch {
         let (now, mut granted) = (cx.now.time, Vec::new());
         for Grant { id: source, extra_ms, deadline } in grants {
             let Some(id) = self.forwards_as(link, source) else { continue };
-            let Some(mut flight) = self.flights.remove_if(id, |it| it.wants_time(now)) else { continue };
+            let Some(mut flight) = self.flights.remove_if(id, Flight::wants_time) else { continue };
             flight.extend(now, Duration::from_millis(extra_ms.into()), ahead_of(cx, deadline));
             if flight.is_unmarked() {
                 self.wait_on(cx, parts, id, flight, None);
@@ -174,13 +189,20 @@ impl Flight {
         }
     }
 
-    /// After a start, its source must first say that it still waits.
-    fn wants_time(&self, now: Time) -> bool {
+    fn wants_time(&self) -> bool {
         match self.delay {
-            Delay::Asked => self.is_waiting(now),
-            Delay::Stranded => matches!(self.state, State::Flying),
+            Delay::Asked => matches!(self.state, State::Flying),
             Delay::Lingering => self.is_unmarked(),
-            Delay::None | Delay::Granted(_) => false,
+            Delay::None | Delay::Unnamed | Delay::Granted(_) => false,
+        }
+    }
+
+    /// For a flight that is due. If it has had no answer, a hop on the way back may be frozen or away, and the sender
+    /// may well have given the time. So it waits on, but counts no Fulfill until its source's `Extended` has come.
+    pub(super) fn linger(&mut self, now: Time) {
+        let until = self.since + self.extended_life();
+        if self.delay == Delay::Asked && matches!(self.state, State::Flying) && now < until {
+            (self.state, self.delay, self.deadline) = (State::Unmarked, Delay::Lingering, until);
         }
     }
 
@@ -192,11 +214,10 @@ impl Flight {
     /// Takes what it may of the time that its source offers. A flight of the last run cannot tell whether its deadline
     /// has that time in it already, so it goes by `until`, the latest that its source allows.
     fn extend(&mut self, now: Time, offered: Duration, until: Time) {
-        let lingers = self.delay == Delay::Lingering;
-        let had = if lingers || self.is_of_last_run() { self.life } else { self.deadline.since(self.since) };
-        let extra = offered.min(EXTRA_TIME).min(self.passage.longest_life().saturating_sub(had));
-        let (later, least) = (self.since + had + extra, if lingers { now } else { self.deadline });
-        self.deadline = if self.is_of_last_run() { later.min(until).max(least) } else { later };
+        let extra = offered.min(EXTRA_TIME).min(self.passage.longest_life().saturating_sub(self.life));
+        let later = self.since + self.life + extra;
+        let allowed = if self.is_of_last_run() { later.min(until) } else { later };
+        self.deadline = allowed.max(if self.delay == Delay::Lingering { now } else { self.deadline });
         self.delay = Delay::Granted(extra);
     }
 

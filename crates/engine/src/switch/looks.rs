@@ -6,6 +6,8 @@ use std::collections::VecDeque;
 
 use tallow_wire::Time;
 
+use super::MARGIN;
+
 /// Oldest first, from the last before any flight was due. Never empty.
 #[derive(Debug)]
 pub(super) struct Looks(VecDeque<Time>);
@@ -27,6 +29,13 @@ impl Looks {
 
     pub fn last(&self) -> Time {
         *self.0.back().expect("one is always kept")
+    }
+
+    /// A node that runs looks at a flight shortly before it is due, and ends it on time. So no peer can bring this about.
+    pub fn stood_still_at(&self, deadline: Time, now: Time) -> bool {
+        let (looked_at, seen_at) = self.around(deadline, now);
+        let missed_look = seen_at >= deadline && looked_at + MARGIN < deadline;
+        missed_look || seen_at > deadline + MARGIN
     }
 
     /// The last look before a deadline, and the first since, or else `now`.

@@ -73,7 +73,7 @@ impl Switch {
         let listens =
             |it: &Flight| it.is_unmarked() && (it.delay != Delay::Lingering || wait == Wait::Overdue);
         let Some(mut flight) = self.flights.remove_if(id, listens) else { return };
-        if flight.delay == Delay::Stranded {
+        if flight.delay == Delay::Unnamed {
             flight.delay = Delay::Asked;
         }
         flight.deadline = if flight.is_of_last_run() || wait == Wait::Overdue {

@@ -35,7 +35,6 @@ mod refusals;
 mod revival;
 mod shares;
 mod staking;
-mod stranded;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -54,8 +53,8 @@ pub(crate) use self::claims::{LateFulfill, Unsettled};
 pub use self::client::MAX_POSTS;
 use self::conditions::Conditions;
 pub use self::copies::CopyLimit;
-use self::delays::Committing;
 pub use self::delays::EXTRA_TIME;
+use self::delays::{Committing, Words};
 use self::exits::Exits;
 use self::flights::{Flight, Flights};
 use self::handed::HandedPackets;
@@ -148,6 +147,8 @@ pub(crate) struct Switch {
     unsent: BTreeMap<LinkId, VecDeque<(Time, BundleId)>>,
     dues: Dues,
     committing: Committing,
+    /// The bundles for which their sources are asked for time when this round ends.
+    unasked: Words<BundleId>,
     pub claims: Claims,
     replayed: BTreeMap<BundleId, Replayed>,
     pub old_doubts: OldDoubts,
@@ -183,6 +184,7 @@ impl Switch {
             unsent: BTreeMap::new(),
             dues: Dues::new(),
             committing: Committing::default(),
+            unasked: Words::new(),
             claims: Claims::default(),
             replayed: BTreeMap::new(),
             old_doubts: OldDoubts::default(),

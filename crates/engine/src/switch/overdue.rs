@@ -12,7 +12,6 @@ use tallow_wire::Time;
 use super::answer::expired;
 use super::asking::ASK_AGAIN_AFTER;
 use super::flights::State;
-use super::looks::Looks;
 use super::marks::unmarked;
 use super::previous::shorten;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
@@ -35,18 +34,10 @@ enum Ending<'a> {
 }
 
 impl Flight {
-    /// A customer does not lose by this node's own absence, nor a relay by its source's. Returns whether the flight has got more time.
-    pub(super) fn prolong(&mut self, now: Time, looks: &Looks, books: &Books) -> bool {
-        if self.linger(now) {
-            return true;
-        }
+    /// A customer does not lose by this node's own absence. Returns whether the flight has got more time.
+    fn outlast_pause(&mut self, now: Time, stood_still: bool, books: &Books) -> bool {
         let is_customers = !matches!(self.passage.upstream, Upstream::Peer { .. });
         let Some(lane) = self.next_lane().filter(|_| is_customers && self.has_money()) else { return false };
-        // A node that runs looks at a flight shortly before it is due, and ends it on time. So no next hop can bring
-        // this about.
-        let (looked_at, seen_at) = looks.around(self.deadline, now);
-        let missed_look = seen_at >= self.deadline && looked_at + MARGIN < self.deadline;
-        let stood_still = missed_look || seen_at > self.deadline + MARGIN;
         if stood_still && self.is_packet && matches!(self.state, State::Flying) {
             self.state = State::Asking;
         }
@@ -60,6 +51,20 @@ impl Flight {
 }
 
 impl Switch {
+    /// For a flight that has been removed, and may be due. Returns whether it has got more time.
+    pub(super) fn prolong(&mut self, now: Time, parts: &Parts<'_>, flight: &mut Flight) -> bool {
+        let stood_still = self.looks.stood_still_at(flight.deadline, now);
+        if flight.outlast_pause(now, stood_still, parts.books) {
+            return true;
+        }
+        if now < flight.deadline {
+            return false;
+        }
+        self.presume_delay(now, parts.links, flight, stood_still);
+        flight.linger(now);
+        now < flight.deadline
+    }
+
     pub(crate) fn expire(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>) {
         self.committing.tell_of_delays(cx, parts.links);
         self.forget_late(cx);
@@ -68,12 +73,13 @@ impl Switch {
         self.exits.sweep(cx.now.time);
         for _ in 0..DUE_PER_ROUND {
             let Some((id, mut flight)) = self.flights.pop_expired(cx.now.time) else { break };
-            if flight.prolong(cx.now.time, &self.looks, parts.books) {
+            if self.prolong(cx.now.time, parts, &mut flight) {
                 self.flights.insert(id, flight);
             } else {
                 self.end_wait(cx, parts, id, flight);
             }
         }
+        self.ask_for_time(cx, parts.links);
         self.ask_again(cx, parts);
         self.list_some(cx, parts);
         self.looks.note(cx.now.time, self.flights.deadline());

@@ -142,7 +142,7 @@ impl Switch {
                 departure;
             // No clock says how long the node was down. A relay has lost its link ahead, and any `Delayed` that came by it.
             let (state, wait, delay) = match source {
-                Source::Peer { .. } => (State::Unmarked, LONGEST_EXPIRY, Delay::Stranded),
+                Source::Peer { .. } => (State::Unmarked, LONGEST_EXPIRY, Delay::Unnamed),
                 _ if is_packet => (State::Asking, LONGEST_EXPIRY, Delay::None),
                 _ => (State::Flying, PATIENCE, Delay::None),
             };

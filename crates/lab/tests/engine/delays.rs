@@ -128,3 +128,39 @@ fn a_slow_commit_costs_nobody_though_a_node_before_it_is_away_at_the_first_deadl
 fn a_relay_passes_no_loss_to_a_source_that_is_away_beyond_the_extra_time() {
     assert_eq!([0, 1].map(|node| losers_by_absence(node, 12)), [[2], [2]]);
 }
+
+/// The nodes freeze a tenth of a second into the receiver's commit. It and each pause take so many tenths.
+fn losers_by_pause(pauses: &[(usize, u32)], commit: u32) -> Vec<usize> {
+    losers_after(Rig::line(4), |rig| {
+        rig.run(SECOND / 10);
+        pauses.iter().for_each(|(node, _)| pause_process(rig, Process::Node(*node)));
+        for tenth in 1..=pauses.iter().map(|it| it.1).fold(commit, u32::max) {
+            rig.run(SECOND / 10);
+            pauses.iter().filter(|it| it.1 == tenth).for_each(|(node, _)| rig.heal(Process::Node(*node)));
+            if tenth == commit {
+                OWN_MIRRORS.iter().for_each(|mirror| rig.heal(*mirror));
+            }
+        }
+    })
+}
+
+#[test]
+fn a_commit_costs_nobody_though_a_node_before_it_is_frozen_at_the_first_deadline() {
+    for (node, commit) in (0..3).flat_map(|node| [(node, 10), (node, 70)]) {
+        for pause in [42, 45, 48, 51, 54, 57, 65, 80] {
+            assert_eq!(losers_by_pause(&[(node, pause)], commit), [0; 0], "{node} for {pause}, {commit}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_commit_costs_nobody_whichever_of_two_frozen_nodes_wakes_first() {
+    for (first, second) in [(0, 1), (1, 0), (1, 2), (2, 1), (0, 2), (2, 0)] {
+        assert_eq!(losers_by_pause(&[(first, 57), (second, 65)], 70), [0; 0], "{first}, then {second}");
+    }
+}
+
+#[test]
+fn a_relay_passes_no_loss_to_a_source_that_is_frozen_beyond_the_extra_time() {
+    assert_eq!([0, 1, 2].map(|node| losers_by_pause(&[(node, 120)], 70)), [[2], [2], [2]]);
+}
