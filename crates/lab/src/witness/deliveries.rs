@@ -22,6 +22,8 @@ pub struct Deliveries {
     had: BTreeMap<String, BTreeSet<[u8; 32]>>,
     /// What it sent, and whether it has surely charged a customer for a Fulfill.
     sent: FxHashMap<Conditions, bool>,
+    /// A fulfilled and forgotten packet that is coming again, and what its lane had earned before.
+    replay: Option<(Key, Total)>,
 }
 
 struct Packet {
@@ -32,10 +34,13 @@ struct Packet {
     is_fulfilled: bool,
     /// Its sender has had the node forget the answer too soon.
     is_forgotten: bool,
+    was_ever_forgotten: bool,
     /// It has then asked for that answer, so the node may say that the packet never arrived.
     is_asked_again: bool,
     /// How often its sender has paid for it again, after having the node forget a Fulfill.
     repaid: usize,
+    /// The same, by its lane's `earned`. That also shows one whose link closed before the Fulfill could leave.
+    recharged: usize,
 }
 
 impl Deliveries {
@@ -94,14 +99,31 @@ impl Deliveries {
                 amount,
                 is_fulfilled: false,
                 is_forgotten: false,
+                was_ever_forgotten: false,
                 is_asked_again: false,
                 repaid: 0,
+                recharged: 0,
             };
             let packet = self.packets.entry(key).or_insert(new);
             if !packet.is_fulfilled {
                 packet.amount = packet.amount.max(amount);
             }
+            self.replay = (packet.is_fulfilled && packet.was_ever_forgotten).then_some((key, Total::ZERO));
         }
+    }
+
+    /// The node is about to deal with what it has just been sent. `earned` gives a lane's counter.
+    pub(super) fn hand(&mut self, earned: impl Fn(usize, Method) -> Total) {
+        if let Some((key, before)) = &mut self.replay {
+            *before = self.packets.get(key).map_or(Total::ZERO, |it| earned(key.peer, it.method));
+        }
+    }
+
+    pub(super) fn handled(&mut self, earned: impl Fn(usize, Method) -> Total) {
+        let Some((key, before)) = self.replay.take() else { return };
+        self.packets.entry(key).and_modify(|it| {
+            it.recharged += usize::from(earned(key.peer, it.method) == before + it.amount.total())
+        });
     }
 
     pub(super) fn fulfil(&mut self, key: Key) {
@@ -114,11 +136,11 @@ impl Deliveries {
     /// The packets that the node has fulfilled anew, since their sender had it forget the first time.
     pub fn repaid(&self, destination: &str, method: Method) -> Vec<Total> {
         let own = self.packets.values().filter(|it| it.destination == destination && it.method == method);
-        own.flat_map(|it| std::iter::repeat_n(it.amount.total(), it.repaid)).collect()
+        own.flat_map(|it| std::iter::repeat_n(it.amount.total(), it.repaid.max(it.recharged))).collect()
     }
 
     pub(super) fn forget(&mut self, key: Key) {
-        self.packets.entry(key).and_modify(|packet| packet.is_forgotten = true);
+        self.packets.entry(key).and_modify(|it| (it.is_forgotten, it.was_ever_forgotten) = (true, true));
     }
 
     pub(super) fn ask(&mut self, key: Key) {

@@ -354,6 +354,13 @@ impl Witness {
         }
     }
 
+    /// What the node has charged the peer.
+    fn earned(&self, node: &dyn Engine, peer: usize, method: Method) -> Total {
+        let (books, lane) = (node.node().books(), self.peers[peer].lanes.get(&method));
+        let id = lane.and_then(|lane| books.find(self.bundles.lanes[*lane].peer, method));
+        id.map_or(Total::ZERO, |id| books[id].counters().earned)
+    }
+
     fn lane_at(&mut self, peer: PublicKey, asset: Name, hub: Name) -> Option<&mut Lane> {
         let Party::Peer(peer) = *self.parties.get(&peer)? else { return None };
         let mut lanes = self.peers[peer].lanes.iter();
@@ -429,6 +436,7 @@ impl Layer for Witness {
     }
 
     fn handing(&mut self, node: &dyn Engine) {
+        self.deliveries.borrow_mut().hand(|peer, method| self.earned(node, peer, method));
         let node = node.node();
         // The flight that is already under this id was not made from this copy.
         if self
@@ -448,6 +456,7 @@ impl Layer for Witness {
     }
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
+        self.deliveries.borrow_mut().handled(|peer, method| self.earned(node, peer, method));
         let forward = |key: Key| node.node().forwards_as(self.peers[key.peer].node, key.id);
         self.bundles.name_forward(self.entering.take().and_then(forward));
         if let Some(key) = self.noticed.take().filter(|key| node.node().is_overtaken(key.id)) {
