@@ -25,7 +25,20 @@ Three of the seeds from 900,001 failed at 93a30c97. Each passes with its change 
 | 901923 | A node that was cut off from its mirrors met its restored hub, and was killed before that was committed. So it rightly waited for its operator. 840827 had the same words | The world counts a meeting only once it is committed |
 | 900667 | A hop on the only route had pretended to fund its hold, so no reimbursement could pass. The world wrote the payment off for that reason, and then demanded that its connector be paid | That payment's one packet may stay listed, at exactly its amount |
 
-At d4fface2, 552584 fails again: a Tallow receiver has 8.25 of a complete payment of 4.13. It has not been traced anew, so `connectors/untraced-worlds --doubled` is expected to fail.
+## 552584 at d4fface2
+
+A Tallow receiver seemed to have 8.25 USD of a complete payment of 4.13. **A hostile hop paid the rest with its own money.** The lanes' counters were logged after each frame, in a run with the same fingerprint.
+
+| Time | Node 2, which replays and recants | `earned` on its lane at the receiver's node |
+|---|---|---|
+| Before | | 125.89 |
+| 35.04 s | Passes the packet on, and then tells its source that it did not arrive | 130.02 |
+| 35.13, 35.24, 35.34 s | Sends it again, each time after a `Forget` | 134.14, 138.27, 142.40 |
+| 38.56 s | Sends it once more. The link is closed for a second last page of `Open`, before the Fulfill can leave | 146.52 |
+
+At 39.74 s the hub had captured 146.52 from node 2's hold. No `owed` of the sender's node or of the honest relay moved from 34.3 s to 40 s. The sender learnt of the packet from the receiver's total, and its customer was charged once.
+
+So the receiver had five times the packet, 20.63. The world took off the three repeats whose Fulfills it saw, and missed the fourth. Its check should go by what the hop was charged, whether or not an answer left. The witness now also counts a fulfilled packet that a hostile peer has had forgotten, if that peer's `earned` rises by exactly its amount when it comes again. With that alone the seed is clean at d4fface2. It has moved since, so `connectors/untraced-worlds --doubled` holds either way.
 
 ## Traced since
 
