@@ -68,3 +68,5 @@ Four of the test's 350 seeds failed later. [Three were traced with the next swee
 
 In the fourth, 261 at aac93412, an atomic payment did not end. Its receiver had spoilt its preimages until 0.36 USD of the hold was left, so the payment moved about 0.20 USD a second, and each piece renewed its timeout.
 The script tried to charge it without first abandoning it, which is refused while a bundle is in flight. The audit's 19.74 USD came of that script ending before it had booked its payments. That build, with only the script mended, runs the seed with a clean audit, so nothing was lost.
+
+Of 1,000 seeds from 770,001, one failed: 770519, with the words of 553038. There too the node that said so had been put back whole. It fails alike at 4cf0f363, and was not traced further.
