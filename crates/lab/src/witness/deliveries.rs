@@ -34,7 +34,8 @@ struct Packet {
     is_fulfilled: bool,
     /// Its sender has had the node forget the answer too soon.
     is_forgotten: bool,
-    was_ever_forgotten: bool,
+    /// The same, until the packet is next charged for.
+    may_be_recharged: bool,
     /// It has then asked for that answer, so the node may say that the packet never arrived.
     is_asked_again: bool,
     /// How often its sender has paid for it again, after having the node forget a Fulfill.
@@ -99,7 +100,7 @@ impl Deliveries {
                 amount,
                 is_fulfilled: false,
                 is_forgotten: false,
-                was_ever_forgotten: false,
+                may_be_recharged: false,
                 is_asked_again: false,
                 repaid: 0,
                 recharged: 0,
@@ -108,7 +109,7 @@ impl Deliveries {
             if !packet.is_fulfilled {
                 packet.amount = packet.amount.max(amount);
             }
-            self.replay = (packet.is_fulfilled && packet.was_ever_forgotten).then_some((key, Total::ZERO));
+            self.replay = (packet.is_fulfilled && packet.may_be_recharged).then_some((key, Total::ZERO));
         }
     }
 
@@ -122,7 +123,8 @@ impl Deliveries {
     pub(super) fn handled(&mut self, earned: impl Fn(usize, Method) -> Total) {
         let Some((key, before)) = self.replay.take() else { return };
         self.packets.entry(key).and_modify(|it| {
-            it.recharged += usize::from(earned(key.peer, it.method) == before + it.amount.total())
+            let is_charged = earned(key.peer, it.method) == before + it.amount.total();
+            it.recharged += usize::from(is_charged && std::mem::take(&mut it.may_be_recharged));
         });
     }
 
@@ -140,7 +142,7 @@ impl Deliveries {
     }
 
     pub(super) fn forget(&mut self, key: Key) {
-        self.packets.entry(key).and_modify(|it| (it.is_forgotten, it.was_ever_forgotten) = (true, true));
+        self.packets.entry(key).and_modify(|it| (it.is_forgotten, it.may_be_recharged) = (true, true));
     }
 
     pub(super) fn ask(&mut self, key: Key) {
