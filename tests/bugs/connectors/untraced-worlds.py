@@ -1,13 +1,13 @@
 """These random worlds each once broke a promise. A change to the engine can move a seed, so holding shows no fix.
 
---doubled runs the one in which a receiver has too much, and --control a seed that passes.
+--denied runs the one in which a node denies a packet that it took, and --control a seed that passes.
 """
 
 import os
 import subprocess
 import sys
 
-FOUND = [552584] if "--doubled" in sys.argv else [74, 86, 109, 553038, 553210, 555069, 555259]
+FOUND = [770519] if "--denied" in sys.argv else [74, 86, 109, 552584, 553038, 553210, 555069, 555259]
 SEEDS = [1] if "--control" in sys.argv else FOUND
 
 
