@@ -38,7 +38,7 @@ A Tallow receiver seemed to have 8.25 USD of a complete payment of 4.13. **A hos
 
 At 39.74 s the hub had captured 146.52 from node 2's hold. No `owed` of the sender's node or of the honest relay moved from 34.3 s to 40 s. The sender learnt of the packet from the receiver's total, and its customer was charged once.
 
-So the receiver had five times the packet, 20.63. The world took off the three repeats whose Fulfills it saw, and missed the fourth. Its check should go by what the hop was charged, whether or not an answer left. The witness now also counts a fulfilled packet that a hostile peer has had forgotten, if that peer's `earned` rises by exactly its amount when it comes again. With that alone the seed was clean at d4fface2. A second reader then had each such charge need a `Forget` of its own, and that form was not run on the old build. It has moved since, so `connectors/untraced-worlds --doubled` holds either way.
+So the receiver had five times the packet, 20.63. The world took off the three repeats whose Fulfills it saw, and missed the fourth. Its check should go by what the hop was charged, whether or not an answer left. The witness now also counts a fulfilled packet that a hostile peer has had forgotten, if that peer's `earned` rises by exactly its amount when it comes again. With that alone the seed was clean at d4fface2. A second reader then had each such charge need a `Forget` of its own, and that form was not run on the old build. It has moved since, so it holds either way, in `connectors/untraced-worlds`.
 
 ## Traced since
 
