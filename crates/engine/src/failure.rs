@@ -25,7 +25,7 @@ pub(crate) const PAID_ELSEWHERE: &str =
 pub(crate) const UNFOUND: &str =
     "this try had not arrived, and none is sent during a restore, which may have lost another that did";
 pub(crate) const UNFOUND_AGAIN: &str = "this try had not arrived at this address either";
-pub(crate) const UNDECIDED: &str =
+const UNDECIDED: &str =
     "the node has been restored, and may have paid this before: see `tallow restore --undecided`";
 /// A hub's name goes between these.
 const HUB_DOWN: [&str; 2] = ["the lane has too little credit while the hub ", " is down"];
@@ -86,6 +86,10 @@ pub struct RouteHop {
 impl Failure {
     pub(crate) fn cancelled() -> Self {
         Self { code: tallow_ilp::Code::F00_BAD_REQUEST.to_string(), message: CANCELLED.into() }
+    }
+
+    pub(crate) fn undecided() -> Self {
+        Self { code: tallow_ilp::Code::T04_INSUFFICIENT_LIQUIDITY.to_string(), message: UNDECIDED.into() }
     }
 
     fn is_receiver_full(&self) -> bool {

@@ -57,7 +57,7 @@ pub enum Doubt {
     Charge,
 }
 
-/// The operator's word on an outside payment that books which a restore has lost may have made.
+/// The operator's word on a payment that books which a restore has lost may have made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ruling {
     Send,
@@ -261,7 +261,7 @@ pub enum Request {
         before: tallow_wire::WallTime,
         place: u64,
     },
-    /// A page of the outside payments that may repeat what a restore has lost. Answers [`Reply::Pending`].
+    /// A page of the payments that may repeat what a restore has lost. Answers [`Reply::Pending`].
     Undecided {
         after: Option<PendingCursor>,
     },

@@ -90,13 +90,13 @@ pub struct Restore {
     /// Say to the running process that the lost requests have been dealt with
     #[arg(long)]
     finish: bool,
-    /// List the payments to receivers outside Tallow that may repeat lost ones. Each waits for --charge or --send
+    /// List the payments that may repeat lost ones, and whose receivers cannot say so. Each waits for --charge or --send
     #[arg(long)]
     undecided: bool,
-    /// Charge for these without sending them, since they were paid. FILE has lines of that list, or is -
+    /// Charge for these, since they were paid. One to this node is made again, and no other is sent. FILE has lines of that list, or is -
     #[arg(long, value_name = "FILE")]
     charge: Option<PathBuf>,
-    /// Send these, since they were not paid
+    /// Send these, since they were not paid. One to this node fails instead
     #[arg(long, value_name = "FILE")]
     send: Option<PathBuf>,
     /// Say that no lost outside payment or retry is still to be repeated, if the node cannot tell. New keys then count as new

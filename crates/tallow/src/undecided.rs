@@ -1,5 +1,6 @@
-//! Lists and decides the outside payments that may repeat what a restore has lost.
+//! Lists and decides the payments that may repeat what a restore has lost.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
@@ -74,6 +75,7 @@ pub fn decide(process: &ProcessConfig, file: &Path, was_paid: bool, format: &For
         was_paid || lines.iter().all(|(_, paid)| *paid == Paid::default()),
         "a line says what its payment has sent, so it is for --charge"
     );
+    let failing = if was_paid { 0 } else { count_to_own_node(process, &lines)? };
     let (mut decided, mut refused) = (0, 0);
     for lines in lines.chunks(LINES_PER_ORDER) {
         let (count, refusals): (usize, Vec<String>) =
@@ -87,10 +89,23 @@ pub fn decide(process: &ProcessConfig, file: &Path, was_paid: bool, format: &For
         );
     }
     let (verb, others) = (if was_paid { "Charged" } else { "Sending" }, lines.len() - decided);
-    format.show(&json!({"decided": decided, "not_waiting": others}), |_| match others {
+    let done = match failing {
         0 => format!("{verb} {decided}."),
-        _ => format!("{verb} {decided}. {others} waited for no decision, and stay as they are."),
+        _ => format!("{verb} {}. {failing} to this node failed instead.", decided.saturating_sub(failing)),
+    };
+    format.show(&json!({"decided": decided, "not_waiting": others}), |_| match others {
+        0 => done.clone(),
+        _ => format!("{done} {others} waited for no decision, and stay as they are."),
     })
+}
+
+/// No other payment to a Tallow address is listed.
+fn count_to_own_node(process: &ProcessConfig, lines: &[(Id, Paid)]) -> anyhow::Result<usize> {
+    let named = BTreeSet::from_iter(lines.iter().map(|(id, _)| id.to_string()));
+    let is_meant = |it: &&Payment| {
+        it.order.to.address().is_some() && named.contains(&it.order.decision_id().to_string())
+    };
+    Ok(read(process)?.iter().filter(is_meant).count())
 }
 
 fn lines_in(file: &Path) -> anyhow::Result<Vec<(Id, Paid)>> {

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import Decimal
 
-from operators import Node
+from operators import Node, Output
 from outside import allow_loopback_pointers
 from restores import restore_site
 
@@ -44,3 +44,10 @@ def finish_and_charge(node: Node, figures: str = "") -> int:
     file = node.net.folder / "paid"
     file.write_text("\n".join(f"{it['id']} {figures}" for it in node.must("restore", "--undecided", "--json").json()))
     return int(node.must("restore", "--charge", file, "--json").json()["decided"])
+
+
+def decide_all(node: Node, option: str, figures: str = "") -> Output:
+    """Gives all that is listed to `--charge` or `--send`."""
+    file = node.net.folder / "listed"
+    file.write_text("\n".join(f"{it['id']} {figures}" for it in node.must("restore", "--undecided", "--json").json()))
+    return node.run("restore", option, file)

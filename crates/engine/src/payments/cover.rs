@@ -12,7 +12,7 @@ use super::table::{Entry, Share};
 use super::{Payments, Progress};
 use crate::accounts::Cause;
 use crate::business::Earnings;
-use crate::history::{Payment, PaymentState};
+use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{DEFAULT_SLIPPAGE, Order};
 use crate::origin::Voucher;
 use crate::refusal::Refusal;
@@ -125,7 +125,12 @@ impl Progress {
 
     /// As its customer sees it while it is pending.
     pub(super) fn shown(&self) -> Payment {
-        Payment { sent: self.charged(), ..self.payment.clone() }
+        let mut payment = Payment { sent: self.charged(), ..self.payment.clone() };
+        // Its own failure is the one that it ends with if it had not been paid.
+        if self.is_undecided_at_home() {
+            payment.failure = Some(Failure::undecided());
+        }
+        payment
     }
 
     /// At its end: a firm quote that was paid costs just its amount. Returns the cover, and what the operator gained.

@@ -80,6 +80,9 @@ impl Payments {
         }
         sending.progress.allow_for_lost_books(host);
         sending.only_ask(cx, INHERITED);
+        if sending.progress.exit().0 == host.parts.id {
+            sending.await_repeat();
+        }
         sending.record(cx);
     }
 

@@ -29,6 +29,7 @@ mod host;
 mod inquiries;
 mod lag;
 mod line;
+mod lost_at_home;
 mod lost_books;
 mod lost_charges;
 mod lost_statuses;
@@ -85,6 +86,7 @@ pub(crate) use self::host::Host;
 use self::inquiries::Inquiries;
 use self::lag::Lag;
 use self::line::Line;
+use self::lost_at_home::RefusedRepeats;
 use self::lost_statuses::LostStatuses;
 use self::lowest_fees::LowestFees;
 use self::node_window::NodeWindow;
@@ -145,6 +147,7 @@ pub(crate) struct Payments {
     listed: LazySet<PendingCursor>,
     /// Those that wait for the operator's word after a restore.
     undecided: BTreeSet<PendingCursor>,
+    refused_repeats: RefusedRepeats,
     retries: LazyTimers<EntryKey>,
     /// Callers who would rather hear "pending" than wait longer.
     waits: LazyTimers<(EntryKey, Ticket)>,
@@ -209,6 +212,7 @@ impl Payments {
             sending: HashMap::new(),
             listed: LazySet::default(),
             undecided: BTreeSet::new(),
+            refused_repeats: RefusedRepeats::default(),
             fees: LowestFees::default(),
             retries: LazyTimers::default(),
             waits: LazyTimers::default(),

@@ -50,6 +50,10 @@ impl Payments {
             let waits = sending.waiters.len() < MAX_WAITERS && !sending.progress.is_abandoned();
             let until = if waits { until } else { cx.now.time };
             sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
+            // Its owner may have cancelled it after asking again.
+            if sending.awaits_repeat(&self.aftermath) {
+                self.undecided.insert(sending.leave_to_operator(cx));
+            }
             return Ok(());
         }
         let first = Activity::find(cx, &key);
@@ -97,6 +101,8 @@ impl Payments {
             sending.only_ask(cx, cause);
         } else if self.may_only_ask(cx, &sending.progress.payment.order) {
             sending.ask_only(cx);
+        } else {
+            self.hold_if_retry_is_missing(cx, &mut sending, purpose);
         }
         // Or a restart would find an ordinary payment, and send it.
         if !sending.is_untouched() && (sending.progress.is_stopped || sending.progress.repeat != Repeat::No) {
@@ -110,7 +116,7 @@ impl Payments {
 
     /// For a caller that must ask something of the receiver before it can [`Payments::pay`].
     pub(crate) fn check_order(
-        &self,
+        &mut self,
         cx: &mut Context<'_>,
         host: &Host<'_>,
         order: Order,
@@ -122,7 +128,7 @@ impl Payments {
         self.set_fee(cx, host, &mut Progress::new(order, None, cx.now.wall), false)
     }
 
-    fn check_new(&self, cx: &Context<'_>, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
+    fn check_new(&mut self, cx: &Context<'_>, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
         order.check()?;
         check_new_key(&order.key)?;
         if order.account.as_str() != OWN_ACCOUNT {
@@ -132,7 +138,13 @@ impl Payments {
         if self.may_only_ask(cx, order)
             || self.honour_firm(cx.now.wall, order)?.is_none_or(|quote| quote.unfunded)
         {
-            host.parts.accounts.check_available(order.account, order.from, order.amount)?;
+            host.parts.accounts.check_available(order.account, order.from, order.amount).inspect_err(
+                |_| {
+                    if order.to.address().is_none() && self.aftermath.is_restoring() {
+                        self.refused_repeats.note_unfunded(order);
+                    }
+                },
+            )?;
         }
         self.check_capacity(host, order.account)
     }
@@ -258,6 +270,9 @@ impl Payments {
         if doubt == Doubt::Charge && sending.awaits_word_on_lost_books() {
             return self.charge_lost(cx, host, entry, Paid::default()).map(Some);
         }
+        if sending.progress.is_undecided_at_home() {
+            self.wake(cx.now.time, entry);
+        }
         let mut sending = self.sending.remove(&entry).expect("just found");
         self.doubt_if_undecided(&mut sending);
         if !sending.is_closing(cx.now.time) {
@@ -359,7 +374,9 @@ impl Payments {
         if let Some(receipt) = self.receipt_of_swap(order, &key) {
             self.own_swaps.remove(&receipt);
         }
-        self.listed.remove(sending.spot, &PendingCursor(order.account, *at, key));
+        let place = PendingCursor(order.account, *at, key);
+        self.listed.remove(sending.spot, &place);
+        self.undecided.remove(&place);
         let under_way = host.parts.accounts.under_way_mut(order.account, order.from);
         under_way.reserved -= sending.held;
         under_way.unbooked -= sending.progress.charged();

@@ -147,7 +147,7 @@ impl Progress {
         let after = |seconds: u32| self.payment.at + Duration::from_secs(seconds.into());
         if self.is_gathered() {
             self.date.min(after(MAX_TIMEOUT_S))
-        } else if self.outside.is_some() {
+        } else if self.outside.is_some() || self.repeat == Repeat::Resumed {
             // Its time begins anew if it has waited for the operator's decision.
             self.date.max(after(self.payment.order.timeout_s))
         } else {

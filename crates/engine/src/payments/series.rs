@@ -57,7 +57,7 @@ impl Payments {
 
     /// For an order that may send nothing: its failure, if nothing had arrived.
     pub(super) fn why_only_ask(
-        &self,
+        &mut self,
         order: &Order,
         purpose: Purpose,
         is_key_used: bool,
@@ -71,19 +71,16 @@ impl Payments {
         let (is_row, home) = (purpose == Purpose::Row, self.secrets.home);
         let is_barred = match order.to.address() {
             // Its receipt was lost with it, so asking would only use up its key. A row may have been refused for lack
-            // of money that has come since, and then corrected. A refund has only one amount. A row does not wait
-            // for missing exits, whose repeats may need its money.
+            // of money that has come since, and then corrected. A refund has only one amount.
             Some(to) if (to.node, to.method) == (home, order.from) => {
-                let is_early = is_row && self.aftermath.was_asked_before_finish();
-                return if is_early { Err(Refusal::Invalid(ROW_STAYS_HERE.into())) } else { Ok(None) };
+                if is_row && self.aftermath.was_asked_before_finish() {
+                    self.refused_repeats.note_row(order, to.account);
+                    return Err(Refusal::Invalid(ROW_STAYS_HERE.into()));
+                }
+                false
             }
             Some(_) if is_row || order.is_way_back() => true,
-            // The command of release 7ee4699c does not say that its batch is a file's.
-            Some(to) => {
-                (purpose == Purpose::Batch || order.place_in_series(false).1 > 1)
-                    && to.node != home
-                    && self.aftermath.may_lack_exits()
-            }
+            Some(to) => order.may_be_try(purpose) && to.node != home && self.aftermath.may_lack_exits(),
             None => is_row && self.aftermath.was_asked_before_finish(),
         };
         Ok(is_barred.then_some(UNFOUND))
@@ -120,6 +117,13 @@ impl Payments {
 }
 
 impl Order {
+    /// The command of release 7ee4699c does not say that its batch is a file's.
+    pub(super) fn may_be_try(&self, purpose: Purpose) -> bool {
+        matches!(purpose, Purpose::Row | Purpose::Batch)
+            || self.is_way_back()
+            || self.place_in_series(false).1 > 1
+    }
+
     /// Any payment may be a row's first try.
     fn place_in_series(&self, is_recall: bool) -> (&str, u32) {
         let parts = if is_recall || self.is_way_back() {

@@ -1,7 +1,7 @@
 //! Payments to outside receivers that are asked for while a restore may have lost their keys.
 //!
 //! Each may repeat one that the lost books paid, and its receiver cannot be asked. It neither goes nor fails until the
-//! operator says which it is.
+//! operator says which it is. Some [payments to this node](super::lost_at_home) are listed with them.
 
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -12,7 +12,7 @@ use super::Payments;
 use super::host::Host;
 use super::sending::Sending;
 use crate::business::Id;
-use crate::failure::{Failure, UNDECIDED};
+use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::request::{Order, PendingCursor, Refusal, Reply, Ruling};
 use crate::store::Stage;
@@ -26,8 +26,8 @@ impl Payments {
     }
 
     pub(super) fn await_decision(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
-        let code = Code::T04_INSUFFICIENT_LIQUIDITY.to_string();
-        sending.progress.payment.failure = Some(Failure { code, message: UNDECIDED.into() });
+        self.refused_repeats.note_funded(&sending.progress.payment.order);
+        sending.progress.payment.failure = Some(Failure::undecided());
         sending.outside().stage = Stage::Undecided;
         sending.record(cx);
         self.undecided.insert(sending.cursor());
@@ -53,6 +53,10 @@ impl Payments {
             return Err(Refusal::NotFound(format!("no payment {id} waits for a decision")));
         };
         let Order { account, key, .. } = sending.progress.payment.order.clone();
+        if sending.progress.is_undecided_at_home() {
+            self.decide_at_home(cx, id.bytes, ruling)?;
+            return self.find(cx, account, &key);
+        }
         if let Ruling::Charge(paid) = ruling {
             return self.charge_lost(cx, host, id.bytes, paid);
         }
@@ -81,9 +85,9 @@ impl Payments {
         self.find(cx, account, &key)
     }
 
-    /// One that is abandoned instead has all of its amount in doubt.
+    /// An outside one that is abandoned instead has all of its amount in doubt.
     pub(super) fn doubt_if_undecided(&mut self, sending: &mut Sending) {
-        if self.undecided.remove(&sending.cursor()) {
+        if self.undecided.remove(&sending.cursor()) && sending.progress.outside.is_some() {
             sending.progress.doubt_all();
         }
     }
@@ -92,6 +96,7 @@ impl Payments {
 impl Sending {
     pub(super) fn is_undecided(&self) -> bool {
         self.progress.outside.as_ref().is_some_and(|outside| outside.stage == Stage::Undecided)
+            || self.progress.is_undecided_at_home()
     }
 
     pub(super) fn cursor(&self) -> PendingCursor {

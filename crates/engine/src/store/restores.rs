@@ -18,6 +18,12 @@ pub(crate) enum Repeat {
     Completed,
     /// The operator has said what it cost them, with its fee.
     Stated,
+    /// The backup had it under way to this node, and its owner has yet to repeat it.
+    Awaited,
+    /// It goes to this node, and only the operator can say.
+    Undecided,
+    /// The operator says that they made it, so it is made again.
+    Resumed,
 }
 
 /// See [`Exits`](crate::payments::Exits).

@@ -1,4 +1,4 @@
-//! Carries out the signed orders about outside payments that may repeat what a restore has lost.
+//! Carries out the signed orders about payments that may repeat what a restore has lost.
 
 use futures_util::future::join_all;
 use tallow_engine::business::Id;
@@ -8,7 +8,7 @@ use super::{Api, ApiError, Cause};
 
 pub fn undecided_problem(count: usize) -> Option<String> {
     (count > 0).then(|| {
-        format!("outside payments may repeat what the restore lost, and wait for you: `tallow restore --undecided` lists {count}")
+        format!("payments may repeat what the restore lost, and wait for you: `tallow restore --undecided` lists {count}")
     })
 }
 
