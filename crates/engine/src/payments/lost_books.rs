@@ -141,10 +141,10 @@ impl Sending {
     ) -> Option<Duration> {
         let is_return = self.progress.payment.order.account.as_str() == OWN_ACCOUNT;
         let progress = &self.progress;
-        // With the backup off, only a hub's count shows restored books that something went back.
+        // After `backup off`, or from an old copy of the store, only a hub's count shows that something went back.
         let goes_back = progress.recall.is_some() || is_return && progress.payment.order.is_way_back();
-        let is_unbacked = goes_back && !cx.journal.has_backup() && progress.exit().0 != home;
-        let (is_outside, is_exit) = (progress.outside.is_some(), progress.is_exit() || is_unbacked);
+        let is_exit = progress.is_exit() || goes_back && progress.exit().0 != home;
+        let is_outside = progress.outside.is_some();
         if !(is_return || is_exit) || self.is_closing(cx.now.time) {
             return None;
         }
