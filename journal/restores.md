@@ -14,7 +14,7 @@ Outside payments that are asked for during a restore still wait for `restore --s
 
 ## The hubs count the exits
 
-An exit is a payment whose repeat nobody would recognize: one that leaves Tallow, or a later try. **A hub has counted each exit before it leaves, if any takes orders. Until restored books have found as many, nothing goes by itself that could repeat one.** The time of a repeat plays no part, and neither does the reason for the loss.
+An exit is a payment whose repeat nobody would recognize: one that leaves Tallow, a return, or a later try. **A hub has counted each exit before it leaves, if any takes orders. Until restored books have found as many, nothing goes by itself that could repeat one.** The time of a repeat plays no part, and neither does the reason for the loss.
 
 | Who remembers | Why not, or why |
 |---|---|
@@ -51,12 +51,19 @@ The node cannot tell a row's first try by its key, so `pay --file` says so in a 
 
 A try to the node itself has nobody to ask, since its receipt was lost with it. A refund in one method is simply made again. A row is refused until the finish, which leaves its key free for the last file: money that has come since could pay one that was refused at first. Across methods a price could end either otherwise, so it fails. The operator must release such a row before it is paid out.
 
+After the finish, a try to the node itself [waits for the operator](bugs/late-local-try-is-paid-beside-its-retry.md) while an exit may be missing. So does the repeat of [a payment to it that the backup had under way](bugs/inherited-local-payment-fails-for-good.md).
+
 ## Limits
 
-- After `restore --all-repeated`, a lost key counts as new. So it may after `--charge` of a payment that had not been paid, which takes the place of one that had.
-- If 7ee4699c sent or received a lost payment, a repeat for more completes, and costs what was taken. A quoted or exact one completes whatever its amount.
+These take a false word from the operator, or a repeat that the guide rules out:
+
+- After `restore --all-repeated`, a lost key counts as new. So it may after `--charge` of an outside payment that had not been paid, which takes the place of one that had.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
-- A backup does not show that `backup off` followed it. A return that left after that is known only to its sender.
+- A row to the node itself can be paid beside its retry if its failed run is repeated both before and after the finish, the retry's run is left out, and its payee was refused as many new outside payments for lack of money as exits are missing. This is only argued.
+
+These do not:
+
+- If 7ee4699c sent or received a lost payment, [a repeat for more completes](bugs/released-receiver-completes-repeat-for-more.md), and costs what was taken. A quoted or exact one completes whatever its amount.
 - A lost receipt is known only to its payer and to whoever had the event. The credit for it can name it, which pays its invoice and lets it be refunded.
-- An old copy of a store hides an exit that was made while every hub was down, if none came back before the node's next restart or its loss.
-- A hub on 7ee4699c does not say that it lacks proof. If it runs on old data, and that shows only after the node's finish, its count has been believed.
+- [An old copy of a store hides an exit](bugs/old-store-hides-an-exit-that-no-hub-heard.md) that was made while every hub was down, if none came back before the node's loss.
+- [A hub on 7ee4699c does not say that it lacks proof](bugs/released-hubs-old-count-is-believed.md). If it runs on old data, and that shows only after the node's finish, its count has been believed.

@@ -5,4 +5,4 @@
 - **Cause:** [An earlier fix](inherited-local-payment-fails-for-good.md) took any repeat to mean that the lost books had completed it.
 - **Fix:** That fix is undone.
 - **Test:** `restores/cancelled-local-swap-is-paid-after-restore`.
-- **Cost:** Its bug, which moves no money, is open again.
+- **Cost:** Such a repeat waits for the operator.

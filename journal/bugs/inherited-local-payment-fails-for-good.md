@@ -1,10 +1,10 @@
-# Inherited local payment fails for good
+# Inherited local payment failed for good
 
 - **Found by:** Independent testing by a record of clients' requests.
 - **Showed as:** A swap to the same node that was pending in the backup, and completed in the lost window, was `failed` for good after the restore.
 - **Cause:** It only asked its receiver, whose receipt was lost with it.
-- **Fix:** As a payout does, it stays pending, goes on if it is repeated, and fails at the finish otherwise. This was first dropped for fear of paying one that had been cancelled. But that was answered `failed`, and the guide has nobody repeat it.
-- **Test:** `tests/bugs/restores/inherited-local-payment-fails-for-good.py`. Also `unrepeated-local-payment-is-not-sent.py`.
-- **Cost:** Its amount stays reserved until the finish. An atomic payment of which pieces had arrived still ends at once.
-- **Undone, so it is open:** The fear was right: [a cancelled swap was paid](cancelled-local-swap-is-paid-after-restore.md).
-- **Why it stays open:** In one history the client repeats the order and it completes. In the other it repeats the order and then cancels. At the repeat the restored node has the same books and the same request, and the two scripts need opposite answers. `failed` is the one that moves no money. It could instead wait for the operator, as an outside payment does. That was not built.
+- **Failed attempt:** It went on if it was repeated, and [a cancelled swap was paid](cancelled-local-swap-is-paid-after-restore.md).
+- **Fix:** It stays pending. If it is repeated before the finish, `restore --undecided` lists it: `--charge` makes it again, and `--send` or a cancellation fails it. If nobody repeats it, it fails at the finish.
+- **Test:** `restores/inherited-local-payment-waits-for-the-operator`, and `unrepeated-local-payment-is-not-sent`.
+- **Cost:** Its amount stays reserved until then. It is made at today's price, and fails if that is under its minimum. An atomic payment of which pieces had arrived still ends at once.
+- **What stays open:** `restores/inherited-local-payment-fails-for-good` wants the repeat alone to complete it. In the cancelled swap's history the restored node has the same books and the same request, and must not. No rule can satisfy both scripts.

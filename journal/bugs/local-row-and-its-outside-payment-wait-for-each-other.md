@@ -3,6 +3,6 @@
 - **Found by:** Independent testing of the fixes to restores.
 - **Showed as:** A lost row had paid an account of the same node, which had paid a wallet. Both repeats were refused until `restore --all-repeated`, and the wallet was then paid again.
 - **Cause:** The row was refused while an exit was missing, and that exit needed the row's money.
-- **Fix:** A row to the node itself waits only for the finish. The outside payment then has its money, and waits for the operator.
-- **Cost:** It brings back [a late repeat's double payment](late-local-try-is-paid-beside-its-retry.md).
+- **Fix:** A row to the node itself goes after the finish if the missing exits lack only its money. The outside payment then has its money, and waits for the operator.
+- **Cost:** At first every such row went, which brought back [a late repeat's double payment](late-local-try-is-paid-beside-its-retry.md).
 - **Test:** `tests/bugs/restores/local-row-and-its-outside-payment-wait-for-each-other.py`.

@@ -1,0 +1,9 @@
+# The count of a released hub on old data is believed
+
+**How it ended:** Open.
+
+- **Found by:** Writing scripts for the limits in [Restores](../restores.md).
+- **Shows as:** A node is restored and finished while its hub, on 7ee4699c, runs on a snapshot that nobody has caught yet. A repeat after the finish, which is later than the guide says, pays a wallet again.
+- **Cause:** That release does not say that it lacks proof of its data, so its low count ends the search. [A later hub does](put-back-hub-ends-the-search.md).
+- **Argued, not built:** To believe no such hub would stop payrolls after every restore, until a step that its guide lacks. To search again when the hub reports its loss would miss the repeats that came before, and would need a rule for how long after a restore that holds.
+- **Test:** `restores/released-hubs-old-count-is-believed`, which is expected to fail.
