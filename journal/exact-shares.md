@@ -136,7 +136,7 @@ Traces of each lane's grants beside the meter's shares showed four ways past an 
 | `shared-capital-looks-unfair` | With a capital, lanes asked at a quarter only while the account was short, and it was short only while they asked. In between, money piled up, and the next lane to be due took it whole | They ask at a quarter whenever the balance cannot fill the capital |
 | 204, after the first three rules | One refused bundle opened loans to every stalled lane. Four got three to five times their shares | While several lanes ask, only bundles borrow |
 
-Each cell is one simulated run with eight of 60 nodes short. Only seeds 911 to 913 were first run after the last rule.
+Each cell is one simulated run with eight of 60 nodes short. Only seeds from 911 on were first run after the last rule.
 
 | Limits, seed | Before | The first two | The first three | All four |
 |---|---|---|---|---|
@@ -146,8 +146,8 @@ Each cell is one simulated run with eight of 60 nodes short. Only seeds 911 to 9
 | Operators', 204 | 0.975 | 0.985 | **0.870** | 0.995 |
 | Operators', 806 | 0.796 | 0.993 | | 0.997 |
 | Operators', 901 | | **0.933** | 0.956 | 0.983 |
-| Operators', 911 and 912 | | | | 0.985, 0.992 |
-| Default, 913 | | | | 0.993 |
+| Operators', 911, 912, 921, 922 | | | | 0.985, 0.992, 0.997, 0.983 |
+| Default, 913, 923 | | | | 0.993, 0.963 |
 
 The share that was delivered moved by under 0.01 on the four seeds that have both figures.
 
