@@ -87,7 +87,8 @@ impl Node {
         asks
     }
 
-    /// Its invoice counts it, and it can be refunded, as the receipt could.
+    /// `amount` is all that the receipt had brought, and the account gets what the books lack of that. Its invoice counts
+    /// it, and it can be refunded, as the receipt could.
     pub(super) fn credit_lost(
         &mut self,
         cx: &mut Context<'_>,
@@ -99,32 +100,40 @@ impl Node {
             (Receipt::stand_in(account, id), ((method, amount), return_address.map(Box::new)));
         let (first, named, ids) =
             (stand_in.find(cx).flatten(), Receipt::lost_of(account, &key), (id, invoice));
+        let part = Receipt::find(cx, account, id).ok();
+        let lacking = amount.saturating_sub(part.as_ref().map_or(Total::ZERO, |it| it.delivered));
         if cx.journal.find(&entry_key("credit", account, &key)).is_some() {
             let is_same = first.is_none_or(|first| first == said) && named.find(cx) == Some(ids);
             return if is_same {
-                self.credit(cx, account, key, method, amount)
+                self.credit(cx, account, key, method, lacking)
             } else {
                 Err(Refusal::KeyReused(key))
             };
         }
         self.payments.check_purpose(cx, Purpose::Lost)?;
-        if first.is_some() || Receipt::find(cx, account, id).is_ok() || Review::find(cx, account, id).is_ok()
-        {
+        let is_whole = part.as_ref().is_some_and(|it| it.closed && !it.short);
+        if first.is_some() || is_whole || Review::find(cx, account, id).is_ok() {
             return Err(Refusal::Invalid(format!(
                 "the books already have the receipt {id}, or a credit for it"
+            )));
+        }
+        if let Some(it) = part.filter(|it| it.method != method || lacking == Total::ZERO) {
+            return Err(Refusal::Invalid(format!(
+                "the books already have {} {} of the receipt {id}: if more arrived, give the total",
+                it.delivered, it.method
             )));
         }
         let invoice = invoice.map(|id| Invoice::get(cx, account, id)).transpose()?;
         if let Some(other) = invoice.as_ref().filter(|it| it.address.method != method) {
             return Err(Refusal::Invalid(format!("the invoice is in {}", other.address.method)));
         }
-        let credit = self.credit(cx, account, key, method, amount)?;
+        let credit = self.credit(cx, account, key, method, lacking)?;
         stand_in.write(cx, &Some(said));
         named.write(cx, &ids);
         if let Some(mut invoice) = invoice.filter(|it| {
             matches!(it.state, InvoiceState::Open | InvoiceState::Expired | InvoiceState::Processing)
         }) {
-            invoice.receive(cx, id, amount, false);
+            invoice.receive(cx, id, lacking, false);
         }
         Ok(credit)
     }

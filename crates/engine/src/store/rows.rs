@@ -99,12 +99,13 @@ impl Receipt {
     }
 
     pub(crate) fn refundable(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Refundable, Refusal> {
-        match Self::find(cx, account, id) {
-            Ok(it) if !it.closed && crate::history::has_just_begun(it.at, cx.now.wall) => {
+        match (Self::stand_in(account, id).find(cx).flatten(), Self::find(cx, account, id)) {
+            // It includes any part that the books have.
+            (Some((sum, address)), part) => Ok((sum, address.or(part.ok().and_then(|it| it.return_address)))),
+            (None, Ok(it)) if !it.closed && crate::history::has_just_begun(it.at, cx.now.wall) => {
                 Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()))
             }
-            Ok(it) => Ok(((it.method, it.delivered), it.return_address)),
-            Err(unknown) => Self::stand_in(account, id).find(cx).flatten().ok_or(unknown),
+            (None, found) => found.map(|it| ((it.method, it.delivered), it.return_address)),
         }
     }
 

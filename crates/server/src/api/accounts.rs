@@ -99,7 +99,8 @@ pub struct NewCredit {
     /// Defaults to the account's home method.
     pub method: Option<Method>,
     pub amount: Total,
-    /// Only for a credit, until a day after a restore: the receipt that it replaces.
+    /// Only for a credit, until a day after a restore: the receipt that it replaces. `amount` is then that receipt's
+    /// total, and the credit is for what the books lack of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost: Option<LostReceipt>,
 }

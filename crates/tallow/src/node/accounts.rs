@@ -96,7 +96,7 @@ pub struct Settlement {
 
 #[derive(Args)]
 pub struct Deposit {
-    /// After a restore: the id of the lost receipt that this replaces
+    /// After a restore: the id of the lost receipt that this replaces. Give its total, and what the books lack is credited
     #[arg(long, value_name = "ID")]
     lost: Option<Id>,
     /// That receipt's return address
