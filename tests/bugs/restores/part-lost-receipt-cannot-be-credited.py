@@ -1,6 +1,6 @@
 """The receiver's backup is taken amid a payment of 200 in pieces, which completes in the lost window.
 
-Its operator credits what is missing, as the guide says, and the shop refunds the payment. In the control the backup is from before the payment.
+Its operator credits the receipt's total, as the guide says, and the shop refunds the payment. In the control the backup is from before the payment.
 """
 
 from firm import CONTROL, must, open_account, run
@@ -26,17 +26,17 @@ def case(net):
     b.must("token", "reset")
     need("the link", lambda: carries(a, b) and carries(b, a), 60)
     b.put("/v1/accounts/shop", {"method": "USD@york"})
-    missing = str(200 - b.balance("shop")), "USD", "--account", "shop"
-    credit = b.run("deposit", *missing, "--key", "lost-1", "--lost", paid["id"], "--return-address", a.address)
+    missing, to_shop = str(200 - b.balance("shop")), ("USD", "--account", "shop")
+    credit = b.run("deposit", "200", *to_shop, "--key", "lost-1", "--lost", paid["id"], "--return-address", a.address)
     if credit.code:
-        b.must("deposit", *missing, "--key", "lost-2")
+        b.must("deposit", missing, *to_shop, "--key", "lost-2")
     b.must("restore", "--finish")
     path = f"/v1/accounts/shop/receipts/{paid['id']}/refund"
     need("the receipt's first minute to pass", lambda: b.api("POST", path)[0] == 200, 90)
     refund = must(b, "POST", path)
     return (
-        (credit.code, a.balance()) == (0, 10000),
-        "the credit to be taken, and the refund to bring back 200",
+        (credit.code, a.balance(), b.balance("shop")) == (0, 10000, 0),
+        "the credit to be taken, and the refund to bring back 200, which is all that the shop has",
         f"exit {credit.code} ({credit.last_line}), and a {refund['state']} refund of {refund['delivered']}",
     )
 
