@@ -1,0 +1,13 @@
+# Changed checks, from 4cf0f363 on
+
+Readers who wrote none of the changes read them, and ran nothing.
+
+| Change | Verdict | What followed |
+|---|---|---|
+| Three tests make a Fulfill late by 11 s of silence, since 6 s now loses nothing | As strict | |
+| The witness takes a pause or a silence at the expiry for a `Delayed` | As strict as the new rule allows | |
+| The world counts a replay by what its replayer is charged | Weaker | Each such charge needs a `Forget` of its own, as the reader asked |
+| `written-off-remittance-cannot-be-cancelled` counts unread bytes before its pause | As strict | Its set-up failed 40 times in 200 on a busy machine, and then none. Counting took so long that the relay found the receiver silent, and sent no bundle |
+| The rolling restart demands the last release's load only in `--decay`, which is [expected to fail](bugs/nearly-full-machine-refuses-payments.md) | Weaker | The load is cut to that release's wherever it is overloaded too, as the reader asked |
+| `part-lost-receipt-cannot-be-credited` gives the receipt's total, and not the rest | Stricter | |
+| A shared capital's index, and world 552584, must hold again | Stricter | |
