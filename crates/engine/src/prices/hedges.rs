@@ -8,6 +8,7 @@ use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use super::Prices;
+use super::desk::Undoable;
 use super::price::Price;
 use super::risk::{Positions, Risk, value_of};
 use super::settings::MakerSettings;
@@ -108,6 +109,29 @@ impl Positions {
         let before = self.assets.get(&unit).map_or(0, |held| held.quantity);
         (before + change).clamp(before.min(mirror).min(0), before.max(mirror).max(0)) - before
     }
+
+    /// The same, but the opposite of the last hedge takes back what that counted.
+    fn count_unit_side(&mut self, (unit, change): (Name, i128), (asset, other): (Name, i128)) -> i128 {
+        let held = self.assets.get(&unit).map_or(0, |held| held.quantity);
+        match self.desk.undoable.remove(&asset) {
+            Some(first) if first.sides == (-other, -change) => {
+                // It may be a deal of its own, which closes what swaps have opened since.
+                let flat = if change > 0 { first.before.min(0) } else { first.before.max(0) };
+                let closes = up_to(change, flat - held);
+                if closes.abs() > first.counted.abs() { closes } else { -first.counted }
+            }
+            _ => {
+                let counted = self.still_to_move(unit, change);
+                self.desk.undoable.insert(asset, Undoable { sides: (other, change), before: held, counted });
+                counted
+            }
+        }
+    }
+}
+
+/// As much of `amount` as lies between zero and `end`.
+fn up_to(amount: i128, end: i128) -> i128 {
+    amount.clamp(end.min(0), end.max(0))
 }
 
 impl Risk {
@@ -138,14 +162,15 @@ impl Risk {
             ));
         }
         let gain = value_of(change, mark) + value_of(against_change, against_mark);
-        let change = change - ahead.0.clamp(change.min(0), change.max(0));
+        let change = change - up_to(ahead.0, change);
 
         let mut positions = self.positions.clone();
         let unit = positions.unit.unwrap_or(settings.unit);
         let mut legs = [(asset, change), (against, against_change)];
         legs.sort_by_key(|(asset, _)| *asset == unit);
         for (asset, change) in legs.into_iter().filter(|_| !settled) {
-            let change = if asset == unit { positions.still_to_move(unit, change) } else { change };
+            let change =
+                if asset == unit { positions.count_unit_side((unit, change), legs[0]) } else { change };
             // A unit that is not traded has no position.
             let Some(held) = positions.assets.get_mut(&asset) else { continue };
             let (position, limit) = (self.position(asset), settings.position_limit(asset));
@@ -173,5 +198,105 @@ impl Risk {
             true => format!("this maker has had no price for {asset} yet"),
             false => format!("this maker does not trade {asset}"),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallow_money::{Amount, Method};
+
+    use super::super::risk::{Holding, OwnMoney};
+    use super::*;
+
+    #[derive(Clone, Copy, Debug)]
+    enum Step {
+        /// Customers pay in so many dollars for the asset.
+        Swap(&'static str, i128),
+        /// A deposit, or below zero a withdrawal.
+        Hub(&'static str, i128),
+        /// Of the first asset for the second. Below zero it is a sale.
+        Buy(&'static str, &'static str, i128),
+    }
+    use Step::*;
+
+    /// The positions in euros and in dollars, and then what is undelivered of each. All prices are 1.
+    fn after(steps: &[Step]) -> [i128; 4] {
+        let (mut risk, one) = (Risk::default(), Signed::from(Total::whole(1)).0);
+        let method = |asset| format!("{asset}@york").parse::<Method>().unwrap();
+        let (name, assets) = (|asset| method(asset).asset(), ["USD", "EUR", "KES"]);
+        let limits = assets.map(|it| (name(it), Total::MAX)).into();
+        let settings =
+            MakerSettings::new(name("USD"), assets.map(method).into(), Amount::MAX, Total::MAX, limits);
+        risk.positions.assets =
+            assets.map(|it| (name(it), Holding { mark: Some(Price::ONE), ..Holding::default() })).into();
+        risk.note_traded(WallTime(0), &settings);
+        for step in steps {
+            match *step {
+                Swap(asset, amount) => {
+                    for (asset, change) in [("USD", amount), (asset, -amount)] {
+                        risk.positions.assets.entry(name(asset)).or_default().shift(change * one);
+                    }
+                }
+                Hub(asset, amount) => {
+                    let (method, change, totals) = (method(asset), amount * one, Default::default());
+                    risk.rebalance(OwnMoney { method, change, at: WallTime(1), totals });
+                }
+                Buy(asset, against, amount) => {
+                    let new = NewHedge {
+                        key: String::new(),
+                        side: if amount > 0 { HedgeSide::Buy } else { HedgeSide::Sell },
+                        amount: Total((amount * one).unsigned_abs()),
+                        asset: name(asset),
+                        price: Price::ONE,
+                        against: Some(name(against)),
+                        settled: false,
+                        force: true,
+                    };
+                    risk.hedge(&settings, WallTime(1), new, Signed::ZERO).unwrap();
+                }
+            }
+        }
+        let [eur, usd] = ["EUR", "USD"].map(name);
+        let awaited = |asset| risk.positions.desk.undelivered_of(asset).0;
+        [risk.position(eur), risk.position(usd), awaited(eur), awaited(usd)].map(|it| it / one)
+    }
+
+    const PAID: [Step; 3] = [Swap("EUR", 800), Hub("USD", -800), Buy("EUR", "USD", 800)];
+
+    #[test]
+    fn a_hedge_and_its_opposite_change_nothing_after_any_three_steps() {
+        let steps = [300, 800, -300, -800].map(|it| {
+            [
+                Swap("EUR", it),
+                Swap("KES", it),
+                Hub("USD", it),
+                Hub("EUR", it),
+                Buy("EUR", "USD", it),
+                Buy("KES", "USD", it),
+            ]
+        });
+        let steps = steps.as_flattened();
+        for index in 0..steps.len().pow(3) {
+            let history = [0, 1, 2].map(|place| steps[index / steps.len().pow(place) % steps.len()]);
+            for (asset, against, amount) in [("EUR", "USD", 500), ("EUR", "USD", -500), ("USD", "EUR", 2000)]
+            {
+                let slip = [amount, -amount].map(|it| Buy(asset, against, it));
+                assert_eq!(after(&[&history[..], &slip].concat()), after(&history), "{history:?}, {slip:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_opposite_counts_in_full_if_it_closes_a_position_or_the_purchase_has_come() {
+        let then = |steps: &[Step]| after(&[&PAID, steps, &[Buy("EUR", "USD", -800)]].concat());
+        assert_eq!(then(&[Swap("EUR", 100)]), [-900, 100, 0, 0]);
+        assert_eq!(then(&[Swap("EUR", -800)]), [0, 0, 0, 800]);
+        assert_eq!(then(&[Hub("EUR", 800)]), [-800, 800, -800, 800]);
+    }
+
+    #[test]
+    fn a_hedge_that_follows_an_undoing_is_a_new_one() {
+        let then = [Buy("EUR", "USD", -800), Swap("EUR", 800), Buy("EUR", "USD", 800)];
+        assert_eq!(after(&[PAID, then].concat()), [-800, 0, 800, -800]);
     }
 }

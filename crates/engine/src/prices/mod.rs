@@ -40,7 +40,7 @@ use tallow_wire::{Malformed, NodeId, Now, PublicKey, SecretKey, Time, earliest};
 pub use anchors::Anchor;
 pub use board::{Board, Ladder, Leaning, MAX_PRICES, QuoteError, RUNGS, Refusal, Shape, Sides};
 pub use cache::{MAX_SUBSCRIPTIONS, Rejection};
-pub(crate) use desk::{Desk, Made, Position, Valuation};
+pub(crate) use desk::{Desk, Made, Position, Undoable, Valuation};
 use exchange::Exchange;
 pub use hedges::{Hedge, HedgeSide, NewHedge};
 use maker::Maker;

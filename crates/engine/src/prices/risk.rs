@@ -243,6 +243,7 @@ impl Risk {
             // The two units have no asset in common, so the loss stays at its figure.
             None => self.positions.assets.values_mut().for_each(|held| held.mark = None),
         }
+        self.positions.desk.undoable.clear();
         (self.positions.unit, self.unsaved) = (Some(unit), true);
     }
 
@@ -450,6 +451,7 @@ impl Risk {
             Adjustment::Resume => self.positions.is_paused = false,
             Adjustment::ClearPosition(asset) => {
                 self.positions.desk.undelivered.remove(&asset);
+                self.positions.desk.undoable.clear();
                 self.positions.unbanked.remove(&asset);
                 self.positions.shifted.retain(|method, _| method.asset() != asset);
                 self.is_cover_unsaved |= self.cover.remove(&asset).is_some();

@@ -1,12 +1,23 @@
 use super::*;
 use crate::business::{Standing, Totals};
-use crate::prices::{Desk, Hedge, HedgeSide, Made, OpenTrade, Price, Rebalanced, Trade, Trades, Valuation};
+use crate::prices::{
+    Desk, Hedge, HedgeSide, Made, OpenTrade, Price, Rebalanced, Trade, Trades, Undoable, Valuation,
+};
 
 layout!(
     struct Desk {
         trades: Option<Trades>,
         undelivered: BTreeMap<Name, i128>,
         made: BTreeMap<Name, Made>,
+        #[since(5, BTreeMap::new())]
+        undoable: BTreeMap<Name, Undoable>,
+    }
+);
+layout!(
+    struct Undoable {
+        sides: (i128, i128),
+        before: i128,
+        counted: i128,
     }
 );
 layout!(
