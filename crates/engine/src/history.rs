@@ -90,8 +90,9 @@ pub struct Payment {
     pub failure: Option<Failure>,
     /// What an outside receiver counts in, by its own word.
     pub outside_asset: Option<Name>,
-    /// The order's exact amount is what an incoming payment lacked, so a repeat need not state it.
-    #[serde(skip)]
+    /// The order's exact amount is what an incoming payment lacked, so a repeat need not state it. Only a lookup by key
+    /// has this.
+    #[serde(rename = "for_due", default, skip_serializing_if = "Derived::is_skipped")]
     pub is_for_due: bool,
     /// The receiver's receipt has the same. A payment has one from its first bundle, unless its receiver is outside Tallow.
     pub id: Option<Id>,

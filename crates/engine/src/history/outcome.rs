@@ -78,7 +78,7 @@ impl Payment {
 pub struct Derived;
 
 impl Derived {
-    pub(crate) fn is_skipped(&self) -> bool {
+    pub(crate) fn is_skipped<T>(_: &T) -> bool {
         true
     }
 }

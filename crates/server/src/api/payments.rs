@@ -155,6 +155,15 @@ pub fn answer(payment: Payment) -> (StatusCode, Json<Payment>) {
     (if pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(payment))
 }
 
+/// An event that an earlier release stored must not gain a field, so only a lookup has [`Payment::is_for_due`].
+#[derive(Serialize)]
+struct FoundPayment {
+    #[serde(flatten)]
+    payment: Payment,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    for_due: bool,
+}
+
 /// One payment, by its key
 ///
 /// One that waits for a second person gets `awaits_approval`.
@@ -163,8 +172,9 @@ async fn payment(
     _: Viewer,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
-) -> Result<Json<Payment>, ApiError> {
-    Ok(Json(*ask!(ask_about(&api, Request::Payment { account, key }) => Payment)))
+) -> Result<Json<FoundPayment>, ApiError> {
+    let payment = *ask!(ask_about(&api, Request::Payment { account, key }) => Payment);
+    Ok(Json(FoundPayment { for_due: payment.is_for_due, payment }))
 }
 
 /// For a request about a key's payment. A key that was rejected has none.

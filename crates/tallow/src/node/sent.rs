@@ -52,7 +52,8 @@ pub fn unknown(error: ClientError) -> ClientError {
 
 /// Refused, unless the payment that was made in place of `new` is of as much, to the same receiver.
 pub async fn compare(node: &Node, new: &NewPayment, payment: Payment) -> Result<Sent, ClientError> {
-    check_same(node, new, &payment.order, &format!("{:?}", payment.standing())).await?;
+    let due = payment.order.exact().filter(|_| payment.is_for_due);
+    check_same(node, new, (&payment.order, due), &format!("{:?}", payment.standing())).await?;
     Ok(Sent { payment, is_earlier: true })
 }
 
@@ -62,7 +63,7 @@ pub async fn compare_waiting(node: &Node, new: &NewPayment, mut error: ClientErr
         && let Some(order) = &approval.order
     {
         let state = format!("which is paid if approval {} is given", approval.id);
-        if let Err(other) = check_same(node, new, order, &state).await {
+        if let Err(other) = check_same(node, new, (order, None), &state).await {
             return other;
         }
         *message += ", with the memo and terms that it was first given";
@@ -70,7 +71,13 @@ pub async fn compare_waiting(node: &Node, new: &NewPayment, mut error: ClientErr
     error
 }
 
-async fn check_same(node: &Node, new: &NewPayment, order: &Order, state: &str) -> Result<(), ClientError> {
+/// `due` is what the order's bill lacked, which a repeat need not state.
+async fn check_same(
+    node: &Node,
+    new: &NewPayment,
+    (order, due): (&Order, Option<Total>),
+    state: &str,
+) -> Result<(), ClientError> {
     let to: Payee = match new.to.clone() {
         Destination::Address(address) => address.into(),
         Destination::Outside(name) => Payee::Outside(name),
@@ -85,7 +92,7 @@ async fn check_same(node: &Node, new: &NewPayment, order: &Order, state: &str) -
         (Some(first), Some(payee)) => first.is_erased() || first.is(payee),
         (first, payee) => first == payee,
     };
-    let is_as_much = Sums::of(new.amount, deliver, new.quote.as_deref()).is_as_much_as(order.sums());
+    let is_as_much = Sums::of(new.amount, deliver.or(due), new.quote.as_deref()).is_as_much_as(order.sums());
     if is_for_same
         && is_as_much
         && (Some(order.from), &order.to, order.invoice) == (new.from, &to, new.invoice)
