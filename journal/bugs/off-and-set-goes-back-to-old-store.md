@@ -1,9 +1,9 @@
-# After `backup off` and a new store, a standby goes back to the old one
-
-**Open.** No fix has been tried.
+# After `backup off` and a new store, a standby went back to the old one
 
 - **Found by:** Independent testing of recent fixes.
-- **Shows as:** If a store is changed by `backup off` and `backup set` at the primary alone, a takeover goes back to the old store with no problem shown, and a restore from the new one lacks what followed.
-- **Cause:** `backup off` forgets [the stores that were left](takeover-goes-back-to-old-store.md).
-- **Way round:** Run `backup set` at every instance, as the guide says.
-- **Test:** `stores/off-and-set-goes-back-to-old-store`, which is expected to fail.
+- **Showed as:** A store was changed by `backup off` and `backup set` at the primary alone. A takeover went back to the old store with no problem shown, and a restore from the new one lacked what followed.
+- **Cause:** `backup off` forgot [the stores that were left](takeover-goes-back-to-old-store.md), and did not count its own among them.
+- **Fix:** It adds its store to them. They count only once the journal has a backup again, and the store in which that begins is taken off the list. So going back to the same store needs nothing more.
+- **Test:** `stores/off-and-set-goes-back-to-old-store`, and `stores/backup-begins-anew-in-its-old-store` for the way back.
+- **Cost:** A standby of 7ee4699c cannot follow after `backup off`, as after a move.
+- **Left:** A takeover before the new store has its first point, which `backup set` waits for, begins the backup anew in the standby's store.

@@ -208,13 +208,17 @@ impl<M: Machine> Process<M> {
     pub fn set_store(&mut self, store: u32) {
         self.writer.store = store;
         self.writer.has_left_store =
-            self.live.as_ref().is_some_and(|live| live.copies.mirrors.roster.left_stores.contains(&store));
+            self.live.as_ref().is_some_and(|live| live.copies.mirrors.roster.has_left(store));
     }
 
     /// The operator's word, to the instance that serves, that the backup is in its keeper's store and no longer `from`.
     pub fn move_store(&mut self, from: Option<u32>) -> Result<(), String> {
+        self.leave_store(from, Some(self.writer.store))
+    }
+
+    fn leave_store(&mut self, from: Option<u32>, to: Option<u32>) -> Result<(), String> {
         // Only another instance can have missed it.
-        let (from, to) = (from.filter(|_| self.settings.standby.is_some()), self.writer.store);
+        let from = from.filter(|_| self.settings.standby.is_some());
         self.amend_roster(|roster| roster.move_store(from, to))?;
         self.writer.has_left_store = false;
         Ok(())
@@ -294,9 +298,9 @@ impl<M: Machine> Process<M> {
         let Some(watch) = &mut copies.backup else { return };
         if let Stage::Ready(running) = stage {
             match news {
-                News::Stored(Ok(Some(_))) => {
-                    running.swaps.is_unrecorded |=
-                        !std::mem::replace(&mut copies.mirrors.roster.is_backed_up, true);
+                News::Stored(Ok(Some(_))) if !copies.mirrors.roster.is_backed_up => {
+                    copies.mirrors.roster.move_store(None, Some(self.writer.store));
+                    (copies.mirrors.roster.is_backed_up, running.swaps.is_unrecorded) = (true, true);
                 }
                 News::Shelved(Ok(Some(shelved))) => {
                     (copies.mirrors.roster.retention.shelved, running.swaps.is_unrecorded) =
@@ -382,10 +386,10 @@ impl<M: Machine> Process<M> {
         watch.into_iter().for_each(|watch| watch.accepts_loss = true);
     }
 
-    /// The operator's word that the journal is to have no backup. Its keeper has been ended.
-    pub fn give_up_backup(&mut self) -> Result<(), String> {
+    /// The operator's word that the journal is to have no backup. Its keeper, which stored in `from`, has been ended.
+    pub fn give_up_backup(&mut self, from: Option<u32>) -> Result<(), String> {
         self.amend_roster(|roster| (roster.is_backed_up, roster.retention.days) = (false, None))?;
-        self.amend_roster(|roster| roster.left_stores.clear())?;
+        self.leave_store(from, None)?;
         self.writer.offsite = None;
         Ok(())
     }

@@ -301,7 +301,7 @@ impl<M: Machine> Process<M> {
                 .for_each(|first| self.writer.use_day_keys(first.into()));
             (self.writer.restore, self.writer.restored_in) =
                 (copies.mirrors.roster.restore, copies.mirrors.roster.restored_in());
-            self.writer.has_left_store = copies.mirrors.roster.left_stores.contains(&self.writer.store);
+            self.writer.has_left_store = copies.mirrors.roster.has_left(self.writer.store);
             self.writer.history_height = self.writer.history.indexed();
             (self.writer.is_witnessed, self.writer.has_mirrors) =
                 (copies.mirrors.is_witnessed, copies.mirrors.exist());

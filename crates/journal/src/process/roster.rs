@@ -118,9 +118,14 @@ impl Roster {
         }
     }
 
-    pub fn move_store(&mut self, from: Option<u32>, to: u32) {
-        self.left_stores.retain(|it| *it != to && Some(*it) != from);
-        self.left_stores.extend(from.filter(|from| *from != to));
+    /// While the backup is off, any store may begin it anew.
+    pub fn has_left(&self, store: u32) -> bool {
+        self.is_backed_up && self.left_stores.contains(&store)
+    }
+
+    pub fn move_store(&mut self, from: Option<u32>, to: Option<u32>) {
+        self.left_stores.retain(|it| ![from, to].contains(&Some(*it)));
+        self.left_stores.extend(from.filter(|_| from != to));
         if self.left_stores.len() > MAX_LEFT_STORES {
             self.left_stores.remove(0);
         }

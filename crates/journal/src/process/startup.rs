@@ -174,7 +174,7 @@ impl<M: Machine> Startup<'_, M> {
         if settings.accept_loss {
             copies.mirrors.add_cut(Cut { epoch: log.epoch, end });
             // Its operator has named the store anew.
-            copies.mirrors.roster.move_store(None, settings.store);
+            copies.mirrors.roster.move_store(None, Some(settings.store));
             let unfinished = &mut copies.mirrors.roster.restore;
             let from = unfinished.map_or(settings.lost_from, |earlier| earlier.from.min(settings.lost_from));
             // A clock that was ahead says nothing of when the loss began.

@@ -196,7 +196,7 @@ impl JournalStatus {
                 watch.status(now, mirrors.serves, mirrors.roster.retention, &*writer.history).into()
             }),
             is_backed_up: mirrors.roster.is_backed_up,
-            names_left_store: copies.backup.is_some() && mirrors.roster.left_stores.contains(&writer.store),
+            names_left_store: copies.backup.is_some() && mirrors.roster.has_left(writer.store),
             restore: mirrors.roster.restore,
             disk: if let Stage::Ready(running) = stage { running.growth.status() } else { None },
             starved_percent: None,

@@ -122,7 +122,7 @@ impl Keeping {
         match self.config {
             _ if !process.is_ready() => Ok(()),
             Some(_) => process.move_store(from),
-            None => process.give_up_backup(),
+            None => process.give_up_backup(from),
         }
     }
 

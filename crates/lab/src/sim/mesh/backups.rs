@@ -108,7 +108,7 @@ impl Mesh {
     /// As `tallow backup off` does.
     pub fn give_up_backup(&mut self, instance: Instance) {
         self.set_keeper(instance, false);
-        call!(self, instance, |process, _| process.give_up_backup().ok());
+        call!(self, instance, |process, _| process.give_up_backup(None).ok());
     }
 
     /// As `tallow vouch`, at a node that waits for a hub.
