@@ -78,7 +78,7 @@ An open one has a test that is expected to fail. A limit is one that the brief a
 | hub-outage-fails-or-splits-payments | Fixed | [long-outage-outlasts-its-hub](bugs/long-outage-outlasts-its-hub.md). In its first 1.5 s an outage looks like a takeover, so an `auto` payment may end in part. None did in the third run below |
 | dead-hop-and-hub-shut-other-routes | Open | [dead-hop-in-hub-outage-blocks-funded-route](bugs/dead-hop-in-hub-outage-blocks-funded-route.md) |
 | thin-capital-stays-busy | Open | [thin-capital-refuses-after-two-deaths](bugs/thin-capital-refuses-after-two-deaths.md) |
-| fast-clock-ends-payment-early | Open | [Its entry](bugs/fast-clock-ends-payment-early.md) |
+| fast-clock-ends-payment-early | Open | [Its entry](bugs/fast-clock-ends-payment-early.md). It is fixed short of a reboot |
 | busy-primary-hands-over-needlessly | Limit | A process cannot see [who throttles it](starved-primaries.md). A move costs only time |
 | guides-split-unnoticed | Not run | It applies beyond 33,000 nodes, eleven times the brief's network. Such a payment fails with nothing sent |
 | some-spsp-servers-cannot-be-paid | Limit | [wallet-hiccup-pays-by-spsp](bugs/wallet-hiccup-pays-by-spsp.md). It looks like a wallet that has failed, which must not be paid by SPSP. Its address and secret can be paid |

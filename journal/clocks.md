@@ -10,8 +10,8 @@ A clock that is wrong, steps or stands still may cost time, and must not pay any
 
 - A packet leaves the mesh with an expiry by the last node's wall clock, as ILP demands. If that is ahead of the connector's, the packet lives longer than its sender thinks.
 - A hypervisor can stop every clock of a relay. A bundle that waited in its socket then looks new, and is stopped only because the relay's reading of the next hop's clock is as old.
-- A payment's timeout crosses a restart on the wall clock, so a clock that is ahead ends it early, and one that is behind gives it up to one timeout more. The result is true either way.
-  No rule at the node mends both: ten minutes down with a right clock, and a second down with one ten minutes ahead, leave the same journal and, after a reboot, the same clocks. To start each timeout anew
+- A payment's timeout crosses a restart on the time since boot. It crosses a reboot, or a move to another machine, on the wall clock, so a clock that is ahead ends it early, and one that is behind gives it up to one timeout more. The result is true either way.
+  No rule at the node mends both: ten minutes down with a right clock, and a second down with one ten minutes ahead, leave the same journal and the same clocks. To start each timeout anew
   would pay, after a day's outage, what its payer had long given up.
 - The same holds for a packet that a client had at a restart. With the clock ahead it ends early with R00, and is listed until it is reimbursed.
 - The expiries of invoices, quotes and tokens are wall times that were told to others, and follow the clock. So does the week after an upgrade in which unrecorded packets are reimbursed.

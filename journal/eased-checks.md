@@ -15,7 +15,7 @@ Where a script has a `--strict` form, that has the old demand. Its plain form bo
 | hub-outage-may-stop-a-sound-node | Payments complete with no operator | Open: the `--strict` forms of [`journal/reboot-in-hub-outage-stops-node`](bugs/reboot-in-hub-outage-stops-node.md) and [`journal/accept-loss-in-hub-outage-stops-receipts`](bugs/accept-loss-in-hub-outage-stops-receipts.md) |
 | client-is-charged-only-by-hand | A client that paid in 100 has no more, with no operator | [Open](bugs/client-keeps-what-a-cut-lost.md): `peers/client-keeps-what-a-cut-lost --strict` |
 | connectors-may-be-paid-short | The connector is paid what it delivered, the payment ends by itself, and `delivered` is what arrived | Open: the `--strict` forms of [`connectors/connector-bears-price-move`](bugs/connector-bears-price-move.md), [`connectors/unconfirmed-price-holds-reimbursement`](bugs/unconfirmed-price-holds-reimbursement.md) and [`connectors/halved-packet-is-counted-at-its-minimum`](bugs/halved-packet-is-counted-at-its-minimum.md) |
-| fast-clock-must-end-a-payment | `complete` | [Open](bugs/fast-clock-ends-payment-early.md): `payments/fast-clock-ends-payment-early --strict` |
+| fast-clock-must-end-a-payment | `complete` | [Fixed short of a reboot](bugs/fast-clock-ends-payment-early.md): `payments/fast-clock-ends-payment-early --strict` |
 | crash-test-has-nothing-in-flight | A payment of 435 after a crash with five packets open, and with none | Holds, after [a fix](bugs/peers-restart-shrinks-senders-share.md) |
 | faults-meet-only-sole-payers | In `outside/default-order-meets-faults`, orders without the field meet five faults. Each completes or shows its doubt, and the books are right once that is settled | Holds. A packet that the operator charges is in `sent`, and not in `delivered`. Only part of the strict form: the checker's orders still all have `sole_payer` |
 | three-scripts-lost-their-trigger | `pay-refused-after-takeover-was-paid --reset` meets a 401, `known-connector-credited-twice --expired` fulfils after its reimbursement, and `repeat-is-inflated-to-a-rejected-bundle` waits 10 s | Holds |

@@ -2,6 +2,7 @@
 
 pub mod backup;
 mod batches;
+mod boot;
 mod channel;
 mod clock;
 mod day_keys;
@@ -24,6 +25,7 @@ mod settings;
 mod store;
 mod watch;
 
+pub use boot::{Boot, BootTime};
 pub use day_keys::DayKeys;
 pub use disk::{Completion, Disk, FileId, Write};
 pub use failure::{is_damage, is_fenced, is_outgrown, is_twin};

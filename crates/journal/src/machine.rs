@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Malformed, NetEvent, Network, Now, Time, WallTime};
 
-use crate::DayKeys;
+use crate::{Boot, DayKeys};
 
 /// A place in this run's journal. It only grows while the process lives.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -170,6 +170,11 @@ pub trait Journal {
     /// Whether one snapshot of one machine could have put most voters back.
     fn is_on_one_machine(&self) -> bool {
         false
+    }
+
+    /// None if the machine does not tell one boot from another.
+    fn boot(&self) -> Option<Boot> {
+        None
     }
 
     /// Whether commits have stopped, and are not merely slow. Less work would not help then.

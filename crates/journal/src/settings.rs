@@ -1,5 +1,7 @@
 //! What a journal is told when its process starts.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Endpoint, SecretKey, WallTime};
 
@@ -66,6 +68,8 @@ pub struct JournalSettings {
     pub standby: Option<StandbySettings>,
     /// None if it is not known to share a machine with any mirror.
     pub machine: Option<MachineId>,
+    /// How long that machine had been up when this run's monotonic clock began.
+    pub started: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +111,7 @@ impl JournalSettings {
             resumes: None,
             standby: None,
             machine: None,
+            started: None,
             spares: Vec::new(),
             gateway: None,
         }

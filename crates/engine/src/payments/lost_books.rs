@@ -194,8 +194,8 @@ impl Sending {
 
     /// Once it has waited for somebody's word.
     pub(super) fn restart_clock(&mut self, cx: &Context<'_>) {
-        let timeout = Duration::from_secs(self.progress.payment.order.timeout_s.into());
-        (self.give_up_at, self.progress.date) = (cx.now.time + timeout, cx.now.wall + timeout);
+        self.progress.date = cx.now.wall + self.timeout();
+        self.give_up_in(cx, self.timeout());
         self.progress.payment.failure = None;
     }
 

@@ -89,13 +89,13 @@ impl Payments {
             host.parts.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
         }
         self.join_connection(cx, &mut sending.progress)?;
+        sending.allowance = self.allowance.take();
+        sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
+        self.take_on(cx, host, key, &mut sending);
         // Its approval is used up, so nothing may turn it away from here on.
         if ticket == Ticket::APPROVED && sending.is_untouched() {
             sending.record(cx);
         }
-        sending.allowance = self.allowance.take();
-        sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
-        self.take_on(cx, host, key, &mut sending);
         self.allow_for_repeat(cx, host, &mut sending, purpose);
         if let Some(cause) = only_asks {
             sending.only_ask(cx, cause);
@@ -180,9 +180,8 @@ impl Payments {
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
         self.own_swaps.extend(self.receipt_of_swap(order, &key).map(|receipt| (receipt, key)));
-        let timeout = Duration::from_secs(order.timeout_s.into());
         (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
-        sending.give_up_at = cx.now.time + sending.progress.give_up_on().since(cx.now.wall).min(timeout);
+        sending.start_clock(cx);
     }
 
     fn receipt_of_swap(&self, order: &Order, key: &EntryKey) -> Option<EntryKey> {

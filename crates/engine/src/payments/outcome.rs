@@ -191,7 +191,7 @@ impl Payments {
         }
         if moved {
             self.note_delivery(sending);
-            sending.renew_timeout(cx.now);
+            sending.renew_timeout(cx);
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {
                 sending.record(cx);

@@ -100,6 +100,7 @@ impl Progress {
             voucher: None,
             repeat: Repeat::No,
             repeats_end: None,
+            deadline: None,
         }
     }
 

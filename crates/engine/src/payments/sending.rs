@@ -424,12 +424,28 @@ impl Sending {
         Total(left.div_ceil(left.div_ceil(largest.min(self.window).0.into()).max(1)))
     }
 
-    /// A piece has arrived.
-    pub fn renew_timeout(&mut self, now: Now) {
-        if self.progress.is_gathered() && !self.is_closing(now.time) {
-            let timeout = Duration::from_secs(self.progress.payment.order.timeout_s.into());
-            self.progress.date = self.progress.date.max(now.wall + timeout);
-            self.give_up_at = now.time + self.progress.give_up_on().since(now.wall).min(timeout);
+    pub fn timeout(&self) -> Duration {
+        Duration::from_secs(self.progress.payment.order.timeout_s.into())
+    }
+
+    /// With what is left of its time, if an earlier run began it.
+    pub fn start_clock(&mut self, cx: &Context<'_>) {
+        let recorded = cx.journal.boot().zip(self.progress.deadline).and_then(|(boot, at)| boot.read(at));
+        let left = recorded.map_or(self.progress.give_up_on().since(cx.now.wall), |at| at.since(cx.now.time));
+        self.give_up_in(cx, left);
+    }
+
+    pub fn give_up_in(&mut self, cx: &Context<'_>, left: Duration) {
+        self.give_up_at = cx.now.time + left.min(self.timeout());
+        self.progress.deadline = cx.journal.boot().map(|boot| boot.write(self.give_up_at));
+    }
+
+    /// A piece has arrived. That never costs it time, though the wall clock has stepped.
+    pub fn renew_timeout(&mut self, cx: &Context<'_>) {
+        let Now { time, wall } = cx.now;
+        if self.progress.is_gathered() && !self.is_closing(time) {
+            self.progress.date = self.progress.date.max(wall + self.timeout());
+            self.give_up_in(cx, self.progress.give_up_on().since(wall).max(self.give_up_at.since(time)));
         }
     }
 

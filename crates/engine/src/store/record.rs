@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallow_journal::{Context, EntryKey, Position, Urgency};
+use tallow_journal::{BootTime, Context, EntryKey, Position, Urgency};
 use tallow_ledger::{Hold, Mark};
 use tallow_money::{Amount, Method, Name, Ppm, Signed, Total};
 use tallow_oversight::NamedToken;
@@ -262,6 +262,8 @@ pub(crate) struct Progress {
     pub repeat: Repeat,
     /// It was asked for after a restore was finished, and from then on no more repeats are expected.
     pub repeats_end: Option<WallTime>,
+    /// When it stops trying, for a start that still has that clock. The wall clock may have stepped by then.
+    pub deadline: Option<BootTime>,
 }
 
 #[derive(Clone, Debug)]

@@ -43,7 +43,7 @@ use crate::failure::Failure;
 use crate::protocol::Run;
 use crate::seal::Sealer;
 use crate::store::Store;
-use crate::{Context, History, Io, JournalSettings, Machine, Service};
+use crate::{Boot, Context, History, Io, JournalSettings, Machine, Service};
 pub(crate) use archive::{index_groups, sound_groups};
 use backup::Watch;
 pub use backup::{BackupStatus, LostWindow};
@@ -90,6 +90,8 @@ impl<M: Machine> Process<M> {
         let mut writer = Writer::new(history);
         writer.has_accepted_loss = settings.accept_loss;
         (writer.has_older_point, writer.store) = (settings.has_older_point, settings.store);
+        writer.boot =
+            settings.machine.zip(settings.started).map(|(machine, started)| Boot { machine, started });
         let (lobby, lack_log) = Default::default();
         Self {
             settings,

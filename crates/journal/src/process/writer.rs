@@ -11,7 +11,7 @@ use super::batch::Records;
 use super::offsite::Offsite;
 use super::reads::Reads;
 use crate::failure::Failure;
-use crate::{BackedUp, DayKeys, Entry, EntryKey, History, Journal, Position, Urgency, Whereabouts};
+use crate::{BackedUp, Boot, DayKeys, Entry, EntryKey, History, Journal, Position, Urgency, Whereabouts};
 
 /// How long an [`Urgency::Soon`] record waits for a commit to ride with.
 const SOON: Duration = Duration::from_secs(1);
@@ -44,6 +44,7 @@ pub struct Writer {
     pub is_witnessed: bool,
     pub has_mirrors: bool,
     pub is_on_one_machine: bool,
+    pub boot: Option<Boot>,
     /// The next batch must say that the books are old.
     pub marks_as_old: bool,
     day_keys: DayKeys,
@@ -104,6 +105,7 @@ impl Writer {
             is_witnessed: false,
             has_mirrors: false,
             is_on_one_machine: false,
+            boot: None,
             marks_as_old: false,
             day_keys: DayKeys::default(),
             gathering,
@@ -339,6 +341,10 @@ impl Journal for Writer {
             Some(_) if self.has_left_store => BackedUp::StoreIsDown,
             Some(offsite) => offsite.has(self.now, position.min(self.recorded)),
         }
+    }
+
+    fn boot(&self) -> Option<Boot> {
+        self.boot
     }
 
     fn mark_as_old(&mut self) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
 use tallow_journal::pacing::Shortage;
 use tallow_journal::{
-    BackedUp, Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position,
+    BackedUp, Boot, Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position,
     Urgency, Whereabouts,
 };
 use tallow_wire::{Malformed, NetEvent, Time};
@@ -260,6 +260,10 @@ impl Journal for Tee<'_> {
 
     fn is_restoring(&self) -> bool {
         self.journal.is_restoring()
+    }
+
+    fn boot(&self) -> Option<Boot> {
+        self.journal.boot()
     }
 
     fn restored_in(&self) -> u64 {

@@ -45,12 +45,13 @@ impl Wake for Bell {
 }
 
 pub struct Driver<'a> {
-    harness: &'a dyn Harness,
+    pub harness: &'a dyn Harness,
     net: Box<dyn Transport>,
     disk: ThreadedDisk,
     bell: Arc<Bell>,
     was_called: bool,
-    started: Duration,
+    /// Since the machine's boot.
+    pub started: Duration,
     pace: Pace,
     /// When the next full round may begin. It is not known until the last has ended.
     rest_until: Option<Time>,

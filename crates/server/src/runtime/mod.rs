@@ -95,7 +95,7 @@ fn serve_hub(
     let work = async || tokio::try_join!(serving, hearing).map(drop);
     let side = Side::<HubConfig>::spawn(path, driver.waker(), work)?;
     let hub = Hub::new(hub)?.named(config.name).sealing(&key).with_standbys(config.instance.is_some());
-    let mut process = journalled(hub, key, &config, data.history(Default::default())?, harness)?;
+    let mut process = journalled(hub, key, &config, data.history(Default::default())?, &driver)?;
     let (mut permit, mut may_take_over) = (Permit::find(&config), config.instance.is_some());
     let (mut modified, mut edited, mut has_served) = (None, None, false);
     let mut watcher = Watcher::spawn(&config)?;
@@ -256,7 +256,7 @@ fn journalled<M: Machine>(
     key: SecretKey,
     config: &ProcessConfig,
     history: HistoryIndex,
-    harness: &dyn Harness,
+    driver: &Driver<'_>,
 ) -> anyhow::Result<Process<M>> {
     let acceptance = Acceptance::find(&config.data)?;
     if acceptance.is_some() {
@@ -275,7 +275,8 @@ fn journalled<M: Machine>(
         spares: config.spares.clone(),
         gateway: config.gateway.clone(),
         standby: standby_settings(config),
-        machine: harness.machine(),
+        machine: driver.harness.machine(),
+        started: Some(driver.started),
         ..JournalSettings::new(key, config.mirrors.clone(), u64::from_le_bytes(random_bytes()))
     };
     Ok(Process::new(settings, machine, Box::new(history)))

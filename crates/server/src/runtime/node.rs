@@ -83,7 +83,7 @@ fn serve_node<E: Engine>(
         data.history(Surroundings { library, waker, stays: tallow_engine::stays_on_disk, index_more })?;
     let (mut dispatcher, access) = Dispatcher::new(&driver, inline, history.reader(), &key, &config);
     let webhooks = Webhooks::open(data.webhooks(), access.events.clone(), access.node.clone());
-    let mut process = journalled(engine, key.clone(), &config, history, harness)?;
+    let mut process = journalled(engine, key.clone(), &config, history, &driver)?;
     let handle = access.node.clone();
     let first_answer = dispatcher.started();
     drop(dispatcher.ask_for_loop(Request::SeekHubs(hub_addresses)));

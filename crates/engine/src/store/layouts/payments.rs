@@ -1,3 +1,5 @@
+use tallow_journal::BootTime;
+
 use super::attempts::{After, Log};
 use super::*;
 use crate::address::Address;
@@ -12,6 +14,8 @@ use crate::origin::{Recall, Voucher};
 use crate::payee::{Bill, Payee, StreamDetails};
 use crate::store::Repeat;
 use crate::store::{Attempt, Closing, ClosingKey, Cover, Outside, Stage, Stripe};
+
+scalars!(BootTime);
 
 layout!(
     struct Order {
@@ -148,6 +152,8 @@ layout!(
         repeat: Repeat,
         #[since(5, None)]
         repeats_end: Option<WallTime>,
+        #[since(5, None)]
+        deadline: Option<BootTime>,
     }
 );
 layout!(
