@@ -6,5 +6,7 @@
 - **Shows as:** The node starts on old books with no word of the loss.
 - **Cause:** Its copies are the same as after an earlier crash.
 - **Tried:** [No rule can find it](../copies.md#what-no-rule-can-do).
-- **What that shows:** No rule at a start can tell this from a power cut. Two rules would avoid it, each by breaking another promise: to wait for `tallow vouch` after every start without a witness, though a hub has answered, or to confirm nothing while a mirror and the hubs are away. Neither was built.
+- **Why no fix keeps the other promises:** A node either confirms while a mirror and the hubs are away, or it does not.
+  If it does not, one mirror's loss in a hub's outage stops it, though three voters are promised to serve with one away, and a hub's outage may last any time.
+  If it does, this start is the same as one after a power cut. To refuse both is to need `tallow vouch` after every reboot of a machine with two copies, though any number of power losses are promised to end with no operator. Neither rule was built.
 - **Test:** `journal/loss-that-no-hub-heard --strict`, which is expected to fail. The plain form bounds the harm, and must hold.
