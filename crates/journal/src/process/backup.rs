@@ -217,8 +217,6 @@ impl<M: Machine> Process<M> {
     }
 
     fn leave_store(&mut self, from: Option<u32>, to: Option<u32>) -> Result<(), String> {
-        // Only another instance can have missed it.
-        let from = from.filter(|_| self.settings.standby.is_some());
         self.amend_roster(|roster| roster.move_store(from, to))?;
         self.writer.has_left_store = false;
         Ok(())
