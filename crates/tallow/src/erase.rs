@@ -85,6 +85,9 @@ fn await_backup(config: &Path) -> anyhow::Result<()> {
             None if journal.is_backed_up => {
                 break "after `tallow backup set`, since this config names no backup";
             }
+            Some(_) if journal.names_left_store => {
+                break "after `tallow backup set`, since the backup has left the store that this config names";
+            }
             Some(backup) if backup.stored_at < Some(erased_at) => {}
             _ => return Ok(()),
         }
