@@ -19,7 +19,6 @@ use tallow_server::wall_time;
 
 use crate::config_edits::{edit_toml, journal_of};
 use crate::exit::Exit;
-use crate::node::block_on;
 use crate::output::{Format, columns, remark, row, spinner, timestamp};
 use crate::setup::{ConfigFile, describes_hub};
 use crate::undecided;
@@ -137,6 +136,14 @@ impl Backup {
         remark(format!("Renew your copy of the config.{others}"));
         format.show(&json!({"done": done}), |_| &done)
     }
+}
+
+/// A call to a folder that hangs outlives its time limit on a thread, which the command must not wait for.
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    runtime.shutdown_background();
+    outcome
 }
 
 fn retain(process: &ProcessConfig, days: Option<u32>, format: &Format) -> anyhow::Result<()> {
@@ -272,6 +279,17 @@ fn put_in_force(
             (_, Some(cause)) => {
                 bail!("the config is changed, but the process cannot store its backup: {cause}")
             }
+            _ if journal.names_left_store && is_standby => {
+                return Ok(
+                    "The config is changed, but the backup has left that store: name it at the primary too"
+                        .into(),
+                );
+            }
+            (Some(_), _) if journal.names_left_store => {
+                bail!(
+                    "the config is changed, but the backup has left that store: run this again to move it back"
+                )
+            }
             (Some(_), _) if backup.stock.is_some_and(|it| it.lost_row_bytes > 0) => {
                 return Ok(
                     "The backup holds all that the disk has, but lacks older history: see `tallow status`"
@@ -347,7 +365,8 @@ async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow
 /// Only on its own machine can that be known. The backup's age then shows no fault.
 fn is_stopped_or_storing(path: &Path, process: &ProcessConfig) -> bool {
     if !DataFolder::is_locked(&process.data) {
-        return process.data.exists();
+        // Another instance may be serving.
+        return process.instance.is_none() && process.data.exists();
     }
     let backup = journal_of(path).ok().and_then(|journal| journal.backup);
     backup.is_some_and(|it| it.stored_at.is_some() && it.failure.is_none() && it.lag < STALE)
