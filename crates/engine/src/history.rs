@@ -121,9 +121,10 @@ pub struct Payment {
     /// What left the node, if a firm price made that differ from what the account paid.
     #[serde(skip)]
     pub cost: Option<Box<Total>>,
-    /// The part of `sent` that was in doubt when the operator charged it.
+    /// The part of `sent` that was in doubt when the operator charged it, and the part of that which the next hop may
+    /// have been paid for.
     #[serde(skip)]
-    pub unconfirmed: Option<Box<Total>>,
+    pub unconfirmed: Option<Box<(Total, Total)>>,
 }
 
 /// How far a payment has come back. All but `reached` are in the method that it was paid from.
@@ -140,6 +141,9 @@ pub struct Returned {
     /// The part of `restored` that is its fee. 7ee4699c did not record it.
     #[serde(skip)]
     pub fee: Option<Total>,
+    /// The charged doubt that never arrived, and has counted as back.
+    #[serde(skip)]
+    pub unarrived: Total,
 }
 
 /// Why a payment's row was last written, and so which event that is.

@@ -35,7 +35,7 @@ pub(crate) enum Cause<'a> {
     Gathered(&'a Receipt, Amount),
     /// A payment has come back, and its row has this key.
     Return(&'a Credit, EntryKey),
-    /// Pieces of a return that a restore had lost join those in the node's own account.
+    /// Pieces of a return that a restore had lost, or that were charged while overdue, join those in the node's own account.
     LostReturn(Total),
     /// The review of such pieces ends, since a credit has already given them.
     CreditedReturn(&'a Review),

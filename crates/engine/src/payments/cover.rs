@@ -52,6 +52,7 @@ impl Recourse {
             is_awaited,
             waiting,
             recovered: Total::ZERO,
+            unarrived: Total::ZERO,
             accepted,
             voucher: None,
         }

@@ -305,9 +305,10 @@ impl Payments {
         } else if doubt != Doubt::Reserve {
             if doubt == Doubt::Charge {
                 let confirmed = sending.progress.payment.sent.max(sending.progress.told);
+                let unsettled = sending.unsettled.total();
                 self.charge_for_good(cx, host, &mut sending);
                 let payment = &mut sending.progress.payment;
-                payment.unconfirmed = Some(payment.sent.saturating_sub(confirmed).into());
+                payment.unconfirmed = Some((payment.sent.saturating_sub(confirmed), unsettled).into());
             } else {
                 let forgiven = sending.progress.doubt().max(sending.unsettled.total());
                 sending.progress.payment.written_off = forgiven;

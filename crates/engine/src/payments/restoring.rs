@@ -43,7 +43,8 @@ impl Payment {
         let is_by_choice = recourse.is_waived && self.said() != Some(RemittanceState::Returned);
         self.covered = recourse.cover.is_some() && (recourse.is_granted || !is_by_choice);
         let (reached, whole) = (self.delivered, self.whole_return(recourse));
-        let blank = Returned { reached, minimum: whole, came_back: Total::ZERO, restored: None, fee: None };
+        let (came_back, restored, fee, unarrived) = Default::default();
+        let blank = Returned { reached, minimum: whole, came_back, restored, fee, unarrived };
         let returned = self.returned.get_or_insert_with(|| blank.into());
         returned.minimum = recourse.accepted.unwrap_or(returned.minimum);
         returned.came_back += recourse.waiting;
@@ -166,14 +167,14 @@ impl Payments {
         taken: Total,
     ) {
         let recourses = &mut self.remittances.recourses;
-        let Some((&before, &doubt)) = recourses.get(&key).zip(payment.unconfirmed.as_deref()) else { return };
+        let Some((&before, &(doubt, _))) = recourses.get(&key).zip(payment.unconfirmed.as_deref()) else { return };
         let cost = payment.outlay(&before);
         let arrived = taken.max(cost.saturating_sub(doubt));
-        if arrived < cost {
+        let unarrived = cost.saturating_sub(arrived);
+        if unarrived > before.unarrived {
             let minimum = payment.whole_return(&before).share(arrived, cost, Round::Down);
-            if before.accepted.is_none_or(|accepted| minimum < accepted) {
-                recourses.put(cx, host.parts.accounts, key, Recourse { accepted: Some(minimum), ..before });
-            }
+            let accepted = Some(before.accepted.map_or(minimum, |accepted| accepted.min(minimum)));
+            recourses.put(cx, host.parts.accounts, key, Recourse { accepted, unarrived, ..before });
         }
     }
 
@@ -288,7 +289,10 @@ impl Payments {
     ) {
         self.remittances.recourses.remove(cx, host.parts.accounts, key);
         let Recourse { account, method, waiting, recovered, .. } = recourse;
-        let returned = **payment.returned.as_ref().expect("it was just shown");
+        let mut returned = **payment.returned.as_ref().expect("it was just shown");
+        let uncharged = if returned.restored.is_none() { recourse.unarrived } else { Total::ZERO };
+        returned.unarrived += uncharged;
+        let unproven = host.undo_charge(cx, &payment, uncharged);
         let (whole, net) = (payment.whole_return(&recourse), payment.sent - payment.fee);
         let earned = |all: Total, back: Total| all.share(back.min(whole), whole, Round::Down);
         let first_principal = |back: Total| match payment.covered {
@@ -301,7 +305,8 @@ impl Payments {
             let before = (returned.came_back - waiting).min(whole);
             payment.fee.share(before, whole, Round::Down).min(given)
         });
-        let fee = earned(payment.fee, returned.came_back).saturating_sub(fee_given).min(payment.sent - given);
+        let (waiting, back) = (waiting + uncharged, returned.came_back + returned.unarrived);
+        let fee = earned(payment.fee, back).saturating_sub(fee_given).min(payment.sent - given);
         let principal = match returned.restored {
             Some(_) => waiting.min(payment.sent - given - fee),
             None => first_principal(waiting),
@@ -311,6 +316,8 @@ impl Payments {
             true => (first_principal(recovered) + earned(payment.fee, recovered)).min(principal + fee),
             false => Total::ZERO,
         };
+        let portion = if doubted > Total::ZERO { Portion::Doubted } else { Portion::Unproven };
+        let doubted = (doubted + unproven).min(principal + fee);
         let gain = Signed::from(waiting) - principal;
         if recourse.cover.is_some() {
             host.parts.accounts.budgets.count_return(cx, (account, method), recourse.gain + gain);
@@ -319,7 +326,7 @@ impl Payments {
         host.underwrite(cx, (own_account(), method), gain - unrefunded);
         let restored = given + principal + fee;
         host.give_back(cx, &payment, principal + fee - doubted, Portion::Sure { in_all: restored });
-        host.give_back(cx, &payment, doubted, Portion::Doubted);
+        host.give_back(cx, &payment, doubted, portion);
 
         payment.returned =
             Some(Returned { restored: Some(restored), fee: Some(fee_given + fee), ..returned }.into());
@@ -340,9 +347,26 @@ enum Portion {
     },
     /// The operator may have credited it already.
     Doubted,
+    /// Only the receiver says that it never arrived, and the next hop may have been paid for it.
+    Unproven,
 }
 
 impl Host<'_> {
+    /// What was charged and never arrived joins the pieces in the node's own account. Returns the part of it that the
+    /// node would lose if the receiver lied.
+    fn undo_charge(&mut self, cx: &mut Context<'_>, payment: &Payment, amount: Total) -> Total {
+        let unproven = payment.unconfirmed.as_ref().map_or(Total::ZERO, |it| it.1.min(amount));
+        let (method, own, gain) = (payment.order.from, Side::Customer(own_account()), -(amount - unproven));
+        if gain != Signed::ZERO {
+            self.parts.accounts.post(cx, own, Side::Equity, (method, gain), Cause::Underwriting(gain));
+            self.parts.books.earn(cx, method, Earnings { recovered: gain, ..Earnings::default() });
+        }
+        if unproven > Total::ZERO {
+            self.parts.accounts.post(cx, Side::Equity, own, (method, unproven), Cause::LostReturn(unproven));
+        }
+        unproven
+    }
+
     /// Moves it to the node's own account, as far as its collector still has it. Returns how much that was.
     fn refund_fee(
         &mut self,
@@ -392,6 +416,10 @@ impl Host<'_> {
             ),
             Portion::Doubted => {
                 memo += ", which a restore had lost: release it, unless you have credited it. Returning it sends nothing";
+                (row.doubt_id().bytes, None)
+            }
+            Portion::Unproven => {
+                memo += ", which was charged while overdue: release it, if it never arrived. Returning it sends nothing";
                 (row.doubt_id().bytes, None)
             }
         };

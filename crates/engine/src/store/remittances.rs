@@ -63,6 +63,8 @@ pub(crate) struct Recourse {
     pub waiting: Total,
     /// The part of that which a restore had lost, and a voucher has shown.
     pub recovered: Total,
+    /// The part of a charged doubt that its receiver says never arrived.
+    pub unarrived: Total,
     /// The customer's own, lower minimum.
     pub accepted: Option<Total>,
     /// If it fell short.

@@ -94,7 +94,7 @@ layout!(
         #[since(5, None)]
         cost: Option<Box<Total>>,
         #[since(5, None)]
-        unconfirmed: Option<Box<Total>>,
+        unconfirmed: Option<Box<(Total, Total)>>,
         outcome: Derived,
     }
 );

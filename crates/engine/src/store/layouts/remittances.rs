@@ -57,6 +57,8 @@ layout!(
         is_granted: bool,
         #[since(5, Total::ZERO)]
         recovered: Total,
+        #[since(5, Total::ZERO)]
+        unarrived: Total,
     }
 );
 layout!(
@@ -73,6 +75,8 @@ layout!(
         restored: Option<Total>,
         #[since(5, None)]
         fee: Option<Total>,
+        #[since(5, Total::ZERO)]
+        unarrived: Total,
     }
 );
 layout!(
