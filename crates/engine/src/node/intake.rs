@@ -100,6 +100,9 @@ impl Node {
         if let (Some(caller), Some(_)) = (caller, row) {
             self.oversight.check(caller, request.role().into())?;
         }
+        if request.order().is_some_and(|it| it.has_key_of_refund() && !self.is_used(cx, it.entry_key())) {
+            return Err(Refusal::Invalid("keys of the form refund:ID:NUMBER are kept for refunds".into()));
+        }
         let row = row.or_else(|| request.subject());
         match (row.map_or(KeyState::Free, |row| self.key_state(cx, row)), caller) {
             (KeyState::Free, None) => self.serve(cx, ticket, request),

@@ -168,6 +168,12 @@ fn sent_before(cx: &mut Context<'_>, order: &Order) -> Option<Total> {
 }
 
 impl Order {
+    /// Whether its key is one that a refund's try would have. Whatever has such a key counts as that try.
+    pub(crate) fn has_key_of_refund(&self) -> bool {
+        let parts = self.key.strip_prefix("refund:").and_then(|rest| rest.split_once(':'));
+        parts.is_some_and(|(id, number)| id.parse::<Id>().is_ok() && number.parse::<u64>().is_ok())
+    }
+
     /// Whether it is a try of a refund or a return, whose key and memo both name the receipt.
     pub(crate) fn is_way_back(&self) -> bool {
         let id = ["refund of ", "return of "].iter().find_map(|words| self.memo.strip_prefix(words));
