@@ -62,7 +62,7 @@ impl Payments {
         }
     }
 
-    /// The ILP address and key of the receipt that it leaves open at a Tallow node.
+    /// The ILP address and key of the receipt that it may leave open at a Tallow node.
     fn open_end(
         &self,
         key: &EntryKey,
@@ -73,7 +73,7 @@ impl Payments {
             let details = progress.may_close_late().then_some(&outside.details)?;
             return Some((details.destination.clone(), ClosingKey::Stream(details.secret)));
         }
-        let is_open = state != PaymentState::Complete && progress.told > Total::ZERO;
+        let is_open = state != PaymentState::Complete && progress.reached.max(progress.told) > Total::ZERO;
         let to = progress.payment.order.to.address().filter(|to| is_open && to.node != self.secrets.home)?;
         Some((self.secrets.preparer.destination(to, key), ClosingKey::Mesh(progress.receiver?)))
     }
