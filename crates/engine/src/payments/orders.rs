@@ -426,6 +426,9 @@ impl Payments {
         let state = if sending.progress.is_charged() { PaymentState::Abandoned } else { state };
         let is_to_home = sending.progress.outside.is_none() && sending.progress.exit().0 == host.parts.id;
         let was_doubted = sending.progress.outside.as_ref().is_some_and(|it| it.has_reported_doubt);
+        // Closing would credit pieces that are kept apart. Their gathering ends by its date.
+        let is_apart = sending.progress.is_gathered() || sending.progress.recall.is_some();
+        let is_short = state == PaymentState::Partial || state == PaymentState::Abandoned && !is_apart;
         if !sending.is_closed() && !sending.has_closed_stream {
             self.keep_closing(cx, host, (key, &sending.progress), state);
         }
@@ -485,7 +488,7 @@ impl Payments {
         host.count_row(cx.now.time, &payment);
         Record::PaymentEnded(key).append(cx, Urgency::Now);
         // The operator may have ended it before its closing.
-        let receipt = payment.id.filter(|_| is_to_home && state == PaymentState::Partial);
+        let receipt = payment.id.filter(|_| is_to_home && is_short);
         self.publish(cx, host, key, (payment, true), sending.waiters);
         tell_taken_twice(cx, key, twice);
         if let Some(id) = receipt {
