@@ -25,6 +25,8 @@ pub(crate) const PAID_ELSEWHERE: &str =
 pub(crate) const UNFOUND: &str =
     "this try had not arrived, and none is sent during a restore, which may have lost another that did";
 pub(crate) const UNFOUND_AGAIN: &str = "this try had not arrived at this address either";
+pub(crate) const REJECTED: &str =
+    "an approver rejected the payment, so it only asks what had arrived before the restore";
 const UNDECIDED: &str =
     "the node has been restored, and may have paid this before: see `tallow restore --undecided`";
 /// A hub's name goes between these.
@@ -115,7 +117,9 @@ impl Failure {
     pub fn advice(&self) -> &'static str {
         let says = |words| self.message.contains(words);
         match self.code.as_str() {
-            "F00" if says(CANCELLED) || says(INHERITED) => "To pay after all, use a new key.",
+            "F00" if says(CANCELLED) || says(INHERITED) || says(REJECTED) => {
+                "To pay after all, use a new key."
+            }
             "F00" if says(SUPERSEDED) || says(PAID_ELSEWHERE) => {
                 "Do not pay under a new key: it has been paid. To book it, repeat the run that paid it."
             }

@@ -11,7 +11,7 @@ use super::Node;
 use crate::business::{Remit, Request as Business};
 use crate::failure::Failure;
 use crate::history::{Payment, PaymentState, Payout, own_account};
-use crate::request::{Doubt, Proviso, Refusal, Reply, Request, Ticket, WaitingPayment};
+use crate::request::{Doubt, Order, Proviso, Refusal, Reply, Request, Ticket, WaitingPayment};
 use crate::store::entry_key;
 
 /// The most waiting requests, of any account, that are read for one page.
@@ -104,7 +104,7 @@ impl Node {
             return Err(Refusal::Invalid("keys of the form refund:ID:NUMBER are kept for refunds".into()));
         }
         let row = row.or_else(|| request.subject());
-        match (row.map_or(KeyState::Free, |row| self.key_state(cx, row)), caller) {
+        match (row.map_or(KeyState::Free, |row| self.key_state(cx, row, request.order())), caller) {
             (KeyState::Free, None) => self.serve(cx, ticket, request),
             (KeyState::Free, Some(caller)) => self.serve_for(cx, ticket, caller, request),
             (KeyState::Rejected(id), _) => Err(Refusal::Rejected(id)),
@@ -120,18 +120,20 @@ impl Node {
         match request {
             Request::By(_, request) | Request::Provided(_, request) => self.takes_request_back(cx, request),
             Request::Business(Business::Cancel { .. }) | Request::Abandon { .. } => {
-                request.subject().is_some_and(|row| !matches!(self.key_state(cx, row), KeyState::Free))
+                request.subject().is_some_and(|row| !matches!(self.key_state(cx, row, None), KeyState::Free))
             }
             _ => false,
         }
     }
 
     /// A key that has been used counts as free here, since the part that used it answers for it.
-    fn key_state(&mut self, cx: &mut Context<'_>, row: EntryKey) -> KeyState<'_> {
+    fn key_state(&mut self, cx: &mut Context<'_>, row: EntryKey, order: Option<&Order>) -> KeyState<'_> {
         self.oversight.expire(cx);
         let state = self.oversight.key_state(cx, &row);
         // A refund takes its keys unasked, and version 4 let an account's owner take one that waited.
-        if matches!(state, KeyState::Free) || self.is_used(cx, row) {
+        if matches!(state, KeyState::Free)
+            || self.is_used(cx, row) && !self.payments.confirms_rejection(cx, row, order)
+        {
             return KeyState::Free;
         }
         state
@@ -173,7 +175,7 @@ impl Node {
                 } else {
                     Default::default()
                 };
-                if self.ask_if_lost(cx, &order, at) {
+                if self.ask_if_lost(cx, &order, at, false) {
                     let cancel =
                         Business::Cancel { account: order.account, key: order.key, keeps_cover: false, wait };
                     return self.serve(cx, ticket, cancel.into());
@@ -204,7 +206,7 @@ impl Node {
             Proviso::Edition(account, edition) => {
                 let may_pass = self.edition(cx, account, &edition.file, None)? == edition.number
                     || request.key().is_some_and(|(_, row)| {
-                        self.is_used(cx, row) || !matches!(self.key_state(cx, row), KeyState::Free)
+                        self.is_used(cx, row) || !matches!(self.key_state(cx, row, None), KeyState::Free)
                     });
                 let cause =
                     "a file with other rows has been run under this key meanwhile, so this row was not sent";

@@ -183,7 +183,7 @@ impl Node {
             },
         };
         for (order, at) in rejected.iter().filter_map(|(request, at)| Some((request.order()?, *at))) {
-            self.ask_if_lost(cx, order, at);
+            self.ask_if_lost(cx, order, at, true);
         }
         if approves
             && let oversight::Reply::Approval(approval) = &reply

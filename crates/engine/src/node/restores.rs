@@ -72,9 +72,15 @@ impl Node {
 
     /// An order that was turned down while it waited may repeat one that has arrived. Returns whether it became a payment
     /// that asks.
-    pub(super) fn ask_if_lost(&mut self, cx: &mut Context<'_>, order: &Order, asked_at: WallTime) -> bool {
+    pub(super) fn ask_if_lost(
+        &mut self,
+        cx: &mut Context<'_>,
+        order: &Order,
+        asked_at: WallTime,
+        is_rejected: bool,
+    ) -> bool {
         let mut question = PreparedOrder::from(order.clone());
-        question.purpose = Purpose::Lost;
+        (question.purpose, question.is_rejected) = (Purpose::Lost, is_rejected);
         self.payments.aftermath.asked_at = Some(asked_at);
         let asks = self.payments.aftermath.expects_repeats(cx.now.wall)
             && order.to.address().is_some_and(|to| to.node != self.id)

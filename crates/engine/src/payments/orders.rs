@@ -40,7 +40,7 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        PreparedOrder { order, key, sealing, is_remainder, purpose, .. }: PreparedOrder,
+        PreparedOrder { order, key, sealing, is_remainder, purpose, is_rejected, .. }: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
@@ -66,7 +66,7 @@ impl Payments {
             return Ok(());
         }
 
-        let only_asks = self.why_only_ask(&order, purpose, is_key_used)?;
+        let only_asks = self.why_only_ask(&order, purpose, (is_key_used, is_rejected))?;
         self.check_new(cx, host, &order)?;
         // The node's own question about a rejected order has no caller to try again.
         let is_own_question = ticket == Ticket::APPROVED && purpose == Purpose::Lost;

@@ -49,6 +49,8 @@ pub struct PreparedOrder {
     /// The account's own token, if that asks.
     pub(crate) token: Option<TokenHash>,
     pub(crate) purpose: Purpose,
+    /// An approver has turned it down.
+    pub(crate) is_rejected: bool,
 }
 
 #[derive(Debug)]
@@ -149,6 +151,7 @@ impl From<Order> for PreparedOrder {
             is_defaulted: false,
             token: None,
             purpose: Purpose::Plain,
+            is_rejected: false,
         }
     }
 }

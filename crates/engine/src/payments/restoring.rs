@@ -167,7 +167,9 @@ impl Payments {
         taken: Total,
     ) {
         let recourses = &mut self.remittances.recourses;
-        let Some((&before, &(doubt, _))) = recourses.get(&key).zip(payment.unconfirmed.as_deref()) else { return };
+        let Some((&before, &(doubt, _))) = recourses.get(&key).zip(payment.unconfirmed.as_deref()) else {
+            return;
+        };
         let cost = payment.outlay(&before);
         let arrived = taken.max(cost.saturating_sub(doubt));
         let unarrived = cost.saturating_sub(arrived);

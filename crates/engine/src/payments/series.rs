@@ -10,8 +10,8 @@ use tallow_wire::{ExchangeKey, NodeId, sha256};
 
 use super::envelope::{Earlier, Tally, Try};
 use super::{Payments, Progress};
-use crate::failure::{INHERITED, PAID_ELSEWHERE, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
-use crate::history::{Payment, PaymentState, own_account};
+use crate::failure::{INHERITED, PAID_ELSEWHERE, REJECTED, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
+use crate::history::{Activity, Payment, PaymentState, own_account};
 use crate::likeness::{Mark, marks_agree};
 use crate::order::{Order, Purpose};
 use crate::refusal::{LONGEST_KEY, Refusal};
@@ -60,8 +60,12 @@ impl Payments {
         &mut self,
         order: &Order,
         purpose: Purpose,
-        is_key_used: bool,
+        (is_key_used, is_rejected): (bool, bool),
     ) -> Result<Option<&'static str>, Refusal> {
+        // Until then a repeat goes on from this try to the later ones.
+        if is_rejected && !self.aftermath.may_pay_twice() {
+            return Ok(Some(REJECTED));
+        }
         if is_key_used || purpose == Purpose::Lost {
             return Ok(Some(if is_key_used { UNFOUND_AGAIN } else { UNFOUND }));
         }
@@ -102,6 +106,24 @@ impl Payments {
             first.found_nothing() && receiver(order).is_some() && order.to != first.order.to
         };
         may_find && self.aftermath.expects_repeats(cx.now.wall)
+    }
+
+    /// Whether the row is only of the question that followed a rejection, which so stands. It does not against an
+    /// `order` that may yet find something.
+    pub(crate) fn confirms_rejection(
+        &self,
+        cx: &mut Context<'_>,
+        row: EntryKey,
+        order: Option<&Order>,
+    ) -> bool {
+        // It need not be an activity.
+        let Some(Ok(Activity::Sent(first))) = cx.journal.find(&row).map(|value| Activity::read(&value))
+        else {
+            return false;
+        };
+        first.has_failed_as(REJECTED)
+            && !self.sending.contains_key(&row)
+            && !order.is_some_and(|order| self.gives_way(cx, &first, order))
     }
 
     /// `None` if its receiver has nothing to remember or to look up.
@@ -197,13 +219,16 @@ impl Payment {
 
     /// Whether it only asked. A lost try with its key may have gone to another address.
     pub fn found_nothing(&self) -> bool {
-        [UNFOUND, UNFOUND_AGAIN, SUPERSEDED].iter().any(|cause| self.has_failed_as(cause))
+        [UNFOUND, UNFOUND_AGAIN, SUPERSEDED, REJECTED].iter().any(|cause| self.has_failed_as(cause))
     }
 
     /// Whether it only asks, and has had no answer yet.
     pub fn is_asking(&self) -> bool {
         self.state == PaymentState::Pending
-            && self.failure.as_ref().is_some_and(|it| [UNFOUND, UNFOUND_AGAIN].contains(&&*it.message))
+            && self
+                .failure
+                .as_ref()
+                .is_some_and(|it| [UNFOUND, UNFOUND_AGAIN, REJECTED].contains(&&*it.message))
     }
 
     /// Whether a restore has ended it before its owner could repeat a cancellation.
