@@ -141,13 +141,17 @@ impl Progress {
         host: &mut Host<'_>,
         state: PaymentState,
     ) -> Option<(Cover, Signed)> {
-        let (cover, cost, charged) = (*self.cover.take()?, self.payment.sent, self.charged());
+        let (cover, cost, charged) = (self.cover.take(), self.payment.sent, self.charged());
+        // One that a restore had lost may have no cover.
         let is_paid = state == PaymentState::Complete && self.payment.order.firm_quote().is_some();
+        if cover.is_none() && !is_paid {
+            return None;
+        }
         self.payment.sent = if is_paid { self.net_amount() } else { charged };
         self.payment.cost = (cost != self.payment.sent).then(|| cost.into());
         let Payment { order, sent, .. } = &self.payment;
         host.underwrite(cx, (order.account, order.from), (*sent - charged).into());
-        Some((cover, Signed::from(*sent) - cost))
+        Some((*cover?, Signed::from(*sent) - cost))
     }
 }
 
