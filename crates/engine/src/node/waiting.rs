@@ -127,8 +127,10 @@ impl Node {
             Request::Pay { order, .. }
             | Request::PayOutside { order, .. }
             | Request::PayUrl { order, .. } => needs.keyed(cx, &["sent"], order.account, &order.key),
-            Request::Payment { account, key } | Request::Abandon { account, key, .. } => {
-                needs.keyed(cx, &["sent"], *account, key)
+            Request::Payment { account, key } => needs.keyed(cx, &["sent"], *account, key),
+            Request::Abandon { account, key, .. } => {
+                needs.keyed(cx, &["sent"], *account, key);
+                self.payments.receipt_at_home(*account, key).inspect(|id| needs.receipt(cx, *id));
             }
             Request::Credit { account, key, .. } | Request::Business(Business::Reverse { account, key }) => {
                 needs.keyed(cx, &["credit", "reversal"], *account, key)

@@ -190,6 +190,12 @@ impl Payments {
         Some(Id::of_payment(to, &self.secrets.preparer.destination(to, key)).bytes)
     }
 
+    /// The receipt that the end of a pending payment may close.
+    pub(crate) fn receipt_at_home(&self, account: Name, key: &str) -> Option<Id> {
+        let progress = &self.sending.get(&entry_key(KIND, account, key))?.progress;
+        progress.payment.id.filter(|_| progress.outside.is_none() && progress.exit().0 == self.secrets.home)
+    }
+
     /// Carries on with the payments that the journal left unfinished.
     pub(crate) fn resume(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, is_inherited: bool) {
         self.closings.owed.start(cx.now, host.parts.accounts);
