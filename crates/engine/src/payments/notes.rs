@@ -163,11 +163,12 @@ impl Payments {
                 if matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned) {
                     self.expect_return(cx, host, key, &payment);
                 }
-                if let Some(SoFar { taken, voucher }) = so_far {
+                let taken = so_far.as_ref().map_or(Total::ZERO, |it| it.taken);
+                if let Some(SoFar { voucher, .. }) = so_far {
                     self.expect_only(cx, host, (key, &payment), taken);
                     self.count_lost_return(cx, host, (key, recall.id), voucher.as_ref());
                 }
-                Answer::Minimum(self.lacking(cx, &key))
+                Answer::Minimum(self.lacking(cx, &key, taken))
             }
             Note::Reminder(reminder) => self
                 .hear_reminder(cx, host, (&from, &delivery.to), &reminder)

@@ -150,12 +150,18 @@ impl Payments {
         })
     }
 
-    /// What the rest of its return must bring.
-    pub(super) fn lacking(&self, cx: &mut Context<'_>, key: &EntryKey) -> Total {
+    /// What the rest of its return must bring, if its receiver has `taken` so much.
+    pub(super) fn lacking(&self, cx: &mut Context<'_>, key: &EntryKey, taken: Total) -> Total {
         let mut payment = ended(cx, key);
         let recourse = self.recourse_of(cx, key, &payment);
+        // What was written off and has arrived goes back too, and a hop could keep all that the minimum leaves out.
+        let forgiven = match recourse.accepted.is_none() && !payment.is_restored() {
+            true => taken.saturating_sub(payment.outlay(&recourse)).min(payment.written_off),
+            false => Total::ZERO,
+        };
+        let forgiven = forgiven - share_of(forgiven, recourse.cover.map_or(USUAL_COVER, |it| it.share));
         let returned = payment.show_return(&recourse);
-        returned.minimum.saturating_sub(returned.came_back)
+        (returned.minimum + forgiven).saturating_sub(returned.came_back)
     }
 
     /// A charged doubt that never arrived cannot come back. The receiver's word counts only for that part.
@@ -245,7 +251,9 @@ impl Payments {
         let key = entry_key(KIND, account, name);
         self.find(cx, account, name)?;
         let payment = (!self.sending.contains_key(&key)).then(|| ended(cx, &key));
-        let Some(payment) = payment.filter(|it| it.order.is_remittance() && it.sent > Total::ZERO) else {
+        let Some(payment) =
+            payment.filter(|it| it.order.is_remittance() && it.sent + it.written_off > Total::ZERO)
+        else {
             return Err(Refusal::Invalid("nothing of this payment can come back now".into()));
         };
         let before = self.recourse_of(cx, &key, &payment);
