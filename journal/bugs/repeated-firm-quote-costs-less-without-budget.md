@@ -1,8 +1,9 @@
 # A firm quote that is repeated after a restore is charged its cost, if the budget has no room
 
-**Open.**
-
 - **Found by:** Independent testing of a record of clients' requests.
-- **Showed as:** A lost firm quote that is repeated when the budget has no room is charged its cost, and not its amount: 19.90 for 20.
-- **Cause:** `settle_price` rounds up only a payment that has a cover.
-- **Test:** `restores/repeated-firm-quote-costs-less-without-budget`, which is expected to fail.
+- **Showed as:** A lost firm quote of 20 was repeated while the restored budget had no room, and cost 19.90.
+- **Cause:** `settle_price` charged a firm quote its amount only if it had a cover.
+- **Fix:** It does so for every firm quote that completes.
+- **Test:** `restores/repeated-firm-quote-costs-less-without-budget`.
+- **Cost:** None.
+- **Limits:** The repeat's fee is not rounded as the quote's was, though its total is right. If it comes back uncovered, the margin stays with the operator, as it does once a cover has lapsed.
