@@ -31,7 +31,7 @@ BEYOND_THE_WORLD = {
 IN_SCRIPTS = {
     "payments/restoring.rs count_lost_return 1": "restores/half-lost-return-never-ends.py",
     "node/screening.rs drop_credited_return 1": "restores/doubted-return-is-decided-once.py",
-    "payments/restoring.rs undo_charge 1": "remittances/covered-charged-payment-comes-back-short.py",
+    "payments/restoring.rs undo_charge 1": "remittances/uncovered-charged-payment-loses-only-the-way-back.py",
     "payments/restoring.rs undo_charge 2": "remittances/charged-overdue-piece-is-held-for-review.py",
     "node/operator.rs claim 1": "journal/restore-strands-what-peers-paid.py",
     "funding/hub_client/reading.rs on_line 2": "hubs/returned-hub-shows-payout-made-after-all.py",
