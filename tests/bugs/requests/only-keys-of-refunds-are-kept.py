@@ -1,9 +1,10 @@
 """An account uses the key of a refund's try alone and in a batch, and keys that only look like one.
 
-In the control it uses only the latter.
+--operator: the operator's token sends the batch. In the control it uses only the latter keys.
 """
 
 import json
+import sys
 
 from firm import call, must, open_account
 from frame import run
@@ -25,7 +26,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     free = ["refund:order-17:1", f"refund:{id}", f"refund:{id}:first"]
     statuses = [call(b, "POST", PAYMENTS, order(key), token)[0] for key in kept + free]
     for key in kept:
-        b.request("POST", "/v1/accounts/shop/batches", json.dumps(order(key)).encode() + b"\n")
+        if "--operator" in sys.argv:
+            b.request("POST", "/v1/accounts/shop/batches", json.dumps(order(key)).encode() + b"\n")
+        else:
+            call(b, "POST", "/v1/accounts/shop/batches", order(key), token)
     before = a.balance()
     codes = [b.run("refund", id, "--account", "shop").code for _ in range(2)]
     expected = ([400] * len(kept) + [200] * len(free), [0, 0], 100, 47)

@@ -91,7 +91,9 @@ impl Node {
                 return self.take_in(cx, ticket, caller, *request);
             }
             Request::PayPrepared { ref order, .. } => {
-                order.token.map_or(Ok(()), |token| self.check_owner(order.order().account, token))?;
+                if let Some(token) = order.token {
+                    self.check_owner(cx, (order.order().account, token), &request)?;
+                }
                 self.payments.check_purpose(cx, order.purpose)?;
             }
             _ => {}
@@ -99,9 +101,6 @@ impl Node {
         let row = request.key().map(|(_, row)| row);
         if let (Some(caller), Some(_)) = (caller, row) {
             self.oversight.check(caller, request.role().into())?;
-        }
-        if request.order().is_some_and(|it| it.has_key_of_refund() && !self.is_used(cx, it.entry_key())) {
-            return Err(Refusal::Invalid("keys of the form refund:ID:NUMBER are kept for refunds".into()));
         }
         let row = row.or_else(|| request.subject());
         match (row.map_or(KeyState::Free, |row| self.key_state(cx, row, request.order())), caller) {
@@ -202,7 +201,7 @@ impl Node {
         request: &Request,
     ) -> Result<(), Refusal> {
         match proviso {
-            Proviso::Token(account, token) => self.check_owner(account, token),
+            Proviso::Token(account, token) => self.check_owner(cx, (account, token), request),
             Proviso::Edition(account, edition) => {
                 let may_pass = self.edition(cx, account, &edition.file, None)? == edition.number
                     || request.key().is_some_and(|(_, row)| {
@@ -233,9 +232,23 @@ impl Node {
         }
     }
 
-    fn check_owner(&self, account: Name, token: TokenHash) -> Result<(), Refusal> {
+    /// Whether an account's own token may ask this.
+    fn check_owner(
+        &self,
+        cx: &mut Context<'_>,
+        (account, token): (Name, TokenHash),
+        request: &Request,
+    ) -> Result<(), Refusal> {
         let is_owner = self.settings.accounts.get(&account).is_some_and(|it| it.token_sha256 == token);
-        is_owner.then_some(()).ok_or(Refusal::Unauthorized)
+        is_owner.then_some(()).ok_or(Refusal::Unauthorized)?;
+        if request
+            .inner()
+            .order()
+            .is_some_and(|it| it.has_key_of_refund() && !self.is_used(cx, it.entry_key()))
+        {
+            return Err(Refusal::Invalid("keys of the form refund:ID:NUMBER are kept for refunds".into()));
+        }
+        Ok(())
     }
 
     pub(super) fn waiting_payments(
