@@ -74,6 +74,11 @@ impl Need {
         if is_harmless { Self::one(self.who) } else { self }
     }
 
+    /// It waits even if the allowance has room for it.
+    pub fn beyond_allowance(self) -> Self {
+        if let Weight::Counted(.., meaning) = self.weight { Self::two(self.who, meaning) } else { self }
+    }
+
     /// As [`Meaning::keyed`], for a host that compares a repeat with [the first](crate::KeyState::Waits) itself.
     pub fn keyed(mut self, text: &str, scope: [u8; 16]) -> Self {
         if let Weight::Counted(.., meaning) | Weight::Reserved(meaning) = &mut self.weight {

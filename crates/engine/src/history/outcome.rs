@@ -60,6 +60,11 @@ impl Payment {
         }
     }
 
+    /// Whether its receiver has turned down what had arrived, whatever has become of the return.
+    pub fn goes_back(&self) -> bool {
+        matches!(self.outcome(), PaymentOutcome::ComingBack | PaymentOutcome::Back | PaymentOutcome::GivenUp)
+    }
+
     /// What its receiver has last signed.
     pub(crate) fn said(&self) -> Option<RemittanceState> {
         self.status.as_ref().map(|status| status.receipt.state)

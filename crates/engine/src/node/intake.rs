@@ -80,7 +80,7 @@ impl Node {
         cx: &mut Context<'_>,
         ticket: Ticket,
         caller: Option<Caller>,
-        request: Request,
+        mut request: Request,
     ) -> Result<Option<Reply>, Refusal> {
         match request {
             Request::By(by, request) if caller.is_none() => {
@@ -96,12 +96,16 @@ impl Node {
                 }
                 self.payments.check_purpose(cx, order.purpose)?;
             }
+            Request::Business(Business::Cancel { account, ref mut key, .. }) => {
+                *key = self.try_to_cancel(cx, account, key)?;
+            }
             _ => {}
         }
         let row = request.key().map(|(_, row)| row);
         if let (Some(caller), Some(_)) = (caller, row) {
             self.oversight.check(caller, request.role().into())?;
         }
+        self.check_not_stopped(cx, &request)?;
         let row = row.or_else(|| request.subject());
         match (row.map_or(KeyState::Free, |row| self.key_state(cx, row, request.order())), caller) {
             (KeyState::Free, None) => self.serve(cx, ticket, request),
@@ -118,15 +122,26 @@ impl Node {
     pub(super) fn takes_request_back(&mut self, cx: &mut Context<'_>, request: &Request) -> bool {
         match request {
             Request::By(_, request) | Request::Provided(_, request) => self.takes_request_back(cx, request),
-            Request::Business(Business::Cancel { .. }) | Request::Abandon { .. } => {
-                request.subject().is_some_and(|row| !matches!(self.key_state(cx, row, None), KeyState::Free))
+            Request::Business(Business::Cancel { account, key, .. }) => {
+                let latest = self.try_to_cancel(cx, *account, key);
+                latest.iter().chain([key]).any(|key| self.has_waited(cx, entry_key("sent", *account, key)))
             }
+            Request::Abandon { .. } => request.subject().is_some_and(|row| self.has_waited(cx, row)),
             _ => false,
         }
     }
 
+    fn has_waited(&mut self, cx: &mut Context<'_>, row: EntryKey) -> bool {
+        !matches!(self.key_state(cx, row, None), KeyState::Free)
+    }
+
     /// A key that has been used counts as free here, since the part that used it answers for it.
-    fn key_state(&mut self, cx: &mut Context<'_>, row: EntryKey, order: Option<&Order>) -> KeyState<'_> {
+    pub(super) fn key_state(
+        &mut self,
+        cx: &mut Context<'_>,
+        row: EntryKey,
+        order: Option<&Order>,
+    ) -> KeyState<'_> {
         self.oversight.expire(cx);
         let state = self.oversight.key_state(cx, &row);
         // A refund takes its keys unasked, and version 4 let an account's owner take one that waited.
@@ -138,7 +153,7 @@ impl Node {
         state
     }
 
-    fn is_used(&self, cx: &mut Context<'_>, row: EntryKey) -> bool {
+    pub(super) fn is_used(&self, cx: &mut Context<'_>, row: EntryKey) -> bool {
         // The row need not be an activity, and a pending payment has none.
         cx.journal.find(&row).is_some() || self.payments.method_under(cx, row).is_some()
     }
@@ -169,7 +184,9 @@ impl Node {
                     self.oversight.check(caller, who)?;
                 }
                 self.oversight.reject(cx, id, caller.and_then(Caller::name));
+                first.note_rejection(cx);
                 let wait = if let Request::Business(Business::Cancel { wait, .. }) = request {
+                    self.stop_row_if_sent(cx, &order);
                     wait
                 } else {
                     Default::default()
@@ -204,9 +221,9 @@ impl Node {
             Proviso::Token(account, token) => self.check_owner(cx, (account, token), request),
             Proviso::Edition(account, edition) => {
                 let may_pass = self.edition(cx, account, &edition.file, None)? == edition.number
-                    || request.key().is_some_and(|(_, row)| {
-                        self.is_used(cx, row) || !matches!(self.key_state(cx, row, None), KeyState::Free)
-                    });
+                    || request
+                        .key()
+                        .is_some_and(|(_, row)| self.is_used(cx, row) || self.has_waited(cx, row));
                 let cause =
                     "a file with other rows has been run under this key meanwhile, so this row was not sent";
                 may_pass.then_some(()).ok_or_else(|| Refusal::Invalid(cause.into()))

@@ -23,6 +23,7 @@ mod restores;
 mod screening;
 mod switching;
 mod treasury;
+mod tries;
 mod underwriting;
 mod unpaid;
 mod urls;

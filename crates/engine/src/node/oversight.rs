@@ -139,11 +139,9 @@ impl Node {
         Ok(None)
     }
 
-    /// What waits under this id and may repeat something that a restore has lost, with when it was asked for.
-    fn possible_repeats(&self, id: Name) -> impl Iterator<Item = (Request, WallTime)> {
-        let kept =
-            self.oversight.requests_under(id).filter(|it| self.payments.aftermath.expects_repeats(it.at));
-        kept.map(|it| (Request::from_stored(it.request), it.at))
+    /// What waits under this id, with when it was asked for.
+    fn waiting_under(&self, id: Name) -> impl Iterator<Item = (Request, WallTime)> {
+        self.oversight.requests_under(id).map(|it| (Request::from_stored(it.request), it.at))
     }
 
     fn oversee(
@@ -167,7 +165,7 @@ impl Node {
         let (only_reads, approves) =
             (request.only_reads(), matches!(request, oversight::Request::Approve(_)));
         let rejected = match request {
-            oversight::Request::Reject(id) => Vec::from_iter(self.possible_repeats(id)),
+            oversight::Request::Reject(id) => Vec::from_iter(self.waiting_under(id)),
             _ => Vec::new(),
         };
         let reply = match self.oversight.serve(cx, caller, request)? {
@@ -182,8 +180,11 @@ impl Node {
                 _ => self.oversight.approve(cx, id, caller),
             },
         };
-        for (order, at) in rejected.iter().filter_map(|(request, at)| Some((request.order()?, *at))) {
-            self.ask_if_lost(cx, order, at, true);
+        for (request, at) in rejected {
+            request.note_rejection(cx);
+            if let Some(order) = request.order().filter(|_| self.payments.aftermath.expects_repeats(at)) {
+                self.ask_if_lost(cx, order, at, true);
+            }
         }
         if approves
             && let oversight::Reply::Approval(approval) = &reply

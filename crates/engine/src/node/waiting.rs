@@ -177,8 +177,10 @@ impl Node {
                 needs.refundable(cx, *account, *id);
                 needs.tries(cx, *account, &format!("refund:{id}"));
             }
-            Business::Accept { account, key, .. } | Business::Cancel { account, key, .. } => {
-                needs.keyed(cx, &["sent", "fee"], *account, key)
+            Business::Accept { account, key, .. } => needs.keyed(cx, &["sent", "fee"], *account, key),
+            Business::Cancel { account, key, .. } => {
+                needs.keyed(cx, &["sent", "fee"], *account, key);
+                self.list_tries(cx, needs, *account, key);
             }
             Business::OpenInvoice { account, key, .. } => {
                 needs.invoice(cx, *account, Some(self.payments.seals.invoice_id(*account, key)))

@@ -9,9 +9,9 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
 use tallow_wire::{Time, WallTime};
 
-use super::Payments;
 use super::host::Host;
 use super::sending::Phase;
+use super::{Payments, TryKey};
 use crate::business::RemittanceState;
 use crate::failure::Failure;
 use crate::frame::Rejection;
@@ -39,10 +39,14 @@ impl Payments {
         self.note_cancel(cx, host, entry, (payment.may_await_payee(), keeps_cover));
         let may_have_arrived = matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned);
         if may_have_arrived && payment.order.payee.is_some() && !self.sending.contains_key(&entry) {
+            // It may come back before its receiver answers.
+            if payment.may_await_payee() {
+                TryKey::of(key).stop_row(cx, account);
+            }
             payment.cancelled |= self.cancel_ended(cx, entry);
             return self.ask_status(cx, host, ticket, payment, true);
         }
-        if payment.sent > Total::ZERO && !payment.cancelled && !is_in_pieces {
+        if payment.sent > Total::ZERO && !payment.cancelled && !is_in_pieces && !payment.goes_back() {
             return Err(Refusal::Invalid(
                 "money has already arrived, so it is too late to cancel: ask the receiver for a refund"
                     .into(),
@@ -62,6 +66,7 @@ impl Payments {
                 (true, Some(Failure::cancelled()));
             sending.give_up(cx.now.time);
             sending.record(cx);
+            TryKey::of(key).stop_row(cx, account);
             self.wake(cx.now.time, entry);
         }
         self.cancel_ended(cx, entry);
@@ -69,13 +74,16 @@ impl Payments {
     }
 
     /// Marks one that has failed or goes back for another reason, so that no try follows it. Returns whether it did.
-    pub(super) fn cancel_ended(&self, cx: &mut Context<'_>, key: EntryKey) -> bool {
-        use PaymentOutcome::{Back, ComingBack, GivenUp, Nothing};
+    pub(crate) fn cancel_ended(&self, cx: &mut Context<'_>, key: EntryKey) -> bool {
         let Some(Activity::Sent(mut payment)) = Activity::find(cx, &key) else { return false };
-        let is_unpaid = matches!(payment.outcome(), Nothing | ComingBack | Back | GivenUp)
+        let shown = self.with_return(&key, payment.clone());
+        let is_unpaid = (shown.outcome() == PaymentOutcome::Nothing || shown.goes_back())
             && !(payment.is_superseded() || payment.is_paid_otherwise());
-        let is_marked = payment.cancelled || payment.said() == Some(RemittanceState::Cancelled);
-        if !is_unpaid || is_marked || self.sending.contains_key(&key) {
+        if !is_unpaid || self.sending.contains_key(&key) {
+            return false;
+        }
+        TryKey::of(&payment.order.key).stop_row(cx, payment.order.account);
+        if payment.cancelled || payment.said() == Some(RemittanceState::Cancelled) {
             return false;
         }
         if payment.was_cut_short() {

@@ -6,22 +6,21 @@
 use data_encoding::HEXLOWER;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
-use tallow_wire::{ExchangeKey, NodeId, sha256};
+use tallow_wire::{ExchangeKey, NodeId};
 
 use super::envelope::{Earlier, Tally, Try};
-use super::{Payments, Progress};
+use super::{Payments, Progress, TryKey};
 use crate::failure::{INHERITED, PAID_ELSEWHERE, REJECTED, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
 use crate::history::{Activity, Payment, PaymentState, own_account};
 use crate::likeness::{Mark, marks_agree};
 use crate::order::{Order, Purpose};
-use crate::refusal::{LONGEST_KEY, Refusal};
+use crate::refusal::Refusal;
 use crate::store::{Memo, Repeat, entry_key};
 
 /// A repeat follows a receiver's word that a later try has arrived through no more tries than these.
 pub const MOST_SUPERSEDED: usize = 64;
 /// It asks about these without such a word, since release 7ee4699c neither sends nor keeps a try's number.
 const LOOK_AHEAD: usize = 3;
-const DIGEST_BYTES: usize = 12;
 const ROW_STAYS_HERE: &str =
     "a row to this node is not paid until its restore is finished: run the last version of the file then";
 
@@ -130,9 +129,7 @@ impl Payments {
     pub(super) fn try_of(&self, progress: &Progress) -> Option<Try> {
         let ((stem, number), may_be_old) = (progress.place_in_series(), progress.repeat != Repeat::No);
         (number > 1 || may_be_old).then(|| {
-            let shortened =
-                stem.rsplit_once('~').filter(|(_, end)| number > 1 && end.len() == 2 * DIGEST_BYTES);
-            let name = shortened.map_or_else(|| digest(stem), |(_, digest)| digest.into());
+            let name = TryKey { stem, number }.series();
             Try { series: self.seals.series(progress.payment.order.account, &name), number, may_be_old }
         })
     }
@@ -148,12 +145,12 @@ impl Order {
 
     /// Any payment may be a row's first try.
     fn place_in_series(&self, is_recall: bool) -> (&str, u32) {
-        let parts = if is_recall || self.is_way_back() {
-            self.key.rsplit_once(':')
+        let TryKey { stem, number } = if is_recall || self.is_way_back() {
+            TryKey::from_parts(&self.key, self.key.rsplit_once(':'))
         } else {
-            self.key.strip_suffix(')').and_then(|key| key.rsplit_once(" (try "))
+            TryKey::of(&self.key)
         };
-        parts.and_then(|(stem, number)| Some((stem, number.parse().ok()?))).unwrap_or((&self.key, 1))
+        (stem, number)
     }
 }
 
@@ -240,18 +237,4 @@ impl Payment {
     pub fn leads_on(&self, asked: usize) -> bool {
         self.found_nothing() && (asked < LOOK_AHEAD || !self.has_failed_as(UNFOUND))
     }
-}
-
-/// The key of a row's second or later try. A hash stands for the end of a key that leaves no room for the number.
-pub fn key_of_try(row_key: &str, number: u32) -> String {
-    let suffix = format!(" (try {number})");
-    if row_key.len() + suffix.len() <= LONGEST_KEY {
-        return format!("{row_key}{suffix}");
-    }
-    let suffix = format!("~{}{suffix}", digest(row_key));
-    format!("{}{suffix}", &row_key[..row_key.floor_char_boundary(LONGEST_KEY - suffix.len())])
-}
-
-fn digest(key: &str) -> String {
-    HEXLOWER.encode(&sha256(key.as_bytes())[..DIGEST_BYTES])
 }

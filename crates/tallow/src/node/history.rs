@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use super::batch::{current_key, may_be_tried_again};
 use super::filter::Filter;
 use super::remote::{Node, explain};
 use super::sent;
@@ -24,6 +25,10 @@ pub const HEADER: [&str; 11] =
 const MAX_PAGE: usize = 10_000;
 const PAGES_AHEAD: usize = 6;
 const STOPPED: &str = "Stopped: nothing arrived, and nothing was charged";
+/// The node advises a new key, after which a retry of the file would pay it again.
+const IF_A_ROW: &str = "If it is a row of a file, run that with --retry-failed instead, or --cancel the row before you pay it another way.";
+const TAKEN_BACK: &str =
+    "Taken back: nothing was sent. If it is a row of a file, --retry-failed asks for approval anew";
 
 #[derive(Args)]
 pub struct Payments {
@@ -110,15 +115,16 @@ fn payment_key(entry: &Activity) -> Option<&String> {
 
 impl OnePayment {
     pub async fn run(mut self, node: &Node) -> anyhow::Result<()> {
-        self.key = super::batch::current_key(node, &self.key).await.map_err(explain)?;
+        let row = std::mem::take(&mut self.key);
+        self.key = current_key(node, &row).await.map_err(explain)?;
         let key = key_query(&self.key);
         if self.cancel {
             let cover = if self.cover { "&cover=true" } else { "" };
             let payment =
                 node.client.post(&node.account_path(&format!("/payments/cancel?{key}{cover}")), &()).await;
             return match payment {
-                Err(error) if error.is_rejected() => node.say(STOPPED.into()),
-                payment => report_cancelling(node, &payment.map_err(explain)?),
+                Err(error) if error.is_rejected() => node.say(TAKEN_BACK.into()),
+                payment => report_cancelling(node, &row, &payment.map_err(explain)?).await,
             };
         }
         let payment = if let Some(minimum) = self.accept {
@@ -152,18 +158,23 @@ impl OnePayment {
             let status = payment.status.context("the receiver has signed no status for this payment")?;
             return print(serde_json::to_string_pretty(&status.receipt)?);
         }
-        sent::report_in_full(node, &payment)
+        sent::report_in_full(node, &payment, may_be_tried_again(&payment).then_some(IF_A_ROW))
     }
 }
 
-fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
+/// Whether every try under the key was rejected or taken back.
+async fn was_never_sent(node: &Node, row: &str) -> bool {
+    let Ok(key) = current_key(node, row).await else { return false };
+    node.client.payment(node.account, &key).await.is_err_and(|error| error.is_rejected())
+}
+
+async fn report_cancelling(node: &Node, row: &str, payment: &Payment) -> anyhow::Result<()> {
     match payment.state {
         PaymentState::Failed if !(payment.is_superseded() || payment.is_paid_otherwise()) => {
-            node.format.show(payment, |_| STOPPED)
+            let words = if was_never_sent(node, row).await { TAKEN_BACK } else { STOPPED };
+            node.format.show(payment, |_| words)
         }
-        _ if payment.status.as_ref().is_some_and(|status| status.state.goes_back()) => {
-            sent::describe(node, payment, String::new())
-        }
+        _ if payment.goes_back() => sent::describe(node, payment, String::new()),
         _ if payment.may_await_payee() => {
             sent::describe(node, payment, String::new())?;
             Err(Exit::Unknown.because("the receiver has not said that it is cancelled: run this again"))

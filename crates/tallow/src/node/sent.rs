@@ -107,12 +107,12 @@ async fn check_same(
 
 /// Shows a payment, with its attempts if any failed, and fails unless it is complete.
 pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
-    show(node, payment, if payment.met_refusal() { way(payment) } else { String::new() })
+    show(node, payment, if payment.met_refusal() { way(payment) } else { String::new() }, None)
 }
 
-/// The same, with its attempts in any case.
-pub fn report_in_full(node: &Node, payment: &Payment) -> anyhow::Result<()> {
-    show(node, payment, way(payment))
+/// The same, with its attempts in any case. `more` follows the advice.
+pub fn report_in_full(node: &Node, payment: &Payment, more: Option<&str>) -> anyhow::Result<()> {
+    show(node, payment, way(payment), more)
 }
 
 pub fn describe(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
@@ -135,14 +135,17 @@ pub fn describe(node: &Node, payment: &Payment, way: String) -> anyhow::Result<(
     })
 }
 
-fn show(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {
+fn show(node: &Node, payment: &Payment, way: String, more: Option<&str>) -> anyhow::Result<()> {
     describe(node, payment, way)?;
     match exit_for(payment) {
         None => Ok(()),
         Some(_) if payment.state == PaymentState::Pending => {
             Err(Exit::Unknown.because(format!("{PENDING}: to learn the outcome, run the command again")))
         }
-        Some(exit) => Err(exit.because(printable(&failure(payment)))),
+        Some(exit) => {
+            let more = more.map(|more| format!(" {more}")).unwrap_or_default();
+            Err(exit.because(printable(&(failure(payment) + &more))))
+        }
     }
 }
 

@@ -70,7 +70,14 @@ impl Node {
             | Request::LearnRoute(..) => Need::one(Who::Nobody),
 
             Request::Pay { order, .. } => self.paying(cx, order, None)?,
-            Request::PayPrepared { order, .. } => self.paying(cx, order.order(), None)?,
+            Request::PayPrepared { order, .. } => {
+                let need = self.paying(cx, order.order(), None)?;
+                if need.meaning().is_some() && request.follows_rejection(cx) {
+                    need.beyond_allowance()
+                } else {
+                    need
+                }
+            }
             Request::PayOutside { order, details, .. } => {
                 self.paying(cx, order, Some(format!("ILP address: {}", details.destination)))?
             }

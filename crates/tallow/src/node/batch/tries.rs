@@ -1,6 +1,7 @@
 //! A row that failed is tried again under a key that follows from its own.
 //!
 //! A try begins only when the one before it has failed or come back, which is final. So a row is paid once, whichever runs overlap.
+//! The node refuses a try of a row that has been cancelled since it was looked up.
 
 use tallow_engine::business::RemittanceState;
 use tallow_engine::{MOST_SUPERSEDED, Payment, PaymentOutcome, key_of_try};
