@@ -29,6 +29,9 @@ pub enum Refusal {
     /// The caller's token lacks the role.
     #[error("{0}")]
     Forbidden(String),
+    /// The same, where an earlier request has had the key.
+    #[error("{0}, and the key has been used before")]
+    ForbiddenRepeat(String),
     /// It is carried out if the approval with this id is given.
     #[error("{}", tallow_oversight::Refusal::Waits(*.0))]
     Waits(Name),

@@ -102,8 +102,15 @@ impl Node {
             _ => {}
         }
         let row = request.key().map(|(_, row)| row);
-        if let (Some(caller), Some(_)) = (caller, row) {
-            self.oversight.check(caller, request.role().into())?;
+        if let (Some(caller), Some(row)) = (caller, row)
+            && let Err(refusal) = self.oversight.check(caller, request.role().into())
+        {
+            let is_repeat = self.is_used(cx, row) || self.has_waited(cx, row);
+            return Err(if is_repeat {
+                Refusal::ForbiddenRepeat(refusal.to_string())
+            } else {
+                refusal.into()
+            });
         }
         self.check_not_stopped(cx, &request)?;
         let row = row.or_else(|| request.subject());

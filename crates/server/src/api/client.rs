@@ -62,7 +62,11 @@ pub enum ClientError {
 }
 
 impl ClientError {
-    /// Such an answer says nothing of what an earlier try did.
+    /// The token was turned away, so the answer says nothing of what an earlier try did.
+    pub fn is_unheard(&self) -> bool {
+        self.is_unauthorized() || matches!(self, Self::Refused(Problem { key_used: true, .. }))
+    }
+
     pub fn is_unauthorized(&self) -> bool {
         matches!(self, Self::Refused(Problem { code: Cause::Unauthorized, .. }))
     }

@@ -49,6 +49,9 @@ pub struct Problem {
     /// The id of the approval that rejected the request with this key. Nothing is ever carried out under that key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejection: Option<Box<Name>>,
+    /// With `forbidden`: the token lacks the role, and an earlier request with this key may have moved money.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub key_used: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -65,7 +68,7 @@ pub struct Awaited {
 
 impl Problem {
     pub fn new(code: Cause, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), approval: None, rejection: None }
+        Self { code, message: message.to_string(), approval: None, rejection: None, key_used: false }
     }
 }
 
@@ -124,7 +127,7 @@ impl From<Refusal> for ApiError {
             Refusal::Changed => Cause::Changed,
             Refusal::Frozen(_) => Cause::AccountFrozen,
             Refusal::Unauthorized => Cause::Unauthorized,
-            Refusal::Forbidden(_) | Refusal::Rejected(_) => Cause::Forbidden,
+            Refusal::Forbidden(_) | Refusal::ForbiddenRepeat(_) | Refusal::Rejected(_) => Cause::Forbidden,
             Refusal::Waits(_) | Refusal::PaymentWaits(..) | Refusal::TokenWaits(_) => Cause::AwaitsApproval,
             Refusal::Unreachable(_) => Cause::Unreachable,
             Refusal::Busy(_) | Refusal::HubDown(_) => Cause::Busy,
@@ -136,6 +139,7 @@ impl From<Refusal> for ApiError {
             Refusal::Waits(id) | Refusal::TokenWaits(id) => error.approval = awaited(id, None),
             Refusal::PaymentWaits(id, order) => error.approval = awaited(id, Some(order)),
             Refusal::Rejected(id) => error.rejection = Some(id.into()),
+            Refusal::ForbiddenRepeat(_) => error.key_used = true,
             _ => {}
         }
         Self { error }

@@ -79,7 +79,11 @@ pub async fn pay(
         let earlier_run = ask(None).await?;
         may_be_rerun = earlier_run.is_some();
         // The node keeps the first run's, before any row is paid.
-        let first_run = if options.dry_run { earlier_run } else { ask(Some(sheet.fingerprint.id())).await? };
+        let first_run = if options.dry_run || may_be_rerun {
+            earlier_run
+        } else {
+            ask(Some(sheet.fingerprint.id())).await?
+        };
         first_run
             .map_or(Ok(()), |first_run| sheet.fingerprint.check_against(first_run))
             .with_context(unpaid)?;

@@ -352,7 +352,7 @@ pub fn explain(error: ClientError) -> anyhow::Error {
         return waits(printable(message), approval.id);
     }
     let exit = if is_refusal(&error) { Exit::Refused } else { Exit::Unknown };
-    let (is_unheard, cause) = (error.is_unauthorized(), printable(&format!("{:#}", anyhow!(error))));
+    let (is_unheard, cause) = (error.is_unheard(), printable(&format!("{:#}", anyhow!(error))));
     if is_unheard { Exit::unheard(cause) } else { exit.because(cause) }
 }
 
@@ -363,7 +363,7 @@ pub fn explain_with_key(error: ClientError, key: &str) -> anyhow::Error {
 
 /// The same, where this run may have sent the request before.
 pub fn explain_repeat(error: ClientError, key: &str) -> anyhow::Error {
-    if error.is_unauthorized() { Exit::unknown(explain(error), key) } else { explain_with_key(error, key) }
+    if error.is_unheard() { Exit::unknown(explain(error), key) } else { explain_with_key(error, key) }
 }
 
 #[cfg(test)]

@@ -5,9 +5,10 @@ use std::collections::{HashMap, HashSet};
 use anyhow::bail;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tallow_engine::{Activity, Address, Edition, Order, Payment};
-use tallow_server::api::{Destination, HistoryPage};
+use tallow_server::api::{Cause, ClientError, Destination, HistoryPage};
 
 use super::tries;
+use crate::exit::Exit;
 use crate::node::remote::{Node, explain};
 use crate::node::sheet::{Digest, Row, Sheet, digest, plain_key};
 
@@ -22,7 +23,13 @@ pub struct Run {
 /// Once an edition has begun, the node takes no new row of an earlier one. So a check that follows that misses nothing.
 pub async fn check(node: &Node, batch: &str, sheet: &Sheet<'_>, run: Run) -> anyhow::Result<Option<Edition>> {
     let file = format!("{batch}/");
-    let edition = async |rows| node.client.file_edition(node.account, &file, rows).await.map_err(explain);
+    let edition = async |rows| match node.client.file_edition(node.account, &file, rows).await {
+        // An earlier run may have paid it, with the role that the token now lacks.
+        Err(ClientError::Refused(it)) if it.code == Cause::Forbidden && run.has_forerunner => {
+            Err(Exit::unheard(it.message))
+        }
+        answer => answer.map_err(explain),
+    };
     let check = async || PaidRows::read(node, batch).await?.check(batch, sheet.rows());
     // This comes first too, so that a file which is refused does not stop a run that is under way.
     let checked = edition(None).await?.map_or(0, |it| it.number);

@@ -45,7 +45,7 @@ impl Outcome {
                 // An earlier run may have paid the row.
                 let exit = if error.awaits_approval() {
                     Exit::Waits
-                } else if is_refusal(&error) && !error.is_unauthorized() {
+                } else if is_refusal(&error) && !error.is_unheard() {
                     Exit::Refused
                 } else {
                     Exit::Unknown
