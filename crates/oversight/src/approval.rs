@@ -87,7 +87,8 @@ impl Meaning {
     /// Release 7ee4699c showed nothing personal of a review, whose id says which it is.
     pub(crate) fn reads_as(&self, shown: &Self) -> bool {
         let Self { summary, details, personal, row, key: _ } = self;
-        (summary, details, row) == (&shown.summary, &shown.details, &shown.row)
+        // The file that a row is listed in changes nothing of what it does.
+        (summary, details, row.is_some()) == (&shown.summary, &shown.details, shown.row.is_some())
             && (shown.personal.is_empty() || *personal == shown.personal)
     }
 

@@ -7,6 +7,7 @@ use super::Node;
 use crate::accounts::Free;
 use crate::business::{self, Id, Invoice};
 use crate::history::Activity;
+use crate::order::Order;
 use crate::payments::PreparedOrder;
 use crate::request::{Refusal, Request, check_key};
 use crate::store::{Memo, entry_key};
@@ -78,7 +79,7 @@ impl Node {
         offered: Option<Id>,
     ) -> Result<Option<Id>, Refusal> {
         check_key(key)?;
-        let memo = Memo::new(entry_key("file", account, key));
+        let memo = fingerprint_of(account, key);
         let first = memo.find(cx);
         if let (None, Some(id)) = (first, &offered) {
             self.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
@@ -86,6 +87,17 @@ impl Node {
             memo.write(cx, id);
         }
         Ok(first.or(offered))
+    }
+
+    /// The start of a row's key that names its file. Both parts may have slashes, but a run first offers a fingerprint.
+    pub(super) fn file_of<'a>(
+        cx: &mut Context<'_>,
+        Order { account, key, .. }: &'a Order,
+    ) -> Option<&'a str> {
+        let first = key.find('/')?;
+        let mut later = key.rmatch_indices('/').map(|(end, _)| end).take_while(|end| *end > first);
+        let known = later.find(|end| fingerprint_of(*account, &key[..=*end]).find(cx).is_some());
+        Some(&key[..known.unwrap_or(first)])
     }
 
     /// The number of the file's latest edition. It only rises, so an overtaken run stays so even if its rows come back.
@@ -106,6 +118,10 @@ impl Node {
         memo.write(cx, &(number + 1, rows));
         Ok(number + 1)
     }
+}
+
+fn fingerprint_of(account: Name, file: &str) -> Memo<Id> {
+    Memo::new(entry_key("file", account, file))
 }
 
 /// With its account.

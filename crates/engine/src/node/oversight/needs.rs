@@ -367,7 +367,7 @@ impl Node {
         meaning.personal.extend((!memo.is_empty()).then(|| format!("memo: {memo:?}")));
         // A URL is asked while its approver waits, so such a payment is approved by itself.
         let is_url = matches!(to, Payee::Outside(name) if !tallow_ilp::address::is_valid(name));
-        meaning.row = key.split_once('/').filter(|_| !is_url).map(|(file, _)| Row {
+        meaning.row = Self::file_of(cx, order).filter(|_| !is_url).map(|file| Row {
             file: format!("payments from {account} under the key {file:?}"),
             asset: from.asset(),
             amount: *amount,
