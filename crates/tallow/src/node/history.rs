@@ -162,8 +162,9 @@ impl OnePayment {
     }
 }
 
-/// Whether every try under the key was rejected or taken back.
-async fn was_never_sent(node: &Node, row: &str) -> bool {
+/// Whether every try of the key's row was rejected or taken back.
+async fn was_never_sent(node: &Node, key: &str) -> bool {
+    let row = key.rsplit_once(" (try ").map_or(key, |(row, _)| row);
     let Ok(key) = current_key(node, row).await else { return false };
     node.client.payment(node.account, &key).await.is_err_and(|error| error.is_rejected())
 }
