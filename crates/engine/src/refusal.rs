@@ -29,9 +29,6 @@ pub enum Refusal {
     /// The caller's token lacks the role.
     #[error("{0}")]
     Forbidden(String),
-    /// The same, where an earlier request has had the key.
-    #[error("{0}, and the key has been used before")]
-    ForbiddenRepeat(String),
     /// It is carried out if the approval with this id is given.
     #[error("{}", tallow_oversight::Refusal::Waits(*.0))]
     Waits(Name),
@@ -76,6 +73,19 @@ impl Refusal {
 
     pub(crate) fn no_account(name: Name) -> Self {
         Self::NotFound(format!("there is no account named {name}"))
+    }
+}
+
+const KEY_USED: &str = ", and the key has been used before";
+
+impl Refusal {
+    /// For a token that lacks the role, where an earlier request has had the key.
+    pub(crate) fn forbidden_repeat(cause: impl ToString) -> Self {
+        Self::Forbidden(cause.to_string() + KEY_USED)
+    }
+
+    pub fn is_forbidden_repeat(&self) -> bool {
+        matches!(self, Self::Forbidden(cause) if cause.ends_with(KEY_USED))
     }
 }
 

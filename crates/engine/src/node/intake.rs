@@ -106,11 +106,7 @@ impl Node {
             && let Err(refusal) = self.oversight.check(caller, request.role().into())
         {
             let is_repeat = self.is_used(cx, row) || self.has_waited(cx, row);
-            return Err(if is_repeat {
-                Refusal::ForbiddenRepeat(refusal.to_string())
-            } else {
-                refusal.into()
-            });
+            return Err(if is_repeat { Refusal::forbidden_repeat(refusal) } else { refusal.into() });
         }
         self.check_not_stopped(cx, &request)?;
         let row = row.or_else(|| request.subject());

@@ -438,10 +438,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::KeyReused(_)
         | Refusal::Changed
         | Refusal::Frozen(_) => "F00",
-        Refusal::Forbidden(_)
-        | Refusal::ForbiddenRepeat(_)
-        | Refusal::Unauthorized
-        | Refusal::Rejected(_) => "F00",
+        Refusal::Forbidden(_) | Refusal::Unauthorized | Refusal::Rejected(_) => "F00",
         Refusal::Waits(_) | Refusal::PaymentWaits(..) | Refusal::TokenWaits(_) => "F00",
     }
 }

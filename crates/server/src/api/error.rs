@@ -127,7 +127,7 @@ impl From<Refusal> for ApiError {
             Refusal::Changed => Cause::Changed,
             Refusal::Frozen(_) => Cause::AccountFrozen,
             Refusal::Unauthorized => Cause::Unauthorized,
-            Refusal::Forbidden(_) | Refusal::ForbiddenRepeat(_) | Refusal::Rejected(_) => Cause::Forbidden,
+            Refusal::Forbidden(_) | Refusal::Rejected(_) => Cause::Forbidden,
             Refusal::Waits(_) | Refusal::PaymentWaits(..) | Refusal::TokenWaits(_) => Cause::AwaitsApproval,
             Refusal::Unreachable(_) => Cause::Unreachable,
             Refusal::Busy(_) | Refusal::HubDown(_) => Cause::Busy,
@@ -139,7 +139,7 @@ impl From<Refusal> for ApiError {
             Refusal::Waits(id) | Refusal::TokenWaits(id) => error.approval = awaited(id, None),
             Refusal::PaymentWaits(id, order) => error.approval = awaited(id, Some(order)),
             Refusal::Rejected(id) => error.rejection = Some(id.into()),
-            Refusal::ForbiddenRepeat(_) => error.key_used = true,
+            Refusal::Forbidden(_) => error.key_used = refusal.is_forbidden_repeat(),
             _ => {}
         }
         Self { error }
