@@ -18,7 +18,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     listed = a.get("/v1/approvals")["waiting"]
     a.must("reject", listed[-1]["id"], "--token", APPROVER)
     codes = sorted(a.pay_file(file, "--key", key).code for key in (may, june))
-    return codes == [3, 7], f"expected one payroll rejected and one waiting; saw exits {codes}, from {[it['summary'] for it in listed]}"
+    return codes == [
+        3,
+        7,
+    ], f"expected one payroll rejected and one waiting; saw exits {codes}, from {[it['summary'] for it in listed]}"
 
 
 run(case)

@@ -48,7 +48,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     with ThreadPoolExecutor() as pool:
         if control:
             cancel = a.run("payment", "may/a", "--cancel")
-        retry = pool.submit(net.run, "pay", "--file", net.folder / "payments.csv", "--key", "may", "--retry-failed", *far)
+        retry = pool.submit(
+            net.run, "pay", "--file", net.folder / "payments.csv", "--key", "may", "--retry-failed", *far
+        )
         if not control:
             is_paying.wait(30)
             cancel = a.run("payment", "may/a", "--cancel")
@@ -56,7 +58,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     if cancel.code:
         raise SetupError(f"the cancel came too late: {cancel.last_line}")
     paid = b.balance("juma")
-    return paid == 0, f"expected nothing paid after {cancel.out.strip()!r} with exit 0; saw {paid}, and the run exited with {ended.code}"
+    return (
+        paid == 0,
+        f"expected nothing paid after {cancel.out.strip()!r} with exit 0; saw {paid}, and the run exited with {ended.code}",
+    )
 
 
 run(case)

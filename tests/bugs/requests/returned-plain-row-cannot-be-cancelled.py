@@ -24,7 +24,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     b.must("account", "add", "other", "USD", "--reopen")
     a.pay_file(file, *options, "--retry-failed")
     paid = before - a.balance()
-    return paid == 5, f"expected the retry to pay 5 USD; saw {paid}, after the cancel gave {cancel.code}: {cancel.last_line}"
+    return (
+        paid == 5,
+        f"expected the retry to pay 5 USD; saw {paid}, after the cancel gave {cancel.code}: {cancel.last_line}",
+    )
 
 
 run(case)

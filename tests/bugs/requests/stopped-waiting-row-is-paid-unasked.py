@@ -30,7 +30,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         a.must("policy", "set", "--move", "1 USD")
     clock.set_ahead(25 * 3600)
     again, paid = a.pay_file(file, "--key", "may", "--retry-failed"), b.balance("juma")
-    return paid == 0, f"expected nothing paid without an approver, after {said!r} and a rejection; saw {paid}, with exit {again.code}"
+    return (
+        paid == 0,
+        f"expected nothing paid without an approver, after {said!r} and a rejection; saw {paid}, with exit {again.code}",
+    )
 
 
 run(case)
