@@ -6,7 +6,7 @@ before the return, which is accepted too. In the control nothing is lost, and th
 
 import sys
 
-from firm import call, must, open_account, pay
+from firm import call, open_account, pay
 from frame import run
 from operators import Network, carries, need, within
 from restores import back_up_once, restore_site
