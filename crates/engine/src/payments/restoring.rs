@@ -99,6 +99,14 @@ impl Payments {
         payment.returned.is_some() || self.remittances.recourses.get(key).is_some_and(|it| it.is_awaited)
     }
 
+    /// Whether its return is expected, though none has been signed for and nothing of it has come.
+    pub(super) fn only_awaits(&self, key: &EntryKey, payment: &Payment) -> bool {
+        let recourse = self.remittances.recourses.get(key);
+        payment.said() == Some(RemittanceState::Waiting)
+            && payment.returned.is_none()
+            && recourse.is_some_and(|it| it.is_awaited && it.waiting == Total::ZERO)
+    }
+
     /// Nothing of a remittance that arrived is taken back before its receiver's signed word. That word decides who bears
     /// the cost, and is what stops a restored receiver from paying it out as well.
     pub(super) fn awaits_word(&self, key: &EntryKey, payment: &Payment) -> bool {
@@ -133,6 +141,13 @@ impl Payments {
         if !before.is_awaited && !payment.is_restored() && self.has_place_for_recourse(&key, payment) {
             let recourse = Recourse { is_awaited: true, ..before };
             self.remittances.recourses.put(cx, host.parts.accounts, key, recourse);
+        }
+    }
+
+    pub(super) fn expect_no_return(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
+        let recourses = &mut self.remittances.recourses;
+        if let Some(&before) = recourses.get(&key).filter(|it| it.is_awaited) {
+            recourses.put(cx, host.parts.accounts, key, Recourse { is_awaited: false, ..before });
         }
     }
 

@@ -169,7 +169,8 @@ impl Payments {
                 if !status.state.is_decided() {
                     self.remittances.said_open = Some((key, cx.now.time));
                 }
-                self.record_status(cx, host, (key, payment), *status);
+                let is_kept = status.state == RemittanceState::Credited && self.only_awaits(&key, &payment);
+                self.record(cx, host, (key, payment), *status, is_kept);
             }
             // A restore has lost the rest, so the receiver can neither sign for it nor pay it out. But what the lost
             // books had taken may have been handed over.
@@ -190,8 +191,20 @@ impl Payments {
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
+        payment: (EntryKey, Box<Payment>),
+        status: SignedStatus,
+    ) -> Heard {
+        self.record(cx, host, payment, status, false)
+    }
+
+    /// `is_kept`: asked about a return that it had only begun, the receiver says that its operator has kept the money.
+    fn record(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
         (key, mut payment): (EntryKey, Box<Payment>),
         status: SignedStatus,
+        is_kept: bool,
     ) -> Heard {
         if self.sending.contains_key(&key) {
             return Heard::Early;
@@ -202,7 +215,7 @@ impl Payments {
             return if own.state == state { Heard::Known } else { Heard::Later(own.clone().into()) };
         }
         // To a restored receiver, any other answer would be leave to pay it out.
-        if self.expects_return(&key, &payment) && !state.goes_back() {
+        if self.expects_return(&key, &payment) && !state.goes_back() && !is_kept {
             return Heard::Early;
         }
         let order = &payment.order;
@@ -227,6 +240,7 @@ impl Payments {
         if state.goes_back() {
             self.expect_return(cx, host, key, &payment);
         } else if state.is_decided() {
+            self.expect_no_return(cx, host, key);
             self.end_cover(cx, host, key);
         }
         Activity::Sent(payment).archive(cx, key);
