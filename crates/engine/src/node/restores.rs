@@ -9,7 +9,7 @@ use tallow_wire::WallTime;
 
 use super::Node;
 use crate::business::{Invoice, InvoiceState, RemittanceState, Review};
-use crate::history::Receipt;
+use crate::history::{Receipt, own_account};
 use crate::payments::PreparedOrder;
 use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
 use crate::settings::Versions;
@@ -122,6 +122,9 @@ impl Node {
             return Err(Refusal::Invalid(format!(
                 "the books already have the receipt {id}, or a credit for it"
             )));
+        }
+        if Review::find(cx, own_account(), id).is_ok_and(|it| it.goes_to_origin) {
+            return Err(Refusal::Invalid(format!("you have returned the receipt {id} to its sender")));
         }
         if let Some(it) = part.filter(|it| it.method != method || lacking == Total::ZERO) {
             return Err(Refusal::Invalid(format!(

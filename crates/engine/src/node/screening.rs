@@ -12,6 +12,9 @@ use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
 use crate::request::{Refusal, Reply, Ticket};
 use crate::store::{OwnDoubt, PayoutDoubt, Side};
 
+const CREDITED_AS_LOST: &str =
+    "you have credited it as lost: reverse that credit first, or return this to an address of your own";
+
 impl Node {
     pub(super) fn release_review(
         &mut self,
@@ -23,9 +26,7 @@ impl Node {
         let was_arriving = review.is_arriving;
         match review.state {
             ReviewState::Held if Receipt::has_stand_in(cx, account, id) => {
-                return Err(Refusal::Invalid(
-                    "you have credited it as lost: reverse that credit first, or return this to an address of your own".into(),
-                ));
+                return Err(Refusal::Invalid(CREDITED_AS_LOST.into()));
             }
             ReviewState::Held if review.payout.is_some() => stop_arrivals(cx, &mut review)?,
             ReviewState::Held => {
@@ -200,6 +201,9 @@ impl Node {
             return invalid("it is going back to the node that it came from, and takes no address");
         }
         let may_go = state == ReviewState::Held && way.to.is_none();
+        if may_go && account == own_account() && is_credited_as_lost(cx, id) {
+            return invalid(CREDITED_AS_LOST);
+        }
         if review.goes_to_origin
             || may_go && self.with_payments(|payments, host| payments.return_to_origin(cx, host, &review))
         {
@@ -239,6 +243,12 @@ impl Node {
         }
         Ok(Reply::Review(review.into()))
     }
+}
+
+/// Only for what was kept apart. What arrived whole after such a credit was paid twice, and may go back.
+fn is_credited_as_lost(cx: &mut Context<'_>, id: Id) -> bool {
+    matches!(Activity::find(cx, &id.bytes), Some(Activity::Received(it))
+        if it.apart == it.delivered && Receipt::has_stand_in(cx, it.account, id))
 }
 
 /// Refuses a minimum that the return would ignore.

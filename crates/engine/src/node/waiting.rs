@@ -10,7 +10,7 @@ use tallow_wire::{Conn, NetEvent, Time};
 
 use super::{Engine, Node};
 use crate::address::Address;
-use crate::business::{Id, Incoming, Remit, Request as Business};
+use crate::business::{Id, Incoming, Remit, Request as Business, Review};
 use crate::frame::Bundle;
 use crate::history::{Payout, own_account};
 use crate::request::{Output, Refusal, Request, Ticket};
@@ -138,6 +138,7 @@ impl Node {
             Request::CreditLost { account, key, lost, .. } => {
                 needs.keyed(cx, &["credit", "reversal"], *account, key);
                 needs.refundable(cx, *account, lost.id);
+                needs.row(cx, Review::entry_key(own_account(), lost.id.bytes));
                 needs.invoice(cx, *account, lost.invoice);
             }
             Request::Payout { account, key, .. } => needs.keyed(cx, &["payout"], *account, key),

@@ -84,6 +84,10 @@ impl Needs {
     /// A review, and the payments that have tried to send it back.
     pub fn return_of(&mut self, cx: &mut Context<'_>, account: Name, id: Id) {
         self.review(cx, account, id);
+        // The node's own review may be of what a customer was to get.
+        if let Some(Activity::Received(receipt)) = self.activity(cx, id.bytes) {
+            self.refundable(cx, receipt.account, id);
+        }
         if account == crate::history::own_account()
             && let Some(doubt) = super::PayoutDoubt::find(cx, id)
         {
