@@ -11,3 +11,5 @@ Readers who wrote none of the changes read them, and ran nothing.
 | The rolling restart demands the last release's load only in `--decay`, which is [expected to fail](bugs/nearly-full-machine-refuses-payments.md) | Weaker | The load is cut to that release's wherever it is overloaded too, as the reader asked |
 | `part-lost-receipt-cannot-be-credited` gives the receipt's total, and not the rest | Stricter | |
 | A shared capital's index, and world 552584, must hold again | Stricter | |
+| A refund's key is refused only to an account's token, so the operator's case of a new script is expected to fail | As strict | That bug has rank 2, as the customer's had |
+| Three new postings are spoilt, and the simulator passes on two new arguments | As strict | |

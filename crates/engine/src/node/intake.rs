@@ -105,8 +105,11 @@ impl Node {
         if let (Some(caller), Some(row)) = (caller, row)
             && let Err(refusal) = self.oversight.check(caller, request.role().into())
         {
-            let is_repeat = self.is_used(cx, row) || self.has_waited(cx, row);
-            return Err(if is_repeat { Refusal::forbidden_repeat(refusal) } else { refusal.into() });
+            return Err(if self.is_used(cx, row) {
+                Refusal::forbidden_repeat(refusal)
+            } else {
+                refusal.into()
+            });
         }
         self.check_not_stopped(cx, &request)?;
         let row = row.or_else(|| request.subject());
