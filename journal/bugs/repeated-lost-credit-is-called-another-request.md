@@ -1,6 +1,8 @@
-# A repeated lost credit is called another request
+# A repeated lost credit was called another request
 
 - **Found by:** Independent testing of the fixes to restores.
-- **Shows as:** Once more of the receipt has arrived, the same `deposit --lost` gets "the key was already used for a different request".
-- **Cause:** A repeat works out anew what the books lack, and that is compared with the first credit.
-- **Test:** `restores/repeated-lost-credit-is-called-another-request`, expected to fail.
+- **Showed as:** Once more of the receipt had arrived, the same `deposit --lost` got "the key was already used for a different request".
+- **Cause:** A repeat worked out anew what the books lack, and that was compared with the first credit. It came with the crediting of a receipt's lost part.
+- **Fix:** The total that was given is kept with the credit. A repeat is compared with that, and gets the credit that was made.
+- **Test:** `restores/repeated-lost-credit-is-called-another-request`.
+- **Cost:** One more field in a row that no release has stored.

@@ -9,7 +9,7 @@ use tallow_wire::WallTime;
 
 use super::Node;
 use crate::business::{Invoice, InvoiceState, RemittanceState, Review};
-use crate::history::{Receipt, own_account};
+use crate::history::{Activity, Receipt, own_account};
 use crate::payments::PreparedOrder;
 use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
 use crate::settings::Versions;
@@ -104,18 +104,18 @@ impl Node {
     ) -> Result<Reply, Refusal> {
         let (stand_in, said) =
             (Receipt::stand_in(account, id), ((method, amount), return_address.map(Box::new)));
-        let (first, named, ids) =
-            (stand_in.find(cx).flatten(), Receipt::lost_of(account, &key), (id, invoice));
-        let part = Receipt::find(cx, account, id).ok();
-        let lacking = amount.saturating_sub(part.as_ref().map_or(Total::ZERO, |it| it.delivered));
-        if cx.journal.find(&entry_key("credit", account, &key)).is_some() {
-            let is_same = first.is_none_or(|first| first == said) && named.find(cx) == Some(ids);
+        let (first, named, asked) =
+            (stand_in.find(cx).flatten(), Receipt::lost_of(account, &key), (id, (invoice, amount)));
+        if let Some(Activity::Credit(made)) = Activity::find(cx, &entry_key("credit", account, &key)) {
+            let is_same = first.is_none_or(|first| first == said) && named.find(cx) == Some(asked);
             return if is_same {
-                self.credit(cx, account, key, method, lacking)
+                self.credit(cx, account, key, method, made.amount)
             } else {
                 Err(Refusal::KeyReused(key))
             };
         }
+        let part = Receipt::find(cx, account, id).ok();
+        let lacking = amount.saturating_sub(part.as_ref().map_or(Total::ZERO, |it| it.delivered));
         self.payments.check_purpose(cx, Purpose::Lost)?;
         let is_whole = part.as_ref().is_some_and(|it| it.closed && !it.short);
         if first.is_some() || is_whole || Review::find(cx, account, id).is_ok() {
@@ -138,7 +138,7 @@ impl Node {
         }
         let credit = self.credit(cx, account, key, method, lacking)?;
         stand_in.write(cx, &Some(said));
-        named.write(cx, &ids);
+        named.write(cx, &asked);
         if let Some(mut invoice) = invoice.filter(|it| {
             matches!(it.state, InvoiceState::Open | InvoiceState::Expired | InvoiceState::Processing)
         }) {

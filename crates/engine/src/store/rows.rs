@@ -93,8 +93,8 @@ impl Receipt {
         Self::stand_in(account, id).find(cx).flatten().is_some()
     }
 
-    /// The lost receipt that a credit stands in for, and the invoice that it paid.
-    pub(crate) fn lost_of(account: Name, key: &str) -> super::Memo<(Id, Option<Id>)> {
+    /// The lost receipt that a credit stands in for, the invoice that it paid, and the total that was given for it.
+    pub(crate) fn lost_of(account: Name, key: &str) -> super::Memo<(Id, (Option<Id>, Total))> {
         super::Memo::new(entry_key("lost receipt of", account, key))
     }
 
