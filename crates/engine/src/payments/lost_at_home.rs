@@ -4,17 +4,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Name, Total};
+use tallow_money::{Amount, Name, Total};
 
 use super::aftermath::Aftermath;
+use super::host::Host;
+use super::receipts::check_at_hand;
 use super::sending::Sending;
 use super::{Payments, Progress};
-use crate::failure::UNFOUND;
-use crate::history::OWN_ACCOUNT;
+use crate::failure::{INHERITED, UNFOUND};
+use crate::frame::Rejection;
+use crate::history::{OWN_ACCOUNT, Receipt};
 use crate::order::{Order, Purpose};
 use crate::request::{Paid, PendingCursor, Refusal, Ruling};
-use crate::store::Repeat;
+use crate::store::{Needs, Repeat};
+use crate::switch::Outcome;
 
 const MAX_REFUSED: usize = 4_096;
 
@@ -71,6 +76,56 @@ impl Payments {
         if waiting == 0 || aftermath.exits.missing() != Some(waiting) {
             sending.only_ask(cx, UNFOUND);
             self.undecided.insert(sending.leave_to_operator(cx));
+        }
+    }
+
+    /// What its receipt has taken, if it goes to this node and a restore may have lost some of that. A peer can still have
+    /// the lost books' answers, which say more.
+    pub(super) fn taken_at_home(&self, cx: &mut Context<'_>, progress: &Progress) -> Option<Total> {
+        let payment = &progress.payment;
+        if !self.aftermath.was_restored() || payment.order.account.as_str() == OWN_ACCOUNT {
+            return None;
+        }
+        let to = payment.order.to.address().filter(|to| to.node == self.secrets.home)?;
+        let (id, mut needs) = (payment.id?, Needs::default());
+        needs.row(cx, id.bytes);
+        check_at_hand(&needs).ok().map(|()| Receipt::with_id(cx, to, id).taken)
+    }
+
+    /// A Fulfill whose receipt was lost has paid nobody in these books. The account gets back what the switch has charged,
+    /// so the payment is as it would be if the peer had forgotten the bundle.
+    pub(super) fn void_if_receipt_is_lost(
+        &self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        progress: &Progress,
+        value: Amount,
+        outcome: Outcome,
+    ) -> Outcome {
+        let is_paid = outcome.rejection().is_none() && value > Amount::ZERO;
+        if !is_paid || self.taken_at_home(cx, progress).is_none_or(|it| it >= progress.payment.sent + value) {
+            return outcome;
+        }
+        let Order { account, from, .. } = progress.payment.order;
+        host.underwrite(cx, (account, from), -value.total());
+        host.parts.accounts.under_way_mut(account, from).unbooked -= value.total();
+        Outcome::Rejected(Rejection::new(Code::F00_BAD_REQUEST, INHERITED))
+    }
+
+    /// The same for a late Fulfill, which has not been charged yet.
+    pub(super) fn forgive_if_receipt_is_lost(
+        &self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+    ) {
+        let (arrived, sent) = (sending.unsettled.arrived, sending.progress.payment.sent);
+        if arrived > Total::ZERO
+            && let Some(taken) = self.taken_at_home(cx, &sending.progress)
+        {
+            let lost = arrived.saturating_sub(taken.saturating_sub(sent));
+            host.switch.claims.cover(cx, host.parts.accounts, sending.key, lost);
+            sending.hold(host);
         }
     }
 

@@ -41,6 +41,11 @@ impl Payments {
         else {
             unreachable!("only a bundle in flight has an outcome");
         };
+        // Only a bundle from before this start has no plan.
+        let outcome = match plan {
+            None => self.void_if_receipt_is_lost(cx, host, &sending.progress, attempt.value, outcome),
+            Some(_) => outcome,
+        };
         sending.hold(host);
         plan.iter().for_each(|plan| host.parts.routes.vacate(&plan.path, &plan.amounts));
         if let (Some(plan), Outcome::Fulfilled(_)) = (&plan, &outcome)
@@ -92,6 +97,8 @@ impl Payments {
             sending.progress.follow_lost_books(tally);
             sending.hold(host);
         }
+        let at_home = plan.is_none().then(|| self.taken_at_home(cx, &sending.progress)).flatten();
+        let reply = reply.filter(|(tally, _)| at_home.is_none_or(|taken| tally.taken <= taken));
         let reply = reply.filter(|(tally, _)| sending.progress.could_have_taken(tally.taken));
         if let Some((tally, _)) = &reply {
             sending.progress.believe(tally);

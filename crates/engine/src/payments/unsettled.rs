@@ -95,6 +95,7 @@ impl Payments {
         host: &mut Host<'_>,
         sending: &mut Sending,
     ) -> bool {
+        self.forgive_if_receipt_is_lost(cx, host, sending);
         let progress = &mut sending.progress;
         let value = sending.unsettled.arrived.min(progress.principal().saturating_sub(progress.payment.sent));
         // An exact amount that has arrived does not grow by a second copy, which is charged when the payment ends.
