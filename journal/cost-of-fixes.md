@@ -22,3 +22,15 @@ Under faults the cost is higher. With four crashes of a relay in 14 s, 0cb55a2 c
 | p50, ms | 21.2, 18.4, 17.7 | 20.5, 23.6, 19.5 |
 | p99, ms | 38.4, 35.3, 37.9 | 44.5, 47.1, 38.4 |
 | CPU for each hop, µs | 36.5, 37.0, 37.0 | 37.1, 38.3, 38.0 |
+
+The same at the end of those fixes, on a host that took more time from the machine. Again all was delivered, with clean audits. The newer build's latencies were higher, but the host also took more from its runs, so these do not show how much is its own.
+
+| | 7ee4699c | e2db13ef |
+|---|---|---|
+| p50, ms | 26.4, 20.2, 22.5 | 22.5, 68.6, 31.7 |
+| p99, ms | 84.0, 127.0, 50.2 | 131.1, 210.9, 60.9 |
+| CPU for each hop, µs | 41.2, 40.9, 41.5 | 41.5, 39.9, 42.6 |
+| The median node's memory, MiB | 45.0 | 46.5 |
+| Time that the cores waited for the host, s | 78, 40, 58 | 67, 178, 97 |
+
+The fixes cost more [where a machine is nearly full](bugs/nearly-full-machine-refuses-payments.md#on-real-processes).
