@@ -19,3 +19,8 @@ The rolling restart's mesh of 60 nodes, with no fault, ran beside 7ee4699c on a 
 
 So this is mostly what [the fix for surges](../surges.md) costs: the window no longer learns a delay of over 0.25 s. A likely reason for the size of the gap is that shorter waits make smaller batches, since a hop took 94 µs against 76. That was not traced.
 The script took such a core for a failed set-up in each of its forms. Its `--decay` form now keeps that demand, and is expected to fail. The others step their load down.
+
+On a slower host, that mesh delivered 60% at 6,000 a second where 7ee4699c delivered 99%, and a calm run at 3,611 fell from 100% to 86%. Beside other work, some seconds fell to 70% even at 2,000.
+Its payments take about 0.4 s at any of these loads, and the window takes 0.47 s for late. So the script's control now has a tenth of the load, and `--decay` keeps what it demanded.
+
+**Tried:** Learning a delay of up to 0.4 s. It was built, but the machine was too crowded for its runs to show anything, and it was not tried against a surge. So it was not kept.

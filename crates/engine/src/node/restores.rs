@@ -117,6 +117,9 @@ impl Node {
         let part = Receipt::find(cx, account, id).ok();
         let lacking = amount.saturating_sub(part.as_ref().map_or(Total::ZERO, |it| it.delivered));
         self.payments.check_purpose(cx, Purpose::Lost)?;
+        if let Some(other) = Receipt::of_any_account(cx, id).filter(|it| it.account != account) {
+            return Err(Refusal::Invalid(format!("the receipt {id} is of the account {}", other.account)));
+        }
         let is_whole = part.as_ref().is_some_and(|it| it.closed && !it.short);
         if first.is_some() || is_whole || Review::find(cx, account, id).is_ok() {
             return Err(Refusal::Invalid(format!(

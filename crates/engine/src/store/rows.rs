@@ -72,14 +72,17 @@ impl Credit {
 }
 
 impl Receipt {
+    /// The caller chose the id, so it may name any row: another account's, or one that is no activity.
+    pub(crate) fn of_any_account(cx: &mut Context<'_>, id: Id) -> Option<Self> {
+        match Activity::open(&cx.journal.find(&id.bytes)?, cx.journal.day_keys()) {
+            Ok(Activity::Received(it)) => Some(it),
+            _ => None,
+        }
+    }
+
     pub(crate) fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<Self, Refusal> {
-        // The caller chose the key, so it may name any row: another account's, or one that is no activity.
-        match cx.journal.find(&id.bytes).map(|value| Activity::open(&value, cx.journal.day_keys())) {
-            Some(Ok(Activity::Received(it)))
-                if it.account == account && it.delivered > it.withheld + it.apart =>
-            {
-                Ok(it.credited())
-            }
+        match Self::of_any_account(cx, id) {
+            Some(it) if it.account == account && it.delivered > it.withheld + it.apart => Ok(it.credited()),
             _ => Err(Refusal::NotFound(format!("account {account} has no receipt with the id {id}"))),
         }
     }

@@ -45,6 +45,8 @@ pub struct Roster {
     pub vacated: Vec<Endpoint>,
     /// The same for the backup's [stores](JournalSettings::store).
     pub left_stores: Vec<u32>,
+    /// Where the last move went. The instance that makes the next one may have missed it.
+    pub moved_to: Option<u32>,
 }
 
 /// A start that accepted a loss went on from this length of the archive. What older copies have beyond it was abandoned.
@@ -86,7 +88,7 @@ impl Roster {
         let began_in = if bytes.is_empty() { None } else { take(&mut bytes)? };
         let (retention, day_key) = if bytes.is_empty() { Default::default() } else { take(&mut bytes)? };
         let vacated = if bytes.is_empty() { Vec::new() } else { take(&mut bytes)? };
-        let left_stores = if bytes.is_empty() { Vec::new() } else { decode(bytes)? };
+        let (left_stores, moved_to) = if bytes.is_empty() { Default::default() } else { decode(bytes)? };
         Ok(Self {
             members,
             cuts,
@@ -101,6 +103,7 @@ impl Roster {
             day_key,
             vacated,
             left_stores,
+            moved_to,
         })
     }
 
@@ -112,7 +115,7 @@ impl Roster {
         encode_into(&(self.restore, self.is_backed_up, self.began_in, self.retention, self.day_key), out);
         // Release 7ee4699c reads nothing after that, and its standby follows this primary until something moves.
         if !self.left_stores.is_empty() {
-            encode_into(&(&self.vacated, &self.left_stores), out);
+            encode_into(&(&self.vacated, &self.left_stores, self.moved_to), out);
         } else if !self.vacated.is_empty() {
             encode_into(&self.vacated, out);
         }
@@ -124,11 +127,12 @@ impl Roster {
     }
 
     pub fn move_store(&mut self, from: Option<u32>, to: Option<u32>) {
-        self.left_stores.retain(|it| ![from, to].contains(&Some(*it)));
-        self.left_stores.extend(from.filter(|_| from != to));
-        if self.left_stores.len() > MAX_LEFT_STORES {
-            self.left_stores.remove(0);
+        for left in [from, self.moved_to] {
+            self.left_stores.retain(|it| ![left, to].contains(&Some(*it)));
+            self.left_stores.extend(left.filter(|_| left != to));
         }
+        self.left_stores.drain(..self.left_stores.len().saturating_sub(MAX_LEFT_STORES));
+        self.moved_to = to.filter(|_| !self.left_stores.is_empty());
     }
 
     pub fn doubts(&self) -> &[Doubt] {
