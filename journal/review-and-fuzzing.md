@@ -105,3 +105,11 @@ a crash has lost, and the repeat of a removal must succeed. So the API stays as 
 - On a new connection, all unanswered bundles are sent in one round. If they come to more than 8 MiB, the connection closes again
   until enough have expired. This was read, and not reproduced.
 - Just after a restart, a replay marked as re-sent can still be counted by the payer alone. That [costs only the replayer](../docs/internals/bound.md#why-it-holds), and a test shows it.
+
+## Fuzzing after the fixes since the fourth release
+
+Each target ran for ten minutes at 7dddbd75, from no corpus and on a crowded machine. None failed. The roster has gained one field since.
+
+| Target | `mesh` | `journal` | `backup` | `gossip` | `hub` | `snapshot` | `ilp` |
+|---|---|---|---|---|---|---|---|
+| Inputs | 77,225 | 315,056 | 1,227,191 | 2,938,790 | 5,708,524 | 33,930,764 | 92,789,155 |
