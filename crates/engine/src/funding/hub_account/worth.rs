@@ -27,7 +27,7 @@ pub struct Holds {
     pub capturable: Total,
     /// What the peers that are not connected could release.
     pub absent: Total,
-    /// What open lanes could release in all, if their peers were there and willing.
+    /// What open lanes could release beyond `releasable`, if their peers were there and willing.
     pub recoverable: Total,
 }
 
@@ -46,7 +46,8 @@ impl HubAccount {
             let unspent = lane.exposure() - lane.loss();
             if lane.limits.is_some() {
                 holds.uncaptured += lane.uncaptured();
-                holds.recoverable += movable(unspent);
+                let counted = if lane.agreed { unclaimed } else { Total::ZERO };
+                holds.recoverable += movable(unspent).saturating_sub(counted);
             } else {
                 holds.uncaptured += capturable;
                 holds.stranded += lane.uncaptured() - capturable;
