@@ -70,6 +70,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [A second record](record-check-2.md) | 46,631 requests under faults and restores, checked against the promises |
 | [A third record](record-check-3.md) | 99,776 requests, and seven bugs after restores |
 | [A fourth record](record-check-4.md) | 86,850 requests, and six bugs, none of which lost confirmed money |
+| [A fifth record](record-check-5.md) | 42,198 requests, and one small bug |
 | [Eased checks](eased-checks.md) | What each check that was eased before the fourth release demands now, and whether it holds |
 | [Narrowed excuses](narrowed-excuses.md) | What the random world still excuses after its failing seeds were traced |
 | [Strict checks](strict-checks.md) | Restoring the checks that were eased, and the allowances that stay |

@@ -70,3 +70,14 @@ In the fourth, 261 at aac93412, an atomic payment did not end. Its receiver had 
 The script tried to charge it without first abandoning it, which is refused while a bundle is in flight. The audit's 19.74 USD came of that script ending before it had booked its payments. That build, with only the script mended, runs the seed with a clean audit, so nothing was lost.
 
 Of 1,000 seeds from 770,001, one failed: 770519, with the words of 553038. There too the node that said so had been put back whole. It fails alike at 4cf0f363, and was not traced further.
+
+## 5,000 more
+
+Six of the seeds from 1,000,001 failed at 7dddbd75. All but the first are in `connectors/untraced-worlds --open`, with 770519.
+
+| Seed | Shows | As far as is known |
+|---|---|---|
+| 1001919 | A node panics | [Fixed](waiting-withdrawal-stops-node.md) |
+| 1000300 | An outside payment fails for want of its store, with nothing sent | The words of 620424. It fails at 4cf0f363 too |
+| 1002362, 1002707, 1002710 | A relay offers more time than its source gave | No sweep had shown it before [the extra time for a frozen hop](paused-source-swallows-delay.md). In the first, the next hop had just been taken over, and the offer is half a second beyond the witness's limit on that peer's clock. The other two look like flights from before a restart. Whether the node or the witness is wrong was not traced |
+| 1003292 | An outside receiver has one packet more than a complete payment delivered | Two nodes of that world replay. Who paid was not traced. It fails at 4cf0f363 too |

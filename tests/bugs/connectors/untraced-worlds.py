@@ -1,13 +1,14 @@
 """These random worlds each once broke a promise. A change to the engine can move a seed, so holding shows no fix.
 
---denied runs the one in which a node denies a packet that it took, and --control a seed that passes.
+--open runs those that still fail, and --control a seed that passes.
 """
 
 import os
 import subprocess
 import sys
 
-FOUND = [770519] if "--denied" in sys.argv else [74, 86, 109, 552584, 553038, 553210, 555069, 555259]
+OPEN = [770519, 1000300, 1002362, 1002707, 1002710, 1003292]
+FOUND = OPEN if "--open" in sys.argv else [74, 86, 109, 552584, 553038, 553210, 555069, 555259, 1001919]
 SEEDS = [1] if "--control" in sys.argv else FOUND
 
 
