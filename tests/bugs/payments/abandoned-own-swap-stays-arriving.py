@@ -9,6 +9,7 @@ from decimal import Decimal
 from firm import must
 from frame import run
 from operators import Network, need, within
+from own_swap import freeze_with_a_piece
 
 PAYMENT = "/v1/accounts/main/payments/k"
 
@@ -24,7 +25,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     order = {"key": "k", "to": to, "amount": "5000", "mode": "auto", "packet": "0.05", "timeout_s": 600}
     must(a, "POST", "/v1/accounts/main/payments?wait_s=0", order)
     need("a part", lambda: Decimal(a.get(PAYMENT)["sent"]) > 0)
-    maker.process.send_signal(signal.SIGSTOP)
+    freeze_with_a_piece(a, maker)
     need("an overdue piece", lambda: a.balance(field="overdue") > 0, 40)
     if control:
         must(a, "POST", f"{PAYMENT}/abandon?doubt=reserve")
