@@ -14,3 +14,4 @@ Readers who wrote none of the changes read them, and ran nothing.
 | A refund's key is refused only to an account's token, so the operator's case of a new script is expected to fail | As strict | That bug has rank 2, as the customer's had |
 | Three new postings are spoilt, and the simulator passes on two new arguments | As strict | |
 | The rolling restart's control failed with 86% on a full core. It now demands the 90% at a tenth of the load, and `--decay` keeps the old demand | Weaker only in drift | The control again demands no drift at each of the old loads, as the reader asked |
+| Two scripts of a swap at home pause its maker only while it has a piece | As strict | A plain pause often caught only pieces that had come home, which never go overdue. That failed a set-up in CI. The new form held 90 times in 90 |
