@@ -103,6 +103,19 @@ fn a_withdrawal_that_the_equity_no_longer_covers_is_returned() {
 }
 
 #[test]
+fn a_closed_lane_with_a_fulfill_due_leaves_a_withdrawal_what_the_open_ones_hold() {
+    for (peers, amount, is_covered) in [(1, "50", false), (2, "100", true), (2, "100.01", false)] {
+        let mut world = World::new(peers, &format!("{peers}00"));
+        world.change(0, |books, id| books.count_due(id, "10".parse().unwrap()));
+        (1..peers).for_each(|peer| world.set_connected(peer, false));
+        world.withdraw(amount);
+        world.change(0, |books, id| books.set_limits(id, None));
+        world.run(1.0);
+        assert_eq!(world.withdraw(amount) == PayoutState::Pending, is_covered, "{amount}");
+    }
+}
+
+#[test]
 fn a_withdrawal_waits_for_a_swap_in_flight_that_needs_its_money() {
     let mut world = World::new(0, "100");
     world.node.machine.promised = Box::new(|_| usd("1"));
