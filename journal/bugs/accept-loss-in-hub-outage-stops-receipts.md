@@ -8,5 +8,6 @@
 - **Why it stayed:** On old books that credit may be spent, and the node would pay its customers for packets that it cannot capture. One copy cannot show that it is whole.
 - **Mended in part:** A reboot that lost no disk [no longer needs `accept_loss`](vouched-books-wait-for-no-hub.md).
 - **Not tried:** Keeping the credit if the operator gives `data/not-restored` as well, or if the copy ends in a clean stop. A backup can end in one too.
-- **The two histories:** The folder is the latest, or it is a copy from before the peer spent its whole hold. Only that peer knows which, and it gains by lying. To count the credit in the first lets it spend the hold twice in the second, which passes the bound.
+- **The two histories:** The folder is the latest, or it is a copy from before the peer spent its whole hold. A clean stop can end either, the mirrors are empty, and the hub is down. Only that peer knows which, and it gains by lying. One packet taken in the second is one that no hold pays for, and a paying peer must leave no debt. These were argued, not run.
+- **What they do not show:** That the bound would be passed. Packets taken on trust could be counted against `cap_in`, which would keep the bound but for losses that the old books have forgotten. It would let a peer leave a debt of that much, and receipts would stop again once it was used.
 - **Test:** `journal/accept-loss-in-hub-outage-stops-receipts --strict`, which is expected to fail. The plain form bounds the harm, and must hold.
