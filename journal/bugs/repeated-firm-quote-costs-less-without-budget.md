@@ -6,4 +6,4 @@
 - **Fix:** It does so for every firm quote that completes.
 - **Test:** `restores/repeated-firm-quote-costs-less-without-budget`.
 - **Cost:** None.
-- **Limits:** The repeat's fee is not rounded as the quote's was, though its total is right. If it comes back uncovered, the margin stays with the operator, as it does once a cover has lapsed.
+- **Limits:** If the repeat comes back uncovered, the margin stays with the operator, as it does once a cover has lapsed.

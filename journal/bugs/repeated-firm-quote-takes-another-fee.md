@@ -1,8 +1,9 @@
-# A firm quote that a restore lost is repeated with another fee
-
-**Open.** No fix has been tried.
+# A firm quote that a restore lost was repeated with another fee
 
 - **Found by:** Independent testing by a record of clients' requests.
-- **Shows as:** A quote of 9.25 with a fee of 0.35 is repeated after the restore with a fee of 0.3425. The customer's total and the receiver's amount are right.
-- **Cause:** The quote had rounded its fee up to the hub's unit. The restore has lost it, so the fee is worked out anew from the amount.
-- **Test:** `restores/repeated-firm-quote-takes-another-fee`, which is expected to fail.
+- **Showed as:** A quote of 9.25 with a fee of 0.35 was repeated after the restore with a fee of 0.3425. The customer's total and the receiver's amount were right.
+- **Cause:** The quote had rounded its fee up to the hub's unit. The restore had lost it, so the fee was worked out anew from the amount.
+- **Fix:** A firm quote that completes has its fee rounded in the same way. That gives the quote's fee, whichever side it fixed.
+- **Test:** `restores/repeated-firm-quote-takes-another-fee`.
+- **Cost:** None.
+- **Limits:** The repeat goes by the account's fee as it is now, since nothing vouches for the one in a lost quote's id. It is not rounded if it ends before the hub has said what its unit is. Its total is right in both cases.

@@ -1,8 +1,9 @@
 """A customer with a fee pays a firm quote that was made in the lost window. The payment is repeated after the restore.
 
-In the control the backup has the quote.
+In the control the backup has the quote. With --deliver the quote fixes what arrives.
 """
 
+import sys
 from decimal import Decimal
 
 from firm import must
@@ -18,16 +19,18 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.put("/v1/accounts/amina/fee", {"fixed": {"USD@york": "0.25"}, "share_ppm": 10_000, "credit_to": "main"})
     if not control:
         back_up_once(a)
-    quote = must(a, "POST", "/v1/accounts/amina/quotes", {"key": "q", "to": it.to, "amount": "9.25"})
+    side = "deliver" if "--deliver" in sys.argv else "amount"
+    quote = must(a, "POST", "/v1/accounts/amina/quotes", {"key": "q", "to": it.to, side: "9.25"})
     if control:
         back_up_once(a)
-    first = it.send("k", "9.25", quote=quote["id"])
+    first = it.send("k", quote["amount"], quote=quote["id"])
     need("the payment", lambda: (first["state"], first["fee"]) == ("complete", quote["fee"]), 0)
     restore_site(a)
-    need("the repeat", lambda: it.send("k", "9.25", 5, quote=quote["id"])["state"] == "complete", 60)
+    need("the repeat", lambda: it.send("k", quote["amount"], 5, quote=quote["id"])["state"] == "complete", 60)
     repeat = it.read("k")
     seen = f"{repeat['fee']} of {repeat['sent']}"
-    return Decimal(repeat["fee"]) == Decimal(quote["fee"]), f"expected the quote's fee of {quote['fee']}; saw {seen}"
+    is_same = all(Decimal(repeat[field]) == Decimal(first[field]) for field in ("fee", "sent"))
+    return is_same, f"expected the quote's fee of {quote['fee']} of {first['sent']}; saw {seen}"
 
 
 run(case)

@@ -147,6 +147,11 @@ impl Progress {
         if cover.is_none() && !is_paid {
             return None;
         }
+        if is_paid && let Ok(Some(decimals)) = host.funding.decimals_of(self.payment.order.from) {
+            // The fee of a quote that a restore had lost is worked out anew, and the quote's was in whole units.
+            let Payment { fee, order, .. } = &mut self.payment;
+            *fee = Some(fee.round_to(decimals, Round::Up)).filter(|it| *it < order.amount).unwrap_or(*fee);
+        }
         self.payment.sent = if is_paid { self.net_amount() } else { charged };
         self.payment.cost = (cost != self.payment.sent).then(|| cost.into());
         let Payment { order, sent, .. } = &self.payment;
