@@ -7,4 +7,4 @@
 - **Fix:** The amount is always the receipt's total, as the operator's records show it. The account gets what the books lack of that, and a refund sends the total.
 - **Test:** `restores/part-lost-receipt-cannot-be-credited`, which used to give the rest and now gives the total, and `restores/part-lost-receipt-is-credited-once`.
 - **Cost:** None.
-- **Limits:** The receipt itself still shows only its part. A refund that began before the credit stays at that part. A receipt with a review cannot be credited so. The operator's total is believed, also for a receipt that had ended short before the backup.
+- **Limits:** The receipt itself still shows only its part. A refund that began before the credit stays at that part. The operator's total is believed, also for a receipt that had ended short before the backup.

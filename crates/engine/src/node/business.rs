@@ -275,6 +275,11 @@ impl Node {
         )?;
         if let Some((id, _)) = crate::Receipt::lost_of(account, &key).find(cx) {
             crate::Receipt::stand_in(account, id).write(cx, &None);
+            if let Some(invoice) =
+                Credit::counted_by(account, &key).find(cx).and_then(|it| Invoice::find(cx, account, it))
+            {
+                invoice.take_back(cx, id, reversal.amount);
+            }
         }
         Ok(reversal)
     }

@@ -8,8 +8,8 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::WallTime;
 
 use super::Node;
-use crate::business::{Invoice, InvoiceState, RemittanceState, Review};
-use crate::history::{Activity, Receipt, own_account};
+use crate::business::{Invoice, InvoiceState, RemittanceState, Review, ReviewState};
+use crate::history::{Activity, Credit, Receipt, own_account};
 use crate::payments::PreparedOrder;
 use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
 use crate::settings::Versions;
@@ -114,14 +114,34 @@ impl Node {
                 Err(Refusal::KeyReused(key))
             };
         }
+        let review = Review::find(cx, account, id).ok();
         let part = Receipt::find(cx, account, id).ok();
+        let is_released =
+            part.is_some() && review.as_ref().is_some_and(|it| it.state == ReviewState::Released);
         let lacking = amount.saturating_sub(part.as_ref().map_or(Total::ZERO, |it| it.delivered));
         self.payments.check_purpose(cx, Purpose::Lost)?;
         if let Some(other) = Receipt::of_any_account(cx, id).filter(|it| it.account != account) {
             return Err(Refusal::Invalid(format!("the receipt {id} is of the account {}", other.account)));
         }
         let is_whole = part.as_ref().is_some_and(|it| it.closed && !it.short);
-        if first.is_some() || is_whole || Review::find(cx, account, id).is_ok() {
+        // An outside sender's money comes under a lost id whether it is sent again or is more.
+        let restored_at = Seam::last(cx).map(|it| it.at);
+        let may_be_new = |it: &&Receipt| it.taken == Total::ZERO && (it.closed || Some(it.at) >= restored_at);
+        if let Some(it) = part.as_ref().filter(may_be_new).filter(|_| first.is_none()) {
+            return Err(Refusal::Invalid(format!(
+                "the receipt {id} has {} {}, which its outside payer may have sent since the restore: ask that \
+                 payer what it has paid in all, and credit what is missing without `--lost`",
+                it.delivered, it.method
+            )));
+        }
+        if review.as_ref().is_some_and(|it| it.state == ReviewState::Held && it.payout.is_none())
+            && first.is_none()
+        {
+            return Err(Refusal::Invalid(format!(
+                "the books already have the receipt {id} as a review: release that, and then credit any more"
+            )));
+        }
+        if first.is_some() || is_whole || review.is_some() && !is_released {
             return Err(Refusal::Invalid(format!(
                 "the books already have the receipt {id}, or a credit for it"
             )));
@@ -139,6 +159,7 @@ impl Node {
         if let Some(other) = invoice.as_ref().filter(|it| it.address.method != method) {
             return Err(Refusal::Invalid(format!("the invoice is in {}", other.address.method)));
         }
+        let counted_by = Credit::counted_by(account, &key);
         let credit = self.credit(cx, account, key, method, lacking)?;
         stand_in.write(cx, &Some(said));
         named.write(cx, &asked);
@@ -146,6 +167,7 @@ impl Node {
             matches!(it.state, InvoiceState::Open | InvoiceState::Expired | InvoiceState::Processing)
         }) {
             invoice.receive(cx, id, lacking, false);
+            counted_by.write(cx, &invoice.id);
         }
         Ok(credit)
     }

@@ -133,7 +133,10 @@ impl Node {
                 self.payments.receipt_at_home(*account, key).inspect(|id| needs.receipt(cx, *id));
             }
             Request::Credit { account, key, .. } | Request::Business(Business::Reverse { account, key }) => {
-                needs.keyed(cx, &["credit", "reversal"], *account, key)
+                needs.keyed(cx, &["credit", "reversal"], *account, key);
+                let counted_by = matches!(request, Request::Business(_))
+                    .then(|| crate::history::Credit::counted_by(*account, key).find(cx));
+                needs.invoice(cx, *account, counted_by.flatten());
             }
             Request::CreditLost { account, key, lost, .. } => {
                 needs.keyed(cx, &["credit", "reversal"], *account, key);

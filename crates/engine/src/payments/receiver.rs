@@ -20,6 +20,8 @@ use crate::store::Needs;
 use crate::switch::{Delivery, Passage, Reception};
 use crate::upstream::Upstream;
 
+const CREDITED_BY_HAND: &str = "the receiver lost its record of this payment in a restore, and has credited it by hand: do not pay again";
+
 /// A bundle whose parts are all there, and all from the sender.
 struct Opened {
     terms: Terms,
@@ -110,7 +112,7 @@ impl Payments {
         }
         let in_series = opened.terms.in_series.and_then(|it| Some((it, sender_of(destination)?)));
         in_series.inspect(|(it, from)| _ = needs.row(cx, it.row(from)));
-        let may_be_credited = self.aftermath.was_restored() && opened.terms.value > Amount::ZERO;
+        let may_be_credited = self.aftermath.was_restored();
         if may_be_credited {
             needs.refundable(cx, to.account, Id { bytes: key });
         }
@@ -173,6 +175,17 @@ impl Payments {
             _ if is_stray => Verdict::Spent,
             _ => take(&mut receipt, opened, credit, has_account),
         };
+        // The operator's credit does not say what the payer sent, and the books' own total would have it pay again.
+        let is_last_word =
+            verdict != Verdict::Taken && receipt.closed || matches!(verdict, Verdict::Unpayable(_));
+        let is_whole = receipt.taken > Total::ZERO && !receipt.short;
+        if may_be_credited
+            && is_last_word
+            && !is_whole
+            && receipt.credited_beyond(cx, Id { bytes: key }) > Total::ZERO
+        {
+            return Err(Rejection::new(Code::T99_APPLICATION_ERROR, CREDITED_BY_HAND));
+        }
         let is_apart =
             receipt.short && (pieces.is_some() || returned.is_none() && receipt.apart > Total::ZERO);
         let voucher = match returned {
@@ -182,7 +195,9 @@ impl Payments {
         let tally = Tally { voucher, ..tally_of(&receipt, verdict) };
         let piece = pieces.filter(|_| gathered.is_some() || !receipt.closed);
         // Its payer was restored too, and pays again what the operator has made good.
-        let is_credited = may_be_credited && Receipt::has_stand_in(cx, to.account, Id { bytes: key });
+        let is_credited = may_be_credited
+            && opened.terms.value > Amount::ZERO
+            && Receipt::has_stand_in(cx, to.account, Id { bytes: key });
         let is_doubted =
             is_credited || matches!(&invoice, Some(Ok(it)) if self.aftermath.may_have_been_paid(it));
         let needs_review = host.withholds(&receipt, passage.upstream, is_doubted);

@@ -73,6 +73,20 @@ impl Invoice {
         self.archive(cx);
     }
 
+    /// The credit for a lost `payment` has been reversed.
+    pub(crate) fn take_back(mut self, cx: &mut Context<'_>, payment: Id, amount: Total) {
+        self.received = self.received.saturating_sub(amount);
+        self.payment.take_if(|it| *it == payment);
+        self.state = match self.state {
+            InvoiceState::Paid | InvoiceState::Processing if self.due() > Some(Total::ZERO) => {
+                InvoiceState::Open
+            }
+            InvoiceState::Closed if self.received == Total::ZERO => InvoiceState::Void,
+            state => state,
+        };
+        self.archive(cx);
+    }
+
     fn state_when_whole(&self) -> InvoiceState {
         if self.withheld > Total::ZERO { InvoiceState::Processing } else { InvoiceState::Paid }
     }

@@ -65,6 +65,11 @@ impl Credit {
         super::Memo::new(entry_key("credited since restore", account, ""))
     }
 
+    /// The invoice that counts a credit for a lost receipt.
+    pub(crate) fn counted_by(account: Name, key: &str) -> super::Memo<Id> {
+        super::Memo::new(entry_key("credit counted by", account, key))
+    }
+
     /// For the row of a return: the id of the review for the part that such a credit may have given.
     pub(crate) fn doubt_id(&self) -> Id {
         Id { bytes: entry_key("doubted return", self.account, &self.key) }
@@ -94,6 +99,12 @@ impl Receipt {
 
     pub(crate) fn has_stand_in(cx: &mut Context<'_>, account: Name, id: Id) -> bool {
         Self::stand_in(account, id).find(cx).flatten().is_some()
+    }
+
+    /// What the operator has credited as lost beyond all that the books have of it.
+    pub(crate) fn credited_beyond(&self, cx: &mut Context<'_>, id: Id) -> Total {
+        let credit = Self::stand_in(self.account, id).find(cx).flatten();
+        credit.map_or(Total::ZERO, |((_, total), _)| total.saturating_sub(self.delivered))
     }
 
     /// The lost receipt that a credit stands in for, the invoice that it paid, and the total that was given for it.

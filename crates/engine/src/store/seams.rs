@@ -45,6 +45,10 @@ impl Seam {
         Memo::new(free.expect("there is no end to them")).write(cx, &self);
     }
 
+    pub fn last(cx: &mut Context<'_>) -> Option<Self> {
+        (0..).map_while(|index| Memo::new(Self::key(index)).find(cx)).last()
+    }
+
     /// What a counter that had come to `last` goes on from.
     pub fn leap(self, last: u64) -> u64 {
         self.leap_at(NUMBERS_PER_MS, last)

@@ -75,7 +75,7 @@ impl Payments {
         let name = Address::split(bundle.destination).and_then(|(_, rest)| rest.split_once('.'));
         needs.invoice(cx, to.account, name.and_then(|(_, name)| self.invoice_id(to.node, to.account, name)));
         check_at_hand(&needs)?;
-        let (key, mut receipt) = open_receipt(cx, &to, bundle.destination)?;
+        let (key, mut receipt) = open_receipt(cx, &to, bundle.destination, self.aftermath.was_restored())?;
         let seal = |kind, amount: Amount, frames| {
             envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames })
         };
@@ -182,9 +182,23 @@ fn open_receipt(
     cx: &mut Context<'_>,
     to: &Address,
     destination: &str,
+    was_restored: bool,
 ) -> Result<(EntryKey, Receipt), Rejection> {
-    let mut found = fetch_receipt(cx, to, destination)?;
-    let mut nth = |number: u64| fetch_receipt(cx, to, &format!("{destination} {number}"));
+    let mut fetch = |name: &str| {
+        let (key, mut receipt) = fetch_receipt(cx, to, name)?;
+        if was_restored {
+            let (id, mut needs) = (Id { bytes: key }, Needs::default());
+            needs.refundable(cx, to.account, id);
+            check_at_hand(&needs)?;
+            // The credit for a lost receipt ends it. Its sender may yet ask whether that money arrived.
+            let lost = receipt.credited_beyond(cx, id);
+            receipt.closed |= lost > Total::ZERO;
+            receipt.stream_total = (receipt.stream_total + lost).min(Total::MAX);
+        }
+        Ok::<_, Rejection>((key, receipt))
+    };
+    let mut found = fetch(destination)?;
+    let mut nth = |number: u64| fetch(&format!("{destination} {number}"));
     // Doubling and then halving, since an address may have been paid thousands of times.
     let (mut closed, mut open, mut carried) = (0, 0, Total::ZERO);
     while found.1.closed {
