@@ -23,4 +23,22 @@ The script took such a core for a failed set-up in each of its forms. Its `--dec
 On a slower host, that mesh delivered 60% at 6,000 a second where 7ee4699c delivered 99%, and a calm run at 3,611 fell from 100% to 86%. Beside other work, some seconds fell to 70% even at 2,000.
 Its payments take about 0.4 s at any of these loads, and the window takes 0.47 s for late. So the script's control now has a tenth of the load, and `--decay` keeps what it demanded.
 
-**Tried:** Learning a delay of up to 0.4 s. It was built, but the machine was too crowded for its runs to show anything, and it was not tried against a surge. So it was not kept.
+## Five other windows, on a quiet host
+
+One build took each setting from its environment. Twelve meshes ran at a time, on a core each, alternately with 7ee4699c, three times.
+"Calm" is that mesh of 60 nodes at 8,000 packets a second: the share delivered from 2 to 7 s, and from 12 to 17 s, in each run.
+"Surge" is 80 nodes with 30 s at 5,000 and at 16,000 payments a second: how many took over 5 s, in all six runs.
+
+| Window | Calm, early | Calm, later | Surge |
+|---|---|---|---|
+| 7ee4699c, 18 runs | 82 to 100 | 97 to 100 | Not run |
+| **As it is** | 92, 88, 50 | 100, 86, 88 | 17 |
+| It learns up to 0.4 s | 82, 60, 82 | 100, 97, 98 | 16 |
+| It learns up to 0.6 s | 94, 94, 81 | 96, 100, 99 | 92 |
+| A line of 0.3 s in an overload | 67, 95, 84 | 86, 100, 84 | 979 |
+| Both 0.4 s and that line | 69, 76, 69 | 76, 99, 100 | 41 |
+| It tolerates a queue of 0.6 s | 56, 65, 96 | 82, 96, 98 | 9,765, and 25 USD lost |
+
+At 6,000 a second the present window delivered 93 to 100% throughout. From 22 s on, every window delivered 91% or more at both rates. So on a quiet host most of the gap is in a mesh's first seconds, and no setting closes it.
+Learning more looks better later on, by about the spread between runs. But the window then takes a slowly growing queue for the usual delay again, and aims at 1 or 1.5 s,
+where `a_queue_never_becomes_the_usual_delay_however_mild_or_early_the_surge` allows 0.8. So none was kept. A fix needs a signal that tells a slow machine from such a queue.
