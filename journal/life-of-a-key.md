@@ -24,6 +24,6 @@ A file of settings shows its approver every change, and the last version that ch
 
 ## What is left
 
-- A key that 7ee4699c rejected is free. A staff or admin token that it revoked may be unknown.
+- A staff or admin token that 7ee4699c revoked may be unknown.
 - An account that is reopened may get the token that it had when it was closed.
 - A row that is taken out of a waiting payroll still waits, as a pending one would go on.

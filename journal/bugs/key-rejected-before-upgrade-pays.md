@@ -1,11 +1,9 @@
 # A key that was rejected before the upgrade can be paid after it
 
-**Open.** No fix was built.
-
 - **Found by:** Independent testing of the operator's tools.
-- **Shows as:** An approver rejects a payment of 70 under 7ee4699c. After the upgrade its repeat is a new request, and is paid once the allowance has room. No limit of the policy is passed.
-- **Cause:** [A rejection's mark](rejected-payment-is-paid-by-asking.md) is written only by this release. 7ee4699c treats such a key the same way.
-- **Why it stays:** That release dropped the key's scope when a request ended. What is left is the text that the approver saw, in rows of the history that are found by the approval's id.
-  A migration would have to read the whole history, from the store too under retention, recover keys from that text, and hold every payment under a policy until it was done.
-  It would also close keys that a client had been free to use again.
-- **Test:** `requests/key-rejected-before-upgrade-pays`, which is expected to fail.
+- **Showed as:** An approver rejected a payment of 70 under 7ee4699c. After the upgrade its repeat was a new request, and was paid once the allowance had room. No limit of the policy was passed.
+- **Cause:** [A rejection's mark](rejected-payment-is-paid-by-asking.md) is written only by this release. 7ee4699c kept only the words that the approver saw.
+- **Fix:** A node or hub reads those words once, and closes each key that is unused and does not wait. With fewer than 50 decisions they are all in memory, and the start does it. Otherwise it reads the history while it serves, and staff's keyed requests wait for an approver until it is done. It had first been argued that this would hold every payment, and nothing was built.
+- **Test:** `requests/key-rejected-before-upgrade-pays`, and `requests/every-kind-of-old-rejection-is-final` for the other kinds, a hub and a long history.
+- **Cost:** One reading of the history, from the store too under retention, with no allowance meanwhile. A restart begins it again. A client can no longer reuse such a key. A hub's standby of 7ee4699c cannot read the record of the first that is closed.
+- **Limits:** If a restore comes before the reading, the lost books may have paid such a key. So a node reads only once it expects no repeats, and a hub at its next start. A hedge had no key in that release's words, and a hub's reference of over 140 bytes was cut, so those stay free.

@@ -43,6 +43,7 @@ pub struct Hub {
     pub(crate) exits: Exits,
     /// Accounts, and how many of their lines have yet to be searched for a former operator's keys.
     pub(crate) to_import: Vec<(PublicKey, u64)>,
+    pub(crate) old_rejections: tallow_oversight::OldRejections,
     pub(crate) roll_call: RollCall,
     pub(crate) arrears: Arrears,
     journal: JournalStatus,
@@ -66,6 +67,7 @@ impl Hub {
             guests: Guests::default(),
             exits: Exits::default(),
             to_import,
+            old_rejections: Default::default(),
             roll_call: RollCall::default(),
             arrears: Arrears::default(),
             journal,
@@ -439,6 +441,7 @@ impl Machine for Hub {
         self.settings.assets = self.assets_in_force();
         self.halted = self.unfit_settings();
         self.start_operator(cx);
+        self.close_rejected_keys(cx);
     }
 
     fn on_net(&mut self, cx: &mut Context<'_>, event: NetEvent<'_>) {
@@ -456,6 +459,7 @@ impl Machine for Hub {
         self.end_roll_call_if_due(cx);
         self.settle_arrears(cx);
         self.attribute(cx);
+        self.close_rejected_keys(cx);
         self.note_backed_up_day(cx);
         while let Some((conn, id, reply)) = self.exits.release(cx) {
             self.sessions.answer(cx, conn, &self.ledger, id, reply);
@@ -465,8 +469,13 @@ impl Machine for Hub {
 
     fn deadline(&self) -> Option<Time> {
         let is_idle = self.ledger.has_imported_keys() && self.unattributed().is_none();
-        let timers =
-            [self.sessions.deadline(), self.exits.look_at, self.roll_call.deadline(), self.arrears.due];
+        let timers = [
+            self.sessions.deadline(),
+            self.exits.look_at,
+            self.roll_call.deadline(),
+            self.arrears.due,
+            self.old_rejections.deadline(),
+        ];
         if is_idle { earliest(timers) } else { Some(Time(0)) }
     }
 

@@ -30,6 +30,10 @@ impl Keeper for InJournal {
         stored::notice(*key).find(cx)
     }
 
+    fn read(value: &[u8]) -> Option<Notice> {
+        stored::read_notice(value)
+    }
+
     fn keep_rejection(cx: &mut Context<'_>, key: EntryKey, id: Name) {
         stored::rejection(key).keep(cx, &id);
     }
@@ -265,7 +269,29 @@ impl Hub {
             return Need::one(role);
         }
         let reference = stored::reference(key).find(cx).map(|text| format!("reference: {text:?}"));
-        Need::counted(role, purse, sum, Meaning::with(summary, reference).keyed("", key, &[]))
+        let need = Need::counted(role, purse, sum, Meaning::with(summary, reference).keyed("", key, &[]));
+        self.old_rejections.guard(need)
+    }
+
+    /// See [`oversight::OldRejections`].
+    pub(crate) fn close_rejected_keys(&mut self, cx: &mut Context<'_>) {
+        // Lost books may have booked such a key after all, and it must be free for its repeat.
+        if cx.journal.has_accepted_loss() {
+            return;
+        }
+        for rejected in self.old_rejections.read_on(cx, &self.ledger.oversight) {
+            let Some(reference) = rejected.quoted("reference") else { continue };
+            let [own, onward] = office::keys_of_reference(&reference);
+            let is_onward =
+                rejected.summary.starts_with("Transfer ") || rejected.summary.contains(" for the customer ");
+            let key = if is_onward { onward } else { own };
+            // A long reference was cut, and so gives another key.
+            if stored::reference(key).find(cx).is_some()
+                && self.done(cx.journal, self.settings.operator, key).is_none()
+            {
+                self.ledger.oversight.close_key(cx, &key, &rejected);
+            }
+        }
     }
 }
 

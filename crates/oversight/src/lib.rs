@@ -5,6 +5,7 @@
 
 mod approval;
 mod need;
+mod old_rejections;
 mod policy;
 mod requests;
 mod staff;
@@ -13,6 +14,7 @@ mod waiting;
 
 pub use approval::{Approval, ApprovalState, KeyUse, Meaning, Notice, Row};
 pub use need::{Need, Who};
+pub use old_rejections::OldRejections;
 pub use policy::{Policy, Purse};
 pub use requests::{Overview, Reply, Request, Served};
 pub use staff::{Caller, NamedToken, Role, Roles, Staff};

@@ -23,7 +23,7 @@ const MAX_BYTES: usize = 128 << 10;
 const MAX_WAITING: usize = 20_000;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The host's history has all of the ended ones, whole.
-const MAX_RECENT: usize = 50;
+pub(crate) const MAX_RECENT: usize = 50;
 const MAX_RECENT_DETAILS: usize = 20;
 const VERSION: u8 = 2;
 
@@ -33,6 +33,8 @@ pub trait Keeper {
     fn append(cx: &mut Context<'_>, record: &[u8]);
     fn archive(cx: &mut Context<'_>, key: EntryKey, notice: Notice);
     fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Notice>;
+    /// `None` for any other row of the history.
+    fn read(value: &[u8]) -> Option<Notice>;
     /// These two are for a row that no history lists, which has the id of a rejected request.
     fn keep_rejection(cx: &mut Context<'_>, key: EntryKey, id: Name);
     fn find_rejection(cx: &mut Context<'_>, key: EntryKey) -> Option<Name>;
@@ -51,7 +53,7 @@ pub struct Oversight<K> {
     pub(crate) waiting: Table,
     pub(crate) recent: VecDeque<Notice>,
     /// How many ids have been given out.
-    issued: u64,
+    pub(crate) issued: u64,
     /// Until some key has been rejected, no request has to look for its own in the history.
     has_rejected: bool,
     keeper: PhantomData<K>,
@@ -402,10 +404,8 @@ impl<K: Keeper> Oversight<K> {
             waiting.cleared_by.is_some(),
         );
         if let Some(key) = waiting.meaning.key.as_ref().filter(|_| state == ApprovalState::Rejected) {
-            K::keep_rejection(cx, key_of_rejection(&key.scope), id);
-            if !self.has_rejected {
-                self.write(cx, Record::HasRejected);
-            }
+            let scope = key.scope;
+            self.note_rejected(cx, &scope, id);
         }
         self.write(cx, Record::Ended(id));
         // Its file stands for it among the recent ones.
@@ -415,6 +415,13 @@ impl<K: Keeper> Oversight<K> {
             self.note_ended(cx, &ended);
         }
         ended
+    }
+
+    pub(crate) fn note_rejected(&mut self, cx: &mut Context<'_>, scope: &EntryKey, id: Name) {
+        K::keep_rejection(cx, key_of_rejection(scope), id);
+        if !self.has_rejected {
+            self.write(cx, Record::HasRejected);
+        }
     }
 
     pub(crate) fn note_ended(&mut self, cx: &mut Context<'_>, ended: &Approval) {

@@ -35,7 +35,7 @@ use std::cell::Cell;
 use crate::gate::{Gate, Held};
 use tallow_journal::pacing::Shortage;
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
-use tallow_oversight::Oversight;
+use tallow_oversight::{OldRejections, Oversight};
 use tallow_wire::{Conn, Malformed, NetEvent, NodeId, PublicKey, SecretKey, Time, earliest};
 
 use self::absences::Absences;
@@ -113,6 +113,7 @@ pub struct Node {
     /// Set from the first start on.
     periods: Option<Periods>,
     oversight: Oversight<InJournal>,
+    old_rejections: OldRejections,
     file_turns: Turns,
     /// [`Books::unexplained`], as far as the maker's positions count it. Only after a restore.
     unexplained: Option<std::collections::BTreeMap<tallow_money::Method, tallow_money::Signed>>,
@@ -165,6 +166,7 @@ impl Node {
             treasury: Treasury::default(),
             periods: None,
             oversight: Oversight::default(),
+            old_rejections: OldRejections::default(),
             file_turns: Turns::default(),
             unexplained: None,
             api_tokens: None,
@@ -556,6 +558,7 @@ impl Machine for Node {
         self.review_memory(cx);
         let is_inherited = self.begin_restore(cx);
         self.with_payments(|payments, host| payments.resume(cx, host, is_inherited));
+        self.close_rejected_keys(cx);
         for (account, cause) in barred {
             self.payments.stop_all(cx, account, cause);
             self.payments.finish_stopping(cx, account);
@@ -593,6 +596,7 @@ impl Machine for Node {
         self.release(cx);
         self.go_on_applying(cx);
         self.pay_approved_rows(cx);
+        self.close_rejected_keys(cx);
         self.with_switch(|switch, parts| switch.expire(cx, parts));
         self.links.fire_timers(cx);
         self.note_silences();
@@ -641,6 +645,7 @@ impl Machine for Node {
             self.removed.deadline(),
             self.applications.deadline(),
             self.next_row_at(),
+            self.old_rejections.deadline(),
             self.payments.deadline(),
             self.funding.deadline(),
             self.prices.deadline(),

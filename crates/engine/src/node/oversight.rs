@@ -2,6 +2,7 @@
 
 mod changes;
 mod needs;
+mod old_rejections;
 mod rows;
 
 use tallow_journal::{Context, EntryKey, Urgency};
@@ -31,6 +32,10 @@ impl Keeper for InJournal {
 
     fn find(cx: &mut Context<'_>, key: &EntryKey) -> Option<Notice> {
         if let Activity::Oversight(notice) = Activity::find(cx, key)? { Some(*notice) } else { None }
+    }
+
+    fn read(value: &[u8]) -> Option<Notice> {
+        if let Activity::Oversight(notice) = Activity::read(value).ok()? { Some(*notice) } else { None }
     }
 
     fn keep_rejection(cx: &mut Context<'_>, key: EntryKey, id: Name) {

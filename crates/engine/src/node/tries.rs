@@ -39,11 +39,16 @@ impl Request {
     }
 
     pub(super) fn note_rejection(&self, cx: &mut Context<'_>) {
-        if let Some(order) = self.row_order()
-            && let Some(next) = TryKey::of(&order.key).next()
-        {
-            after_rejection(order.account, &next).write(cx, &true);
+        // A row that has waited since release 7ee4699c does not say that it is one.
+        if let Some(order) = self.order() {
+            note_rejected_try(cx, order.account, &order.key);
         }
+    }
+}
+
+pub(super) fn note_rejected_try(cx: &mut Context<'_>, account: Name, key: &str) {
+    if let Some(next) = TryKey::of(key).next() {
+        after_rejection(account, &next).write(cx, &true);
     }
 }
 

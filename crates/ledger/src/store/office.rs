@@ -142,6 +142,11 @@ pub fn notice(key: EntryKey) -> Row<Notice> {
     Row(key, PhantomData)
 }
 
+/// For a row of any kind.
+pub fn read_notice(value: &[u8]) -> Option<Notice> {
+    read_v1(value).ok()
+}
+
 pub fn rejection(key: EntryKey) -> Row<Name> {
     Row(key, PhantomData)
 }

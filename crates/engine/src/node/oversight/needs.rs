@@ -27,7 +27,7 @@ impl Node {
     pub(in crate::node) fn need(&mut self, cx: &mut Context<'_>, request: &Request) -> Result<Need, Refusal> {
         let need = self.class(cx, request)?;
         Ok(match request.key() {
-            Some((key, row)) => need.keyed(key, row),
+            Some((key, row)) => self.old_rejections.guard(need.keyed(key, row)),
             None => need,
         })
     }

@@ -1,0 +1,42 @@
+//! Finds the keys of the requests that release 7ee4699c rejected. See [`OldRejections`](tallow_oversight::OldRejections).
+
+use tallow_journal::Context;
+use tallow_money::Name;
+use tallow_oversight::{Approval, OldRejections};
+
+use crate::history::own_account;
+use crate::node::Node;
+use crate::node::tries::note_rejected_try;
+use crate::store::entry_key;
+
+impl Node {
+    pub(in crate::node) fn close_rejected_keys(&mut self, cx: &mut Context<'_>) {
+        // Lost books may have paid such a key after all, which only its repeat can show.
+        if matches!(self.old_rejections, OldRejections::Unread)
+            && self.payments.aftermath.expects_repeats(cx.now.wall)
+        {
+            return;
+        }
+        for rejected in self.old_rejections.read_on(cx, &self.oversight) {
+            let Some(((kind, account), key)) = scope_of(&rejected).zip(rejected.quoted("key")) else {
+                continue;
+            };
+            let row = entry_key(kind, account, &key);
+            if !self.is_used(cx, row) && self.oversight.close_key(cx, &row, &rejected) && kind == "sent" {
+                note_rejected_try(cx, account, &key);
+            }
+        }
+    }
+}
+
+/// The kind and the account of its key, by that release's words.
+fn scope_of(Approval { summary, .. }: &Approval) -> Option<(&'static str, Name)> {
+    let (kind, account) = match Vec::from_iter(summary.split(' '))[..] {
+        ["Pay", _, _, "from", account, ..] => ("sent", account),
+        ["Credit", _, _, "to", account] => ("credit", account),
+        ["Move", _, _, "from", "the", "node's", ..] => return Some(("payout", own_account())),
+        ["Move", _, _, "from", account, ..] => ("payout", account),
+        _ => return None,
+    };
+    Some((kind, account.parse().ok()?))
+}
