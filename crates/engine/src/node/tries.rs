@@ -47,6 +47,7 @@ impl Request {
 }
 
 pub(super) fn note_rejected_try(cx: &mut Context<'_>, account: Name, key: &str) {
+    TryKey::of(key).keep_if_long(cx, account);
     if let Some(next) = TryKey::of(key).next() {
         after_rejection(account, &next).write(cx, &true);
     }
@@ -110,9 +111,8 @@ impl Node {
 
     /// The try before this one, but for rejected ones. The inner `None` is one whose key is too long or too far to find.
     fn last_not_rejected(&self, cx: &mut Context<'_>, account: Name, key: &str) -> Option<Option<String>> {
-        let own = TryKey::of(key);
-        let earlier = (1..own.number).rev().enumerate();
-        let mut keys = earlier.map(|(steps, number)| own.sibling(number).filter(|_| steps < FURTHEST));
+        let earlier = TryKey::of(key).earlier(cx, account).enumerate();
+        let mut keys = earlier.map(|(steps, key)| key.filter(|_| steps < FURTHEST));
         keys.find(|key| !key.as_ref().is_some_and(|key| self.is_rejected(cx, account, key)))
     }
 
@@ -144,8 +144,7 @@ impl Node {
                 break;
             }
         }
-        let own = TryKey::of(key);
-        for earlier in (1..own.number).rev().take(FURTHEST).map_while(|number| own.sibling(number)) {
+        for earlier in TryKey::of(key).earlier(cx, account).take(FURTHEST).map_while(|key| key) {
             needs.payment(cx, entry_key("sent", account, &earlier));
             if needs.furthest.is_some() || !self.is_rejected(cx, account, &earlier) {
                 break;

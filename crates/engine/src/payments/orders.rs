@@ -12,7 +12,7 @@ use tallow_wire::{NodeId, Time, WallTime};
 use super::Payments;
 use super::overtake::tell_taken_twice;
 use super::sending::Sending;
-use super::{PreparedOrder, Progress, StreamDetails};
+use super::{PreparedOrder, Progress, StreamDetails, TryKey};
 use crate::accounts::Free;
 use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
@@ -89,6 +89,10 @@ impl Payments {
             host.parts.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
         }
         self.join_connection(cx, &mut sending.progress)?;
+        let order = &sending.progress.payment.order;
+        if purpose != Purpose::Plain {
+            TryKey::of(&order.key).keep_if_long(cx, order.account);
+        }
         sending.allowance = self.allowance.take();
         sending.waiters = vec![(self.waits.set(until, (key, ticket)), ticket)];
         self.take_on(cx, host, key, &mut sending);

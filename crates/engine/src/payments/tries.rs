@@ -9,6 +9,7 @@ use crate::refusal::LONGEST_KEY;
 use crate::store::{Memo, entry_key};
 
 const DIGEST_BYTES: usize = 12;
+const LONGEST_SUFFIX: usize = " (try 4294967295)".len();
 
 /// The key of a row's second or later try. A hash stands for the end of a key that leaves no room for the number.
 pub fn key_of_try(row_key: &str, number: u32) -> String {
@@ -57,13 +58,37 @@ impl<'a> TryKey<'a> {
     }
 
     /// `None` if the part of the row's key that it needs has been cut off.
-    pub fn sibling(self, number: u32) -> Option<String> {
+    fn sibling(self, number: u32) -> Option<String> {
         match self.abridged() {
             None if number > 1 => Some(key_of_try(self.stem, number)),
             None => Some(self.stem.into()),
             Some((start, digest)) => (number > 1 && number.ilog10() >= self.number.ilog10())
                 .then(|| shortened(start, digest, number)),
         }
+    }
+
+    fn whole(self, account: Name) -> Memo<String> {
+        Memo::new(entry_key("long row", account, &self.series()))
+    }
+
+    /// For a first try, whose key the later ones may have no room for.
+    pub fn keep_if_long(self, cx: &mut Context<'_>, account: Name) {
+        if self.number == 1 && self.stem.len() + LONGEST_SUFFIX > LONGEST_KEY {
+            self.whole(account).write(cx, &self.stem.into());
+        }
+    }
+
+    /// The keys of the tries before it, latest first. `None` is one that was cut off, and that no first try has left.
+    pub fn earlier(
+        self,
+        cx: &mut Context<'_>,
+        account: Name,
+    ) -> impl Iterator<Item = Option<String>> + use<'a> {
+        let whole = self.abridged().and_then(|_| self.whole(account).find(cx));
+        (1..self.number).rev().map(move |number| match &whole {
+            Some(stem) => TryKey { stem, number: 1 }.sibling(number),
+            None => self.sibling(number),
+        })
     }
 
     fn stop(self, account: Name) -> Memo<bool> {
