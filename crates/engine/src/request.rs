@@ -502,6 +502,14 @@ impl Request {
         }
     }
 
+    /// For a payment that has a purpose.
+    pub fn in_file(mut self, file: Option<crate::business::Id>) -> Self {
+        if let Self::PayPrepared { order, .. } = &mut self {
+            order.file = file;
+        }
+        self
+    }
+
     /// Whoever asks, and on whatever proviso.
     pub fn inner(&self) -> &Self {
         if let Self::By(_, request) | Self::Provided(_, request) = self { request.inner() } else { self }

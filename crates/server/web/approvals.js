@@ -94,6 +94,9 @@ async function sequelOf({ summary, details, at, ended_at: endedAt }) {
     const [refund] = await endedUnder(holder, `refund:${id}:`, since, 1);
     return refund ? ofPayment(refund) : { words: "it has not arrived", isSettled: false };
   }
+  // Nothing in their keys tells these rows from other payments.
+  if (/^Make \d+ payments from \S+ in the file /.test(summary))
+    return { words: "run the file again to see what arrived", isSettled: true };
   if (!file) return { words: "", isSettled: true };
   const rows = Number(count);
   const ended = (await endedUnder(employer, `${JSON.parse(file)}/`, since, rows)).map(ofPayment);

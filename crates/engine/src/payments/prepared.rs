@@ -49,6 +49,8 @@ pub struct PreparedOrder {
     /// The account's own token, if that asks.
     pub(crate) token: Option<TokenHash>,
     pub(crate) purpose: Purpose,
+    /// The file that it is a row of, if its key does not say.
+    pub(crate) file: Option<Id>,
     /// An approver has turned it down.
     pub(crate) is_rejected: bool,
 }
@@ -151,6 +153,7 @@ impl From<Order> for PreparedOrder {
             is_defaulted: false,
             token: None,
             purpose: Purpose::Plain,
+            file: None,
             is_rejected: false,
         }
     }
@@ -159,7 +162,7 @@ impl From<Order> for PreparedOrder {
 impl Clone for PreparedOrder {
     /// The keys cannot be copied, so the copy's are left to the node.
     fn clone(&self) -> Self {
-        let Self { is_defaulted, token, purpose, .. } = *self;
-        Self { is_defaulted, token, purpose, ..self.order.clone().into() }
+        let Self { is_defaulted, token, purpose, file, .. } = *self;
+        Self { is_defaulted, token, purpose, file, ..self.order.clone().into() }
     }
 }

@@ -14,12 +14,12 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tallow_engine::business::{Check, Review};
+use tallow_engine::business::{Check, Id, Review};
 use tallow_engine::{Payment, Purpose, Refusal, Reply, Request};
 use tokio::task::yield_now;
 use utoipa::ToSchema;
@@ -38,6 +38,7 @@ use crate::inline::Task;
 pub const NDJSON: &str = "application/x-ndjson";
 /// It is a header, since release 7ee4699c refuses a query or a field that it does not know.
 pub(super) const ROWS: &str = "tallow-rows";
+pub(super) const FILE: &str = "tallow-file";
 const MAX_LINE: usize = 8 * 1024;
 /// Payments in one account's batches that may be without an outcome. Beyond this, their lines wait to be read.
 const MAX_OPEN: usize = 65_536;
@@ -290,7 +291,8 @@ fn line_too_long() -> ApiError {
 /// a chunked request is still being sent.
 ///
 /// The header `Tallow-Rows` says that a line which fails is tried again under another key. During a restore, each line
-/// then acts as if it had `lost`.
+/// then acts as if it had `lost`. Lines that need approval wait as one request if their keys agree up to a slash, or if they
+/// came with the same `Tallow-File`, which is any 32 hex digits.
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/batches",
@@ -306,8 +308,11 @@ async fn batch(
 ) -> Result<Response, ApiError> {
     let wait = wait.duration()?;
     let purpose = if headers.contains_key(ROWS) { Purpose::Row } else { Purpose::Batch };
+    let id_in = |value: &HeaderValue| value.to_str().ok()?.parse::<Id>().ok();
+    let no_id = || ApiError::invalid("the header Tallow-File takes 32 hex digits");
+    let file = headers.get(FILE).map(|value| id_in(value).ok_or_else(no_id)).transpose()?;
     let served = batch.serve(body, move |batch, line| {
-        let prepare = |it| batch.prepare(it).with_purpose(purpose);
+        let prepare = |it| batch.prepare(it).with_purpose(purpose).in_file(file);
         parse_json::<NewPayment>(line)?.into_request(&batch.api, &batch.sender, wait, prepare)
     });
     Ok(served.await)

@@ -22,7 +22,7 @@ use tallow_money::{Method, Name, Total};
 use tokio::time::{sleep, timeout};
 
 use self::instances::Instances;
-use super::batch::NDJSON;
+use super::batch::{FILE, NDJSON, ROWS};
 use super::files::{NewEdition, PaidFile};
 use super::lines::{Lines, write_line};
 use super::paging::MAX_PAGE;
@@ -312,7 +312,7 @@ impl Client {
             sent.fetch_add(burst.len(), Relaxed);
             Ok::<_, Infallible>(lines_of(&burst))
         });
-        self.batch(path, Body::wrap_stream(body), unanswered, false).await
+        self.batch(path, Body::wrap_stream(body), unanswered, &[]).await
     }
 
     /// The same for some rows of a file, in a request that any proxy can pass on. One that has not ended
@@ -321,13 +321,16 @@ impl Client {
         &self,
         account: Name,
         wait_s: u32,
+        file: Option<Id>,
         payments: &[NewPayment],
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<>, ClientError> {
+        let mut headers = vec![(ROWS, "1".into())];
+        headers.extend(file.map(|id| (FILE, id.to_string())));
         self.batch(
             format!("/v1/accounts/{account}/batches?wait_s={wait_s}"),
             lines_of(payments).into(),
             Arc::new(payments.len().into()),
-            true,
+            &headers,
         )
         .await
     }
@@ -337,14 +340,14 @@ impl Client {
         path: String,
         body: Body,
         unanswered: Arc<AtomicUsize>,
-        are_rows: bool,
+        headers: &[(&str, String)],
     ) -> Result<impl Stream<Item = Result<Outcome, ClientError>> + Send + Unpin + use<>, ClientError> {
         if self.instances.are_several() {
             self.get::<()>("/ready").await?;
         }
         let turn = self.instances.turn();
         let request = self.request(turn, Verb::POST, &path);
-        let request = if are_rows { request.header(super::batch::ROWS, "1") } else { request };
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
         let request = send(request.header(header::CONTENT_TYPE, NDJSON).body(body));
         let response = tokio::select! {
             response = request => response?,

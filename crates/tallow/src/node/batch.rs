@@ -92,7 +92,8 @@ pub async fn pay(
             edition = corrections::check(node, batch, &sheet, run).await.with_context(unpaid)?.map(Box::new);
         }
     }
-    let sender = Sender::new(node, terms, options.retry_failed);
+    let name = (batch_key.is_none() && !have_one_start(&sheet)).then(|| sheet.fingerprint.of_all_rows());
+    let sender = Sender::new(node, terms, name, options.retry_failed);
     if may_be_rerun && sheet.has_column("payee_account") {
         payees::check(&sender, sheet.rows()).await.with_context(unpaid)?;
     }
@@ -119,6 +120,13 @@ pub async fn pay(
         .map(|row| Row { payment: NewPayment { edition: edition.clone(), ..row.payment }, ..row });
     send_all(&sender, rows, printer).await;
     printing.await?
+}
+
+/// Whether all keys agree up to a slash, by which the node knows the rows of one file.
+fn have_one_start(sheet: &Sheet<'_>) -> bool {
+    let mut starts =
+        sheet.rows().map(|row| row.payment.key.split_once('/').map(|(start, _)| start.to_owned()));
+    starts.next().is_none_or(|first| (first.is_some() || sheet.count == 1) && starts.all(|it| it == first))
 }
 
 /// Some rows cannot go in a mode that may stop partway.

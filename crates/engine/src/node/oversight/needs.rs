@@ -69,9 +69,9 @@ impl Node {
             | Request::Mark(_)
             | Request::LearnRoute(..) => Need::one(Who::Nobody),
 
-            Request::Pay { order, .. } => self.paying(cx, order, None)?,
+            Request::Pay { order, .. } => self.paying(cx, order, None, None)?,
             Request::PayPrepared { order, .. } => {
-                let need = self.paying(cx, order.order(), None)?;
+                let need = self.paying(cx, order.order(), order.file, None)?;
                 if need.meaning().is_some() && request.follows_rejection(cx) {
                     need.beyond_allowance()
                 } else {
@@ -79,11 +79,12 @@ impl Node {
                 }
             }
             Request::PayOutside { order, details, .. } => {
-                self.paying(cx, order, Some(format!("ILP address: {}", details.destination)))?
+                self.paying(cx, order, None, Some(format!("ILP address: {}", details.destination)))?
             }
             Request::PayUrl { order, pays_due, .. } => self.paying(
                 cx,
                 order,
+                None,
                 pays_due.then(|| "a bill gets exactly what it lacks when this is approved".into()),
             )?,
             Request::Edition { rows: Some(_), .. } => Need::one(Payments),
@@ -348,6 +349,7 @@ impl Node {
         &mut self,
         cx: &mut Context<'_>,
         order: &Order,
+        file: Option<Id>,
         remark: Option<String>,
     ) -> Result<Need, Refusal> {
         // An approved row may outlive the policy.
@@ -367,11 +369,15 @@ impl Node {
         meaning.personal.extend((!memo.is_empty()).then(|| format!("memo: {memo:?}")));
         // A URL is asked while its approver waits, so such a payment is approved by itself.
         let is_url = matches!(to, Payee::Outside(name) if !tallow_ilp::address::is_valid(name));
-        meaning.row = Self::file_of(cx, order).filter(|_| !is_url).map(|file| Row {
-            file: format!("payments from {account} under the key {file:?}"),
-            asset: from.asset(),
-            amount: *amount,
-        });
+        let file = match (self.oversight.key_state(cx, &order.entry_key()), file) {
+            // It stays in the file that it was asked for in.
+            (KeyState::Waits(first), _) => first.meaning.row.as_ref().map(|row| row.file.clone()),
+            (_, Some(file)) => Some(format!("payments from {account} in the file {file}")),
+            _ => {
+                Self::file_of(cx, order).map(|file| format!("payments from {account} under the key {file:?}"))
+            }
+        };
+        meaning.row = file.filter(|_| !is_url).map(|file| Row { file, asset: from.asset(), amount: *amount });
         Ok(Need::counted(Payments, Purse::Moves, (from.asset(), *amount), meaning))
     }
 

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Instant;
 
 use futures_util::StreamExt;
+use tallow_engine::business::Id;
 use tallow_engine::{MOST_SUPERSEDED, Payment, PaymentState};
 use tallow_server::api::{Cause, ClientError, NewPayment, Problem};
 
@@ -18,6 +19,8 @@ use crate::node::terms::{PAUSE, Terms};
 pub struct Sender<'a> {
     node: &'a Node,
     terms: &'a Terms,
+    /// Names the file, if its keys do not.
+    file: Option<Id>,
     retries_failed: bool,
     /// A node that is paused, or has no instance left, would otherwise cost a whole wait for every few rows.
     is_silent: Cell<bool>,
@@ -26,8 +29,8 @@ pub struct Sender<'a> {
 }
 
 impl<'a> Sender<'a> {
-    pub fn new(node: &'a Node, terms: &'a Terms, retries_failed: bool) -> Self {
-        Self { node, terms, retries_failed, is_silent: Cell::new(false), busy_since: Cell::new(None) }
+    pub fn new(node: &'a Node, terms: &'a Terms, file: Option<Id>, retries_failed: bool) -> Self {
+        Self { node, terms, file, retries_failed, is_silent: Cell::new(false), busy_since: Cell::new(None) }
     }
 
     /// Gives one outcome for each row, in their order.
@@ -186,7 +189,7 @@ impl<'a> Sender<'a> {
         rows.retain(Option::is_some);
         let payments: Vec<_> = rows.iter().flatten().map(|row| row.payment.clone()).collect();
         let (client, wait_s) = self.terms.patient_client(self.node);
-        let answers = client.pay_these(self.node.account, wait_s, &payments).await?;
+        let answers = client.pay_these(self.node.account, wait_s, self.file, &payments).await?;
         // All are read first, since a row may need a request of its own, and this one would time out meanwhile.
         for answer in answers.collect::<Vec<_>>().await {
             let answer = answer?;

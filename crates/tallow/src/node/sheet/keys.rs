@@ -39,7 +39,7 @@ pub struct Fingerprint {
     has_keys: bool,
     /// Of the keys of those rows, so that their order does not matter.
     sum: u128,
-    /// The same for all rows, in a file with no `key` column.
+    /// The same for all rows.
     sum_of_all: u128,
     first_line: Option<u64>,
 }
@@ -75,12 +75,15 @@ impl<'a> Keys<'a> {
             ),
             Some(key) => match self.seen.insert(digest(key), line.try_into()?) {
                 Some(first) => bail!("the key {key:?} is on line {first} too"),
-                None => key.into(),
+                None => {
+                    self.fingerprint.sum_of_all += number_of(digest(key));
+                    key.into()
+                }
             },
             None => {
                 let repeat = *self.seen.entry(digest(what)).and_modify(|count| *count += 1).or_default();
                 let own = stand_in(what, repeat);
-                let number = own.iter().fold(0, |sum, byte| sum << 8 | u128::from(*byte));
+                let number = number_of(own);
                 self.fingerprint.sum_of_all += number;
                 if repeat > 0 || is_exact {
                     self.fingerprint.first_line.get_or_insert(line);
@@ -98,6 +101,10 @@ impl<'a> Keys<'a> {
 /// What a row without `deliver` is known by.
 pub(super) fn what_is_paid(to: &Address, amount: Total, from: Method) -> String {
     format!("{to} {amount} {from}")
+}
+
+fn number_of(digest: Digest) -> u128 {
+    digest.iter().fold(0, |sum, byte| sum << 8 | u128::from(*byte))
 }
 
 fn stand_in(what: &str, repeat: u32) -> Digest {
