@@ -40,7 +40,7 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        PreparedOrder { order, key, sealing, is_remainder, purpose, is_rejected, .. }: PreparedOrder,
+        PreparedOrder { order, key, sealing, is_remainder, is_refund, purpose, is_rejected, .. }: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
@@ -90,6 +90,7 @@ impl Payments {
         }
         self.join_connection(cx, &mut sending.progress)?;
         let order = &sending.progress.payment.order;
+        self.note_maker(cx, order, is_refund);
         if purpose != Purpose::Plain {
             TryKey::of(&order.key).keep_if_long(cx, order.account);
         }

@@ -44,6 +44,8 @@ pub struct PreparedOrder {
     pub(super) sealing: Option<Sealing>,
     /// It finishes an earlier payment, which has paid the fixed part of the fee.
     pub(super) is_remainder: bool,
+    /// A refund has made it.
+    pub(super) is_refund: bool,
     /// Its caller named no method.
     pub(crate) is_defaulted: bool,
     /// The account's own token, if that asks.
@@ -150,6 +152,7 @@ impl From<Order> for PreparedOrder {
             order,
             sealing: None,
             is_remainder: false,
+            is_refund: false,
             is_defaulted: false,
             token: None,
             purpose: Purpose::Plain,

@@ -46,14 +46,26 @@ impl Payments {
         let ((method, delivered), return_address) = Receipt::refundable(cx, account, id)?;
         let (key, fixed) = (format!("refund:{id}"), refundable(account, id));
         // It is written ahead of the first try, and counts only if that was not refused.
-        let has_begun = self.find(cx, account, &format!("{key}:1")).is_ok();
+        let (mut number, mut has_begun) = (1, false);
+        while !has_begun && let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
+            (number, has_begun) = (number + 1, it.order.is_try(cx, method, return_address.as_deref()));
+        }
         let (known, review) = (fixed.find(cx).filter(|_| has_begun), Review::find(cx, account, id).ok());
         let held = review.filter(|it| it.state == ReviewState::Held).map_or(Total::ZERO, |it| it.amount);
         let amount = known.map_or(delivered, |most| most.min(delivered));
         let series = Series { account, key, method, amount, return_address };
         let order = self.next_try(cx, host, series, way, format!("refund of {id}"))?;
-        let order = PreparedOrder { is_remainder: order.amount < amount, ..order.into() };
+        let order = PreparedOrder { is_remainder: order.amount < amount, is_refund: true, ..order.into() };
         Ok((order, known.is_none().then_some(delivered + held)))
+    }
+
+    /// For a new payment. An earlier one under its key may have been turned away, so a refund's try unsays that.
+    pub(super) fn note_maker(&self, cx: &mut Context<'_>, order: &Order, is_refund: bool) {
+        // After a restore, a lost try may be repeated as it was recorded.
+        let is_try = is_refund || order.is_way_back() && self.aftermath.expects_repeats(cx.now.wall);
+        if order.has_key_of_refund() && is_made_by_hand(cx, order.account, &order.key) == is_try {
+            made_by_hand(order.account, &order.key).write(cx, &!is_try);
+        }
     }
 
     /// The payment that returns a review, from the node's own account. Once that has the money, nothing refuses it.
@@ -84,9 +96,13 @@ impl Payments {
         let shortcut = shortcut(account, &key);
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
         let (first, mut latest, mut written_off) = (number, None, Vec::new());
-        let (mut usual, mut completed) = (return_address.map(|it| *it), None);
+        let (mut usual, mut completed) = (return_address.as_deref().copied(), None);
         let mut may_skip = true;
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
+            if !it.order.is_try(cx, method, return_address.as_deref()) {
+                number += 1;
+                continue;
+            }
             // A try that a later one has followed may have brought a part, to the address that it had by default.
             let elsewhere = to.or(usual.filter(|_| it.is_superseded()));
             let order = elsewhere.map(|to| Order { to: to.into(), ..it.order.clone() });
@@ -150,6 +166,15 @@ fn refundable(account: Name, id: Id) -> Memo<Total> {
     Memo::new(entry_key("refundable", account, &format!("refund:{id}")))
 }
 
+/// Whether the payment that has this key of a refund's try was ordered as any other.
+fn made_by_hand(account: Name, key: &str) -> Memo<bool> {
+    Memo::new(entry_key("not a refund", account, key))
+}
+
+fn is_made_by_hand(cx: &mut Context<'_>, account: Name, key: &str) -> bool {
+    made_by_hand(account, key).find(cx) == Some(true)
+}
+
 /// The number of a try, and what those before it sent. It spares each request a walk through them all.
 fn shortcut(account: Name, key: &str) -> Memo<(u64, Total)> {
     Memo::new(entry_key("tries", account, key))
@@ -168,14 +193,26 @@ fn sent_before(cx: &mut Context<'_>, order: &Order) -> Option<Total> {
 }
 
 impl Order {
-    /// Whether its key is one that a refund's try would have. Whatever has such a key counts as that try.
-    pub(crate) fn has_key_of_refund(&self) -> bool {
+    /// Whether its key is one that a refund's try would have.
+    pub fn has_key_of_refund(&self) -> bool {
         let parts = self.key.strip_prefix("refund:").and_then(|rest| rest.split_once(':'));
         parts.is_some_and(|(id, number)| id.parse::<Id>().is_ok() && number.parse::<u64>().is_ok())
     }
 
+    /// For one that has the key of a try. What was sent to the payer by hand counts, or that would be sent twice.
+    fn is_try(&self, cx: &mut Context<'_>, method: Method, payer: Option<&Address>) -> bool {
+        !is_made_by_hand(cx, self.account, &self.key)
+            || self.from == method && payer.is_some_and(|payer| self.to.address() == Some(payer))
+    }
+
+    /// For a refund's try. The other payment may have been meant as that refund.
+    pub(crate) fn follows_payment_by_hand(&self, cx: &mut Context<'_>) -> bool {
+        let parts = self.key.rsplit_once(':').and_then(|(key, own)| Some((key, own.parse::<u64>().ok()?)));
+        parts.is_some_and(|(key, own)| is_made_by_hand(cx, self.account, &format!("{key}:{}", own - 1)))
+    }
+
     /// Whether it is a try of a refund or a return, whose key and memo both name the receipt.
-    pub(crate) fn is_way_back(&self) -> bool {
+    pub fn is_way_back(&self) -> bool {
         let id = ["refund of ", "return of "].iter().find_map(|words| self.memo.strip_prefix(words));
         id.is_some() && id == self.key.rsplit(':').nth(1)
     }

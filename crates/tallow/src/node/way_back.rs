@@ -50,6 +50,7 @@ pub async fn read_tries(
     let (mut sent, mut written_off, mut last) = (Total::ZERO, Total::ZERO, None);
     for number in 1u64.. {
         match node.client.payment(account, &format!("{series}:{number}")).await {
+            Ok(it) if it.order.has_key_of_refund() && !it.order.is_way_back() => {}
             Ok(it) => (sent, written_off, last) = (sent + it.sent, written_off + it.written_off, Some(it)),
             Err(ClientError::Refused(Problem { code: Cause::NotFound | Cause::Forbidden, .. })) => break,
             Err(unread) => return Err(unread),

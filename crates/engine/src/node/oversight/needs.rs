@@ -274,8 +274,10 @@ impl Node {
                     self.with_payments(|payments, host| payments.refund_order(cx, host, (account, id), way))?;
                 let (order, what) = (order.order(), format!("the receipt {id} of {account}"));
                 let way = WayBack { to: order.to.address().copied(), ..way };
-                sending_back(Payments, &what, (order.from, order.amount), &way, payer.as_deref(), None)
-                    .unless(self.payments.method_of(cx, order).is_some())
+                let need =
+                    sending_back(Payments, &what, (order.from, order.amount), &way, payer.as_deref(), None);
+                let need = if order.follows_payment_by_hand(cx) { need.beyond_allowance() } else { need };
+                need.unless(self.payments.method_of(cx, order).is_some())
             }
             Request::Reverse { account, ref key } => {
                 match Activity::find(cx, &entry_key("credit", account, key)) {
